@@ -3,8 +3,7 @@
 //! A *data message* holds one or more whole, consecutive blocks and nothing else.
 
 use coravel_types::{
-    DiskIncarnation, MapVersion, NodeId, ProjectionDigests, ProjectionHeader, SegmentDescriptor,
-    SegmentId,
+    DiskIncarnation, MapVersion, NodeId, ProjectionHeader, SegmentDescriptor, SegmentId,
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
