@@ -13,7 +13,12 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     /// Gateways. Opens `lease`, or renews it if it is open. A closed lease never reopens.
-    RenewLease { lease: LeaseId },
+    RenewLease {
+        lease: LeaseId,
+        /// The catalog's incarnation when the gateway chose `lease`. A restored catalog refuses
+        /// it with `WrongIncarnation`, so that it cannot adopt a lease whose commits it has lost.
+        incarnation: CatalogIncarnation,
+    },
     /// Gateways. Segments of `lease` that are not committed become dead.
     CloseLease { lease: LeaseId },
     /// Gateways.

@@ -168,7 +168,7 @@ pub struct LiveSegment {
     pub acknowledged_slots: SlotSet,
 }
 
-/// A position in one group's index, which is ordered by commit index and then segment ID.
+/// A position in one group's index, which is ordered by commit index.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexCursor {
     /// Every entry at or before this index has been listed.
