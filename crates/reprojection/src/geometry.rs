@@ -7,6 +7,8 @@ use std::fmt;
 pub const SYMBOL_SIZE: usize = 64;
 /// Rows per grid, and the number of projections that determine a grid.
 pub const ROW_COUNT: usize = 4;
+/// Bytes per grid column.
+pub const COLUMN_SIZE: usize = ROW_COUNT * SYMBOL_SIZE;
 /// Number of projection directions.
 pub const SLOT_COUNT: usize = 6;
 
@@ -31,6 +33,17 @@ impl Slot {
     /// Returns `p` of the direction `(p, 1)`.
     pub const fn get_direction(self) -> isize {
         self.0 as isize - 2
+    }
+
+    /// Returns the index of the bin that the symbol at `(row, 0)` is added to.
+    pub const fn get_first_bin(self, row: usize) -> usize {
+        let direction = self.get_direction();
+        let row_distance = if direction < 0 {
+            ROW_COUNT - 1 - row
+        } else {
+            row
+        };
+        row_distance * direction.unsigned_abs()
     }
 
     /// Returns the number of bins in this slot's projection of a grid of `column_count` columns.

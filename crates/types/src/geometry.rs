@@ -1,11 +1,9 @@
 //! The stripe layout of a segment.
 
-use crate::{ROW_COUNT, SYMBOL_SIZE, Slot};
+use crate::{COLUMN_SIZE, Slot};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
-/// Bytes per grid column.
-pub const COLUMN_SIZE: usize = ROW_COUNT * SYMBOL_SIZE;
 /// Bytes of each sealed stripe that hold its authentication tag.
 pub const STRIPE_TAG_SIZE: usize = 16;
 /// Three projections determine a grid that has fewer columns.

@@ -11,7 +11,7 @@ mod manifest;
 mod projection;
 
 pub use cluster_map::*;
-pub use coravel_reprojection::{ROW_COUNT, SLOT_COUNT, SYMBOL_SIZE, Slot};
+pub use coravel_reprojection::{COLUMN_SIZE, ROW_COUNT, SLOT_COUNT, SYMBOL_SIZE, Slot};
 pub use geometry::*;
 pub use identity::*;
 pub use ids::*;
