@@ -1,0 +1,81 @@
+//! An issued certificate with its issuers.
+
+use crate::certificate::parse_certificate;
+use crate::keys::encode_pem;
+use crate::{PkiError, PrivateKeys, Subject, TrustAnchor};
+use bytes::Bytes;
+use coravel_types::CertificateChain;
+use std::time::SystemTime;
+
+/// The public answer to a signing request: the certificate, any intermediate, and the root.
+#[derive(Clone, Debug)]
+pub struct CertificateBundle {
+    pub(crate) chain: CertificateChain,
+    anchor: TrustAnchor,
+    subject: Subject,
+    expiry: SystemTime,
+}
+
+impl CertificateBundle {
+    /// `chain` is empty in the root's own bundle.
+    pub(crate) fn new(chain: CertificateChain, anchor: TrustAnchor) -> Result<Self, PkiError> {
+        let root = parse_certificate(&anchor.certificate)?;
+        let (mut subject, mut expiry) = (root.subject, root.expiry);
+        for certificate in chain.0.iter().rev() {
+            let fields = parse_certificate(certificate)?;
+            fields.subject.check_issuer(subject)?;
+            (subject, expiry) = (fields.subject, expiry.min(fields.expiry));
+        }
+        Ok(Self {
+            chain,
+            anchor,
+            subject,
+            expiry,
+        })
+    }
+
+    pub fn from_pem(text: &str) -> Result<Self, PkiError> {
+        let item = "certificate bundle";
+        let blocks = pem::parse_many(text).map_err(|error| PkiError::new_malformed(item, error))?;
+        let mut chain: Vec<Bytes> = (blocks.into_iter())
+            .map(|block| block.into_contents().into())
+            .collect();
+        let root = (chain.pop()).ok_or_else(|| PkiError::new_malformed(item, "no PEM block"))?;
+        Self::new(CertificateChain(chain), TrustAnchor::from_der(root)?)
+    }
+
+    pub fn to_pem(&self) -> String {
+        let certificates = self.chain.0.iter().chain([&self.anchor.certificate]);
+        encode_pem(certificates.map(|der| ("CERTIFICATE", &der[..])))
+    }
+
+    pub fn get_subject(&self) -> Subject {
+        self.subject
+    }
+
+    pub fn get_trust_anchor(&self) -> &TrustAnchor {
+        &self.anchor
+    }
+
+    /// Returns the earliest expiry among the certificates.
+    pub fn get_expiry(&self) -> SystemTime {
+        self.expiry
+    }
+
+    pub(crate) fn get_certificate(&self) -> &[u8] {
+        self.chain.0.first().unwrap_or(&self.anchor.certificate)
+    }
+
+    /// Checks that the certificate is valid now and certifies `keys`.
+    pub(crate) fn verify_keys(&self, keys: &PrivateKeys) -> Result<(), PkiError> {
+        let fields = parse_certificate(self.get_certificate())?;
+        let mask_key = (self.subject.is_node()).then(|| keys.mask_secret.get_public_key());
+        if fields.public_key != keys.signing_key.public_key_raw() || fields.mask_key != mask_key {
+            return Err(PkiError::KeyMismatch(self.subject));
+        }
+        if let Subject::Leaf(_) = self.subject {
+            self.anchor.verify_chain(&self.chain, SystemTime::now())?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+//! Certificates, slot grants and credentials of a cluster (I2).
+//!
+//! ```text
+//! root ─┬─ admin, catalog H          leaves
+//!       ├─ operator O ── node O.N    the leaf also certifies an X25519 mask key
+//!       ├─ hospital H ── gateway H.N
+//!       └─ slot grants
+//! ```
+//!
+//! A party generates [`PrivateKeys`] and sends a [`SigningRequest`] to its [`Authority`], which
+//! returns a [`CertificateBundle`]. Keys and bundle together are [`Credentials`], or another
+//! `Authority`. The [`directory`] module performs the same steps on files.
+
+mod anchor;
+mod authority;
+mod bundle;
+mod certificate;
+mod credentials;
+pub mod directory;
+mod error;
+mod keys;
+mod subject;
+#[cfg(feature = "test-support")]
+mod test_cluster;
+
+pub use anchor::TrustAnchor;
+pub use authority::{Authority, DEFAULT_INTERMEDIATE_VALIDITY, DEFAULT_LEAF_VALIDITY};
+pub use bundle::CertificateBundle;
+pub use credentials::Credentials;
+pub use error::PkiError;
+pub use keys::{MaskSecret, PrivateKeys, SigningRequest};
+pub use subject::Subject;
+#[cfg(feature = "test-support")]
+pub use test_cluster::TestCluster;
