@@ -1,0 +1,173 @@
+//! The keyring's TOML file.
+
+use crate::keyring::{HospitalKey, KEY_SIZE};
+use crate::{KeyId, Keyring};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::{Path, PathBuf};
+use zeroize::Zeroizing;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// A failure to load or save a keyring. No message contains text from the file.
+#[derive(Debug, thiserror::Error)]
+pub enum KeyringError {
+    #[error("cannot access keyring file {path}: {cause}")]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("keyring file {path} is invalid: {reason}")]
+    Invalid { path: PathBuf, reason: String },
+    #[error("keyring file {path} has a key that the new keyring lacks; it was not overwritten")]
+    KeyLoss { path: PathBuf },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyringDocument {
+    format_version: u32,
+    keys: Vec<KeyEntry>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KeyEntry {
+    id: KeyId,
+    created_unix_ms: u64,
+    secret: Zeroizing<String>,
+    /// Detects a damaged secret before it seals data that no backup of the keyring can open.
+    checksum: String,
+}
+
+impl Keyring {
+    pub fn load(path: &Path) -> Result<Self, KeyringError> {
+        let text = fs::read_to_string(path)
+            .map(Zeroizing::new)
+            .map_err(|cause| KeyringError::Io {
+                path: path.into(),
+                cause,
+            })?;
+        parse_keyring(&text).map_err(|reason| KeyringError::Invalid {
+            path: path.into(),
+            reason,
+        })
+    }
+
+    /// Writes the file atomically and durably, with mode 0600. An existing file is replaced only
+    /// if it is a valid keyring whose keys are all in this one, and it keeps its owner.
+    pub fn save(&self, path: &Path) -> Result<(), KeyringError> {
+        let convert_error = |cause| KeyringError::Io {
+            path: path.into(),
+            cause,
+        };
+        // Resolving a symbolic link makes the rename replace its target instead of the link.
+        let resolved_path = fs::canonicalize(path)
+            .or_else(|_| std::path::absolute(path))
+            .map_err(convert_error)?;
+        let directory_path = resolved_path.parent().unwrap_or(&resolved_path);
+        // The lock makes the comparison and the rename one step for concurrent writers.
+        let directory = File::open(directory_path).map_err(convert_error)?;
+        directory.lock().map_err(convert_error)?;
+        match Self::load(path) {
+            Ok(existing) if self.includes_keyring(&existing) => {}
+            Ok(_) => return Err(KeyringError::KeyLoss { path: path.into() }),
+            Err(KeyringError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        replace_file(
+            directory_path,
+            &resolved_path,
+            format_keyring(self).as_bytes(),
+        )
+        .and_then(|()| directory.sync_all())
+        .map_err(convert_error)
+    }
+}
+
+fn replace_file(directory_path: &Path, path: &Path, content: &[u8]) -> io::Result<()> {
+    let mut file = tempfile::NamedTempFile::new_in(directory_path)?;
+    if let Ok(existing) = fs::metadata(path) {
+        fchown(&file, Some(existing.uid()), None)?;
+    }
+    file.write_all(content)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
+}
+
+fn compute_checksum(key: &HospitalKey) -> String {
+    hex::encode(*key.derive_bytes::<4>(&key.id.0.to_be_bytes(), &[b"coravel 1 key checksum"]))
+}
+
+fn format_keyring(keyring: &Keyring) -> Zeroizing<String> {
+    let entries = keyring.keys.iter().map(|key| KeyEntry {
+        id: key.id,
+        created_unix_ms: key.created_unix_ms,
+        secret: Zeroizing::new(hex::encode(key.secret.as_slice())),
+        checksum: compute_checksum(key),
+    });
+    let document = KeyringDocument {
+        format_version: FORMAT_VERSION,
+        keys: entries.collect(),
+    };
+    Zeroizing::new(toml::to_string(&document).expect("a keyring is representable in TOML"))
+}
+
+fn parse_keyring(text: &str) -> Result<Keyring, String> {
+    #[derive(Deserialize)]
+    struct VersionField {
+        format_version: u32,
+    }
+
+    // The parser's own message may quote a secret, so only the position is reported.
+    let describe_error = |error: toml::de::Error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = text
+            .bytes()
+            .take(offset)
+            .filter(|&byte| byte == b'\n')
+            .count()
+            + 1;
+        format!("syntax error, or a missing, unknown or mistyped field, at line {line_number}")
+    };
+    let VersionField { format_version } = toml::from_str(text).map_err(describe_error)?;
+    if format_version != FORMAT_VERSION {
+        return Err(format!(
+            "format_version must be {FORMAT_VERSION}, got {format_version}"
+        ));
+    }
+    let document: KeyringDocument = toml::from_str(text).map_err(describe_error)?;
+    if document.keys.is_empty() {
+        return Err("keys is empty".into());
+    }
+    let keys = (1..)
+        .map(KeyId)
+        .zip(&document.keys)
+        .map(|(id, entry)| parse_key(id, entry));
+    Ok(Keyring {
+        keys: keys.collect::<Result<_, _>>()?,
+    })
+}
+
+fn parse_key(id: KeyId, entry: &KeyEntry) -> Result<HospitalKey, String> {
+    if entry.id != id {
+        return Err(format!(
+            "key IDs must be consecutive: expected {id}, got {}",
+            entry.id
+        ));
+    }
+    let mut secret = Box::new(Zeroizing::new([0; KEY_SIZE]));
+    hex::decode_to_slice(entry.secret.as_str(), secret.as_mut_slice())
+        .map_err(|_| format!("the secret of key {id} must be 64 hexadecimal digits"))?;
+    let key = HospitalKey {
+        id,
+        created_unix_ms: entry.created_unix_ms,
+        secret,
+    };
+    if compute_checksum(&key) != entry.checksum {
+        return Err(format!(
+            "the secret of key {id} does not match its checksum"
+        ));
+    }
+    Ok(key)
+}
