@@ -1,0 +1,90 @@
+//! The keyring file.
+
+use coravel_segment::{KeyId, Keyring, KeyringError};
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::PathBuf;
+use tempfile::TempDir;
+
+fn save_new_keyring() -> (TempDir, PathBuf, Keyring) {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("keyring.toml");
+    let keyring = Keyring::generate();
+    keyring.save(&path).unwrap();
+    (directory, path, keyring)
+}
+
+#[test]
+fn added_key_is_saved_privately_through_a_symbolic_link() {
+    let (directory, path, mut keyring) = save_new_keyring();
+    let link_path = directory.path().join("link.toml");
+    symlink(&path, &link_path).unwrap();
+    assert_eq!(keyring.add_key(), KeyId(2));
+    keyring.save(&link_path).unwrap();
+    let loaded = Keyring::load(&path).unwrap();
+    assert!(loaded.includes_keyring(&keyring) && loaded.list_keys().eq(keyring.list_keys()));
+    assert_eq!(loaded.get_newest_key_id(), KeyId(2));
+    assert_eq!(
+        fs::metadata(&path).unwrap().permissions().mode() & 0o777,
+        0o600
+    );
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
+    assert_eq!(format!("{loaded:?}"), "Keyring { key_count: 2, .. }");
+}
+
+#[test]
+fn save_never_discards_a_key() {
+    let (_directory, path, older) = save_new_keyring();
+    let [current, diverged] = [older.clone(), older.clone()].map(|mut keyring| {
+        keyring.add_key();
+        keyring
+    });
+    current.save(&path).unwrap();
+    for keyring in [older, diverged, Keyring::generate()] {
+        assert!(matches!(
+            keyring.save(&path),
+            Err(KeyringError::KeyLoss { .. })
+        ));
+    }
+    assert!(Keyring::load(&path).unwrap().includes_keyring(&current));
+    fs::write(&path, "damaged").unwrap();
+    assert!(matches!(
+        current.save(&path),
+        Err(KeyringError::Invalid { .. })
+    ));
+    assert_eq!(fs::read_to_string(&path).unwrap(), "damaged");
+}
+
+#[test]
+fn errors_name_the_cause_but_not_the_secret() {
+    let (_directory, path, _) = save_new_keyring();
+    let text = fs::read_to_string(&path).unwrap();
+    let secret = &text.split_once("secret = \"").unwrap().1[..64];
+    for (damaged_text, expected) in [
+        (
+            text.replace("format_version = 1", "format_version = 2"),
+            "must be 1, got 2",
+        ),
+        (text.replace("id = 1", "id = 2"), "expected 1, got 2"),
+        (
+            text.replace("id = 1", &format!("id = \"{secret}\"")),
+            "at line 4",
+        ),
+        (text.replace(&format!("{secret}\""), secret), "at line 6"),
+        (text.replace(secret, &secret[2..]), "64 hexadecimal digits"),
+        (
+            text.replace(secret, &"0".repeat(64)),
+            "does not match its checksum",
+        ),
+        ("format_version = 1\nkeys = []".into(), "keys is empty"),
+    ] {
+        fs::write(&path, damaged_text).unwrap();
+        let error = Keyring::load(&path).unwrap_err();
+        let message = format!("{error} {error:?}");
+        assert!(
+            message.contains(expected) && message.contains("keyring.toml"),
+            "{message}"
+        );
+        assert!(!message.contains(&secret[2..18]), "expected={expected}");
+    }
+}
