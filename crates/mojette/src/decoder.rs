@@ -5,7 +5,7 @@
 //! and the lags are chosen so that those three symbols are always decoded already.
 
 use crate::{COLUMN_SIZE, Column, InstructionSet, ROW_COUNT, Slot};
-use coravel_reprojection::vector::{Kernel, Symbol, Vector};
+use coravel_reprojection::vector::{Kernel, Lane, Symbol, Vector};
 use coravel_reprojection::{RepeatedSlot, check_distinct_slots, with_const_index};
 
 /// The most steps per row whose results stay in registers. Older symbols are loaded from the grid,
@@ -177,11 +177,12 @@ impl<const SLOT_MASK: usize> DecodeKernel<'_, SLOT_MASK> {
             delays,
             lookback,
         } = Self::SCHEDULE;
-        let history_length = (V::REGISTER_CAPACITY / (2 * ROW_COUNT)).min(MAX_HISTORY_LENGTH);
+        // A symbol of several lanes takes as many registers.
+        let history_length = MAX_HISTORY_LENGTH / V::Lane::COUNT;
         let step_count = self.columns.len() - lookback;
         let mut bins = self.blocks;
         // `history[row][delay]` is the symbol of `row` that was decoded `delay` steps earlier.
-        let mut history = [[V::create_zero(); MAX_HISTORY_LENGTH + 1]; ROW_COUNT];
+        let mut history = [[V::load_symbol(&[0; _]); MAX_HISTORY_LENGTH + 1]; ROW_COUNT];
         for_each_row!(row, {
             let first_column = lookback - lags[row];
             bins[row] = &bins[row][first_column + slots[row].get_first_bin(row)..][..step_count];

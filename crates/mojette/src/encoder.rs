@@ -1,7 +1,7 @@
 //! Computes all six projections in one pass over the grid.
 
 use crate::{COLUMN_SIZE, Column, InstructionSet, ROW_COUNT, SLOT_COUNT, Slot};
-use coravel_reprojection::vector::{Kernel, Symbol, Vector};
+use coravel_reprojection::vector::{Kernel, Lane, Symbol, Vector};
 
 /// The largest difference between a bin's index and the column of one of its symbols.
 const MAX_DELAY: usize = Slot::ALL[SLOT_COUNT - 1].get_bin_count(0);
@@ -49,7 +49,9 @@ impl Kernel for EncodeKernel<'_> {
             self.encode_edge_bins::<V>(bin_index);
         }
         for (window_index, window) in self.columns.array_windows().enumerate() {
-            self.encode_interior_bins::<V>(window_index + MAX_DELAY, window);
+            for lane_index in 0..V::Lane::COUNT {
+                self.encode_interior_bins::<V::Lane>(window_index + MAX_DELAY, lane_index, window);
+            }
         }
         for bin_index in column_count..column_count + MAX_DELAY {
             self.encode_edge_bins::<V>(bin_index);
@@ -58,22 +60,27 @@ impl Kernel for EncodeKernel<'_> {
 }
 
 impl EncodeKernel<'_> {
-    /// Writes bin `bin_index` of each block. `window` ends at column `bin_index`.
+    /// Writes one lane of bin `bin_index` of each block. `window` ends at column `bin_index`.
     #[inline(always)]
-    fn encode_interior_bins<V: Vector>(
+    fn encode_interior_bins<L: Lane>(
         &mut self,
         bin_index: usize,
+        lane_index: usize,
         window: &[Column; MAX_DELAY + 1],
     ) {
         // All loads precede the stores, so that a symbol shared by two bins is loaded once.
-        let mut bins = [V::create_zero(); SLOT_COUNT];
+        let mut bins = [L::create_zero(); SLOT_COUNT];
         for (bin, slot) in bins.iter_mut().zip(&Slot::ALL) {
             for row in 0..ROW_COUNT {
-                *bin = *bin ^ V::load_symbol(&window[MAX_DELAY - slot.get_first_bin(row)][row]);
+                *bin = *bin
+                    ^ L::load_lane(
+                        &window[MAX_DELAY - slot.get_first_bin(row)][row],
+                        lane_index,
+                    );
             }
         }
         for (bin, block) in bins.iter().zip(&mut self.blocks) {
-            bin.store_symbol(&mut block[bin_index]);
+            bin.store_lane(&mut block[bin_index], lane_index);
         }
     }
 
@@ -84,7 +91,7 @@ impl EncodeKernel<'_> {
             let Some(bin) = block.get_mut(bin_index) else {
                 continue;
             };
-            let mut sum = V::create_zero();
+            let mut sum = V::load_symbol(&[0; _]);
             for row in 0..ROW_COUNT {
                 let column_index = bin_index.wrapping_sub(slot.get_first_bin(row));
                 if let Some(column) = self.columns.get(column_index) {

@@ -4,7 +4,7 @@
 //! term is `P_h * product over j of (x^t + x^j) / (x^h + x^j)`, cut to the target's bins. Apart
 //! from a power of `x`, each factor is the filter `(1 + x^|t - j|) / (1 + x^|h - j|)`.
 
-use crate::vector::{InstructionSet, Kernel, Symbol, Vector};
+use crate::vector::{InstructionSet, Kernel, Lane, MAX_LANE_COUNT, Symbol, Vector};
 use crate::{SLOT_COUNT, Slot, with_const_index};
 
 const STAGE_COUNT: usize = 3;
@@ -12,6 +12,8 @@ const STAGE_COUNT: usize = 3;
 const MAX_DELAY: usize = SLOT_COUNT - 1;
 /// Symbols per loop iteration. Within one iteration the delay lines shift by register renaming.
 const UNROLL_COUNT: usize = 8;
+/// Symbols that are filtered one lane after another. A tile's input and sum total 32 KiB, to fit L1.
+const TILE_SIZE: usize = 32 * UNROLL_COUNT;
 
 /// A slot that occurs twice where distinct slots are required.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -131,7 +133,7 @@ struct TermKernel<'a, const HELPER: usize, const TARGET: usize, const UNUSED: us
 }
 
 /// The latest values of each stage's recurrence, newest first.
-type DelayLines<V> = [[V; MAX_DELAY]; STAGE_COUNT];
+type DelayLines<L> = [[L; MAX_DELAY]; STAGE_COUNT];
 
 impl<const HELPER: usize, const TARGET: usize, const UNUSED: usize>
     TermKernel<'_, HELPER, TARGET, UNUSED>
@@ -148,15 +150,42 @@ impl<const HELPER: usize, const TARGET: usize, const UNUSED: usize>
         others
     };
 
-    /// Passes one symbol through the three stages, each in direct form II.
+    /// Passes one lane of one symbol through the three stages, each in direct form II.
     #[inline(always)]
-    fn filter_symbol<V: Vector>(lines: &mut DelayLines<V>, mut value: V) -> V {
+    fn filter_lane<L: Lane>(lines: &mut DelayLines<L>, mut value: L) -> L {
         for (line, other) in lines.iter_mut().zip(&Self::OTHER_HELPERS) {
             let state = value ^ line[HELPER.abs_diff(*other) - 1];
             value = state ^ line[TARGET.abs_diff(*other) - 1];
             *line = [state, line[0], line[1], line[2], line[3]];
         }
         value
+    }
+
+    /// Adds one lane of the filtered `input`, extended with zeros, to `sum`.
+    #[inline(always)]
+    fn filter_tile<L: Lane>(
+        saved_lines: &mut DelayLines<L>,
+        lane_index: usize,
+        input: &[Symbol],
+        sum: &mut [Symbol],
+    ) {
+        let mut lines = *saved_lines;
+        let unrolled_count = input.len().min(sum.len()) / UNROLL_COUNT * UNROLL_COUNT;
+        let input_chunks = input.as_chunks::<UNROLL_COUNT>().0;
+        for (symbols, bins) in input_chunks
+            .iter()
+            .zip(sum.as_chunks_mut::<UNROLL_COUNT>().0)
+        {
+            for (symbol, bin) in symbols.iter().zip(bins) {
+                let term = Self::filter_lane(&mut lines, L::load_lane(symbol, lane_index));
+                (term ^ L::load_lane(bin, lane_index)).store_lane(bin, lane_index);
+            }
+        }
+        for (index, bin) in sum.iter_mut().enumerate().skip(unrolled_count) {
+            let term = Self::filter_lane(&mut lines, load_or_zero(input, index, lane_index));
+            (term ^ L::load_lane(bin, lane_index)).store_lane(bin, lane_index);
+        }
+        *saved_lines = lines;
     }
 }
 
@@ -165,30 +194,24 @@ impl<const HELPER: usize, const TARGET: usize, const UNUSED: usize> Kernel
 {
     #[inline(always)]
     fn run_with<V: Vector>(self) {
-        let mut lines = [[V::create_zero(); MAX_DELAY]; STAGE_COUNT];
-        for index in 0..self.discarded_count {
-            Self::filter_symbol(&mut lines, load_or_zero(self.input, index));
-        }
-        let input = self.input.get(self.discarded_count..).unwrap_or_default();
-        let unrolled_count = input.len().min(self.sum.len()) / UNROLL_COUNT * UNROLL_COUNT;
-        let input_chunks = input.as_chunks::<UNROLL_COUNT>().0;
-        for (symbols, bins) in input_chunks
-            .iter()
-            .zip(self.sum.as_chunks_mut::<UNROLL_COUNT>().0)
-        {
-            for (symbol, bin) in symbols.iter().zip(bins) {
-                let term = Self::filter_symbol(&mut lines, V::load_symbol(symbol));
-                (term ^ V::load_symbol(bin)).store_symbol(bin);
+        let mut lanes = [[[V::Lane::create_zero(); MAX_DELAY]; STAGE_COUNT]; MAX_LANE_COUNT];
+        let lanes = &mut lanes[..V::Lane::COUNT];
+        for (lane_index, lines) in lanes.iter_mut().enumerate() {
+            for index in 0..self.discarded_count {
+                Self::filter_lane(lines, load_or_zero(self.input, index, lane_index));
             }
         }
-        for (index, bin) in self.sum.iter_mut().enumerate().skip(unrolled_count) {
-            let term = Self::filter_symbol(&mut lines, load_or_zero::<V>(input, index));
-            (term ^ V::load_symbol(bin)).store_symbol(bin);
+        for (tile_index, sum) in self.sum.chunks_mut(TILE_SIZE).enumerate() {
+            let first_index = self.discarded_count + tile_index * TILE_SIZE;
+            let input = self.input.get(first_index..).unwrap_or_default();
+            for (lane_index, lines) in lanes.iter_mut().enumerate() {
+                Self::filter_tile(lines, lane_index, input, sum);
+            }
         }
     }
 }
 
 #[inline(always)]
-fn load_or_zero<V: Vector>(symbols: &[Symbol], index: usize) -> V {
-    V::load_symbol(symbols.get(index).unwrap_or(&[0; _]))
+fn load_or_zero<L: Lane>(symbols: &[Symbol], index: usize, lane_index: usize) -> L {
+    L::load_lane(symbols.get(index).unwrap_or(&[0; _]), lane_index)
 }

@@ -1,7 +1,7 @@
 //! Run-time selection of vector instructions.
 //!
 //! A kernel is safe code that is generic over [`Vector`]. [`InstructionSet::run_kernel`] compiles
-//! it once per instruction set. The x86 vector types are private and reach a kernel only through
+//! it once per instruction set. The x86 lane types are private and reach a kernel only through
 //! that function, after feature detection, which is why their methods are safe.
 
 #![allow(unsafe_code)]
@@ -12,19 +12,31 @@ use std::ops::BitXor;
 /// One symbol in memory, at any alignment.
 pub type Symbol = [u8; SYMBOL_SIZE];
 
+/// One register, holding one of a symbol's `COUNT` equal parts. Lanes never interact, so a kernel
+/// whose state would not fit in the registers as whole symbols can process one lane at a time.
+pub trait Lane: Copy + BitXor<Output = Self> {
+    const COUNT: usize = SYMBOL_SIZE / size_of::<Self>();
+
+    fn load_lane(symbol: &Symbol, lane_index: usize) -> Self;
+
+    fn store_lane(self, symbol: &mut Symbol, lane_index: usize);
+
+    #[inline(always)]
+    fn create_zero() -> Self {
+        Self::load_lane(&[0; SYMBOL_SIZE], 0)
+    }
+}
+
+/// The largest `Lane::COUNT`.
+pub const MAX_LANE_COUNT: usize = 4;
+
 /// One symbol in registers.
 pub trait Vector: Copy + BitXor<Output = Self> {
-    /// The number of symbols that the register file holds.
-    const REGISTER_CAPACITY: usize;
+    type Lane: Lane;
 
     fn load_symbol(symbol: &Symbol) -> Self;
 
     fn store_symbol(self, symbol: &mut Symbol);
-
-    #[inline(always)]
-    fn create_zero() -> Self {
-        Self::load_symbol(&[0; SYMBOL_SIZE])
-    }
 }
 
 /// A computation over symbols.
@@ -85,7 +97,7 @@ impl InstructionSet {
             // SAFETY: `list_supported` constructs this level only if it detects AVX2.
             #[cfg(target_arch = "x86_64")]
             Level::Avx2 => unsafe { x86::run_with_avx2(kernel) },
-            Level::Portable => kernel.run_with::<PortableVector>(),
+            Level::Portable => kernel.run_with::<Lanes<PortableLane, 4>>(),
         }
     }
 }
@@ -105,92 +117,103 @@ macro_rules! with_const_index {
     };
 }
 
-/// The compiler maps these words to the baseline vector registers: SSE2 or NEON.
+/// `N` is `L::COUNT`.
 #[derive(Clone, Copy)]
-struct PortableVector([u64; 8]);
+struct Lanes<L, const N: usize>([L; N]);
 
-impl BitXor for PortableVector {
+impl<L: Lane, const N: usize> Vector for Lanes<L, N> {
+    type Lane = L;
+
+    #[inline(always)]
+    fn load_symbol(symbol: &Symbol) -> Self {
+        const { assert!(N == L::COUNT && N <= MAX_LANE_COUNT) };
+        let mut lanes = [L::create_zero(); N];
+        for (lane_index, lane) in lanes.iter_mut().enumerate() {
+            *lane = L::load_lane(symbol, lane_index);
+        }
+        Self(lanes)
+    }
+
+    #[inline(always)]
+    fn store_symbol(self, symbol: &mut Symbol) {
+        for (lane_index, lane) in self.0.iter().enumerate() {
+            lane.store_lane(symbol, lane_index);
+        }
+    }
+}
+
+impl<L: Lane, const N: usize> BitXor for Lanes<L, N> {
     type Output = Self;
 
     #[inline(always)]
     fn bitxor(mut self, other: Self) -> Self {
-        for index in 0..8 {
-            self.0[index] ^= other.0[index];
+        for lane_index in 0..N {
+            self.0[lane_index] = self.0[lane_index] ^ other.0[lane_index];
         }
         self
     }
 }
 
-/// Implements `Vector` for a type of `SYMBOL_SIZE` bytes in which every bit pattern is valid.
-macro_rules! implement_vector {
-    ($type:ty, register_capacity = $capacity:expr) => {
-        impl Vector for $type {
-            const REGISTER_CAPACITY: usize = $capacity;
+/// Defines a lane over `$register`, an integer vector type of `$size` bytes.
+macro_rules! define_lane {
+    ($name:ident($register:ty), $size:literal, |$left:ident, $right:ident| $xor:expr) => {
+        #[derive(Clone, Copy)]
+        struct $name($register);
 
+        impl Lane for $name {
             #[inline(always)]
-            fn load_symbol(symbol: &Symbol) -> Self {
-                // SAFETY: both types are plain integers of the same size, without padding.
-                unsafe { std::mem::transmute::<Symbol, Self>(*symbol) }
+            fn load_lane(symbol: &Symbol, lane_index: usize) -> Self {
+                let bytes = symbol.as_chunks().0[lane_index];
+                // SAFETY: the types have the same size, and every bit pattern is valid in both.
+                unsafe { std::mem::transmute::<[u8; $size], Self>(bytes) }
             }
 
             #[inline(always)]
-            fn store_symbol(self, symbol: &mut Symbol) {
-                // SAFETY: both types are plain integers of the same size, without padding.
-                *symbol = unsafe { std::mem::transmute::<Self, Symbol>(self) };
+            fn store_lane(self, symbol: &mut Symbol, lane_index: usize) {
+                // SAFETY: the types have the same size, and every bit pattern is valid in both.
+                let bytes = unsafe { std::mem::transmute::<Self, [u8; $size]>(self) };
+                symbol.as_chunks_mut().0[lane_index] = bytes;
+            }
+        }
+
+        impl BitXor for $name {
+            type Output = Self;
+
+            #[inline(always)]
+            fn bitxor(self, other: Self) -> Self {
+                let ($left, $right) = (self.0, other.0);
+                Self($xor)
             }
         }
     };
 }
 
-implement_vector!(PortableVector, register_capacity = 4);
+// `wide` maps this type to the baseline vector register: SSE2, NEON, or else two integers.
+define_lane!(PortableLane(wide::u64x2), 16, |left, right| left ^ right);
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
-    use super::{Kernel, Symbol, Vector};
+    use super::{Kernel, Lane, Lanes, Symbol};
     use std::arch::x86_64::{__m256i, __m512i, _mm256_xor_si256, _mm512_xor_si512};
     use std::ops::BitXor;
 
+    define_lane!(Avx512Lane(__m512i), 64, |left, right| {
+        // SAFETY: only `run_with_avx512` names this type, so the processor has AVX-512F.
+        unsafe { _mm512_xor_si512(left, right) }
+    });
+
+    define_lane!(Avx2Lane(__m256i), 32, |left, right| {
+        // SAFETY: only `run_with_avx2` names this type, so the processor has AVX2.
+        unsafe { _mm256_xor_si256(left, right) }
+    });
+
     #[target_feature(enable = "avx512f")]
     pub fn run_with_avx512(kernel: impl Kernel) {
-        kernel.run_with::<Avx512Vector>();
+        kernel.run_with::<Lanes<Avx512Lane, 1>>();
     }
 
     #[target_feature(enable = "avx2")]
     pub fn run_with_avx2(kernel: impl Kernel) {
-        kernel.run_with::<Avx2Vector>();
-    }
-
-    #[derive(Clone, Copy)]
-    struct Avx512Vector(__m512i);
-
-    #[derive(Clone, Copy)]
-    struct Avx2Vector(__m256i, __m256i);
-
-    implement_vector!(Avx512Vector, register_capacity = 32);
-    implement_vector!(Avx2Vector, register_capacity = 8);
-
-    impl BitXor for Avx512Vector {
-        type Output = Self;
-
-        #[inline(always)]
-        fn bitxor(self, other: Self) -> Self {
-            // SAFETY: only `run_with_avx512` names this type, so the processor has AVX-512F.
-            Self(unsafe { _mm512_xor_si512(self.0, other.0) })
-        }
-    }
-
-    impl BitXor for Avx2Vector {
-        type Output = Self;
-
-        #[inline(always)]
-        fn bitxor(self, other: Self) -> Self {
-            // SAFETY: only `run_with_avx2` names this type, so the processor has AVX2.
-            unsafe {
-                Self(
-                    _mm256_xor_si256(self.0, other.0),
-                    _mm256_xor_si256(self.1, other.1),
-                )
-            }
-        }
+        kernel.run_with::<Lanes<Avx2Lane, 2>>();
     }
 }

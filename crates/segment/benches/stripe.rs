@@ -4,8 +4,11 @@
 
 use coravel_mojette::{InstructionSet, decode_grid_with, encode_grid_with};
 use coravel_reprojection::TermFilter;
-use coravel_segment::{Keyring, SegmentDecoder, SegmentEncoder};
-use coravel_types::{COLUMN_SIZE, Geometry, SLOT_COUNT, SYMBOL_SIZE, SegmentId, Slot};
+use coravel_segment::{
+    Keyring, ManifestContext, ObjectAttributes, SegmentDecoder, SegmentEncoder, open_manifest,
+    seal_manifest,
+};
+use coravel_types::{COLUMN_SIZE, Geometry, SLOT_COUNT, SYMBOL_SIZE, SegmentId, Slot, VersionId};
 use std::hint::black_box;
 use std::time::Instant;
 
@@ -141,7 +144,51 @@ fn measure_pipelines() {
     print_rates("decode + open", rates);
 }
 
+fn print_duration(name: &str, operation: impl FnMut()) {
+    println!("{name:<24}{:6.1} us", 1e-3 / measure_rate(1, operation));
+}
+
+/// Measures the work per segment and per object, which does not depend on the data size.
+fn measure_fixed_costs() {
+    let keyring = Keyring::generate();
+    let geometry = Geometry::from_sizes(STRIPE_DATA_SIZE, 0, 0).unwrap();
+    let segment = SegmentId::from_bytes([0; SegmentId::SIZE]);
+    let mut blocks = allocate_blocks(geometry.get_column_count(0));
+    print_duration("encode key stripe", || {
+        SegmentEncoder::new(&keyring, segment, geometry)
+            .encode_key_stripe(borrow_blocks(&mut blocks));
+    });
+    let key_blocks = select_blocks(&blocks, list_partitions().next().unwrap().0);
+    print_duration("decode key stripe", || {
+        SegmentDecoder::new(&keyring, segment, geometry, &key_blocks).unwrap();
+    });
+    let context = ManifestContext {
+        hospital: segment.hospital,
+        bucket: "scans",
+        key: "1.dcm",
+        part: None,
+    };
+    let attributes = ObjectAttributes::default();
+    let manifest = seal_manifest(
+        &keyring,
+        context,
+        VersionId([0; 16]),
+        0,
+        &attributes,
+        Vec::new(),
+    );
+    print_duration("open manifest", || {
+        open_manifest(&keyring, context, &manifest).unwrap();
+    });
+}
+
 fn main() {
+    let (source, destination) = (allocate_aligned(GRID_SIZE), allocate_aligned(GRID_SIZE));
+    let rate = measure_rate(GRID_SIZE, || {
+        black_box(&mut *destination).copy_from_slice(source)
+    });
+    print_rates("memcpy", [rate]);
     InstructionSet::list_supported().for_each(measure_kernels);
     measure_pipelines();
+    measure_fixed_costs();
 }
