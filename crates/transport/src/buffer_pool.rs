@@ -1,0 +1,197 @@
+//! The process-wide pool of large buffers.
+//!
+//! Regions are anonymous mappings, so untouched pages use no memory and a released region returns
+//! to the kernel. Each thread takes the most recently freed region of its own shard, which is the
+//! one most likely to be in its cache.
+
+use crate::buffer::ALIGNMENT;
+use memmap2::MmapMut;
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::{thread, time::Duration};
+
+/// Smaller buffers come from the allocator.
+const MIN_POOLED_SIZE: usize = 16 << 10;
+/// Capacities are 1.25 times a power of two, since typical sizes just exceed a power of two.
+const MIN_CAPACITY: usize = 40 << 10;
+const CLASS_COUNT: usize = 12;
+const SHARD_COUNT: usize = 64;
+const MAX_FREE_BYTES: usize = 1 << 30;
+/// A region that stays free for a whole interval is released.
+const TRIM_INTERVAL: Duration = Duration::from_secs(5);
+/// Start offsets vary within this range, so that equal indexes of several buffers do not compete
+/// for one cache set.
+const OFFSET_RANGE: usize = 4096;
+const OFFSET_STEP: usize = 11 * ALIGNMENT;
+
+static SHARDS: [Shard; SHARD_COUNT] = [const { Shard::new() }; SHARD_COUNT];
+static FREE_BYTES: AtomicUsize = AtomicUsize::new(0);
+static IS_TRIMMER_RUNNING: AtomicBool = AtomicBool::new(false);
+static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+static MAPPING_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+thread_local! {
+    static SHARD_INDEX: usize = THREAD_COUNT.fetch_add(1, Ordering::Relaxed) % SHARD_COUNT;
+}
+
+#[repr(align(128))]
+struct Shard([Mutex<FreeList>; CLASS_COUNT]);
+
+impl Shard {
+    const fn new() -> Self {
+        Self([const { Mutex::new(FreeList::new()) }; CLASS_COUNT])
+    }
+}
+
+struct Mapping {
+    memory: MmapMut,
+    offset: usize,
+}
+
+impl Mapping {
+    fn create(capacity: usize) -> Option<Self> {
+        let memory = MmapMut::map_anon(capacity + OFFSET_RANGE).ok()?;
+        let index = MAPPING_COUNT.fetch_add(1, Ordering::Relaxed);
+        let offset = index.wrapping_mul(OFFSET_STEP) % OFFSET_RANGE;
+        Some(Self { memory, offset })
+    }
+}
+
+/// A stack of free mappings of one capacity.
+struct FreeList {
+    mappings: Vec<Mapping>,
+    /// The number of mappings at the bottom that have not been taken since the last trim.
+    unused_count: usize,
+}
+
+impl FreeList {
+    const fn new() -> Self {
+        Self {
+            mappings: Vec::new(),
+            unused_count: 0,
+        }
+    }
+
+    fn pop_mapping(&mut self) -> Option<Mapping> {
+        let mapping = self.mappings.pop()?;
+        self.unused_count = self.unused_count.min(self.mappings.len());
+        Some(mapping)
+    }
+
+    fn remove_unused(&mut self) -> Vec<Mapping> {
+        let unused = self.mappings.drain(..self.unused_count).collect();
+        self.unused_count = self.mappings.len();
+        unused
+    }
+}
+
+/// A mapping in use. It returns to the shard that it came from, so a thread that only allocates
+/// is refilled by the threads that only free.
+pub(crate) struct Region {
+    /// `None` only during `drop`.
+    mapping: Option<Mapping>,
+    free_list: &'static Mutex<FreeList>,
+}
+
+impl Region {
+    /// Returns `None` if `size` is outside the pooled range or the kernel refuses a mapping.
+    pub fn take(size: usize) -> Option<Self> {
+        if size < MIN_POOLED_SIZE {
+            return None;
+        }
+        let class = size.div_ceil(MIN_CAPACITY).next_power_of_two().ilog2() as usize;
+        let free_list = SHARDS[SHARD_INDEX.with(|index| *index)].0.get(class)?;
+        let reused = free_list.lock().pop_mapping();
+        let mapping = match reused {
+            Some(mapping) => {
+                FREE_BYTES.fetch_sub(mapping.memory.len(), Ordering::SeqCst);
+                mapping
+            }
+            None => Mapping::create(MIN_CAPACITY << class)?,
+        };
+        Some(Self {
+            mapping: Some(mapping),
+            free_list,
+        })
+    }
+
+    pub fn get_bytes(&self) -> &[u8] {
+        (self.mapping.as_ref()).map_or(&[], |mapping| &mapping.memory[mapping.offset..])
+    }
+
+    pub fn get_bytes_mut(&mut self) -> &mut [u8] {
+        (self.mapping.as_mut()).map_or(&mut [], |mapping| &mut mapping.memory[mapping.offset..])
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        let Some(mapping) = self.mapping.take() else {
+            return;
+        };
+        let size = mapping.memory.len();
+        if FREE_BYTES.fetch_add(size, Ordering::SeqCst) + size > MAX_FREE_BYTES {
+            FREE_BYTES.fetch_sub(size, Ordering::SeqCst);
+            return;
+        }
+        self.free_list.lock().mappings.push(mapping);
+        start_trimmer();
+    }
+}
+
+/// Starts the trimming thread unless it runs. It exits when the pool is empty.
+fn start_trimmer() {
+    if IS_TRIMMER_RUNNING.load(Ordering::SeqCst) || IS_TRIMMER_RUNNING.swap(true, Ordering::SeqCst)
+    {
+        return;
+    }
+    let builder = thread::Builder::new().name("buffer-trimmer".into());
+    if builder.spawn(run_trimmer).is_err() {
+        IS_TRIMMER_RUNNING.store(false, Ordering::SeqCst);
+    }
+}
+
+fn run_trimmer() {
+    while FREE_BYTES.load(Ordering::SeqCst) > 0 {
+        thread::sleep(TRIM_INTERVAL);
+        for free_list in SHARDS.iter().flat_map(|shard| &shard.0) {
+            let unused = free_list.lock().remove_unused();
+            for mapping in unused {
+                FREE_BYTES.fetch_sub(mapping.memory.len(), Ordering::SeqCst);
+            }
+        }
+    }
+    IS_TRIMMER_RUNNING.store(false, Ordering::SeqCst);
+    // A region that was freed just before the store above did not start a thread.
+    if FREE_BYTES.load(Ordering::SeqCst) > 0 {
+        start_trimmer();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Buffer;
+
+    #[test]
+    fn buffers_are_aligned_and_have_the_requested_size() {
+        let capacities = (0..=CLASS_COUNT).map(|class| MIN_CAPACITY << class);
+        for boundary in capacities.chain([1, MIN_POOLED_SIZE]) {
+            for size in boundary - 1..=boundary + 1 {
+                let buffer = Buffer::allocate(size);
+                assert_eq!((buffer.len(), buffer.as_ptr().addr() % 64), (size, 0));
+            }
+        }
+    }
+
+    #[test]
+    fn trimming_removes_only_mappings_unused_for_a_whole_interval() {
+        let mut list = FreeList::new();
+        (list.mappings).extend((0..3).map(|_| Mapping::create(MIN_CAPACITY).unwrap()));
+        assert_eq!(list.remove_unused().len(), 0);
+        let mapping = list.pop_mapping().unwrap();
+        list.mappings.push(mapping);
+        assert_eq!(list.remove_unused().len(), 2);
+        assert_eq!(list.remove_unused().len(), 1);
+    }
+}

@@ -1,0 +1,25 @@
+//! Multiplexed streams over pooled mutual TLS 1.3 connections.
+//!
+//! An [`Endpoint`] opens and serves [`Stream`]s of whole messages. Each stream has its own flow
+//! control and silence timeout. `docs/protocol.md` specifies the wire format.
+
+mod buffer;
+mod buffer_pool;
+mod connection;
+mod dialer;
+mod endpoint;
+mod error;
+mod executors;
+mod frame;
+mod listener;
+mod registry;
+mod socket;
+mod stream;
+mod tls;
+
+pub use buffer::Buffer;
+pub use endpoint::Endpoint;
+pub use error::{AbortReason, ConnectionError, ProtocolViolation, TransportError};
+pub use executors::{Executors, Priority};
+pub use frame::MAX_MESSAGE_SIZE;
+pub use stream::{Stream, StreamOptions};

@@ -1,0 +1,10 @@
+//! TLS 1.3. rustls performs the handshake and the key schedule. Records are protected here, so
+//! that data is encrypted from the sender's slice and decrypted into the receiver's buffer.
+
+mod config;
+mod handshake;
+mod record;
+
+pub(crate) use config::TlsConfig;
+pub(crate) use handshake::{Session, accept_session, connect_session};
+pub(crate) use record::{Opener, Sealer, compute_sealed_size, split_record};

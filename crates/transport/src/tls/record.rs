@@ -1,0 +1,248 @@
+//! TLS 1.3 record protection (RFC 8446, section 5) for TLS_AES_128_GCM_SHA256, with key updates.
+
+use crate::ConnectionError;
+use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use parking_lot::Mutex;
+use rustls::kernel::KernelConnection;
+use rustls::{AlertDescription, ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+pub(super) const RECORD_HEADER_SIZE: usize = 5;
+const TAG_SIZE: usize = 16;
+const MAX_CONTENT_SIZE: usize = 1 << 14;
+const MAX_BODY_SIZE: usize = MAX_CONTENT_SIZE + 256;
+/// The header, the inner content type and the tag.
+const RECORD_OVERHEAD: usize = RECORD_HEADER_SIZE + 1 + TAG_SIZE;
+/// RFC 8446, section 5.5, allows 2^24.5 full records under one AES-GCM key.
+const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
+
+const ALERT: u8 = 21;
+const HANDSHAKE: u8 = 22;
+const APPLICATION_DATA: u8 = 23;
+const NEW_SESSION_TICKET: u8 = 4;
+const KEY_UPDATE: u8 = 24;
+/// A KeyUpdate message that does not request an update in return.
+const KEY_UPDATE_MESSAGE: [u8; 5] = [KEY_UPDATE, 0, 0, 1, 0];
+
+/// A sequence number and the key that it belongs to.
+type TrafficSecrets = (u64, ConnectionTrafficSecrets);
+
+/// rustls's key schedule, for either end of a connection.
+pub(super) trait KeySchedule: Send + 'static {
+    fn update_send_key(&mut self) -> Result<TrafficSecrets, Error>;
+    fn update_receive_key(&mut self) -> Result<TrafficSecrets, Error>;
+}
+
+impl<Side: Send + 'static> KeySchedule for KernelConnection<Side> {
+    fn update_send_key(&mut self) -> Result<TrafficSecrets, Error> {
+        self.update_tx_secret()
+    }
+
+    fn update_receive_key(&mut self) -> Result<TrafficSecrets, Error> {
+        self.update_rx_secret()
+    }
+}
+
+struct SharedKeys {
+    schedule: Mutex<Box<dyn KeySchedule>>,
+    is_update_requested: AtomicBool,
+}
+
+struct TrafficKey {
+    key: LessSafeKey,
+    iv: [u8; NONCE_LEN],
+    sequence_number: u64,
+}
+
+impl TrafficKey {
+    fn new((sequence_number, secrets): TrafficSecrets) -> Result<Self, Error> {
+        let new_error = || Error::General("expected an AES-128-GCM traffic key".into());
+        let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
+            return Err(new_error());
+        };
+        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).map_err(|_| new_error())?;
+        Ok(Self {
+            key: LessSafeKey::new(key),
+            iv: iv.as_ref().try_into().map_err(|_| new_error())?,
+            sequence_number,
+        })
+    }
+
+    fn take_nonce(&mut self) -> Nonce {
+        let mut nonce = self.iv;
+        for (byte, counter_byte) in nonce[4..]
+            .iter_mut()
+            .zip(self.sequence_number.to_be_bytes())
+        {
+            *byte ^= counter_byte;
+        }
+        self.sequence_number += 1;
+        Nonce::assume_unique_for_key(nonce)
+    }
+}
+
+pub(super) fn create_record_layer(
+    secrets: ExtractedSecrets,
+    schedule: impl KeySchedule,
+) -> Result<(Sealer, Opener), Error> {
+    let shared = Arc::new(SharedKeys {
+        schedule: Mutex::new(Box::new(schedule)),
+        is_update_requested: AtomicBool::new(false),
+    });
+    let sealer = Sealer {
+        key: TrafficKey::new(secrets.tx)?,
+        shared: shared.clone(),
+    };
+    let key = TrafficKey::new(secrets.rx)?;
+    Ok((sealer, Opener { key, shared }))
+}
+
+/// Returns an upper bound on the output of one `seal_data` or `seal_alert` call.
+pub(crate) fn compute_sealed_size(content_size: usize) -> usize {
+    let record_count = content_size.div_ceil(MAX_CONTENT_SIZE) + 1;
+    content_size + KEY_UPDATE_MESSAGE.len() + record_count * RECORD_OVERHEAD
+}
+
+/// Encrypts outgoing records.
+pub(crate) struct Sealer {
+    key: TrafficKey,
+    shared: Arc<SharedKeys>,
+}
+
+impl Sealer {
+    /// Writes `content` as records at the start of `output`, and returns their size.
+    pub fn seal_data(&mut self, content: &[u8], output: &mut [u8]) -> Result<usize, Error> {
+        let mut size = 0;
+        if self
+            .shared
+            .is_update_requested
+            .swap(false, Ordering::Relaxed)
+            || self.key.sequence_number >= MAX_RECORDS_PER_KEY
+        {
+            size += self.seal_record(HANDSHAKE, &KEY_UPDATE_MESSAGE, output)?;
+            self.key = TrafficKey::new(self.shared.schedule.lock().update_send_key()?)?;
+        }
+        for fragment in content.chunks(MAX_CONTENT_SIZE) {
+            size += self.seal_record(APPLICATION_DATA, fragment, &mut output[size..])?;
+        }
+        Ok(size)
+    }
+
+    pub fn seal_alert(&mut self, alert: AlertDescription) -> Result<Vec<u8>, Error> {
+        let level = if alert == AlertDescription::CloseNotify {
+            1
+        } else {
+            2
+        };
+        let mut record = vec![0; 2 + RECORD_OVERHEAD];
+        self.seal_record(ALERT, &[level, alert.into()], &mut record)?;
+        Ok(record)
+    }
+
+    fn seal_record(&mut self, kind: u8, content: &[u8], output: &mut [u8]) -> Result<usize, Error> {
+        let record_size = content.len() + RECORD_OVERHEAD;
+        let [high, low] = ((record_size - RECORD_HEADER_SIZE) as u16).to_be_bytes();
+        let header = [APPLICATION_DATA, 3, 3, high, low];
+        output[..RECORD_HEADER_SIZE].copy_from_slice(&header);
+        let body = &mut output[RECORD_HEADER_SIZE..record_size];
+        let (ciphertext, trailer) = body.split_at_mut(content.len());
+        let (nonce, header) = (self.key.take_nonce(), Aad::from(header));
+        (self.key.key)
+            .seal_out_of_place_scatter(nonce, header, content, ciphertext, &[kind], trailer)
+            .map_err(|_| Error::EncryptError)?;
+        Ok(record_size)
+    }
+}
+
+/// One whole encrypted record.
+pub(crate) struct Record<'a> {
+    header: [u8; RECORD_HEADER_SIZE],
+    body: &'a mut [u8],
+}
+
+impl Record<'_> {
+    /// Returns the size of the content, the content type and any padding.
+    pub fn get_plaintext_size(&self) -> usize {
+        self.body.len() - TAG_SIZE
+    }
+}
+
+pub(super) fn parse_body_size(header: &[u8; RECORD_HEADER_SIZE]) -> Result<usize, Error> {
+    let [20..=APPLICATION_DATA, _, _, high, low] = *header else {
+        return Err(InvalidMessage::InvalidContentType.into());
+    };
+    match usize::from(u16::from_be_bytes([high, low])) {
+        size @ ..=MAX_BODY_SIZE => Ok(size),
+        _ => Err(Error::PeerSentOversizedRecord),
+    }
+}
+
+/// Removes the first record from `input`, if it is complete.
+pub(crate) fn split_record<'a>(input: &mut &'a mut [u8]) -> Result<Option<Record<'a>>, Error> {
+    let Some(&header) = input.first_chunk() else {
+        return Ok(None);
+    };
+    let body_size = parse_body_size(&header)?;
+    if header[0] != APPLICATION_DATA || body_size <= TAG_SIZE {
+        return Err(Error::DecryptError);
+    }
+    if body_size > MAX_CONTENT_SIZE + 1 + TAG_SIZE {
+        return Err(Error::PeerSentOversizedRecord);
+    }
+    let record = input.split_off_mut(..RECORD_HEADER_SIZE + body_size);
+    Ok(record.map(|record| Record {
+        header,
+        body: &mut record[RECORD_HEADER_SIZE..],
+    }))
+}
+
+/// Decrypts incoming records.
+pub(crate) struct Opener {
+    key: TrafficKey,
+    shared: Arc<SharedKeys>,
+}
+
+impl Opener {
+    /// Decrypts `record` into `output`, which has its plaintext size. Returns the number of bytes
+    /// of application data at the start of `output`.
+    pub fn open_into(
+        &mut self,
+        record: &Record<'_>,
+        output: &mut [u8],
+    ) -> Result<usize, ConnectionError> {
+        let (ciphertext, tag) = record.body.split_at(record.get_plaintext_size());
+        let (nonce, header) = (self.key.take_nonce(), Aad::from(record.header));
+        (self
+            .key
+            .key
+            .open_separate_gather(nonce, header, ciphertext, tag, output))
+        .map_err(|_| Error::DecryptError)?;
+        self.handle_plaintext(output)
+    }
+
+    /// Decrypts `record` and returns its application data.
+    pub fn open_in_place<'a>(&mut self, record: Record<'a>) -> Result<&'a [u8], ConnectionError> {
+        let (nonce, header) = (self.key.take_nonce(), Aad::from(record.header));
+        let plaintext = (self.key.key.open_in_place(nonce, header, record.body))
+            .map_err(|_| Error::DecryptError)?;
+        let size = self.handle_plaintext(plaintext)?;
+        Ok(&plaintext[..size])
+    }
+
+    fn handle_plaintext(&mut self, plaintext: &[u8]) -> Result<usize, ConnectionError> {
+        let size = plaintext.iter().rposition(|byte| *byte != 0).unwrap_or(0);
+        match (plaintext[size], &plaintext[..size]) {
+            (APPLICATION_DATA, _) => Ok(size),
+            (HANDSHAKE, [KEY_UPDATE, 0, 0, 1, request @ (0 | 1)]) => {
+                self.key = TrafficKey::new(self.shared.schedule.lock().update_receive_key()?)?;
+                (self.shared.is_update_requested).fetch_or(*request == 1, Ordering::Relaxed);
+                Ok(0)
+            }
+            (HANDSHAKE, [NEW_SESSION_TICKET, ..]) => Ok(0),
+            (ALERT, [_, 0]) => Err(ConnectionError::ClosedByPeer),
+            (ALERT, [_, description]) => Err(Error::AlertReceived((*description).into()).into()),
+            _ => Err(Error::from(InvalidMessage::InvalidContentType).into()),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Authentication, revocation and renewal.
+
+use crate::fixture::*;
+use coravel_pki::{Credentials, DEFAULT_LEAF_VALIDITY, Subject, TestCluster};
+use coravel_transport::{ConnectionError, Endpoint, StreamOptions, TransportError};
+use coravel_types::{HospitalId, Identity, OperatorId, Revocation};
+
+/// Returns the error of opening a stream, or else of its first receive.
+async fn get_open_error(endpoint: &Endpoint, peer: Identity, address: &str) -> TransportError {
+    match endpoint
+        .open_stream(peer, address, StreamOptions::default())
+        .await
+    {
+        Ok(mut stream) => run_with_timeout(stream.receive_bytes()).await.unwrap_err(),
+        Err(error) => error,
+    }
+}
+
+#[tokio::test]
+async fn dialer_refuses_another_identity_at_the_address() {
+    let mut fixture = Fixture::start();
+    let _pooled = fixture.open_pair(StreamOptions::default()).await;
+    let error = get_open_error(&fixture.client, Identity::Admin, &fixture.address).await;
+    let TransportError::Connect {
+        cause: ConnectionError::WrongPeer { actual },
+        ..
+    } = error
+    else {
+        panic!("expected WrongPeer, got {error:?}");
+    };
+    assert_eq!(actual, SERVER);
+}
+
+#[tokio::test]
+async fn endpoints_of_different_clusters_do_not_connect() {
+    let fixture = Fixture::start();
+    let foreign_client = create_endpoint(&TestCluster::new(), CLIENT);
+    let error = get_open_error(&foreign_client, SERVER, &fixture.address).await;
+    assert!(error.to_string().contains("InvalidChain"), "{error}");
+    assert_eq!(fixture.server.get_connection_count(), 0);
+}
+
+#[tokio::test]
+async fn revoking_a_caller_closes_its_connections_and_refuses_new_ones() {
+    let mut fixture = Fixture::start();
+    let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
+    (fixture.server).set_revocations([Revocation::Hospital(HospitalId(3))].into());
+    let result = server.receive_bytes().await;
+    assert!(matches!(
+        result,
+        Err(TransportError::Revoked { peer: CLIENT })
+    ));
+    let errors = [
+        client.receive_bytes().await.unwrap_err(),
+        get_open_error(&fixture.client, SERVER, &fixture.address).await,
+    ];
+    for error in errors {
+        assert!(error.to_string().contains("CertificateRevoked"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn revoking_a_callee_closes_its_connections_and_refuses_new_ones() {
+    let mut fixture = Fixture::start();
+    let (mut client, _server) = fixture.open_pair(StreamOptions::default()).await;
+    (fixture.client).set_revocations([Revocation::Operator(OperatorId(1))].into());
+    let errors = [
+        client.send_bytes(b"data").await.unwrap_err(),
+        get_open_error(&fixture.client, SERVER, &fixture.address).await,
+    ];
+    for error in errors {
+        assert!(matches!(error, TransportError::Revoked { peer: SERVER }));
+    }
+}
+
+#[tokio::test]
+async fn renewal_keeps_streams_and_requires_the_same_keys() {
+    let mut fixture = Fixture::start();
+    let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
+    let keys = fixture.server.get_credentials().get_private_keys().clone();
+    let request = keys.create_signing_request().unwrap();
+    let operator = fixture
+        .cluster
+        .get_authority(Subject::Operator(OperatorId(1)));
+    let bundle = operator.issue_certificate(&request, SERVER.into(), DEFAULT_LEAF_VALIDITY);
+    let renewed = Credentials::new(keys, bundle.unwrap()).unwrap();
+    fixture.server.replace_credentials(renewed.clone()).unwrap();
+    check_transfer(&mut client, &mut server, 100).await;
+    fixture.client = create_endpoint(&fixture.cluster, CLIENT);
+    let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
+    check_transfer(&mut client, &mut server, 100).await;
+    for identity in [SERVER, CLIENT] {
+        let other = fixture.cluster.issue_credentials(identity);
+        assert!(fixture.server.replace_credentials(other).is_err());
+    }
+    assert_eq!(
+        fixture.server.get_credentials().get_chain(),
+        renewed.get_chain()
+    );
+}
+
+#[tokio::test]
+async fn dropping_the_listener_closes_its_connections() {
+    let mut fixture = Fixture::start();
+    let (mut client, _server) = fixture.open_pair(StreamOptions::default()).await;
+    fixture.listener_task.abort();
+    assert!(fixture.listener_task.await.is_err());
+    let result = run_with_timeout(client.receive_bytes()).await;
+    assert!(matches!(result, Err(TransportError::ConnectionLost { .. })));
+    let error = get_open_error(&fixture.client, SERVER, &fixture.address).await;
+    assert!(matches!(error, TransportError::Connect { .. }), "{error}");
+}

@@ -1,0 +1,5 @@
+//! Streams between endpoints over real sockets.
+
+mod fixture;
+mod identity;
+mod messages;
