@@ -1,0 +1,43 @@
+//! The queue of damaged projections that the node has not handled yet.
+
+use coravel_types::{GroupId, SegmentId};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use tokio::sync::Notify;
+
+const MAX_SEGMENT_COUNT: usize = 1024;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct DamageReports {
+    /// Segments whose projection is corrupt, unreadable or unexpectedly absent.
+    pub segments: BTreeSet<SegmentId>,
+    /// Groups with damaged projections that did not fit into `segments`.
+    pub groups: BTreeSet<GroupId>,
+}
+
+#[derive(Default)]
+pub struct DamageQueue {
+    reports: Mutex<DamageReports>,
+    notify: Notify,
+}
+
+impl DamageQueue {
+    pub fn push_segment(&self, segment: SegmentId) {
+        let mut reports = self.reports.lock();
+        match reports.segments.len() < MAX_SEGMENT_COUNT {
+            true => reports.segments.insert(segment),
+            false => reports.groups.insert(segment.group),
+        };
+        self.notify.notify_one();
+    }
+
+    pub fn take_reports(&self) -> DamageReports {
+        std::mem::take(&mut self.reports.lock())
+    }
+
+    pub async fn wait_for_reports(&self) {
+        while self.reports.lock().segments.is_empty() {
+            self.notify.notified().await;
+        }
+    }
+}

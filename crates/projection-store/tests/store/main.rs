@@ -1,0 +1,5 @@
+//! The store's behaviour on real file systems.
+
+mod data_directory;
+mod fixture;
+mod projections;
