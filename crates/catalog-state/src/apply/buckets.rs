@@ -1,0 +1,107 @@
+//! Buckets and settings.
+
+use super::{Batch, Request};
+use crate::error::{RequestResult, ensure_valid};
+use crate::keys::Key;
+use crate::records::{BucketNumber, BucketRecord, WriteOrder};
+use crate::tables::{BUCKETS, OBJECTS, SETTINGS, UPLOADS};
+use bytes::Bytes;
+use coravel_protocol::command::{Refusal, SettingName};
+use coravel_protocol::query::Setting;
+use coravel_types::{CommitIndex, MAX_SEGMENTS_PER_OBJECT};
+
+const MAX_BUCKETS_PER_HOSPITAL: usize = 10_000;
+/// A bucket with more uploads counts as not empty, which bounds the work of one command.
+const MAX_ABORTED_UPLOAD_COUNT: usize = 10_000;
+
+impl Batch<'_> {
+    /// A bucket that was created after the request's start did not exist at some time during the
+    /// request. Refusing the request keeps a delayed one out of a later bucket of the same name.
+    pub(super) fn require_bucket(
+        &self,
+        request: &Request,
+        bucket: &str,
+    ) -> RequestResult<BucketNumber> {
+        let number = self.tables.require_bucket(request.hospital, bucket)?.number;
+        if request.start.0 < number.0 {
+            return Err(Refusal::NoSuchBucket.into());
+        }
+        Ok(number)
+    }
+
+    pub(super) fn create_bucket(
+        &mut self,
+        request: &Request,
+        bucket: &str,
+        created_unix_ms: u64,
+    ) -> RequestResult<()> {
+        let hospital = request.hospital;
+        let key = Key::for_bucket(hospital, bucket);
+        if self.tables.get(BUCKETS, &key)?.is_some() {
+            return Err(Refusal::BucketExists.into());
+        }
+        let deletion = self.find_marker(request, &Key::for_bucket_marker(hospital, bucket))?;
+        if deletion.is_some_and(|deletion| request.start <= deletion.start) {
+            return Err(Refusal::Conflict.into());
+        }
+        let hospital_key = Key::from_integer(hospital.0);
+        let bucket_count = (self.tables.list_rows(BUCKETS, &hospital_key, usize::MAX)?).len();
+        ensure_valid!(
+            bucket_count < MAX_BUCKETS_PER_HOSPITAL,
+            "hospital {hospital} already has {bucket_count} buckets"
+        );
+        let record = BucketRecord {
+            number: BucketNumber(self.get_index().0),
+            created_unix_ms,
+        };
+        Ok(self.tables.insert(BUCKETS, &key, &record)?)
+    }
+
+    pub(super) fn delete_bucket(&mut self, request: &Request, bucket: &str) -> RequestResult<()> {
+        let prefix = Key::from_integer(self.require_bucket(request, bucket)?.0);
+        let uploads = (self.tables).list_rows(UPLOADS, &prefix, MAX_ABORTED_UPLOAD_COUNT + 1)?;
+        let segment_count: usize = (uploads.iter())
+            .map(|(_, upload)| upload.segment_count as usize)
+            .sum();
+        if !self.tables.list_rows(OBJECTS, &prefix, 1)?.is_empty()
+            || uploads.len() > MAX_ABORTED_UPLOAD_COUNT
+            || segment_count > MAX_SEGMENTS_PER_OBJECT
+        {
+            return Err(Refusal::BucketNotEmpty.into());
+        }
+        for (key, upload) in uploads {
+            self.discard_upload(request.hospital, &key, &upload)?;
+        }
+        let key = Key::for_bucket(request.hospital, bucket);
+        self.tables.remove(BUCKETS, &key)?;
+        self.tables.remove_rows(SETTINGS, &key)?;
+        let order = WriteOrder {
+            start: request.start,
+            is_conditional: false,
+        };
+        Ok(self.add_marker(&Key::for_bucket_marker(request.hospital, bucket), order)?)
+    }
+
+    pub(super) fn set_setting(
+        &mut self,
+        request: &Request,
+        name: &SettingName,
+        expected_revision: Option<CommitIndex>,
+        sealed: &Option<Bytes>,
+    ) -> RequestResult<()> {
+        if let Some(bucket) = &name.bucket {
+            self.require_bucket(request, bucket)?;
+        }
+        let key = Key::for_setting(request.hospital, name);
+        let current = self.tables.get(SETTINGS, &key)?;
+        if current.map(|setting| setting.revision) != expected_revision {
+            return Err(Refusal::PreconditionFailed.into());
+        }
+        let revision = self.get_index();
+        match sealed.clone() {
+            Some(sealed) => (self.tables).insert(SETTINGS, &key, &Setting { revision, sealed })?,
+            None => self.tables.remove(SETTINGS, &key)?,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! Garbage collection in bounded steps (I13). The monitor uses the same listings to find due work.
+
+use super::Batch;
+use crate::error::StateResult;
+use crate::keys::Key;
+use crate::records::{IndexRecord, SegmentRecord};
+use crate::tables::*;
+use coravel_types::CommitIndex;
+use serde::de::DeserializeOwned;
+
+/// Rows per queue and command. It keeps one command to a few milliseconds.
+pub(crate) const CLEANUP_BATCH_SIZE: usize = 512;
+
+/// A row of a queue, whose key is a time followed by the key of a row in another table.
+pub(crate) struct QueueEntry<V> {
+    queue_key: Key,
+    target_key: Key,
+    value: V,
+}
+
+impl<T: RawTable> Tables<T> {
+    /// Returns the first entries of `queue` whose time is at most `through_unix_ms`.
+    pub fn list_due_entries<V: DeserializeOwned>(
+        &self,
+        queue: Table<V>,
+        through_unix_ms: u64,
+        max_count: usize,
+    ) -> StateResult<Vec<QueueEntry<V>>> {
+        let end = Key::from_integer(through_unix_ms).to_prefix_end();
+        let rows = self.scan_range(queue, &Key::default(), &end)?;
+        let entries = rows.take(max_count).map(|row| {
+            let (queue_key, value) = row?;
+            let target_key = queue.decode_key(&queue_key, |key| {
+                key.read_integer::<u64>().map(|_| Key::from_bytes(key.0))
+            })?;
+            Ok(QueueEntry {
+                queue_key,
+                target_key,
+                value,
+            })
+        });
+        entries.collect()
+    }
+
+    /// Returns the first due entries that were recorded before every open lease was opened. Until
+    /// then, a lease could commit an older mutation, or commit a dead segment's ID again.
+    pub fn list_trimmable_entries(
+        &self,
+        queue: Table<CommitIndex>,
+        through_unix_ms: u64,
+        max_count: usize,
+    ) -> StateResult<Vec<QueueEntry<CommitIndex>>> {
+        let opened_at = match self.list_rows(OPEN_LEASES, &Key::default(), 1)?.first() {
+            Some((key, _)) => OPEN_LEASES.decode_key(key, |key| key.read_integer())?,
+            None => u64::MAX,
+        };
+        let mut entries = self.list_due_entries(queue, through_unix_ms, max_count)?;
+        let trimmable = entries.iter().take_while(|entry| entry.value.0 < opened_at);
+        entries.truncate(trimmable.count());
+        Ok(entries)
+    }
+
+    /// Returns keys of the outcomes of closed leases.
+    pub fn list_expired_outcomes(&self, max_count: usize) -> StateResult<Vec<Key>> {
+        let mut keys = Vec::new();
+        let mut start = Key::default();
+        let open_leases = self.list_all_rows(OPEN_LEASES)?.into_iter();
+        for end in (open_leases.map(|(key, _)| key)).chain([start.to_prefix_end()]) {
+            for row in (self.scan_range(OUTCOMES, &start, &end)?).take(max_count - keys.len()) {
+                keys.push(row?.0);
+            }
+            start = end.to_prefix_end();
+        }
+        Ok(keys)
+    }
+}
+
+impl Batch<'_> {
+    pub(super) fn end_grace_periods(&mut self, through_unix_ms: u64) -> StateResult<()> {
+        let index = self.get_index();
+        for entry in
+            (self.tables).list_due_entries(GRACE_QUEUE, through_unix_ms, CLEANUP_BATCH_SIZE)?
+        {
+            let key = &entry.target_key;
+            self.tables.remove(GRACE_QUEUE, &entry.queue_key)?;
+            self.tables.insert(SEGMENTS, key, &SegmentRecord::Dead)?;
+            let segment = GRACE_QUEUE.decode_key(key, |key| key.read_segment())?;
+            self.add_index_entry(segment, IndexRecord::Dead)?;
+            let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
+            self.tables.insert(DEAD_QUEUE, &queue_key, &index)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn trim_tables(&mut self, through_unix_ms: u64) -> StateResult<()> {
+        self.trim_dead_segments(through_unix_ms)?;
+        self.trim_markers(through_unix_ms)?;
+        // Outcomes are adjacent rows, so many cost as much as one row of the other tables.
+        for key in self.tables.list_expired_outcomes(8 * CLEANUP_BATCH_SIZE)? {
+            self.tables.remove(OUTCOMES, &key)?;
+        }
+        Ok(())
+    }
+
+    fn trim_dead_segments(&mut self, through_unix_ms: u64) -> StateResult<()> {
+        let tables = &mut self.tables;
+        for entry in
+            tables.list_trimmable_entries(DEAD_QUEUE, through_unix_ms, CLEANUP_BATCH_SIZE)?
+        {
+            let segment = DEAD_QUEUE.decode_key(&entry.target_key, |key| key.read_segment())?;
+            tables.remove(DEAD_QUEUE, &entry.queue_key)?;
+            tables.remove(SEGMENTS, &entry.target_key)?;
+            tables.remove(GROUP_INDEX, &Key::for_index_entry(entry.value, segment))?;
+        }
+        Ok(())
+    }
+
+    fn trim_markers(&mut self, through_unix_ms: u64) -> StateResult<()> {
+        let tables = &mut self.tables;
+        for entry in
+            tables.list_trimmable_entries(MARKER_QUEUE, through_unix_ms, CLEANUP_BATCH_SIZE)?
+        {
+            tables.remove(MARKER_QUEUE, &entry.queue_key)?;
+            // A marker that was recorded again has a later queue entry.
+            if let Some(marker) = tables.get(MARKERS, &entry.target_key)?
+                && marker.recorded_at == entry.value
+            {
+                tables.remove(MARKERS, &entry.target_key)?;
+                let horizon = &mut self.state.header.marker_horizon;
+                *horizon = marker.order.start.max(*horizon);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn abort_abandoned_uploads(&mut self, through_unix_ms: u64) -> StateResult<()> {
+        let mut segment_count = 0;
+        for entry in
+            (self.tables).list_due_entries(UPLOAD_QUEUE, through_unix_ms, CLEANUP_BATCH_SIZE)?
+        {
+            let upload = self.tables.get_required(UPLOADS, &entry.target_key)?;
+            self.discard_upload(entry.value, &entry.target_key, &upload)?;
+            segment_count += upload.segment_count as usize;
+            if segment_count >= CLEANUP_BATCH_SIZE {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

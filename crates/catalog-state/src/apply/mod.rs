@@ -1,0 +1,192 @@
+//! Applies commands inside one write transaction.
+//!
+//! A refusal does not roll the transaction back, so every handler finishes its checks before its
+//! first write.
+
+mod buckets;
+pub(crate) mod cleanup;
+mod cluster;
+mod leases;
+mod objects;
+mod segments;
+mod uploads;
+
+use crate::error::{RequestResult, StateResult, extract_outcome};
+use crate::keys::Key;
+use crate::log_command::{InternalCommand, LogCommand};
+use crate::machine::CachedState;
+use crate::records::LeaseNumber;
+use crate::tables::{GROUP_SUMMARIES, WriteTables};
+use crate::validation::{require_gateway, require_node, validate_command};
+use coravel_protocol::catalog::CommandOutcome;
+use coravel_protocol::command::{Command, Operation};
+use coravel_types::{CommitIndex, GroupId, HospitalId, Identity, LeaseId};
+use objects::ObjectWrite;
+use std::collections::BTreeSet;
+
+pub(crate) struct Batch<'a> {
+    tables: WriteTables<'a>,
+    state: CachedState,
+    /// Groups whose summaries `finish_batch` must write.
+    changed_groups: BTreeSet<GroupId>,
+    /// The leader's clock at the current command.
+    unix_ms: u64,
+}
+
+/// A mutation whose lease is open and belongs to its caller.
+struct Request {
+    hospital: HospitalId,
+    lease: LeaseId,
+    lease_number: LeaseNumber,
+    start: CommitIndex,
+}
+
+impl<'a> Batch<'a> {
+    pub fn new(tables: WriteTables<'a>, state: CachedState) -> Self {
+        Self {
+            tables,
+            state,
+            changed_groups: BTreeSet::new(),
+            unix_ms: 0,
+        }
+    }
+
+    pub fn apply_command(&mut self, command: &LogCommand) -> StateResult<CommandOutcome> {
+        self.state.header.index.0 += 1;
+        let (LogCommand::Client { unix_ms, .. } | LogCommand::Internal { unix_ms, .. }) = command;
+        self.unix_ms = *unix_ms;
+        extract_outcome(match command {
+            LogCommand::Client {
+                caller, command, ..
+            } => self.apply_client_command(*caller, command),
+            LogCommand::Internal { command, .. } => self.apply_internal_command(command),
+        })
+    }
+
+    pub fn finish_batch(mut self) -> StateResult<(WriteTables<'a>, CachedState)> {
+        for group in self.changed_groups {
+            let summary = self.state.groups.get(group);
+            (self.tables).insert(GROUP_SUMMARIES, &Key::from_integer(group.0), &summary)?;
+        }
+        Ok((self.tables, self.state))
+    }
+
+    /// Returns the index of the command that is being applied.
+    fn get_index(&self) -> CommitIndex {
+        self.state.header.index
+    }
+
+    fn apply_client_command(&mut self, caller: Identity, command: &Command) -> RequestResult<()> {
+        validate_command(&self.state.map, caller, command)?;
+        match command {
+            Command::RenewLease { lease, incarnation } => {
+                self.renew_lease(require_gateway(caller)?, *lease, *incarnation)
+            }
+            Command::CloseLease { lease } => self.close_lease(require_gateway(caller)?, *lease),
+            Command::Mutate(mutation) => self.apply_mutation(require_gateway(caller)?, mutation),
+            Command::RegisterNode(registration) => {
+                self.register_node(require_node(caller)?, registration)
+            }
+            Command::Administer(command) => self.apply_admin_command(command),
+        }
+    }
+
+    fn apply_operation(&mut self, request: &Request, operation: &Operation) -> RequestResult<()> {
+        match operation {
+            Operation::CreateBucket {
+                bucket,
+                created_unix_ms,
+            } => self.create_bucket(request, bucket, *created_unix_ms),
+            Operation::DeleteBucket { bucket } => self.delete_bucket(request, bucket),
+            Operation::PutObject {
+                name,
+                object,
+                sealed_tags,
+                precondition,
+            } => self.put_object(
+                request,
+                &ObjectWrite {
+                    name,
+                    object,
+                    sealed_tags,
+                    precondition,
+                },
+            ),
+            Operation::DeleteObjects {
+                bucket,
+                keys,
+                precondition,
+            } => self.delete_objects(request, bucket, keys, *precondition),
+            Operation::SetTags {
+                name,
+                version,
+                sealed_tags,
+            } => self.set_tags(request, name, *version, sealed_tags),
+            Operation::CreateUpload {
+                name,
+                upload,
+                created_unix_ms,
+                sealed_attributes,
+            } => self.create_upload(request, name, *upload, *created_unix_ms, sealed_attributes),
+            Operation::PutPart {
+                name,
+                upload,
+                part_number,
+                part,
+            } => self.put_part(request, name, *upload, *part_number, part),
+            Operation::CompleteUpload {
+                name,
+                upload,
+                parts,
+                object,
+                sealed_tags,
+                precondition,
+            } => {
+                let write = ObjectWrite {
+                    name,
+                    object,
+                    sealed_tags,
+                    precondition,
+                };
+                self.complete_upload(request, &write, *upload, parts)
+            }
+            Operation::AbortUpload { name, upload } => self.abort_upload(request, name, *upload),
+            Operation::SetSetting {
+                name,
+                expected_revision,
+                sealed,
+            } => self.set_setting(request, name, *expected_revision, sealed),
+        }
+    }
+
+    fn apply_internal_command(&mut self, command: &InternalCommand) -> RequestResult<()> {
+        match command {
+            InternalCommand::StartIncarnation(incarnation) => self.start_incarnation(*incarnation),
+            InternalCommand::SetCatalogAddresses(addresses) => self.update_map(|map| {
+                map.membership.catalog_addresses = addresses.clone();
+                Ok(())
+            }),
+            InternalCommand::ExpireLeases(leases) => Ok(self.expire_leases(leases)?),
+            InternalCommand::EndGracePeriods { through_unix_ms } => {
+                Ok(self.end_grace_periods(*through_unix_ms)?)
+            }
+            InternalCommand::Trim { through_unix_ms } => Ok(self.trim_tables(*through_unix_ms)?),
+            InternalCommand::AbortUploads { through_unix_ms } => {
+                Ok(self.abort_abandoned_uploads(*through_unix_ms)?)
+            }
+            InternalCommand::MarkNodeOut {
+                node,
+                unavailable_nodes,
+            } => self.mark_node_out(*node, unavailable_nodes),
+            InternalCommand::MarkNodeIn(node) => self.undo_mark_out(*node),
+            InternalCommand::ReleasePreviousOwners(releases) => self.release_owners(releases),
+            InternalCommand::FinishRebuild {
+                operator,
+                granted_at,
+            } => {
+                self.finish_rebuild(*operator, *granted_at);
+                Ok(())
+            }
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! Writes and deletions of objects, ordered by their starts (I11).
+
+use super::{Batch, Request};
+use crate::error::{RequestResult, StateResult};
+use crate::keys::Key;
+use crate::records::{
+    BucketNumber, MarkerRecord, NameRecord, ObjectRecord, SegmentKey, WriteOrder,
+};
+use crate::tables::{MARKER_QUEUE, MARKERS, NAMES, OBJECTS};
+use bytes::Bytes;
+use coravel_protocol::command::{ObjectName, Precondition, Refusal, StoredManifest};
+use coravel_types::{CommitIndex, VersionId};
+
+/// The fields that `PutObject` and `CompleteUpload` share.
+pub(super) struct ObjectWrite<'a> {
+    pub name: &'a ObjectName,
+    pub object: &'a StoredManifest,
+    pub sealed_tags: &'a Option<Bytes>,
+    pub precondition: &'a Precondition,
+}
+
+impl ObjectWrite<'_> {
+    pub fn build_record(
+        &self,
+        order: WriteOrder,
+        named_at: CommitIndex,
+        segments: Vec<SegmentKey>,
+    ) -> ObjectRecord {
+        ObjectRecord {
+            summary: self.object.manifest.summary.clone(),
+            order,
+            named_at,
+            noncurrent_version_count: 0,
+            completion: None,
+            sealed_tags: self.sealed_tags.clone(),
+            tags_start: CommitIndex(0),
+            segments,
+        }
+    }
+}
+
+/// An accepted write or deletion of one key.
+pub(super) struct KeyChange {
+    pub order: WriteOrder,
+    current: Option<ObjectRecord>,
+    /// Whether it is ordered just before the key's last change, so that it has no effect.
+    is_overtaken: bool,
+}
+
+impl Batch<'_> {
+    pub(super) fn put_object(
+        &mut self,
+        request: &Request,
+        write: &ObjectWrite,
+    ) -> RequestResult<()> {
+        let name = write.name;
+        let bucket = self.require_bucket(request, &name.bucket)?;
+        let change = self.check_key_change(request, bucket, &name.key, *write.precondition)?;
+        let new_segments = self.check_segments(request, write.object, 0)?;
+        let named_at = self.get_index();
+        self.add_name(request, bucket, &name.key)?;
+        let segments = self.add_segments(new_segments, named_at)?;
+        let record = write.build_record(change.order, named_at, segments);
+        Ok(self.store_object(request, &Key::for_object(bucket, &name.key), change, record)?)
+    }
+
+    /// Deletes every key or, after a refusal, none.
+    pub(super) fn delete_objects(
+        &mut self,
+        request: &Request,
+        bucket: &str,
+        keys: &[String],
+        precondition: Precondition,
+    ) -> RequestResult<()> {
+        let bucket = self.require_bucket(request, bucket)?;
+        let mut changes = std::collections::BTreeMap::new();
+        for key in keys {
+            changes.insert(
+                key,
+                self.check_key_change(request, bucket, key, precondition)?,
+            );
+        }
+        for (key, change) in changes {
+            if change.is_overtaken {
+                continue;
+            }
+            if let Some(current) = change.current {
+                self.tables.remove(OBJECTS, &Key::for_object(bucket, key))?;
+                self.supersede_object(request, &current)?;
+                self.state.header.object_count -= 1;
+            }
+            self.add_marker(&Key::for_object_marker(bucket, key), change.order)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn set_tags(
+        &mut self,
+        request: &Request,
+        name: &ObjectName,
+        version: VersionId,
+        sealed_tags: &Option<Bytes>,
+    ) -> RequestResult<()> {
+        let key = Key::for_object(self.require_bucket(request, &name.bucket)?, &name.key);
+        let mut record = self.tables.get(OBJECTS, &key)?.ok_or(Refusal::NoSuchKey)?;
+        if record.summary.version != version {
+            return Err(Refusal::PreconditionFailed.into());
+        }
+        if request.start > record.tags_start {
+            record.tags_start = request.start;
+            record.sealed_tags = sealed_tags.clone();
+            self.tables.insert(OBJECTS, &key, &record)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_key_change(
+        &self,
+        request: &Request,
+        bucket: BucketNumber,
+        key: &str,
+        precondition: Precondition,
+    ) -> RequestResult<KeyChange> {
+        let current = self.tables.get(OBJECTS, &Key::for_object(bucket, key))?;
+        check_precondition(precondition, current.as_ref())?;
+        let last_order = match &current {
+            Some(current) => Some(current.order),
+            None => self.find_marker(request, &Key::for_object_marker(bucket, key))?,
+        };
+        let order = WriteOrder {
+            start: request.start,
+            is_conditional: precondition != Precondition::None,
+        };
+        let overtaking_order = last_order.filter(|last| order.start <= last.start);
+        // Either precondition was evaluated in the order of application, and might not hold in
+        // the reverse order.
+        if overtaking_order.is_some_and(|last| last.is_conditional || order.is_conditional) {
+            return Err(Refusal::Conflict.into());
+        }
+        Ok(KeyChange {
+            order,
+            current,
+            is_overtaken: overtaking_order.is_some(),
+        })
+    }
+
+    /// Makes `record` current, or supersedes it at once if `change` is overtaken.
+    pub(super) fn store_object(
+        &mut self,
+        request: &Request,
+        key: &Key,
+        change: KeyChange,
+        record: ObjectRecord,
+    ) -> StateResult<()> {
+        if change.is_overtaken {
+            return self.supersede_object(request, &record);
+        }
+        match change.current {
+            Some(current) => self.supersede_object(request, &current)?,
+            None => self.state.header.object_count += 1,
+        }
+        self.tables.insert(OBJECTS, key, &record)
+    }
+
+    fn supersede_object(&mut self, request: &Request, record: &ObjectRecord) -> StateResult<()> {
+        (self.tables).remove(NAMES, &Key::for_name(request.hospital, record.named_at))?;
+        self.supersede_segments(&record.segments)
+    }
+
+    /// Records the name of the current command's object or upload.
+    pub(super) fn add_name(
+        &mut self,
+        request: &Request,
+        bucket: BucketNumber,
+        key: &str,
+    ) -> StateResult<()> {
+        let name_key = Key::for_name(request.hospital, self.get_index());
+        let key = key.to_owned();
+        self.tables
+            .insert(NAMES, &name_key, &NameRecord { bucket, key })
+    }
+
+    /// Returns the deletion at `key`. A marker outlives the leases that were open when it was
+    /// recorded, so the refusal reaches only a start that is older than the request's lease.
+    pub(super) fn find_marker(
+        &self,
+        request: &Request,
+        key: &Key,
+    ) -> RequestResult<Option<WriteOrder>> {
+        match self.tables.get(MARKERS, key)? {
+            None if request.start <= self.state.header.marker_horizon => {
+                Err(Refusal::Conflict.into())
+            }
+            marker => Ok(marker.map(|marker| marker.order)),
+        }
+    }
+
+    pub(super) fn add_marker(&mut self, key: &Key, order: WriteOrder) -> StateResult<()> {
+        let recorded_at = self.get_index();
+        let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
+        self.tables.insert(MARKER_QUEUE, &queue_key, &recorded_at)?;
+        (self.tables).insert(MARKERS, key, &MarkerRecord { order, recorded_at })
+    }
+}
+
+fn check_precondition(
+    precondition: Precondition,
+    current: Option<&ObjectRecord>,
+) -> Result<(), Refusal> {
+    match (precondition, current) {
+        (Precondition::None, _) | (Precondition::Absent, None) => Ok(()),
+        (Precondition::Version(version), Some(record)) if record.summary.version == version => {
+            Ok(())
+        }
+        _ => Err(Refusal::PreconditionFailed),
+    }
+}

@@ -1,0 +1,188 @@
+//! Admits segments to the live index (I3, I10) and moves them to the grace queue.
+
+use super::{Batch, Request};
+use crate::error::{RequestResult, StateResult, ensure_valid};
+use crate::group_summary::GroupSummary;
+use crate::keys::Key;
+use crate::map_store::is_revoked;
+use crate::records::{IndexRecord, LiveRecord, SegmentKey, SegmentRecord};
+use crate::tables::{GRACE_QUEUE, GROUP_INDEX, MARKERS, SEGMENTS};
+use crate::validation::build_denial;
+use coravel_protocol::command::{Acknowledgement, Refusal, StoredManifest};
+use coravel_types::{
+    Assignment, CommitIndex, GroupId, Identity, ManifestSegment, SegmentId, Slot, SlotSet,
+    WRITE_QUORUM,
+};
+
+/// The slot whose projection sizes a group's `live_bytes` counts.
+const SHORTEST_SLOT: Slot = Slot::ALL[2];
+
+/// A segment that has passed every check.
+pub(super) struct NewSegment {
+    key: SegmentKey,
+    segment: ManifestSegment,
+    acknowledged_slots: SlotSet,
+}
+
+impl Batch<'_> {
+    /// Checks the write quorum of every segment, and that those from `first_new_index` are new.
+    pub(super) fn check_segments(
+        &self,
+        request: &Request,
+        stored: &StoredManifest,
+        first_new_index: usize,
+    ) -> RequestResult<Vec<NewSegment>> {
+        let segments = stored
+            .manifest
+            .segments
+            .iter()
+            .zip(&stored.acknowledgements);
+        let mut new_segments = Vec::new();
+        for (index, (&segment, acknowledgements)) in segments.enumerate() {
+            let id = segment.descriptor.id;
+            let new_key = (index >= first_new_index)
+                .then(|| self.check_new_segment(request, id))
+                .transpose()?;
+            let acknowledged_slots = self.check_quorum(request, id, acknowledgements)?;
+            new_segments.extend(new_key.map(|key| NewSegment {
+                key,
+                segment,
+                acknowledged_slots,
+            }));
+        }
+        Ok(new_segments)
+    }
+
+    fn check_new_segment(&self, request: &Request, id: SegmentId) -> RequestResult<SegmentKey> {
+        if id.hospital != request.hospital || id.lease != request.lease {
+            let reason =
+                format!("segment {id} does not belong to the request's hospital and lease");
+            return Err(build_denial(reason).into());
+        }
+        ensure_valid!(id.shard == 0, "shard must be 0, got {}", id.shard);
+        let key = SegmentKey {
+            lease: request.lease_number,
+            counter: id.counter,
+            group: id.group,
+        };
+        let is_new = self.tables.get(SEGMENTS, &Key::for_segment(key))?.is_none();
+        ensure_valid!(is_new, "segment {id} has already been committed");
+        Ok(key)
+    }
+
+    fn check_quorum(
+        &self,
+        request: &Request,
+        segment: SegmentId,
+        acknowledgements: &[Acknowledgement],
+    ) -> RequestResult<SlotSet> {
+        let map = &self.state.map;
+        let mut slots = SlotSet::default();
+        for slot in Slot::ALL {
+            let Some(assignment) = map.get_assignment(segment.group, slot) else {
+                break;
+            };
+            let Some(acknowledgement) = acknowledgements
+                .iter()
+                .rfind(|item| item.node == assignment.owner)
+            else {
+                continue;
+            };
+            let is_current_disk = map.nodes.get(&assignment.owner).is_some_and(|node| {
+                node.registration.disk_incarnation == acknowledgement.disk_incarnation
+            });
+            if is_current_disk
+                && !is_revoked(map, Identity::Node(assignment.owner))
+                && !self.was_released_since(request.start, segment.group, assignment)?
+            {
+                slots.insert(slot);
+            }
+        }
+        if slots.count_slots() < WRITE_QUORUM {
+            let count = slots.count_slots() as u8;
+            return Err(Refusal::TooFewAcknowledgements { segment, count }.into());
+        }
+        Ok(slots)
+    }
+
+    /// An owner that lost the group, was released and regained it during the request may have
+    /// deleted the projection that it acknowledged.
+    fn was_released_since(
+        &self,
+        start: CommitIndex,
+        group: GroupId,
+        assignment: Assignment,
+    ) -> StateResult<bool> {
+        if assignment.epoch <= start {
+            return Ok(false);
+        }
+        let key = Key::for_release_marker(group, assignment.owner);
+        let marker = self.tables.get(MARKERS, &key)?;
+        Ok(marker.is_some_and(|marker| marker.recorded_at > start))
+    }
+
+    pub(super) fn add_segments(
+        &mut self,
+        segments: Vec<NewSegment>,
+        named_at: CommitIndex,
+    ) -> StateResult<Vec<SegmentKey>> {
+        let committed_at = self.get_index();
+        for new in &segments {
+            let descriptor = new.segment.descriptor;
+            let record = SegmentRecord::Live(LiveRecord {
+                geometry: descriptor.geometry,
+                digest_root: descriptor.digest_root,
+                data_size: new.segment.data_size,
+                committed_at,
+                name_distance: committed_at.0 - named_at.0,
+                acknowledged_slots: new.acknowledged_slots,
+            });
+            (self.tables).insert(SEGMENTS, &Key::for_segment(new.key), &record)?;
+            self.add_index_entry(new.key, IndexRecord::Live)?;
+            let summary = self.edit_summary(new.key.group);
+            summary.live_count += 1;
+            summary.live_bytes += descriptor.geometry.get_projection_size(SHORTEST_SLOT) as u64;
+            summary.last_live_at = committed_at;
+            self.state.header.segment_count += 1;
+        }
+        Ok(segments.iter().map(|new| new.key).collect())
+    }
+
+    pub(super) fn supersede_segments(&mut self, segments: &[SegmentKey]) -> StateResult<()> {
+        for &segment in segments {
+            let live = self.tables.get_live_record(segment)?;
+            let key = Key::for_segment(segment);
+            self.tables
+                .insert(SEGMENTS, &key, &SegmentRecord::Retained)?;
+            (self.tables).remove(
+                GROUP_INDEX,
+                &Key::for_index_entry(live.committed_at, segment),
+            )?;
+            let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
+            self.tables.insert(GRACE_QUEUE, &queue_key, &())?;
+            let summary = self.edit_summary(segment.group);
+            summary.live_count -= 1;
+            summary.live_bytes -= live.geometry.get_projection_size(SHORTEST_SLOT) as u64;
+            if summary.live_count == 0 {
+                summary.last_live_at = CommitIndex(0);
+            }
+            self.state.header.segment_count -= 1;
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_index_entry(
+        &mut self,
+        segment: SegmentKey,
+        record: IndexRecord,
+    ) -> StateResult<()> {
+        let index = self.get_index();
+        self.edit_summary(segment.group).last_entry_at = index;
+        (self.tables).insert(GROUP_INDEX, &Key::for_index_entry(index, segment), &record)
+    }
+
+    fn edit_summary(&mut self, group: GroupId) -> &mut GroupSummary {
+        self.changed_groups.insert(group);
+        self.state.groups.get_mut(group)
+    }
+}

@@ -1,0 +1,195 @@
+//! Multipart uploads.
+
+use super::objects::ObjectWrite;
+use super::{Batch, Request};
+use crate::error::{RequestResult, StateResult, ensure_valid};
+use crate::keys::Key;
+use crate::records::{ObjectRecord, PartRecord, SegmentKey, UploadRecord};
+use crate::tables::{NAMES, OBJECTS, PARTS, UPLOAD_QUEUE, UPLOADS};
+use crate::validation::check_range;
+use bytes::Bytes;
+use coravel_protocol::command::{ObjectName, Refusal, StoredManifest};
+use coravel_types::{HospitalId, MAX_SEGMENTS_PER_OBJECT, UploadId, VersionId};
+
+impl Batch<'_> {
+    pub(super) fn create_upload(
+        &mut self,
+        request: &Request,
+        name: &ObjectName,
+        id: UploadId,
+        created_unix_ms: u64,
+        sealed_attributes: &Bytes,
+    ) -> RequestResult<()> {
+        let bucket = self.require_bucket(request, &name.bucket)?;
+        let key = Key::for_upload(bucket, &name.key, id);
+        let is_new = self.tables.get(UPLOADS, &key)?.is_none();
+        ensure_valid!(is_new, "upload {id} already exists");
+        let upload = UploadRecord {
+            created_at: self.get_index(),
+            queued_unix_ms: self.unix_ms,
+            created_unix_ms,
+            sealed_attributes: sealed_attributes.clone(),
+            segment_count: 0,
+        };
+        self.add_name(request, bucket, &name.key)?;
+        let queue_key = build_queue_key(&key, &upload);
+        (self.tables).insert(UPLOAD_QUEUE, &queue_key, &request.hospital)?;
+        Ok(self.tables.insert(UPLOADS, &key, &upload)?)
+    }
+
+    pub(super) fn put_part(
+        &mut self,
+        request: &Request,
+        name: &ObjectName,
+        id: UploadId,
+        part_number: u16,
+        part: &StoredManifest,
+    ) -> RequestResult<()> {
+        let (upload_key, mut upload) = self.require_upload(request, name, id)?;
+        let new_segments = self.check_segments(request, part, 0)?;
+        let part_key = Key::for_part(upload.created_at, part_number);
+        let current = self.tables.get(PARTS, &part_key)?;
+        let is_overtaken = (current.as_ref()).is_some_and(|current| request.start <= current.start);
+        let replaced_segments = current.map_or(Vec::new(), |current| current.segments);
+        let segment_count =
+            upload.segment_count as usize + new_segments.len() - replaced_segments.len();
+        check_range(
+            "segment count of the upload",
+            segment_count,
+            0..=MAX_SEGMENTS_PER_OBJECT,
+        )?;
+
+        let segments = self.add_segments(new_segments, upload.created_at)?;
+        if is_overtaken {
+            return Ok(self.supersede_segments(&segments)?);
+        }
+        self.supersede_segments(&replaced_segments)?;
+        upload.segment_count = segment_count as u32;
+        self.tables.insert(UPLOADS, &upload_key, &upload)?;
+        let record = PartRecord {
+            summary: part.manifest.summary.clone(),
+            start: request.start,
+            segments,
+        };
+        Ok(self.tables.insert(PARTS, &part_key, &record)?)
+    }
+
+    /// As in S3, repeating a completion succeeds without effect while its object is current.
+    pub(super) fn complete_upload(
+        &mut self,
+        request: &Request,
+        write: &ObjectWrite,
+        id: UploadId,
+        parts: &[(u16, VersionId)],
+    ) -> RequestResult<()> {
+        let name = write.name;
+        let bucket = self.require_bucket(request, &name.bucket)?;
+        let object_key = Key::for_object(bucket, &name.key);
+        let upload_key = Key::for_upload(bucket, &name.key, id);
+        let completion = Some(hash_completion(id, parts));
+        let Some(upload) = self.tables.get(UPLOADS, &upload_key)? else {
+            return match self.tables.get(OBJECTS, &object_key)? {
+                Some(current) if current.completion == completion => Ok(()),
+                _ => Err(Refusal::NoSuchUpload.into()),
+            };
+        };
+        let mut segments = self.check_parts(&upload, parts, write.object)?;
+        let change = self.check_key_change(request, bucket, &name.key, *write.precondition)?;
+        let new_segments = self.check_segments(request, write.object, segments.len())?;
+
+        for &(part_number, _) in parts {
+            (self.tables).remove(PARTS, &Key::for_part(upload.created_at, part_number))?;
+        }
+        self.remove_upload(&upload_key, &upload)?;
+        segments.extend(self.add_segments(new_segments, upload.created_at)?);
+        let record = ObjectRecord {
+            completion,
+            ..write.build_record(change.order, upload.created_at, segments)
+        };
+        Ok(self.store_object(request, &object_key, change, record)?)
+    }
+
+    /// Returns the segments of `parts`, with which the manifest of `object` must begin.
+    fn check_parts(
+        &self,
+        upload: &UploadRecord,
+        parts: &[(u16, VersionId)],
+        object: &StoredManifest,
+    ) -> RequestResult<Vec<SegmentKey>> {
+        let mut segments = Vec::new();
+        for &(part_number, version) in parts {
+            let part = (self.tables)
+                .get(PARTS, &Key::for_part(upload.created_at, part_number))?
+                .filter(|part| part.summary.version == version)
+                .ok_or(Refusal::InvalidPart { part_number })?;
+            segments.extend(part.segments);
+        }
+        let expected_segments = self.tables.load_manifest_segments(&segments)?;
+        ensure_valid!(
+            object.manifest.segments.starts_with(&expected_segments),
+            "the manifest does not begin with the {} segments of its parts",
+            segments.len()
+        );
+        Ok(segments)
+    }
+
+    pub(super) fn abort_upload(
+        &mut self,
+        request: &Request,
+        name: &ObjectName,
+        id: UploadId,
+    ) -> RequestResult<()> {
+        let (key, upload) = self.require_upload(request, name, id)?;
+        Ok(self.discard_upload(request.hospital, &key, &upload)?)
+    }
+
+    pub(super) fn discard_upload(
+        &mut self,
+        hospital: HospitalId,
+        key: &Key,
+        upload: &UploadRecord,
+    ) -> StateResult<()> {
+        (self.tables).remove(NAMES, &Key::for_name(hospital, upload.created_at))?;
+        self.remove_upload(key, upload)
+    }
+
+    /// Removes the upload, and supersedes the segments of the parts that it still has.
+    fn remove_upload(&mut self, key: &Key, upload: &UploadRecord) -> StateResult<()> {
+        let prefix = Key::from_integer(upload.created_at.0);
+        for (part_key, part) in self.tables.list_rows(PARTS, &prefix, usize::MAX)? {
+            self.supersede_segments(&part.segments)?;
+            self.tables.remove(PARTS, &part_key)?;
+        }
+        (self.tables).remove(UPLOAD_QUEUE, &build_queue_key(key, upload))?;
+        self.tables.remove(UPLOADS, key)
+    }
+
+    fn require_upload(
+        &self,
+        request: &Request,
+        name: &ObjectName,
+        id: UploadId,
+    ) -> RequestResult<(Key, UploadRecord)> {
+        let key = Key::for_upload(self.require_bucket(request, &name.bucket)?, &name.key, id);
+        let upload = self
+            .tables
+            .get(UPLOADS, &key)?
+            .ok_or(Refusal::NoSuchUpload)?;
+        Ok((key, upload))
+    }
+}
+
+fn build_queue_key(key: &Key, upload: &UploadRecord) -> Key {
+    Key::from_integer(upload.queued_unix_ms).add_bytes(key.as_bytes())
+}
+
+fn hash_completion(id: UploadId, parts: &[(u16, VersionId)]) -> [u8; 16] {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&id.0);
+    for (part_number, version) in parts {
+        hasher.update(&part_number.to_be_bytes()).update(&version.0);
+    }
+    let mut hash = [0; 16];
+    hasher.finalize_xof().fill(&mut hash);
+    hash
+}

@@ -1,0 +1,186 @@
+//! Table keys, whose byte order equals the order of their fields.
+
+use crate::records::{BucketNumber, LeaseNumber, SegmentKey};
+use coravel_protocol::command::SettingName;
+use coravel_types::{CommitIndex, GroupId, HospitalId, NodeId, UploadId};
+
+/// Greater than the first byte of every field but raw bytes.
+const PREFIX_END: u8 = 0xff;
+
+/// The first field of a key of the markers table.
+#[derive(Clone, Copy)]
+enum MarkerKind {
+    DeletedObject = 0,
+    DeletedBucket = 1,
+    ReleasedOwner = 2,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Key(Vec<u8>);
+
+impl Key {
+    pub fn from_integer(value: impl Into<u64>) -> Self {
+        Self(Vec::with_capacity(32)).add_integer(value)
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self(bytes.to_vec())
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Appends the number of significant bytes of `value`, then those bytes, big-endian.
+    pub fn add_integer(mut self, value: impl Into<u64>) -> Self {
+        let value = value.into();
+        let significant = &value.to_be_bytes()[value.leading_zeros() as usize / 8..];
+        self.0.push(significant.len() as u8);
+        self.add_bytes(significant)
+    }
+
+    /// Appends each byte plus one, which leaves 0 as a terminator. UTF-8 has no byte above 0xf4.
+    pub fn add_text_prefix(mut self, text: &str) -> Self {
+        self.0.extend(text.bytes().map(|byte| byte + 1));
+        self
+    }
+
+    pub fn add_text(self, text: &str) -> Self {
+        self.add_text_prefix(text).add_bytes(&[0])
+    }
+
+    pub fn add_bytes(mut self, bytes: &[u8]) -> Self {
+        self.0.extend_from_slice(bytes);
+        self
+    }
+
+    /// Returns a bound above every key that continues this one with integers or text.
+    pub fn to_prefix_end(&self) -> Self {
+        self.clone().add_bytes(&[PREFIX_END])
+    }
+
+    pub fn for_bucket(hospital: HospitalId, bucket: &str) -> Self {
+        Self::from_integer(hospital.0).add_text(bucket)
+    }
+
+    pub fn for_object(bucket: BucketNumber, key: &str) -> Self {
+        Self::from_integer(bucket.0).add_text(key)
+    }
+
+    pub fn for_upload(bucket: BucketNumber, key: &str, upload: UploadId) -> Self {
+        Self::for_object(bucket, key).add_bytes(&upload.0)
+    }
+
+    pub fn for_part(upload_created_at: CommitIndex, part_number: u16) -> Self {
+        Self::from_integer(upload_created_at.0).add_integer(part_number)
+    }
+
+    pub fn for_name(hospital: HospitalId, named_at: CommitIndex) -> Self {
+        Self::from_integer(hospital.0).add_integer(named_at.0)
+    }
+
+    /// No bucket has an empty name, so that name stands for the whole hospital.
+    pub fn for_setting(hospital: HospitalId, name: &SettingName) -> Self {
+        Self::for_bucket(hospital, name.bucket.as_deref().unwrap_or("")).add_text(&name.name)
+    }
+
+    pub fn for_segment(segment: SegmentKey) -> Self {
+        Self::from_integer(segment.lease.0)
+            .add_integer(segment.counter)
+            .add_integer(segment.group.0)
+    }
+
+    pub fn for_index_entry(index: CommitIndex, segment: SegmentKey) -> Self {
+        Self::from_integer(segment.group.0)
+            .add_integer(index.0)
+            .add_integer(segment.lease.0)
+            .add_integer(segment.counter)
+    }
+
+    pub fn for_object_marker(bucket: BucketNumber, key: &str) -> Self {
+        Self::from_integer(MarkerKind::DeletedObject as u8)
+            .add_integer(bucket.0)
+            .add_text(key)
+    }
+
+    pub fn for_bucket_marker(hospital: HospitalId, bucket: &str) -> Self {
+        Self::from_integer(MarkerKind::DeletedBucket as u8)
+            .add_integer(hospital.0)
+            .add_text(bucket)
+    }
+
+    pub fn for_release_marker(group: GroupId, node: NodeId) -> Self {
+        Self::from_integer(MarkerKind::ReleasedOwner as u8)
+            .add_integer(group.0)
+            .add_integer(node.operator.0)
+            .add_integer(node.index)
+    }
+}
+
+/// Reads a key's fields in order. Each method returns `None` if the key is malformed.
+pub(crate) struct KeyReader<'a>(pub &'a [u8]);
+
+impl KeyReader<'_> {
+    pub fn read_integer<T: TryFrom<u64>>(&mut self) -> Option<T> {
+        let (&size, rest) = self.0.split_first()?;
+        let (bytes, rest) = rest.split_at_checked(size.into())?;
+        self.0 = rest;
+        let value = (bytes.iter()).fold(0, |value, &byte| value << 8 | u64::from(byte));
+        value.try_into().ok()
+    }
+
+    pub fn read_text(&mut self) -> Option<String> {
+        let size = self.0.iter().position(|&byte| byte == 0)?;
+        let bytes = self.0[..size].iter().map(|byte| byte - 1).collect();
+        self.0 = &self.0[size + 1..];
+        String::from_utf8(bytes).ok()
+    }
+
+    /// Reads the leading integer and returns the text after it.
+    pub fn read_name(&mut self) -> Option<String> {
+        self.read_integer::<u64>()?;
+        self.read_text()
+    }
+
+    pub fn read_segment(&mut self) -> Option<SegmentKey> {
+        Some(SegmentKey {
+            lease: LeaseNumber(self.read_integer()?),
+            counter: self.read_integer()?,
+            group: GroupId(self.read_integer()?),
+        })
+    }
+
+    pub fn read_index_entry(&mut self) -> Option<(CommitIndex, SegmentKey)> {
+        let group = GroupId(self.read_integer()?);
+        let index = CommitIndex(self.read_integer()?);
+        let segment = SegmentKey {
+            lease: LeaseNumber(self.read_integer()?),
+            counter: self.read_integer()?,
+            group,
+        };
+        Some((index, segment))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn keys_sort_like_their_fields_and_decode(
+            shifts in (0..64u32, 0..64u32),
+            integers: (u64, u64),
+            texts in ("[\\x00a\\u{10ffff}]{0,4}", "[\\x00a\\u{10ffff}]{0,4}"),
+        ) {
+            let left = (integers.0 >> shifts.0, texts.0);
+            for right in [(integers.1 >> shifts.1, texts.1.clone()), (left.0, texts.1)] {
+                let encode = |fields: &(u64, String)| Key::from_integer(fields.0).add_text(&fields.1);
+                let key = encode(&right);
+                assert_eq!(encode(&left).cmp(&key), left.cmp(&right));
+                let mut reader = KeyReader(key.as_bytes());
+                assert_eq!(reader.read_integer().zip(reader.read_text()), Some(right));
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The catalog's deterministic state machine, placement and cluster monitor.
+//!
+//! The crate has no socket, no consensus and no clock: time enters as a field of a [`LogCommand`]
+//! or as an argument of a [`Monitor`] method. `docs/catalog-format.md` describes the stored format.
+
+mod apply;
+mod error;
+mod group_summary;
+mod keys;
+mod log_command;
+mod machine;
+mod map_store;
+mod monitor;
+mod placement;
+mod query;
+mod records;
+mod snapshot;
+mod tables;
+mod validation;
+
+pub use error::StateError;
+pub use log_command::{InternalCommand, LogCommand, Release};
+pub use machine::{Durability, FORMAT_VERSION, StateMachine};
+pub use monitor::{Monitor, MonitorConfig, ReportStreamId};
+pub use snapshot::Snapshot;
+pub use validation::validate_command;

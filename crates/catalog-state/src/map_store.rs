@@ -1,0 +1,43 @@
+//! Stores the cluster map as a bounded chain of deltas, and derives facts from it.
+
+use crate::error::StateResult;
+use crate::keys::Key;
+use crate::tables::{MAP_DELTAS, ReadTables, WriteTables};
+use coravel_types::{ClusterMap, Identity, OperatorId, Slot};
+
+/// A chain of this length is replaced by one delta from the empty map.
+const MAX_DELTA_COUNT: usize = 64;
+
+pub(crate) fn load_map(tables: &ReadTables) -> StateResult<ClusterMap> {
+    let mut map = ClusterMap::default();
+    for (_, delta) in tables.list_all_rows(MAP_DELTAS)? {
+        (map.apply_delta(delta)).map_err(|error| MAP_DELTAS.build_corruption_error(error))?;
+    }
+    Ok(map)
+}
+
+pub(crate) fn store_map(
+    tables: &mut WriteTables,
+    older: &ClusterMap,
+    newer: &ClusterMap,
+) -> StateResult<()> {
+    let stored_deltas = tables.list_all_rows(MAP_DELTAS.with_value_type::<()>())?;
+    let (sequence, delta) = if stored_deltas.len() < MAX_DELTA_COUNT {
+        (stored_deltas.len() as u64, older.compute_delta(newer))
+    } else {
+        tables.remove_rows(MAP_DELTAS, &Key::default())?;
+        (0, ClusterMap::default().compute_delta(newer))
+    };
+    tables.insert(MAP_DELTAS, &Key::from_integer(sequence), &delta)
+}
+
+/// Returns the slot that `operator` holds at present.
+pub(crate) fn find_held_slot(map: &ClusterMap, operator: OperatorId) -> Option<Slot> {
+    let holders = &map.membership.slot_operators;
+    (Slot::ALL.into_iter()).find(|slot| holders[slot.to_index()] == Some(operator))
+}
+
+pub(crate) fn is_revoked(map: &ClusterMap, identity: Identity) -> bool {
+    let mut revocations = map.membership.revocations.iter();
+    revocations.any(|revocation| revocation.covers_identity(identity))
+}

@@ -1,0 +1,122 @@
+//! Answers queries from one view.
+
+mod group_index;
+mod listing;
+mod lookup;
+mod segments;
+
+use crate::error::RequestResult;
+use crate::keys::Key;
+use crate::machine::View;
+use crate::records::BucketRecord;
+use crate::tables::{BUCKETS, OBJECTS, SETTINGS};
+use crate::validation::{check_not_revoked, require_gateway, require_node, validate_setting_name};
+use bytes::Bytes;
+use coravel_protocol::command::{Refusal, SettingName};
+use coravel_protocol::query::*;
+use coravel_types::{HospitalId, Identity};
+
+/// Encodes `response`, whose type `query` selects.
+fn encode_response<Q: TypedQuery>(_query: &Q, response: Q::Response) -> Bytes {
+    Q::encode_response(&response)
+}
+
+impl View {
+    pub fn run_query(&self, caller: Identity, query: &Query) -> RequestResult<Bytes> {
+        check_not_revoked(&self.state.map, caller)?;
+        let get_hospital = || require_gateway(caller).map(|gateway| gateway.hospital);
+        Ok(match query {
+            Query::GetPosition(query) => {
+                let position = self.state.header.get_position();
+                let map_version = self.state.map.version;
+                encode_response(
+                    query,
+                    PositionResponse {
+                        position,
+                        map_version,
+                    },
+                )
+            }
+            Query::ListBuckets(query) => {
+                encode_response(query, self.list_buckets(get_hospital()?)?)
+            }
+            Query::GetBucket(query) => {
+                let record = self.tables.require_bucket(get_hospital()?, &query.bucket)?;
+                encode_response(query, build_bucket_entry(query.bucket.clone(), record))
+            }
+            Query::LookupObject(query) => {
+                encode_response(query, self.lookup_object(get_hospital()?, query)?)
+            }
+            Query::ListObjects(query) => {
+                encode_response(query, self.list_objects(get_hospital()?, query)?)
+            }
+            Query::ListUploads(query) => {
+                encode_response(query, self.list_uploads(get_hospital()?, query)?)
+            }
+            Query::ListParts(query) => {
+                encode_response(query, self.list_parts(get_hospital()?, query)?)
+            }
+            Query::GetSetting(query) => {
+                encode_response(query, self.get_setting(get_hospital()?, &query.name)?)
+            }
+            Query::SampleSegments(query) => {
+                encode_response(query, self.sample_segments(get_hospital()?, query)?)
+            }
+            Query::ListGroupChanges(query) => {
+                require_node(caller)?;
+                encode_response(query, self.list_group_changes(query)?)
+            }
+            Query::GetVerdicts(query) => {
+                encode_response(query, self.get_verdicts(caller, &query.segments)?)
+            }
+        })
+    }
+
+    fn list_buckets(&self, hospital: HospitalId) -> RequestResult<Vec<BucketEntry>> {
+        let rows = (self.tables).list_rows(BUCKETS, &Key::from_integer(hospital.0), usize::MAX)?;
+        let entries = rows.into_iter().map(|(key, record)| {
+            let bucket = BUCKETS.decode_key(&key, |key| key.read_name())?;
+            Ok(build_bucket_entry(bucket, record))
+        });
+        entries.collect()
+    }
+
+    fn lookup_object(
+        &self,
+        hospital: HospitalId,
+        query: &LookupObject,
+    ) -> RequestResult<LookupResponse> {
+        let bucket = self.tables.require_bucket(hospital, &query.name.bucket)?;
+        let key = Key::for_object(bucket.number, &query.name.key);
+        let record = self.tables.get(OBJECTS, &key)?.ok_or(Refusal::NoSuchKey)?;
+        let manifest = (query.cached_version != Some(record.summary.version))
+            .then(|| self.tables.load_manifest(record.summary, &record.segments))
+            .transpose()?;
+        Ok(LookupResponse {
+            manifest,
+            sealed_tags: record.sealed_tags,
+            map_version: self.state.map.version,
+        })
+    }
+
+    fn get_setting(
+        &self,
+        hospital: HospitalId,
+        name: &SettingName,
+    ) -> RequestResult<Option<Setting>> {
+        validate_setting_name(name)?;
+        if let Some(bucket) = &name.bucket {
+            self.tables.require_bucket(hospital, bucket)?;
+        }
+        Ok(self
+            .tables
+            .get(SETTINGS, &Key::for_setting(hospital, name))?)
+    }
+}
+
+fn build_bucket_entry(bucket: String, record: BucketRecord) -> BucketEntry {
+    BucketEntry {
+        bucket,
+        created_unix_ms: record.created_unix_ms,
+    }
+}

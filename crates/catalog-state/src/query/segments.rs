@@ -1,0 +1,141 @@
+//! Verdicts (I13), audit samples, and the way from a segment to its object's name.
+
+use super::lookup::LeaseCache;
+use crate::error::{RequestResult, StateResult};
+use crate::keys::Key;
+use crate::machine::View;
+use crate::records::{LiveRecord, SegmentKey, SegmentRecord};
+use crate::tables::{BUCKETS, NAMES, OBJECTS, OPEN_LEASES, SEGMENTS};
+use crate::validation::{build_denial, check_range, require_gateway};
+use coravel_protocol::query::{LiveSegment, SampleSegments, Verdict};
+use coravel_protocol::status::AffectedObject;
+use coravel_types::{CommitIndex, HospitalId, Identity, SegmentId};
+use std::collections::BTreeMap;
+
+const MAX_VERDICT_COUNT: usize = 65_536;
+/// A larger `max_count` is reduced to this.
+const MAX_SAMPLE_COUNT: u16 = 1024;
+/// A draw chooses among this many names after a random commit index, so that the first name after
+/// a long gap in the indexes is not chosen much more often than the others.
+const SAMPLE_WINDOW_SIZE: usize = 16;
+
+impl View {
+    pub(super) fn get_verdicts(
+        &self,
+        caller: Identity,
+        segments: &[SegmentId],
+    ) -> RequestResult<Vec<Verdict>> {
+        check_range("segment count", segments.len(), 0..=MAX_VERDICT_COUNT)?;
+        if !matches!(caller, Identity::Node(_)) {
+            let hospital = require_gateway(caller)?.hospital;
+            if let Some(id) = segments.iter().find(|id| id.hospital != hospital) {
+                let reason = format!("segment {id} does not belong to hospital {hospital}");
+                return Err(build_denial(reason).into());
+            }
+        }
+        segments
+            .iter()
+            .map(|&id| Ok(self.get_verdict(id)?))
+            .collect()
+    }
+
+    fn get_verdict(&self, id: SegmentId) -> StateResult<Verdict> {
+        let Some(key) = self.tables.find_segment_key(id)? else {
+            return Ok(Verdict::Unknown);
+        };
+        let lease_key = Key::from_integer(key.lease.0);
+        Ok(match self.tables.get(SEGMENTS, &Key::for_segment(key))? {
+            Some(SegmentRecord::Live(record)) => Verdict::Live(record.to_live_segment(id)),
+            Some(SegmentRecord::Retained) => Verdict::Retained,
+            Some(SegmentRecord::Dead) => Verdict::Dead,
+            None if key.lease.0 < self.state.header.incarnation_started_at.0 => Verdict::Unknown,
+            None if self.tables.get(OPEN_LEASES, &lease_key)?.is_some() => Verdict::Retained,
+            None => Verdict::Dead,
+        })
+    }
+
+    pub fn find_live_record(&self, id: SegmentId) -> StateResult<Option<LiveRecord>> {
+        let Some(key) = self.tables.find_segment_key(id)? else {
+            return Ok(None);
+        };
+        Ok(match self.tables.get(SEGMENTS, &Key::for_segment(key))? {
+            Some(SegmentRecord::Live(record)) => Some(record),
+            _ => None,
+        })
+    }
+
+    /// Returns the object or upload that a live segment belongs to.
+    pub fn find_object_name(&self, id: SegmentId) -> StateResult<Option<AffectedObject>> {
+        let Some(record) = self.find_live_record(id)? else {
+            return Ok(None);
+        };
+        let hospital = id.hospital;
+        let named_at = CommitIndex(record.committed_at.0 - record.name_distance);
+        let name = (self.tables).get_required(NAMES, &Key::for_name(hospital, named_at))?;
+        let buckets =
+            (self.tables).list_rows(BUCKETS, &Key::from_integer(hospital.0), usize::MAX)?;
+        let (bucket_key, _) = (buckets.iter())
+            .find(|(_, bucket)| bucket.number == name.bucket)
+            .ok_or_else(|| NAMES.build_corruption_error("a name refers to an absent bucket"))?;
+        Ok(Some(AffectedObject {
+            hospital,
+            bucket: BUCKETS.decode_key(bucket_key, |key| key.read_name())?,
+            key: name.key,
+        }))
+    }
+
+    pub(super) fn sample_segments(
+        &self,
+        hospital: HospitalId,
+        query: &SampleSegments,
+    ) -> StateResult<Vec<LiveSegment>> {
+        let mut hasher = blake3::Hasher::new();
+        let mut output = hasher.update(&query.seed.to_be_bytes()).finalize_xof();
+        let mut draw_below = |bound: u64| {
+            let mut bytes = [0; 8];
+            output.fill(&mut bytes);
+            u64::from_be_bytes(bytes) % bound.max(1)
+        };
+        let max_count = usize::from(query.max_count.min(MAX_SAMPLE_COUNT));
+        let mut samples = BTreeMap::new();
+        let mut cache = LeaseCache::default();
+        // Some draws repeat a segment or meet an unfinished upload.
+        for _ in 0..4 * max_count {
+            if let Some(key) = self.draw_segment(hospital, &mut draw_below)? {
+                let id = self.tables.get_segment_id(key, &mut cache)?;
+                samples.insert(id, self.tables.get_live_record(key)?.to_live_segment(id));
+            }
+            if samples.len() == max_count {
+                break;
+            }
+        }
+        Ok(samples.into_values().collect())
+    }
+
+    fn draw_segment(
+        &self,
+        hospital: HospitalId,
+        draw_below: &mut impl FnMut(u64) -> u64,
+    ) -> StateResult<Option<SegmentKey>> {
+        let prefix = Key::from_integer(hospital.0);
+        let start = Key::for_name(
+            hospital,
+            CommitIndex(draw_below(self.state.header.index.0 + 1)),
+        );
+        let later_names = self
+            .tables
+            .scan_range(NAMES, &start, &prefix.to_prefix_end())?;
+        let names = later_names.chain(self.tables.scan_range(NAMES, &prefix, &start)?);
+        let window: Vec<_> = names.take(SAMPLE_WINDOW_SIZE).collect::<StateResult<_>>()?;
+        let Some((_, name)) = window.get(draw_below(window.len() as u64) as usize) else {
+            return Ok(None);
+        };
+        let object = self
+            .tables
+            .get(OBJECTS, &Key::for_object(name.bucket, &name.key))?;
+        let segments = object.map_or(Vec::new(), |object| object.segments);
+        Ok(segments
+            .get(draw_below(segments.len() as u64) as usize)
+            .copied())
+    }
+}

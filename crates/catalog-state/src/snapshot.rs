@@ -1,0 +1,192 @@
+//! Streaming export and import of every table.
+//!
+//! A snapshot is `MAGIC`, the format version and frames. A frame is a table index, a payload size,
+//! the payload and the BLAKE3 hash of the stream up to there, earlier hashes excluded. A payload is
+//! rows in key order, each a size-prefixed key and value. Integers are little-endian `u32`s.
+
+use crate::error::{StateError, StateResult};
+use crate::machine::{Durability, FORMAT_VERSION, View, begin_transaction};
+use crate::tables::{TABLE_NAMES, get_definition};
+use coravel_protocol::command::CatalogPosition;
+use redb::{Database, ReadableTable};
+use std::io::{Read, Write};
+use std::ops::Bound;
+use std::sync::Arc;
+
+const MAGIC: [u8; 16] = *b"coravel catalog\n";
+/// The table index of the last frame, which is empty.
+const END_TABLE_INDEX: u32 = u32::MAX;
+/// A frame ends after the row that reaches this size.
+const TARGET_FRAME_SIZE: usize = 1 << 20;
+/// Exceeds `TARGET_FRAME_SIZE` plus the largest row, which is a whole cluster map.
+const MAX_FRAME_SIZE: u32 = 256 << 20;
+/// Bounds the memory of an import's transaction.
+const FRAMES_PER_TRANSACTION: usize = 256;
+
+/// One state of the state machine. Later batches and imports do not affect it.
+#[derive(Clone)]
+pub struct Snapshot {
+    view: Arc<View>,
+    raft_metadata: Option<Vec<u8>>,
+}
+
+impl Snapshot {
+    pub(crate) fn new(view: Arc<View>) -> StateResult<Self> {
+        let raft_metadata = view.get_raft_metadata()?;
+        Ok(Self {
+            view,
+            raft_metadata,
+        })
+    }
+
+    pub fn get_raft_metadata(&self) -> Option<&[u8]> {
+        self.raft_metadata.as_deref()
+    }
+
+    pub fn get_position(&self) -> CatalogPosition {
+        self.view.state.header.get_position()
+    }
+
+    /// Writes the snapshot. Equal states give equal bytes.
+    pub fn export(&self, writer: impl Write) -> Result<(), StateError> {
+        let mut stream = HashedStream::new(writer);
+        stream.write_bytes(&MAGIC)?;
+        stream.write_bytes(&FORMAT_VERSION.to_le_bytes())?;
+        let mut payload = Vec::new();
+        for (table_index, table) in (0..).zip(&self.view.tables.0) {
+            for row in table.iter()? {
+                let (key, value) = row?;
+                for field in [key.value(), value.value()] {
+                    payload.extend_from_slice(&(field.len() as u32).to_le_bytes());
+                    payload.extend_from_slice(field);
+                }
+                if payload.len() >= TARGET_FRAME_SIZE {
+                    stream.write_frame(table_index, &mut payload)?;
+                }
+            }
+            if !payload.is_empty() {
+                stream.write_frame(table_index, &mut payload)?;
+            }
+        }
+        stream.write_frame(END_TABLE_INDEX, &mut payload)?;
+        Ok(stream.stream.flush()?)
+    }
+}
+
+/// Fills an empty database. Reads nothing after the last frame.
+pub(crate) fn import_tables(database: &Database, reader: impl Read) -> StateResult<()> {
+    let mut stream = HashedStream::new(reader);
+    if stream.read_array()? != MAGIC {
+        return Err(build_snapshot_error("the magic number is wrong"));
+    }
+    match u32::from_le_bytes(stream.read_array()?) {
+        FORMAT_VERSION => {}
+        version => return Err(StateError::FormatVersion(version)),
+    }
+    let mut payload = Vec::new();
+    loop {
+        let transaction = begin_transaction(database, Durability::Immediate)?;
+        for _ in 0..FRAMES_PER_TRANSACTION {
+            let table_index = stream.read_frame(&mut payload)?;
+            if table_index == END_TABLE_INDEX {
+                return Ok(transaction.commit()?);
+            }
+            let name = TABLE_NAMES.get(table_index as usize).ok_or_else(|| {
+                build_snapshot_error(format!("table index {table_index} is unknown"))
+            })?;
+            let mut table = transaction.open_table(get_definition(name))?;
+            let mut cursor = table.upper_bound_mut(Bound::<&[u8]>::Unbounded)?;
+            let mut rows = payload.as_slice();
+            while !rows.is_empty() {
+                cursor.insert_before(take_field(&mut rows)?, take_field(&mut rows)?)?;
+            }
+            cursor.close()?;
+        }
+        transaction.commit()?;
+    }
+}
+
+fn take_field<'a>(rows: &mut &'a [u8]) -> StateResult<&'a [u8]> {
+    let (field, rest) = (rows.split_first_chunk())
+        .and_then(|(size, rest)| rest.split_at_checked(u32::from_le_bytes(*size) as usize))
+        .ok_or_else(|| build_snapshot_error("a row exceeds its frame"))?;
+    *rows = rest;
+    Ok(field)
+}
+
+fn build_snapshot_error(reason: impl Into<String>) -> StateError {
+    StateError::InvalidSnapshot {
+        reason: reason.into(),
+    }
+}
+
+struct HashedStream<S> {
+    stream: S,
+    hasher: blake3::Hasher,
+}
+
+impl<S> HashedStream<S> {
+    fn new(stream: S) -> Self {
+        Self {
+            stream,
+            hasher: blake3::Hasher::new(),
+        }
+    }
+}
+
+impl<W: Write> HashedStream<W> {
+    fn write_bytes(&mut self, bytes: &[u8]) -> StateResult<()> {
+        self.hasher.update(bytes);
+        Ok(self.stream.write_all(bytes)?)
+    }
+
+    /// Writes and clears `payload`.
+    fn write_frame(&mut self, table_index: u32, payload: &mut Vec<u8>) -> StateResult<()> {
+        self.write_bytes(&table_index.to_le_bytes())?;
+        self.write_bytes(&(payload.len() as u32).to_le_bytes())?;
+        self.write_bytes(payload)?;
+        payload.clear();
+        Ok(self.stream.write_all(self.hasher.finalize().as_bytes())?)
+    }
+}
+
+impl<R: Read> HashedStream<R> {
+    fn read_array<const SIZE: usize>(&mut self) -> StateResult<[u8; SIZE]> {
+        let mut bytes = [0; SIZE];
+        self.read_unhashed(&mut bytes)?;
+        self.hasher.update(&bytes);
+        Ok(bytes)
+    }
+
+    fn read_unhashed(&mut self, bytes: &mut [u8]) -> StateResult<()> {
+        self.stream
+            .read_exact(bytes)
+            .map_err(|error| match error.kind() {
+                std::io::ErrorKind::UnexpectedEof => {
+                    build_snapshot_error(format!("it is truncated: {error}"))
+                }
+                _ => error.into(),
+            })
+    }
+
+    /// Reads a verified payload and returns its table index.
+    fn read_frame(&mut self, payload: &mut Vec<u8>) -> StateResult<u32> {
+        let offset = self.hasher.count();
+        let table_index = u32::from_le_bytes(self.read_array()?);
+        let size = u32::from_le_bytes(self.read_array()?);
+        if size > MAX_FRAME_SIZE {
+            let reason = format!("frame size must be at most {MAX_FRAME_SIZE}, got {size}");
+            return Err(build_snapshot_error(reason));
+        }
+        payload.resize(size as usize, 0);
+        self.read_unhashed(payload)?;
+        self.hasher.update(payload);
+        let mut hash = [0; blake3::OUT_LEN];
+        self.read_unhashed(&mut hash)?;
+        if self.hasher.finalize() != hash {
+            let reason = format!("the frame after {offset} bytes of data has a wrong checksum");
+            return Err(build_snapshot_error(reason));
+        }
+        Ok(table_index)
+    }
+}

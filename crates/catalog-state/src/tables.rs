@@ -1,0 +1,212 @@
+//! The database's tables, with typed access for both kinds of transaction.
+
+use crate::error::{StateError, StateResult};
+use crate::group_summary::GroupSummary;
+use crate::keys::{Key, KeyReader};
+use crate::records::*;
+use coravel_protocol::catalog::CommandOutcome;
+use coravel_protocol::query::Setting;
+use coravel_types::{CommitIndex, HospitalId, MapDelta};
+use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
+use serde::{Serialize, de::DeserializeOwned};
+use std::marker::PhantomData;
+
+pub(crate) type RawBytes = &'static [u8];
+
+/// A table whose values are postcard encodings of `V`.
+pub(crate) struct Table<V> {
+    index: usize,
+    value_type: PhantomData<fn() -> V>,
+}
+
+impl<V> Clone for Table<V> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<V> Copy for Table<V> {}
+
+impl<V> Table<V> {
+    const fn new(index: usize) -> Self {
+        Self {
+            index,
+            value_type: PhantomData,
+        }
+    }
+
+    /// Returns the same table with values decoded as `U`, such as the first field of `V`.
+    pub const fn with_value_type<U>(self) -> Table<U> {
+        Table::new(self.index)
+    }
+
+    pub fn build_corruption_error(self, reason: impl ToString) -> StateError {
+        StateError::Corrupt {
+            table: TABLE_NAMES[self.index],
+            reason: reason.to_string(),
+        }
+    }
+
+    pub fn decode_key<T>(
+        self,
+        key: &Key,
+        read_fields: impl FnOnce(&mut KeyReader) -> Option<T>,
+    ) -> StateResult<T> {
+        read_fields(&mut KeyReader(key.as_bytes()))
+            .ok_or_else(|| self.build_corruption_error("a key is malformed"))
+    }
+}
+
+impl<V: DeserializeOwned> Table<V> {
+    fn decode_value(self, bytes: &[u8]) -> StateResult<V> {
+        postcard::from_bytes(bytes).map_err(|error| self.build_corruption_error(error))
+    }
+}
+
+macro_rules! define_tables {
+    ($($(#[$documentation:meta])* $index:literal $name:ident: $value:ty;)*) => {
+        $($(#[$documentation])* pub(crate) const $name: Table<$value> = Table::new($index);)*
+        /// In table order, which is part of the snapshot format.
+        pub(crate) const TABLE_NAMES: &[&str] = &[$(stringify!($name)),*];
+    };
+}
+
+define_tables! {
+    /// The format version, the `Header` and the Raft metadata.
+    0 META: ();
+    /// Sequence number. The first delta applies to the empty map.
+    1 MAP_DELTAS: MapDelta;
+    /// Group.
+    2 GROUP_SUMMARIES: GroupSummary;
+    /// Lease ID.
+    3 LEASE_NUMBERS: LeaseNumber;
+    /// Lease number.
+    4 LEASES: LeaseRecord;
+    /// Lease number.
+    5 OPEN_LEASES: OpenLease;
+    /// Lease number, sequence.
+    6 OUTCOMES: CommandOutcome;
+    /// Hospital, bucket name.
+    7 BUCKETS: BucketRecord;
+    /// Hospital, bucket name, setting name.
+    8 SETTINGS: Setting;
+    /// Bucket number, key.
+    9 OBJECTS: ObjectRecord;
+    /// Bucket number, key, upload ID.
+    10 UPLOADS: UploadRecord;
+    /// The upload's `created_at`, part number.
+    11 PARTS: PartRecord;
+    /// Hospital, index of the `PutObject` or `CreateUpload`.
+    12 NAMES: NameRecord;
+    /// Lease number, counter, group.
+    13 SEGMENTS: SegmentRecord;
+    /// Group, commit index, lease number, counter.
+    14 GROUP_INDEX: IndexRecord;
+    /// Kind, then the deleted object, deleted bucket or released owner.
+    15 MARKERS: MarkerRecord;
+    /// Time, key in `SEGMENTS`.
+    16 GRACE_QUEUE: ();
+    /// Time, key in `SEGMENTS`. The value is the index of the segment's dead entry.
+    17 DEAD_QUEUE: CommitIndex;
+    /// Time, key in `MARKERS`. The value is the marker's `recorded_at`.
+    18 MARKER_QUEUE: CommitIndex;
+    /// Time, key in `UPLOADS`.
+    19 UPLOAD_QUEUE: HospitalId;
+}
+
+pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {
+    TableDefinition::new(name)
+}
+
+/// Every table, opened in one transaction.
+pub(crate) struct Tables<T>(pub Vec<T>);
+pub(crate) type ReadTables = Tables<redb::ReadOnlyTable<RawBytes, RawBytes>>;
+pub(crate) type WriteTables<'a> = Tables<redb::Table<'a, RawBytes, RawBytes>>;
+
+/// A table of either kind of transaction.
+pub(crate) trait RawTable: ReadableTable<RawBytes, RawBytes> {}
+impl<T: ReadableTable<RawBytes, RawBytes>> RawTable for T {}
+
+impl ReadTables {
+    pub fn open_for_reading(transaction: &ReadTransaction) -> StateResult<Self> {
+        let tables = (TABLE_NAMES.iter()).map(|name| transaction.open_table(get_definition(name)));
+        Ok(Self(tables.collect::<Result<_, _>>()?))
+    }
+}
+
+impl<T: RawTable> Tables<T> {
+    pub fn get<V: DeserializeOwned>(&self, table: Table<V>, key: &Key) -> StateResult<Option<V>> {
+        let value = self.0[table.index].get(key.as_bytes())?;
+        (value.map(|value| table.decode_value(value.value()))).transpose()
+    }
+
+    /// Returns a row that another row refers to.
+    pub fn get_required<V: DeserializeOwned>(&self, table: Table<V>, key: &Key) -> StateResult<V> {
+        self.get(table, key)?
+            .ok_or_else(|| table.build_corruption_error("a referenced row is absent"))
+    }
+
+    /// Yields the rows from `start` inclusive to `end` exclusive.
+    pub fn scan_range<'a, V: DeserializeOwned>(
+        &'a self,
+        table: Table<V>,
+        start: &Key,
+        end: &Key,
+    ) -> StateResult<impl Iterator<Item = StateResult<(Key, V)>> + use<'a, T, V>> {
+        let rows = self.0[table.index].range(start.min(end).as_bytes()..end.as_bytes())?;
+        Ok(rows.map(move |row| {
+            let (key, value) = row?;
+            let value = table.decode_value(value.value())?;
+            Ok((Key::from_bytes(key.value()), value))
+        }))
+    }
+
+    /// Returns up to `max_count` rows whose keys continue `prefix` with integers or text.
+    pub fn list_rows<V: DeserializeOwned>(
+        &self,
+        table: Table<V>,
+        prefix: &Key,
+        max_count: usize,
+    ) -> StateResult<Vec<(Key, V)>> {
+        let rows = self.scan_range(table, prefix, &prefix.to_prefix_end())?;
+        rows.take(max_count).collect()
+    }
+
+    /// Returns all rows of a table whose size is bounded.
+    pub fn list_all_rows<V: DeserializeOwned>(
+        &self,
+        table: Table<V>,
+    ) -> StateResult<Vec<(Key, V)>> {
+        self.list_rows(table, &Key::default(), usize::MAX)
+    }
+}
+
+impl<'a> WriteTables<'a> {
+    pub fn open_for_writing(transaction: &'a WriteTransaction) -> StateResult<Self> {
+        let tables = (TABLE_NAMES.iter()).map(|name| transaction.open_table(get_definition(name)));
+        Ok(Self(tables.collect::<Result<_, _>>()?))
+    }
+
+    pub fn insert<V: Serialize>(
+        &mut self,
+        table: Table<V>,
+        key: &Key,
+        value: &V,
+    ) -> StateResult<()> {
+        let bytes = postcard::to_extend(value, Vec::with_capacity(512))
+            .expect("table values are serializable");
+        self.0[table.index].insert(key.as_bytes(), bytes.as_slice())?;
+        Ok(())
+    }
+
+    pub fn remove<V>(&mut self, table: Table<V>, key: &Key) -> StateResult<()> {
+        self.0[table.index].remove(key.as_bytes())?;
+        Ok(())
+    }
+
+    /// Removes the rows that `list_rows` returns without a limit.
+    pub fn remove_rows<V>(&mut self, table: Table<V>, prefix: &Key) -> StateResult<()> {
+        let end = prefix.to_prefix_end();
+        Ok(self.0[table.index].retain_in(prefix.as_bytes()..end.as_bytes(), |_, _| false)?)
+    }
+}

@@ -1,0 +1,254 @@
+//! Authorization by role (I2), and the bounds of a command's fields.
+
+use crate::error::ensure_valid;
+use crate::map_store::is_revoked;
+use bytes::Bytes;
+use coravel_protocol::command::{
+    AdminCommand, Command, ObjectName, Operation, Refusal, SettingName, StoredManifest,
+};
+use coravel_types::{
+    ClusterMap, GatewayId, Identity, MAX_SEGMENTS_PER_OBJECT, NodeId, NodeRegistration, Revocation,
+    SLOT_COUNT,
+};
+use std::ops::RangeInclusive;
+
+const MAX_NAME_SIZE: usize = 255;
+const MAX_KEY_SIZE: usize = 1024;
+const MAX_SEALED_SIZE: usize = 64 << 10;
+const MAX_SETTING_SIZE: usize = 1 << 20;
+const MAX_CERTIFICATE_CHAIN_SIZE: usize = 16 << 10;
+const MAX_DELETED_KEY_COUNT: usize = 1000;
+const MAX_PART_NUMBER: usize = 10_000;
+pub(crate) const MAX_GROUP_COUNT: usize = 1 << 16;
+
+type Validation = Result<(), Refusal>;
+
+/// Checks what does not depend on the tables. The state machine repeats these checks; a leader
+/// calls this to keep invalid commands out of the log. Signatures are not verified here.
+pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -> Validation {
+    check_not_revoked(map, caller)?;
+    match command {
+        Command::RenewLease { .. } | Command::CloseLease { .. } => {
+            require_gateway(caller).map(drop)
+        }
+        Command::Mutate(mutation) => {
+            require_gateway(caller)?;
+            validate_operation(&mutation.operation)
+        }
+        Command::RegisterNode(registration) => {
+            require_node(caller)?;
+            validate_registration(registration)
+        }
+        Command::Administer(command) if caller == Identity::Admin => {
+            validate_admin_command(command)
+        }
+        Command::Administer(_) => Err(build_denial(format!("{caller} is not an administrator"))),
+    }
+}
+
+pub(crate) fn build_denial(reason: String) -> Refusal {
+    Refusal::PermissionDenied { reason }
+}
+
+pub(crate) fn check_not_revoked(map: &ClusterMap, caller: Identity) -> Validation {
+    if is_revoked(map, caller) {
+        return Err(build_denial(format!("{caller} is revoked")));
+    }
+    Ok(())
+}
+
+pub(crate) fn require_gateway(caller: Identity) -> Result<GatewayId, Refusal> {
+    match caller {
+        Identity::Gateway(gateway) => Ok(gateway),
+        _ => Err(build_denial(format!("{caller} is not a gateway"))),
+    }
+}
+
+pub(crate) fn require_node(caller: Identity) -> Result<NodeId, Refusal> {
+    match caller {
+        Identity::Node(node) => Ok(node),
+        _ => Err(build_denial(format!("{caller} is not a node"))),
+    }
+}
+
+pub(crate) fn check_range(field: &str, value: usize, range: RangeInclusive<usize>) -> Validation {
+    ensure_valid!(
+        range.contains(&value),
+        "{field} must be in {range:?}, got {value}"
+    );
+    Ok(())
+}
+
+fn validate_name(field: &str, name: &str) -> Validation {
+    check_range(field, name.len(), 1..=MAX_NAME_SIZE)
+}
+
+fn validate_bucket(bucket: &str) -> Validation {
+    validate_name("bucket name size", bucket)
+}
+
+fn validate_key(key: &str) -> Validation {
+    check_range("key size", key.len(), 1..=MAX_KEY_SIZE)
+}
+
+fn validate_object_name(name: &ObjectName) -> Validation {
+    validate_bucket(&name.bucket)?;
+    validate_key(&name.key)
+}
+
+fn validate_tags(sealed_tags: &Option<Bytes>) -> Validation {
+    let size = sealed_tags.as_ref().map_or(0, Bytes::len);
+    check_range("sealed_tags size", size, 0..=MAX_SEALED_SIZE)
+}
+
+fn validate_attributes(sealed: &Bytes) -> Validation {
+    check_range("sealed_attributes size", sealed.len(), 0..=MAX_SEALED_SIZE)
+}
+
+pub(crate) fn validate_setting_name(name: &SettingName) -> Validation {
+    name.bucket.as_deref().map_or(Ok(()), validate_bucket)?;
+    validate_name("setting name size", &name.name)
+}
+
+fn validate_operation(operation: &Operation) -> Validation {
+    match operation {
+        Operation::CreateBucket { bucket, .. } | Operation::DeleteBucket { bucket } => {
+            validate_bucket(bucket)
+        }
+        Operation::PutObject {
+            name,
+            object,
+            sealed_tags,
+            ..
+        } => {
+            validate_tags(sealed_tags)?;
+            validate_manifest(name, object)
+        }
+        Operation::DeleteObjects { bucket, keys, .. } => {
+            validate_bucket(bucket)?;
+            check_range("key count", keys.len(), 0..=MAX_DELETED_KEY_COUNT)?;
+            keys.iter().try_for_each(|key| validate_key(key))
+        }
+        Operation::SetTags {
+            name, sealed_tags, ..
+        } => {
+            validate_object_name(name)?;
+            validate_tags(sealed_tags)
+        }
+        Operation::CreateUpload {
+            name,
+            sealed_attributes,
+            ..
+        } => {
+            validate_object_name(name)?;
+            validate_attributes(sealed_attributes)
+        }
+        Operation::PutPart {
+            name,
+            part_number,
+            part,
+            ..
+        } => {
+            check_range("part_number", (*part_number).into(), 1..=MAX_PART_NUMBER)?;
+            validate_manifest(name, part)
+        }
+        Operation::CompleteUpload {
+            name,
+            parts,
+            object,
+            sealed_tags,
+            ..
+        } => {
+            check_range("part count", parts.len(), 1..=MAX_PART_NUMBER)?;
+            ensure_valid!(
+                parts.is_sorted_by(|left, right| left.0 < right.0),
+                "part numbers must be strictly ascending"
+            );
+            validate_tags(sealed_tags)?;
+            validate_manifest(name, object)
+        }
+        Operation::AbortUpload { name, .. } => validate_object_name(name),
+        Operation::SetSetting { name, sealed, .. } => {
+            validate_setting_name(name)?;
+            let size = sealed.as_ref().map_or(0, Bytes::len);
+            check_range("setting size", size, 0..=MAX_SETTING_SIZE)
+        }
+    }
+}
+
+fn validate_manifest(name: &ObjectName, stored: &StoredManifest) -> Validation {
+    validate_object_name(name)?;
+    let (summary, segments) = (&stored.manifest.summary, &stored.manifest.segments);
+    validate_attributes(&summary.sealed_attributes)?;
+    let segment_count = segments.len();
+    check_range("segment count", segment_count, 1..=MAX_SEGMENTS_PER_OBJECT)?;
+    let list_count = stored.acknowledgements.len();
+    ensure_valid!(
+        list_count == segment_count,
+        "the manifest has {segment_count} segments and {list_count} acknowledgement lists"
+    );
+    for list in &stored.acknowledgements {
+        check_range("acknowledgement count", list.len(), 0..=2 * SLOT_COUNT)?;
+    }
+    let data_size: u64 = segments.iter().map(|item| u64::from(item.data_size)).sum();
+    ensure_valid!(
+        data_size == summary.size,
+        "the manifest's size is {}, but its segments hold {data_size} bytes",
+        summary.size
+    );
+    let mut ids: Vec<_> = segments.iter().map(|item| item.descriptor.id).collect();
+    ids.sort_unstable();
+    for pair in ids.windows(2) {
+        ensure_valid!(pair[0] != pair[1], "segment {} is listed twice", pair[0]);
+    }
+    Ok(())
+}
+
+fn validate_registration(registration: &NodeRegistration) -> Validation {
+    validate_name("address size", &registration.address)?;
+    validate_name("host size", &registration.host)?;
+    ensure_valid!(
+        registration.capacity_bytes > 0,
+        "capacity_bytes must be positive"
+    );
+    let certificates = &registration.certificate_chain.0;
+    check_range("certificate count", certificates.len(), 0..=4)?;
+    let size = certificates.iter().map(Bytes::len).sum();
+    check_range(
+        "certificate chain size",
+        size,
+        0..=MAX_CERTIFICATE_CHAIN_SIZE,
+    )
+}
+
+fn validate_admin_command(command: &AdminCommand) -> Validation {
+    match command {
+        AdminCommand::EnrolOperator {
+            operator,
+            name,
+            grant,
+        } => {
+            if let Some(grant) = grant {
+                ensure_valid!(
+                    grant.operator == *operator,
+                    "the grant names operator {}, not operator {operator}",
+                    grant.operator
+                );
+            }
+            validate_name("operator name size", name)
+        }
+        AdminCommand::PlaceGroups { group_count, .. } => {
+            check_range("group_count", *group_count as usize, 1..=MAX_GROUP_COUNT)
+        }
+        AdminCommand::Revoke(revocation) => {
+            ensure_valid!(
+                *revocation != Revocation::Identity(Identity::Admin),
+                "revoking the administrator would leave the cluster without one"
+            );
+            Ok(())
+        }
+        AdminCommand::ReplaceOperator { .. }
+        | AdminCommand::DrainNode { .. }
+        | AdminCommand::MarkNodeIn { .. } => Ok(()),
+    }
+}
