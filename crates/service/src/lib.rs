@@ -1,0 +1,18 @@
+//! Metrics, health endpoints, logging, signals and certificate renewal for every Coravel role.
+
+mod context;
+mod error;
+mod logging;
+mod metrics;
+mod monitoring;
+mod process;
+mod renewal;
+
+pub use context::{Readiness, ServiceContext};
+pub use error::ServiceError;
+pub use logging::{LogConfig, LogFormat, initialize_logging};
+pub use metrics::MetricsRegistry;
+pub use monitoring::serve_monitoring;
+pub use process::{TerminationSignals, raise_open_file_limit};
+pub use renewal::CredentialsReloader;
+pub use tokio_util::sync::CancellationToken;
