@@ -5,3 +5,4 @@ mod keyring;
 mod metadata;
 mod secrecy;
 mod stripes;
+mod vectors;
