@@ -1,0 +1,288 @@
+//! Catalog requests with failover, hedging and bounded retries.
+
+use crate::replica_router::{ReplicaRouter, Route};
+use coravel_protocol::catalog::{
+    CatalogFailure, CatalogReply, CatalogRequest, CommandOutcome, QueryOutcome,
+};
+use coravel_protocol::command::{Command, Refusal};
+use coravel_protocol::query::TypedQuery;
+use coravel_protocol::status::{ClusterStatus, FaultReport};
+use coravel_transport::{Endpoint, Stream, StreamOptions, TransportError};
+use coravel_types::{CatalogHostId, Identity, MapVersion};
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+
+/// Bounds one request, over all its attempts. It covers several elections.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// A request without an answer is also sent to the next replica after this delay.
+const HEDGE_DELAY: Duration = Duration::from_millis(200);
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// There are up to 1,000 nodes, and no user waits for their requests.
+const MAX_NODE_RETRY_DELAY: Duration = Duration::from_millis(300);
+/// Long, because hedging covers a silent replica and a short timeout costs keepalive frames.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CatalogError {
+    /// The request had no effect and never will.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The request had no effect and never will.
+    #[error("the catalog is unavailable: {reason}")]
+    Unavailable { reason: String },
+    /// The command may have committed, or may commit later.
+    #[error("the outcome of the catalog command is unknown: {reason}")]
+    OutcomeUnknown { reason: String },
+}
+
+#[derive(Debug, thiserror::Error)]
+enum AttemptError {
+    #[error(transparent)]
+    Failure(#[from] CatalogFailure),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+}
+
+/// A client of the five catalog replicas.
+#[derive(Clone)]
+pub struct CatalogClient {
+    endpoint: Endpoint,
+    router: Arc<Mutex<ReplicaRouter>>,
+}
+
+impl CatalogClient {
+    pub fn new(endpoint: Endpoint, addresses: BTreeMap<CatalogHostId, String>) -> Self {
+        let router = ReplicaRouter::new(addresses, rand::random::<u32>() as usize);
+        Self {
+            endpoint,
+            router: Arc::new(Mutex::new(router)),
+        }
+    }
+
+    pub fn get_endpoint(&self) -> &Endpoint {
+        &self.endpoint
+    }
+
+    pub async fn run_query<Q: TypedQuery>(&self, query: Q) -> Result<Q::Response, CatalogError> {
+        let route = if self.is_node() {
+            Route::Any
+        } else {
+            Route::PreferLeader
+        };
+        let request = CatalogRequest::Query(query.into());
+        let (outcome, _) = self
+            .send_idempotent::<QueryOutcome>(route, &request)
+            .await?;
+        Q::decode_response(&outcome?).map_err(|error| CatalogError::Unavailable {
+            reason: format!("cannot decode the query's response: {error}"),
+        })
+    }
+
+    /// Retries `command` unchanged, so a mutation keeps its request ID.
+    pub async fn run_command(&self, command: Command) -> Result<(), CatalogError> {
+        let is_mutation = matches!(command, Command::Mutate(_));
+        let request = CatalogRequest::Command(command);
+        let undecided_count = AtomicUsize::new(0);
+        let result = self.send_request::<CommandOutcome>(Route::Leader, &request, &undecided_count);
+        let result = result.await;
+        let may_have_applied = undecided_count.into_inner() > 0;
+        match result {
+            // These refusals do not consult the recorded outcome of an earlier attempt.
+            Ok((
+                Err(
+                    refusal @ (Refusal::LeaseClosed
+                    | Refusal::WrongIncarnation
+                    | Refusal::PermissionDenied { .. }),
+                ),
+                _,
+            )) if is_mutation && may_have_applied => Err(CatalogError::OutcomeUnknown {
+                reason: refusal.to_string(),
+            }),
+            Ok((outcome, _)) => Ok(outcome?),
+            Err(reason) if may_have_applied => Err(CatalogError::OutcomeUnknown { reason }),
+            Err(reason) => Err(CatalogError::Unavailable { reason }),
+        }
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus, CatalogError> {
+        Ok(self
+            .send_idempotent(Route::Leader, &CatalogRequest::GetStatus)
+            .await?
+            .0)
+    }
+
+    pub async fn report_fault(&self, report: FaultReport) -> Result<(), CatalogError> {
+        let request = CatalogRequest::ReportFault(report);
+        self.send_idempotent::<()>(Route::Leader, &request).await?;
+        Ok(())
+    }
+
+    /// Returns a stream to the leader on which the node sends `NodeReport`s.
+    pub async fn open_report_stream(&self) -> Result<Stream, CatalogError> {
+        Ok(self
+            .send_idempotent::<()>(Route::Leader, &CatalogRequest::ReportNode)
+            .await?
+            .1)
+    }
+
+    /// Returns a stream to `host` on which `CatalogRequest::Internal` has been sent.
+    pub async fn open_internal_stream(&self, host: CatalogHostId) -> Result<Stream, CatalogError> {
+        let address =
+            self.router
+                .lock()
+                .get_address(host)
+                .ok_or_else(|| CatalogError::Unavailable {
+                    reason: format!("catalog {host} has no configured address"),
+                })?;
+        let open_stream = async {
+            let mut stream = self.open_stream(host, &address).await?;
+            stream.send_message(&CatalogRequest::Internal).await?;
+            Ok(stream)
+        };
+        open_stream
+            .await
+            .map_err(|error: TransportError| CatalogError::Unavailable {
+                reason: format!("catalog {host}: {error}"),
+            })
+    }
+
+    pub(crate) async fn open_watch_stream(
+        &self,
+        known_version: Option<MapVersion>,
+    ) -> Result<Stream, CatalogError> {
+        let request = CatalogRequest::WatchCluster { known_version };
+        Ok(self.send_idempotent::<()>(Route::Any, &request).await?.1)
+    }
+
+    pub(crate) fn get_router(&self) -> &Mutex<ReplicaRouter> {
+        &self.router
+    }
+
+    fn is_node(&self) -> bool {
+        matches!(self.endpoint.get_identity(), Identity::Node(_))
+    }
+
+    async fn send_idempotent<T: DeserializeOwned>(
+        &self,
+        route: Route,
+        request: &CatalogRequest,
+    ) -> Result<(T, Stream), CatalogError> {
+        let result = self
+            .send_request(route, request, &AtomicUsize::new(0))
+            .await;
+        result.map_err(|reason| CatalogError::Unavailable { reason })
+    }
+
+    /// Tries replicas until one answers, with at most one attempt in flight per replica. Returns
+    /// the last error's text after `REQUEST_TIMEOUT`.
+    async fn send_request<T: DeserializeOwned>(
+        &self,
+        route: Route,
+        request: &CatalogRequest,
+        undecided_count: &AtomicUsize,
+    ) -> Result<(T, Stream), String> {
+        let mut next_attempt_at = Instant::now();
+        let deadline = next_attempt_at + REQUEST_TIMEOUT;
+        let mut next_host = self.router.lock().get_first_host(route);
+        let mut attempts = FuturesUnordered::new();
+        let mut hosts_in_flight = Vec::new();
+        let mut failure_count = 0;
+        let mut last_error = format!("no replica answered within {REQUEST_TIMEOUT:?}");
+        loop {
+            let now = Instant::now();
+            if now >= deadline {
+                return Err(last_error);
+            }
+            if now >= next_attempt_at {
+                next_attempt_at = now + HEDGE_DELAY;
+                let replica = self.router.lock().find_host(next_host, &hosts_in_flight);
+                if let Some((host, address)) = replica {
+                    hosts_in_flight.push(host);
+                    next_host = CatalogHostId(host.0.wrapping_add(1));
+                    attempts.push(async move {
+                        (
+                            host,
+                            self.run_attempt(host, &address, request, undecided_count)
+                                .await,
+                        )
+                    });
+                }
+            }
+            let (host, result) = tokio::select! {
+                biased;
+                Some(finished) = attempts.next() => finished,
+                () = sleep_until(next_attempt_at.min(deadline)) => continue,
+            };
+            let error = match result {
+                Ok(answer) => {
+                    self.router.lock().record_answer(route, host);
+                    return Ok(answer);
+                }
+                Err(error) => error,
+            };
+            hosts_in_flight.retain(|other| *other != host);
+            if let AttemptError::Failure(CatalogFailure::NotLeader {
+                leader: Some(leader),
+            }) = error
+                && !hosts_in_flight.contains(&leader)
+            {
+                next_host = leader;
+            }
+            last_error = format!("catalog {host}: {error}");
+            failure_count += 1;
+            next_attempt_at = Instant::now() + self.compute_retry_delay(failure_count);
+        }
+    }
+
+    /// The first pass over the replicas has no delay.
+    fn compute_retry_delay(&self, failure_count: usize) -> Duration {
+        let step_count = failure_count.saturating_sub(self.router.lock().count_replicas());
+        let max_delay = if self.is_node() {
+            MAX_NODE_RETRY_DELAY
+        } else {
+            MAX_RETRY_DELAY
+        };
+        (RETRY_DELAY_STEP * step_count as u32)
+            .min(max_delay)
+            .mul_f32(rand::random_range(0.5..1.0))
+    }
+
+    /// `undecided_count` counts this attempt from its first byte until a reply decides it.
+    async fn run_attempt<T: DeserializeOwned>(
+        &self,
+        host: CatalogHostId,
+        address: &str,
+        request: &CatalogRequest,
+        undecided_count: &AtomicUsize,
+    ) -> Result<(T, Stream), AttemptError> {
+        let mut stream = self.open_stream(host, address).await?;
+        undecided_count.fetch_add(1, Relaxed);
+        stream.send_message(request).await?;
+        let reply: CatalogReply<T> = stream.receive_message().await?;
+        if !matches!(reply, Err(CatalogFailure::OutcomeUnknown { .. })) {
+            undecided_count.fetch_sub(1, Relaxed);
+        }
+        Ok((reply?, stream))
+    }
+
+    async fn open_stream(
+        &self,
+        host: CatalogHostId,
+        address: &str,
+    ) -> Result<Stream, TransportError> {
+        let options = StreamOptions {
+            silence_timeout: SILENCE_TIMEOUT,
+            ..Default::default()
+        };
+        self.endpoint
+            .open_stream(Identity::Catalog(host), address, options)
+            .await
+    }
+}

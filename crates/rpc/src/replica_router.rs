@@ -1,0 +1,124 @@
+//! Chooses the catalog replica for each attempt. No I/O.
+
+use coravel_types::CatalogHostId;
+use std::collections::BTreeMap;
+
+/// Which replicas can answer a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Route {
+    Leader,
+    /// Any replica can answer, and the leader does so with one round trip fewer.
+    PreferLeader,
+    /// Any replica. Each process keeps to its own, which spreads the load.
+    Any,
+}
+
+pub(crate) struct ReplicaRouter {
+    addresses: BTreeMap<CatalogHostId, String>,
+    leader: Option<CatalogHostId>,
+    /// The replica that last answered a request of `Route::Any`.
+    preferred: CatalogHostId,
+}
+
+impl ReplicaRouter {
+    pub fn new(addresses: BTreeMap<CatalogHostId, String>, random_value: usize) -> Self {
+        let preferred = addresses.keys().nth(random_value % addresses.len().max(1));
+        Self {
+            preferred: preferred.copied().unwrap_or_default(),
+            addresses,
+            leader: None,
+        }
+    }
+
+    pub fn get_address(&self, host: CatalogHostId) -> Option<String> {
+        self.addresses.get(&host).cloned()
+    }
+
+    pub fn count_replicas(&self) -> usize {
+        self.addresses.len()
+    }
+
+    /// Adds the hosts of the cluster map. A configured address stays, because the route to a host
+    /// can differ between sites.
+    pub fn add_addresses(&mut self, addresses: &BTreeMap<CatalogHostId, String>) {
+        for (host, address) in addresses {
+            self.addresses
+                .entry(*host)
+                .or_insert_with(|| address.clone());
+        }
+    }
+
+    pub fn get_first_host(&self, route: Route) -> CatalogHostId {
+        self.leader
+            .filter(|_| route != Route::Any)
+            .unwrap_or(self.preferred)
+    }
+
+    /// Returns the first host at or after `start`, cyclically, that is not in `excluded`.
+    pub fn find_host(
+        &self,
+        start: CatalogHostId,
+        excluded: &[CatalogHostId],
+    ) -> Option<(CatalogHostId, String)> {
+        (self
+            .addresses
+            .range(start..)
+            .chain(self.addresses.range(..start)))
+        .find(|(host, _)| !excluded.contains(host))
+        .map(|(host, address)| (*host, address.clone()))
+    }
+
+    pub fn record_answer(&mut self, route: Route, host: CatalogHostId) {
+        match route {
+            Route::Leader => self.leader = Some(host),
+            Route::PreferLeader if self.leader == Some(host) => {}
+            Route::PreferLeader => (self.leader, self.preferred) = (None, host),
+            Route::Any => self.preferred = host,
+        }
+    }
+
+    /// Moves requests of `Route::Any` to the next replica.
+    pub fn rotate_preferred(&mut self) {
+        if let Some((host, _)) = self.find_host(self.preferred, &[self.preferred]) {
+            self.preferred = host;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_router() -> ReplicaRouter {
+        ReplicaRouter::new(
+            [1, 2, 5]
+                .map(|host| (CatalogHostId(host), String::new()))
+                .into(),
+            1,
+        )
+    }
+
+    #[test]
+    fn search_wraps_and_skips_hosts_in_flight() {
+        let router = build_router();
+        let find_host = |start, excluded: &[u32]| {
+            let excluded: Vec<_> = excluded.iter().copied().map(CatalogHostId).collect();
+            router
+                .find_host(CatalogHostId(start), &excluded)
+                .map(|(host, _)| host.0)
+        };
+        assert_eq!(find_host(3, &[]), Some(5));
+        assert_eq!(find_host(5, &[5, 1]), Some(2));
+        assert_eq!(find_host(1, &[1, 2, 5]), None);
+    }
+
+    #[test]
+    fn leader_is_forgotten_when_another_replica_answers_first() {
+        let mut router = build_router();
+        router.record_answer(Route::Leader, CatalogHostId(5));
+        assert_eq!(router.get_first_host(Route::PreferLeader), CatalogHostId(5));
+        assert_eq!(router.get_first_host(Route::Any), CatalogHostId(2));
+        router.record_answer(Route::PreferLeader, CatalogHostId(1));
+        assert_eq!(router.get_first_host(Route::Leader), CatalogHostId(1));
+    }
+}
