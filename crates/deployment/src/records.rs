@@ -1,0 +1,195 @@
+//! The Trust's own list of the parties that it has certified and the slots that it has granted.
+//!
+//! The catalog is not trusted to prevent a second slot for an operator, so this list does.
+
+use crate::DeploymentError;
+use coravel_pki::SigningRequest;
+use coravel_types::{HospitalId, OperatorId, Slot};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const FORMAT_VERSION: u32 = 1;
+const MAX_NAME_LENGTH: usize = 63;
+
+/// A party's request to be certified under `name`.
+pub struct Enrolment<'a> {
+    pub name: &'a str,
+    pub request: &'a SigningRequest,
+    /// Accepts a key that differs from the one that `name` enrolled with.
+    pub allow_new_key: bool,
+}
+
+impl<'a> Enrolment<'a> {
+    pub fn new(name: &'a str, request: &'a SigningRequest) -> Self {
+        Self {
+            name,
+            request,
+            allow_new_key: false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct TrustRecords {
+    pub format_version: u32,
+    #[serde(default)]
+    operators: Vec<PartyRecord>,
+    #[serde(default)]
+    hospitals: Vec<PartyRecord>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PartyRecord {
+    id: u32,
+    name: String,
+    /// Identifies the key: Ed25519 signing requests for one key are identical.
+    request_digest: String,
+    slot: Option<Slot>,
+}
+
+/// Restricts names to characters that are safe in file names, logs and terminals.
+pub fn check_party_name(name: &str) -> Result<(), DeploymentError> {
+    let is_valid = name.len() <= MAX_NAME_LENGTH
+        && name.starts_with(|first: char| first.is_ascii_alphabetic())
+        && (name.bytes()).all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte));
+    let name = name.to_owned();
+    (is_valid.then_some(())).ok_or(DeploymentError::InvalidName { name })
+}
+
+impl TrustRecords {
+    pub fn new() -> Self {
+        Self {
+            format_version: FORMAT_VERSION,
+            ..Self::default()
+        }
+    }
+
+    pub fn enrol_operator(&mut self, enrolment: &Enrolment) -> Result<OperatorId, DeploymentError> {
+        enrol_party(&mut self.operators, enrolment).map(OperatorId)
+    }
+
+    pub fn enrol_hospital(&mut self, enrolment: &Enrolment) -> Result<HospitalId, DeploymentError> {
+        let id = u16::try_from(enrol_party(&mut self.hospitals, enrolment)?);
+        (id.map(HospitalId)).map_err(|_| DeploymentError::TooManyHospitals)
+    }
+
+    pub fn find_hospital(&self, name: &str) -> Result<HospitalId, DeploymentError> {
+        let id = self.hospitals[find_party(&self.hospitals, "hospital", name)?].id;
+        (id.try_into().map(HospitalId)).map_err(|_| DeploymentError::TooManyHospitals)
+    }
+
+    /// Returns the operator's ID and the slot that it was granted.
+    pub fn find_operator(&self, name: &str) -> Result<(OperatorId, Option<Slot>), DeploymentError> {
+        let record = &self.operators[find_party(&self.operators, "operator", name)?];
+        Ok((OperatorId(record.id), record.slot))
+    }
+
+    /// Binds the first operator of `slot`. Repeating a binding succeeds.
+    pub fn bind_vacant_slot(&mut self, name: &str, slot: Slot) -> Result<(), DeploymentError> {
+        let mut holders = self.operators.iter().filter(|it| it.slot == Some(slot));
+        match holders.clone().next_back() {
+            Some(holder) if holders.all(|holder| holder.name != name) => {
+                let holder = holder.name.clone();
+                Err(DeploymentError::SlotTaken { slot, holder })
+            }
+            _ => self.bind_slot(name, slot),
+        }
+    }
+
+    /// Repeating a binding succeeds.
+    pub fn bind_slot(&mut self, name: &str, slot: Slot) -> Result<(), DeploymentError> {
+        let index = find_party(&self.operators, "operator", name)?;
+        match *self.operators[index].slot.get_or_insert(slot) {
+            bound_slot if bound_slot == slot => Ok(()),
+            slot => Err(DeploymentError::SecondSlot {
+                name: name.to_owned(),
+                slot,
+            }),
+        }
+    }
+}
+
+fn find_party(
+    parties: &[PartyRecord],
+    kind: &'static str,
+    name: &str,
+) -> Result<usize, DeploymentError> {
+    let index = parties.iter().position(|party| party.name == name);
+    let name = name.to_owned();
+    index.ok_or(DeploymentError::UnknownParty { kind, name })
+}
+
+fn enrol_party(
+    parties: &mut Vec<PartyRecord>,
+    enrolment: &Enrolment,
+) -> Result<u32, DeploymentError> {
+    check_party_name(enrolment.name)?;
+    let name = enrolment.name.to_owned();
+    let request: String = enrolment.request.to_pem().split_whitespace().collect();
+    let request_digest = blake3::hash(request.as_bytes()).to_string();
+    if let Some(party) = parties.iter_mut().find(|party| party.name == name) {
+        if party.request_digest != request_digest && !enrolment.allow_new_key {
+            return Err(DeploymentError::KeyChanged { name });
+        }
+        party.request_digest = request_digest;
+        return Ok(party.id);
+    }
+    let id = parties.iter().map(|party| party.id + 1).max().unwrap_or(0);
+    parties.push(PartyRecord {
+        id,
+        name,
+        request_digest,
+        slot: None,
+    });
+    Ok(id)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_pki::PrivateKeys;
+
+    fn enrol_operator(
+        records: &mut TrustRecords,
+        name: &str,
+        keys: &PrivateKeys,
+    ) -> Result<OperatorId, DeploymentError> {
+        records.enrol_operator(&Enrolment::new(
+            name,
+            &keys.create_signing_request().unwrap(),
+        ))
+    }
+
+    #[test]
+    fn operator_never_gets_a_second_slot() {
+        let mut records = TrustRecords::new();
+        for name in ["a", "b"] {
+            enrol_operator(&mut records, name, &PrivateKeys::generate().unwrap()).unwrap();
+        }
+        let [slot0, slot1, ..] = Slot::ALL;
+        records.bind_vacant_slot("a", slot0).unwrap();
+        records.bind_vacant_slot("a", slot0).unwrap();
+        let result = records.bind_vacant_slot("b", slot0);
+        assert!(matches!(result, Err(DeploymentError::SlotTaken { .. })));
+        records.bind_slot("b", slot0).unwrap();
+        for name in ["a", "b"] {
+            let result = records.bind_slot(name, slot1);
+            assert!(matches!(result, Err(DeploymentError::SecondSlot { .. })));
+        }
+    }
+
+    #[test]
+    fn name_is_renewed_only_for_its_key() {
+        let mut records = TrustRecords::new();
+        let [keys, other_keys] = [(); 2].map(|()| PrivateKeys::generate().unwrap());
+        let id = enrol_operator(&mut records, "a", &keys).unwrap();
+        assert_eq!(enrol_operator(&mut records, "a", &keys).unwrap(), id);
+        let result = enrol_operator(&mut records, "a", &other_keys);
+        assert!(matches!(result, Err(DeploymentError::KeyChanged { .. })));
+        for name in ["", "../a", "a b", "a\u{1b}[2J", "-a"] {
+            let result = enrol_operator(&mut records, name, &keys);
+            assert!(matches!(result, Err(DeploymentError::InvalidName { .. })));
+        }
+    }
+}
