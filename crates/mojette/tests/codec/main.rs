@@ -101,7 +101,7 @@ fn check_grid(seed: u64, column_count: usize, misalignment: usize) {
 
 #[test]
 fn kernels_match_the_reference_at_boundary_column_counts() {
-    for column_count in (0..=41).chain([63, 64, 65, 1025, 2048]) {
+    for column_count in (0..=41).chain(244..=268).chain([1025, 2048]) {
         check_grid(column_count as u64, column_count, 0);
     }
 }
