@@ -1,0 +1,210 @@
+//! Decides when an attempt starts, and at which priority.
+
+use crate::config::RepairConfig;
+use coravel_transport::Priority;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep_until};
+
+/// Attempts that may run at foreground priority to hold the minimum rate.
+const FLOOR_PERMIT_COUNT: usize = 4;
+/// A pacer's schedule stays within this interval of the present, which bounds a burst.
+const MAX_PACER_OFFSET: Duration = Duration::from_millis(250);
+
+/// One semaphore per priority.
+pub(crate) struct Permits {
+    foreground: Arc<Semaphore>,
+    background: Arc<Semaphore>,
+}
+
+impl Permits {
+    pub fn new(foreground_count: usize, background_count: usize) -> Self {
+        Self {
+            foreground: Arc::new(Semaphore::new(foreground_count)),
+            background: Arc::new(Semaphore::new(background_count)),
+        }
+    }
+
+    fn get_semaphore(&self, priority: Priority) -> Arc<Semaphore> {
+        match priority {
+            Priority::Foreground => self.foreground.clone(),
+            Priority::Background => self.background.clone(),
+        }
+    }
+
+    pub fn try_acquire(&self, priority: Priority) -> Option<OwnedSemaphorePermit> {
+        self.get_semaphore(priority).try_acquire_owned().ok()
+    }
+
+    async fn acquire(&self, priority: Priority) -> (Priority, OwnedSemaphorePermit) {
+        let permit = self.get_semaphore(priority).acquire_owned().await;
+        (priority, permit.expect("the semaphore is never closed"))
+    }
+}
+
+/// Tracks the time at which a byte count is due at a fixed rate.
+struct Pacer {
+    bytes_per_second: u64,
+    due_at: Mutex<Instant>,
+}
+
+impl Pacer {
+    fn new(bytes_per_second: u64) -> Self {
+        Self {
+            bytes_per_second,
+            due_at: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// Adds `size` bytes to the schedule, and returns its previous end.
+    fn add_bytes(&self, size: u64) -> Instant {
+        let mut due_at = self.due_at.lock();
+        let now = Instant::now();
+        let start = now
+            .checked_sub(MAX_PACER_OFFSET)
+            .unwrap_or(now)
+            .max(*due_at);
+        *due_at = start + Duration::from_secs_f64(size as f64 / self.bytes_per_second as f64);
+        start
+    }
+
+    async fn wait_until_due(&self) {
+        loop {
+            let due_at = *self.due_at.lock();
+            if due_at <= Instant::now() {
+                return;
+            }
+            sleep_until(due_at).await;
+        }
+    }
+}
+
+pub(crate) struct Admission {
+    permits: Permits,
+    /// Held while a segment that is not urgent waits for a permit, so that an urgent one queues
+    /// behind at most one of them.
+    routine_queue: tokio::sync::Mutex<()>,
+    /// Due whenever background attempts have restored less than the minimum rate.
+    floor: Pacer,
+    ceiling: Option<Pacer>,
+}
+
+impl Admission {
+    pub fn new(config: &RepairConfig) -> Self {
+        Self {
+            permits: Permits::new(FLOOR_PERMIT_COUNT, config.max_in_flight.get() as usize),
+            routine_queue: tokio::sync::Mutex::default(),
+            floor: Pacer::new(config.min_bytes_per_second.get()),
+            ceiling: (config.max_bytes_per_second > 0)
+                .then(|| Pacer::new(config.max_bytes_per_second)),
+        }
+    }
+
+    /// Waits until an attempt to restore `size` bytes may start.
+    pub async fn admit_attempt(
+        &self,
+        size: u64,
+        is_urgent: bool,
+    ) -> (Priority, OwnedSemaphorePermit) {
+        let _queue_head = if is_urgent {
+            None
+        } else {
+            Some(self.routine_queue.lock().await)
+        };
+        let acquire_floor_permit = async {
+            if !is_urgent {
+                self.floor.wait_until_due().await;
+            }
+            let permit = self.permits.acquire(Priority::Foreground).await;
+            if !is_urgent {
+                self.floor.add_bytes(size);
+            }
+            permit
+        };
+        tokio::select! {
+            biased;
+            permit = acquire_floor_permit => permit,
+            permit = self.permits.acquire(Priority::Background) => permit,
+        }
+    }
+
+    /// Counts bytes that a background attempt restored towards the minimum rate.
+    pub fn record_background_bytes(&self, size: u64) {
+        if *self.floor.due_at.lock() < Instant::now() + MAX_PACER_OFFSET {
+            self.floor.add_bytes(size);
+        }
+    }
+
+    /// Waits until `size` more bytes fit under the maximum rate.
+    pub async fn pace_bytes(&self, size: u64) {
+        if let Some(due_at) = self.ceiling.as_ref().map(|ceiling| ceiling.add_bytes(size))
+            && due_at > Instant::now()
+        {
+            sleep_until(due_at).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::num::NonZeroU32;
+    use tokio::time::timeout;
+
+    fn build_admission() -> Arc<Admission> {
+        let config = RepairConfig {
+            max_in_flight: NonZeroU32::MIN,
+            min_bytes_per_second: 1000.try_into().unwrap(),
+            max_bytes_per_second: 2000,
+            ..RepairConfig::default()
+        };
+        Arc::new(Admission::new(&config))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn starved_background_attempts_leave_the_minimum_rate() {
+        let admission = build_admission();
+        let _starved = admission.permits.acquire(Priority::Background).await;
+        let start = Instant::now();
+        for _ in 0..=10 {
+            assert_eq!(
+                admission.admit_attempt(1000, false).await.0,
+                Priority::Foreground
+            );
+        }
+        assert_eq!(start.elapsed().as_secs(), 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn urgent_attempt_overtakes_the_routine_queue() {
+        let admission = build_admission();
+        admission.floor.add_bytes(1_000_000);
+        let _running = admission.admit_attempt(1, false).await;
+        for _ in 0..10 {
+            let admission = admission.clone();
+            tokio::spawn(async move { admission.admit_attempt(1, false).await });
+        }
+        tokio::task::yield_now().await;
+        assert!(
+            timeout(Duration::from_secs(1), admission.admit_attempt(1, false))
+                .await
+                .is_err()
+        );
+        assert!(
+            timeout(Duration::ZERO, admission.admit_attempt(1, true))
+                .await
+                .is_ok()
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ceiling_limits_the_rate() {
+        let (admission, start) = (build_admission(), Instant::now());
+        for _ in 0..=10 {
+            admission.pace_bytes(1000).await;
+        }
+        assert_eq!(start.elapsed().as_secs(), 5);
+    }
+}

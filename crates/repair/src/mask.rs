@@ -1,0 +1,213 @@
+//! Pairwise masks (I6).
+//!
+//! Two parties share a mask if they have no direct link. Both add it, so it cancels, and it hides
+//! the links between them from the parties in between.
+
+use crate::keystream::Keystream;
+use crate::plan::{CertifiedPlan, PARTY_COUNT, PlanError};
+use coravel_pki::Credentials;
+use coravel_rpc::CertifiedNode;
+use coravel_types::MaskPublicKey;
+use parking_lot::RwLock;
+use std::collections::HashMap;
+
+/// Far above the number of nodes. The cache is cleared when it is reached.
+const MAX_CACHED_SECRET_COUNT: usize = 8192;
+
+/// Derives one node's masks, and caches its X25519 shared secrets.
+#[derive(Default)]
+pub struct MaskKeys {
+    /// Keyed by the local and the peer's public key.
+    shared_secrets: RwLock<HashMap<[MaskPublicKey; 2], [u8; 32]>>,
+}
+
+impl MaskKeys {
+    /// Returns the masks of the party at `position`, which `credentials` belong to.
+    pub fn derive_masks(
+        &self,
+        credentials: &Credentials,
+        plan: &CertifiedPlan,
+        position: usize,
+    ) -> Result<Masks, PlanError> {
+        let parties: [_; PARTY_COUNT] = std::array::from_fn(|position| plan.get_party(position));
+        let cluster = credentials.get_trust_anchor().get_cluster_id();
+        let derive_keystream = |peer_position: usize| {
+            let pair = [position.min(peer_position), position.max(peer_position)];
+            let label = (
+                cluster,
+                plan.get_plan(),
+                parties.map(|party| party.slot),
+                pair.map(|position| (position, parties[position].mask_public_key)),
+            );
+            let mut hasher = blake3::Hasher::new_derive_key("coravel 1 repair mask");
+            hasher.update(&self.compute_shared_secret(credentials, parties[peer_position])?);
+            hasher.update(&postcard::to_stdvec(&label).expect("a label is serializable"));
+            let mut key = [0; 16];
+            hasher.finalize_xof().fill(&mut key);
+            // The key depends on the whole plan, so the counter can start at 0.
+            Ok(Keystream::new(key))
+        };
+        let peer_positions = (0..PARTY_COUNT).filter(|peer| peer.abs_diff(position) > 1);
+        peer_positions
+            .map(derive_keystream)
+            .collect::<Result<_, _>>()
+            .map(Masks)
+    }
+
+    fn compute_shared_secret(
+        &self,
+        credentials: &Credentials,
+        peer: CertifiedNode,
+    ) -> Result<[u8; 32], PlanError> {
+        let mask_secret = credentials
+            .get_mask_secret()
+            .ok_or(PlanError::NoMaskSecret)?;
+        let public_keys = [mask_secret.get_public_key(), peer.mask_public_key];
+        if let Some(secret) = self.shared_secrets.read().get(&public_keys) {
+            return Ok(*secret);
+        }
+        let secret =
+            (mask_secret.compute_shared_secret(&peer.mask_public_key)).map_err(|cause| {
+                PlanError::MaskKey {
+                    peer: peer.id,
+                    cause,
+                }
+            })?;
+        let mut shared_secrets = self.shared_secrets.write();
+        if shared_secrets.len() >= MAX_CACHED_SECRET_COUNT {
+            shared_secrets.clear();
+        }
+        shared_secrets.insert(public_keys, secret);
+        Ok(secret)
+    }
+}
+
+/// One party's AES-CTR keystreams for one plan. They run over the target projection's blocks.
+pub struct Masks(Vec<Keystream>);
+
+impl Masks {
+    /// XORs the next `bytes.len()` bytes of every keystream into `bytes`.
+    pub fn apply_masks(&mut self, bytes: &mut [u8]) {
+        /// Stays in the L1 cache for all keystreams.
+        const CHUNK_SIZE: usize = 16 << 10;
+        for chunk in bytes.chunks_mut(CHUNK_SIZE) {
+            for keystream in &mut self.0 {
+                keystream.apply_keystream(chunk);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{build_map, build_segment, get_node};
+    use coravel_pki::TestCluster;
+    use coravel_protocol::node::RepairPlan;
+    use coravel_types::{Geometry, Identity, Slot};
+    use std::collections::HashSet;
+
+    struct Parties {
+        credentials: Vec<Credentials>,
+        public_keys: Vec<MaskPublicKey>,
+    }
+
+    impl Parties {
+        fn new() -> Self {
+            let cluster = TestCluster::new();
+            let issue_credentials =
+                |index| cluster.issue_credentials(Identity::Node(get_node(index)));
+            let credentials: Vec<_> = (0..6).map(issue_credentials).collect();
+            let get_key = |own: &Credentials| own.get_mask_secret().unwrap().get_public_key();
+            Self {
+                public_keys: credentials.iter().map(get_key).collect(),
+                credentials,
+            }
+        }
+
+        fn derive_masks(&self, plan: RepairPlan, position: usize) -> Result<Masks, PlanError> {
+            let certified = CertifiedPlan::certify_plan(plan, &build_map(), |id| {
+                let index = id.operator.0 as usize;
+                Ok(CertifiedNode {
+                    id,
+                    slot: Slot::ALL[index],
+                    mask_public_key: self.public_keys[index],
+                })
+            });
+            let credentials = &self.credentials[plan.parties[position].operator.0 as usize];
+            MaskKeys::default().derive_masks(credentials, &certified?, position)
+        }
+
+        fn compute_mask_sum(
+            &self,
+            plan: RepairPlan,
+            positions: std::ops::Range<usize>,
+        ) -> [u8; 64] {
+            let mut sum = [0; 64];
+            for position in positions {
+                self.derive_masks(plan, position)
+                    .unwrap()
+                    .apply_masks(&mut sum);
+            }
+            sum
+        }
+    }
+
+    fn build_plan() -> RepairPlan {
+        RepairPlan {
+            segment: build_segment(),
+            parties: [0, 1, 2, 3, 5].map(get_node),
+            nonce: [0; 32],
+        }
+    }
+
+    #[test]
+    fn masks_cancel_at_the_target_and_on_no_link() {
+        let parties = Parties::new();
+        for end in 1..=PARTY_COUNT {
+            let is_zero = parties.compute_mask_sum(build_plan(), 0..end) == [0; 64];
+            assert_eq!(is_zero, end == PARTY_COUNT, "end={end}");
+        }
+        let count_masks = |position| {
+            parties
+                .derive_masks(build_plan(), position)
+                .unwrap()
+                .0
+                .len()
+        };
+        assert_eq!([0, 1, 2, 3, 4].map(count_masks), [3, 2, 2, 2, 3]);
+    }
+
+    #[test]
+    fn every_plan_field_changes_the_masks() {
+        let parties = Parties::new();
+        let mut plans = [build_plan(); 5];
+        plans[1].nonce[31] = 1;
+        plans[2].segment.id.counter = 1;
+        plans[3].segment.geometry = Geometry::from_sizes(4096, 11_000, 100).unwrap();
+        // Position 1 shares no mask with position 0.
+        plans[4].parties[1] = get_node(4);
+        let sums: HashSet<_> = plans
+            .iter()
+            .map(|plan| parties.compute_mask_sum(*plan, 0..1))
+            .collect();
+        assert_eq!(sums.len(), plans.len());
+    }
+
+    #[test]
+    fn copied_public_key_does_not_cancel_two_masks() {
+        let mut parties = Parties::new();
+        parties.public_keys[3] = parties.public_keys[5];
+        assert_ne!(parties.compute_mask_sum(build_plan(), 1..2), [0; 64]);
+    }
+
+    #[test]
+    fn low_order_public_key_is_refused() {
+        let mut parties = Parties::new();
+        parties.public_keys[5] = MaskPublicKey([0; 32]);
+        assert!(matches!(
+            parties.derive_masks(build_plan(), 0),
+            Err(PlanError::MaskKey { .. })
+        ));
+    }
+}

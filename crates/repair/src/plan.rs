@@ -1,0 +1,195 @@
+//! The checks that every party applies to a plan (I5). No I/O.
+
+use coravel_protocol::node::RepairPlan;
+use coravel_reprojection::TermFilter;
+use coravel_rpc::{CertificationError, CertifiedNode};
+use coravel_types::{ClusterMap, GroupId, Identity, NodeId, ProjectionHeader, SlotSet};
+
+pub(crate) const HELPER_COUNT: usize = 4;
+/// The target's position in a plan. Helpers have the positions before it.
+pub(crate) const TARGET_POSITION: usize = HELPER_COUNT;
+pub(crate) const PARTY_COUNT: usize = HELPER_COUNT + 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PlanError {
+    #[error(transparent)]
+    Uncertified(#[from] CertificationError),
+    #[error("the plan's five parties have only {0} distinct slots")]
+    RepeatedSlot(usize),
+    #[error("the plan's target {target} does not own placement group {group}")]
+    TargetNotOwner { target: NodeId, group: GroupId },
+    #[error("node {0} is not a helper of the plan")]
+    NotHelper(NodeId),
+    #[error("the caller is {caller}, not the helper's successor, node {successor}")]
+    WrongCaller { caller: Identity, successor: NodeId },
+    #[error("the plan describes {expected:?}, but the stored header is {stored:?}")]
+    WrongHeader {
+        expected: ProjectionHeader,
+        stored: ProjectionHeader,
+    },
+    #[error("no mask can be shared with node {peer}: {cause}")]
+    MaskKey {
+        peer: NodeId,
+        cause: coravel_pki::PkiError,
+    },
+    #[error("this process's credentials have no mask key")]
+    NoMaskSecret,
+}
+
+/// A plan whose parties have five distinct certified slots and whose target owns the segment's
+/// placement group.
+#[derive(Clone, Debug)]
+pub struct CertifiedPlan {
+    plan: RepairPlan,
+    parties: [CertifiedNode; PARTY_COUNT],
+}
+
+impl CertifiedPlan {
+    /// `certify_node` returns a node's slot and key from signatures, never from the plan.
+    pub fn certify_plan(
+        plan: RepairPlan,
+        map: &ClusterMap,
+        certify_node: impl Fn(NodeId) -> Result<CertifiedNode, CertificationError>,
+    ) -> Result<Self, PlanError> {
+        let [first, second, third, fourth, target] = plan.parties.map(certify_node);
+        let parties = [first?, second?, third?, fourth?, target?];
+        let slot_count = parties
+            .iter()
+            .map(|party| party.slot)
+            .collect::<SlotSet>()
+            .count_slots();
+        if slot_count != PARTY_COUNT {
+            return Err(PlanError::RepeatedSlot(slot_count));
+        }
+        let (target, group) = (parties[TARGET_POSITION], plan.segment.id.group);
+        if map.get_owner(group, target.slot) != Some(target.id) {
+            return Err(PlanError::TargetNotOwner {
+                target: target.id,
+                group,
+            });
+        }
+        Ok(Self { plan, parties })
+    }
+
+    pub fn get_plan(&self) -> &RepairPlan {
+        &self.plan
+    }
+
+    pub fn get_party(&self, position: usize) -> CertifiedNode {
+        self.parties[position]
+    }
+
+    /// Returns the header of the projection that the party at `position` holds or restores.
+    pub fn get_header(&self, position: usize) -> ProjectionHeader {
+        self.plan.segment.to_header(self.parties[position].slot)
+    }
+
+    /// Returns the position of `helper`, if `caller` is its successor.
+    pub fn authorize_caller(&self, helper: NodeId, caller: Identity) -> Result<usize, PlanError> {
+        let position = self.plan.parties[..HELPER_COUNT]
+            .iter()
+            .position(|&party| party == helper);
+        let position = position.ok_or(PlanError::NotHelper(helper))?;
+        let successor = self.plan.parties[position + 1];
+        match caller == Identity::Node(successor) {
+            true => Ok(position),
+            false => Err(PlanError::WrongCaller { caller, successor }),
+        }
+    }
+
+    /// Returns the filter of the helper at `position`, if `stored` is the header that the plan
+    /// describes. A false geometry would misalign the masks and the terms.
+    pub fn derive_filter(
+        &self,
+        position: usize,
+        stored: ProjectionHeader,
+    ) -> Result<TermFilter, PlanError> {
+        let expected = self.get_header(position);
+        if stored != expected {
+            return Err(PlanError::WrongHeader { expected, stored });
+        }
+        let other_helpers =
+            [1, 2, 3].map(|step| self.parties[(position + step) % HELPER_COUNT].slot);
+        let filter = TermFilter::new(
+            stored.slot,
+            other_helpers,
+            self.parties[TARGET_POSITION].slot,
+        );
+        Ok(filter.expect("certify_plan checked that the slots are distinct"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::{build_map, build_segment, get_node};
+    use coravel_types::{Geometry, MaskPublicKey, Slot};
+
+    fn certify_parties(parties: [NodeId; PARTY_COUNT]) -> Result<CertifiedPlan, PlanError> {
+        let plan = RepairPlan {
+            segment: build_segment(),
+            parties,
+            nonce: [0; 32],
+        };
+        CertifiedPlan::certify_plan(plan, &build_map(), |id| {
+            let slot = Slot::ALL.get(id.operator.0 as usize);
+            let slot = *slot.ok_or(CertificationError::NoGrant(id.operator))?;
+            Ok(CertifiedNode {
+                id,
+                slot,
+                mask_public_key: MaskPublicKey([1; 32]),
+            })
+        })
+    }
+
+    #[test]
+    fn parties_need_five_certified_slots_and_an_owning_target() {
+        let [n0, n1, n2, n3, _, n5, uncertified] = std::array::from_fn(|i| get_node(i as u32));
+        let get_sibling = |node| NodeId { index: 1, ..node };
+        assert!(certify_parties([n0, n1, n2, n3, n5]).is_ok());
+        for parties in [
+            [n0, n1, n2, get_sibling(n0), n5],
+            [n0, n1, n2, get_sibling(n5), n5],
+        ] {
+            assert!(matches!(
+                certify_parties(parties),
+                Err(PlanError::RepeatedSlot(4))
+            ));
+        }
+        let result = certify_parties([n0, n1, n2, uncertified, n5]);
+        assert!(matches!(result, Err(PlanError::Uncertified(_))));
+        let result = certify_parties([n0, n1, n2, n3, get_sibling(n5)]);
+        assert!(matches!(result, Err(PlanError::TargetNotOwner { .. })));
+    }
+
+    #[test]
+    fn only_the_successor_may_call_a_helper() {
+        let slot_indexes = [3, 1, 0, 2, 5];
+        let plan = certify_parties(slot_indexes.map(get_node)).unwrap();
+        for (helper, caller) in (0..6).flat_map(|helper| (0..6).map(move |caller| (helper, caller)))
+        {
+            let position =
+                plan.authorize_caller(get_node(helper), Identity::Node(get_node(caller)));
+            assert_eq!(
+                position.ok(),
+                slot_indexes
+                    .windows(2)
+                    .position(|pair| pair == [helper, caller])
+            );
+        }
+        assert!(plan.authorize_caller(get_node(2), Identity::Admin).is_err());
+    }
+
+    #[test]
+    fn stored_header_must_equal_the_plan() {
+        let plan = certify_parties([0, 1, 2, 3, 5].map(get_node)).unwrap();
+        let header = plan.get_header(1);
+        assert!(plan.derive_filter(1, header).is_ok());
+        assert!(plan.derive_filter(2, header).is_err());
+        let geometry = Geometry::from_sizes(4096, 11_000, 100).unwrap();
+        assert!(
+            plan.derive_filter(1, ProjectionHeader { geometry, ..header })
+                .is_err()
+        );
+    }
+}
