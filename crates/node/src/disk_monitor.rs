@@ -1,0 +1,51 @@
+//! Detects a failed disk on an idle node, and refreshes the gauges.
+
+use crate::context::NodeContext;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// After a failed write probe, every check writes.
+const WRITE_PROBE_INTERVAL: Duration = Duration::from_secs(15);
+/// The disk counts as failed while a check takes longer.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub async fn monitor_disk(context: &NodeContext) -> Infallible {
+    // Nodes that share a machine and start together do not sync together.
+    let mut next_write = Instant::now() + WRITE_PROBE_INTERVAL.mul_f32(rand::random());
+    let mut last_health = context.get_disk_status().health;
+    loop {
+        let check_disk = async {
+            if context.store.check_data_directory().await.is_ok()
+                && Instant::now() >= next_write
+                && context.store.probe_write().await.is_ok()
+            {
+                next_write = Instant::now() + WRITE_PROBE_INTERVAL;
+            }
+        };
+        detect_stall(context, check_disk).await;
+        let status = context.get_disk_status();
+        if std::mem::replace(&mut last_health, status.health) != status.health {
+            tracing::warn!(health = ?status.health, status.free_bytes, "the disk's health changed");
+            context.wakeups.report.notify_one();
+        }
+        context.metrics.set_disk_status(status);
+        let backlog = context.planner.lock().summarize_backlog();
+        context.metrics.set_repair_progress(backlog);
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+async fn detect_stall(context: &NodeContext, check: impl Future<Output = ()>) {
+    let mut check = pin!(check);
+    if timeout(STALL_TIMEOUT, &mut check).await.is_err() {
+        tracing::error!(timeout = ?STALL_TIMEOUT, "the disk does not respond");
+        context.is_disk_stalled.store(true, Relaxed);
+        context.metrics.set_disk_status(context.get_disk_status());
+        check.await;
+        context.is_disk_stalled.store(false, Relaxed);
+    }
+}

@@ -1,0 +1,119 @@
+//! The reconciliation state of one owned placement group.
+
+use coravel_protocol::query::{GroupPage, IndexCursor, IndexEntry};
+use coravel_types::{CommitIndex, SegmentId};
+use std::collections::BTreeSet;
+
+/// A number of projections and their total size.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Backlog {
+    pub count: u64,
+    pub bytes: u64,
+}
+
+pub struct GroupState {
+    pub epoch: CommitIndex,
+    /// Every live segment before the cursor is stored, pending or deferred.
+    pub cursor: IndexCursor,
+    /// Whether a listing has been applied since the process started (I14).
+    pub is_reconciled: bool,
+    /// Whether the index is known or presumed to have entries after the cursor.
+    pub is_behind: bool,
+    pub pending: BTreeSet<(CommitIndex, SegmentId)>,
+    /// The index just before the earliest deferred segment: one that failed when the pending set
+    /// had no room to keep it. A later pass from this index finds it again.
+    pub deferred_floor: Option<CommitIndex>,
+    pub deferred: Backlog,
+    pub deferred_unrecoverable_count: u64,
+    /// An estimate of the live segments after the cursor.
+    pub unlisted: Backlog,
+    /// Live segments before the cursor, if this pass started at index 0.
+    listed_count: Option<u64>,
+}
+
+/// Returns the highest watermark that does not cover a segment committed at `committed_at`.
+pub fn get_index_before(committed_at: CommitIndex) -> CommitIndex {
+    CommitIndex(committed_at.0.saturating_sub(1))
+}
+
+fn create_cursor(complete_through: CommitIndex) -> IndexCursor {
+    IndexCursor {
+        complete_through,
+        partial: None,
+    }
+}
+
+impl GroupState {
+    pub fn new(epoch: CommitIndex, watermark: CommitIndex) -> Self {
+        Self {
+            epoch,
+            cursor: create_cursor(watermark),
+            is_reconciled: false,
+            is_behind: true,
+            pending: BTreeSet::new(),
+            deferred_floor: None,
+            deferred: Backlog::default(),
+            deferred_unrecoverable_count: 0,
+            unlisted: Backlog::default(),
+            listed_count: (watermark.0 == 0).then_some(0),
+        }
+    }
+
+    /// The node holds every live segment of the group committed at or before the result.
+    pub fn get_watermark(&self) -> CommitIndex {
+        let pending_floor = self
+            .pending
+            .first()
+            .map(|&(index, _)| get_index_before(index));
+        (pending_floor.into_iter().chain(self.deferred_floor))
+            .fold(self.cursor.complete_through, CommitIndex::min)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        !self.is_behind && self.pending.is_empty() && self.deferred_floor.is_none()
+    }
+
+    /// Moves the cursor past `page`, or to `position` if the listing had no page for the group.
+    pub fn advance_cursor(&mut self, page: Option<&GroupPage>, position: CommitIndex) {
+        self.is_reconciled = true;
+        self.is_behind = page.is_some_and(|page| page.is_truncated);
+        let Some(page) = page.filter(|page| page.is_truncated) else {
+            self.cursor = create_cursor(position.max(self.cursor.complete_through));
+            (self.unlisted, self.listed_count) = (Backlog::default(), None);
+            return;
+        };
+        self.cursor = page.next_cursor;
+        let live_entries =
+            (page.entries.iter()).filter(|entry| matches!(entry, IndexEntry::Live(_)));
+        self.listed_count = self
+            .listed_count
+            .map(|count| count + live_entries.count() as u64);
+        let listed_count = self.listed_count.unwrap_or_else(|| {
+            let fraction = self.cursor.complete_through.0 as f64 / position.0.max(1) as f64;
+            (page.live_count as f64 * fraction) as u64
+        });
+        let count = page.live_count.saturating_sub(listed_count);
+        self.unlisted = Backlog {
+            count,
+            bytes: count * (page.live_bytes / page.live_count.max(1)),
+        };
+    }
+
+    /// Makes the next listing include every entry after `index`.
+    pub fn rewind_cursor(&mut self, index: CommitIndex) {
+        self.is_behind = true;
+        if index <= self.cursor.complete_through {
+            self.cursor = create_cursor(index);
+            self.listed_count = (index.0 == 0).then_some(0);
+        }
+    }
+
+    /// Starts another pass over the deferred segments.
+    pub fn rewind_to_deferred(&mut self) {
+        if let Some(floor) = self.deferred_floor.take() {
+            self.rewind_cursor(floor);
+            self.unlisted = std::mem::take(&mut self.deferred);
+            self.deferred_unrecoverable_count = 0;
+        }
+    }
+}

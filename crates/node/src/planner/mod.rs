@@ -1,0 +1,456 @@
+//! The reconciler's decisions: what to list, which repairs to keep pending, and the watermarks.
+//!
+//! This module performs no I/O and reads no clock. A missing segment is *active* until its first
+//! failed repair. It is then *parked* and retried, which leaves its room to other segments. If too
+//! many are parked, it is *deferred*: forgotten but for a floor under the group's watermark.
+
+mod group;
+#[cfg(test)]
+mod tests;
+
+use coravel_protocol::query::{GroupChanges, IndexCursor, ListGroupChanges, LiveSegment};
+use coravel_protocol::status::{GroupProgress, RepairProgress};
+use coravel_types::{CommitIndex, GroupId, MapVersion, SegmentId, Slot};
+use group::{GroupState, get_index_before};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
+
+/// Groups in one listing while the node is behind. More would make each page too short.
+const MAX_CATCH_UP_GROUP_COUNT: usize = 128;
+const MAX_REPORTED_SEGMENT_COUNT: usize = 32;
+
+/// At most `active_count + page_size + parked_count` segments are pending.
+#[derive(Clone, Copy, Debug)]
+pub struct PlannerLimits {
+    /// The index is listed while fewer segments are active.
+    pub active_count: usize,
+    pub parked_count: usize,
+    pub page_size: usize,
+}
+
+impl PlannerLimits {
+    pub fn from_max_in_flight(max_in_flight: usize) -> Self {
+        let active_count = (2 * max_in_flight).max(256);
+        Self {
+            active_count,
+            parked_count: active_count.max(1024),
+            page_size: crate::context::QUERY_BATCH_SIZE,
+        }
+    }
+}
+
+/// What the changes since the last `take_signals` ask of the caller.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Signals {
+    pub needs_listing: bool,
+    pub needs_verdicts: bool,
+    pub needs_report: bool,
+    pub needs_checkpoint: bool,
+    pub has_deferred: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepairFailure {
+    /// The segment does not have four usable helpers at present.
+    Unrecoverable,
+    Other,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ListingScope {
+    AllGroups,
+    GroupsBehind,
+}
+
+/// A query, and the planner's generation when it was planned.
+#[derive(Clone, Debug)]
+pub struct Listing {
+    pub query: ListGroupChanges,
+    pub slot: Slot,
+    generation: u64,
+}
+
+struct PendingRepair<Handle> {
+    committed_at: CommitIndex,
+    size: u64,
+    /// `Some` if the segment is parked.
+    failure: Option<RepairFailure>,
+    /// The verdict round in which the segment was admitted.
+    admitted_in_round: u64,
+    /// Dropping it cancels the repair.
+    _handle: Handle,
+}
+
+pub struct Planner<Handle> {
+    limits: PlannerLimits,
+    map_version: MapVersion,
+    slot: Option<Slot>,
+    groups: BTreeMap<GroupId, GroupState>,
+    /// Changes when a cursor is reset, which invalidates a listing in flight.
+    generation: u64,
+    pending: BTreeMap<SegmentId, PendingRepair<Handle>>,
+    pending_bytes: u64,
+    parked_count: usize,
+    unrecoverable: BTreeSet<SegmentId>,
+    /// Segments that were parked after the last verdict round.
+    newly_parked: BTreeSet<SegmentId>,
+    has_deferred_since_listing: bool,
+    last_listed_group: GroupId,
+    last_checked_segment: Option<SegmentId>,
+    verdict_round: u64,
+    signals: Signals,
+}
+
+impl<Handle> Planner<Handle> {
+    pub fn new(limits: PlannerLimits) -> Self {
+        Self {
+            limits,
+            map_version: MapVersion::default(),
+            slot: None,
+            groups: BTreeMap::new(),
+            generation: 0,
+            pending: BTreeMap::new(),
+            pending_bytes: 0,
+            parked_count: 0,
+            unrecoverable: BTreeSet::new(),
+            newly_parked: BTreeSet::new(),
+            has_deferred_since_listing: false,
+            last_listed_group: GroupId(0),
+            last_checked_segment: None,
+            verdict_round: 0,
+            signals: Signals::default(),
+        }
+    }
+
+    pub fn take_signals(&mut self) -> Signals {
+        std::mem::take(&mut self.signals)
+    }
+
+    /// Sets the owned groups and their epochs. A new assignment starts at `get_saved_watermark`.
+    pub fn apply_map(
+        &mut self,
+        version: MapVersion,
+        slot: Option<Slot>,
+        epochs: &BTreeMap<GroupId, CommitIndex>,
+        get_saved_watermark: impl Fn(GroupId, CommitIndex) -> CommitIndex,
+    ) {
+        let is_same_catalog = version.incarnation == self.map_version.incarnation;
+        (self.map_version, self.slot) = (version, slot);
+        let is_lost = |id: &GroupId, group: &mut GroupState| {
+            !is_same_catalog || epochs.get(id) != Some(&group.epoch)
+        };
+        let lost_groups: Vec<_> = self.groups.extract_if(.., is_lost).collect();
+        for (_, segment) in lost_groups.iter().flat_map(|(_, group)| &group.pending) {
+            self.remove_pending(*segment);
+        }
+        let is_changed = !lost_groups.is_empty() || self.groups.len() != epochs.len();
+        for (&id, &epoch) in epochs {
+            let create_state = || GroupState::new(epoch, get_saved_watermark(id, epoch));
+            self.groups.entry(id).or_insert_with(create_state);
+        }
+        if is_changed {
+            self.generation += 1;
+            self.signals.needs_listing = true;
+            self.signals.needs_checkpoint = true;
+        }
+    }
+
+    /// Returns the next query, or `None` if there is no room or no group in `scope`.
+    pub fn plan_listing(&mut self, scope: ListingScope) -> Option<Listing> {
+        let slot = self.slot?;
+        if self.count_active() >= self.limits.active_count {
+            return None;
+        }
+        let has_new_group = self.groups.values().any(|group| !group.is_reconciled);
+        let lists_all = scope == ListingScope::AllGroups || has_new_group;
+        let later_groups = (self.groups).range((Excluded(self.last_listed_group), Unbounded));
+        let cursors: Vec<(GroupId, IndexCursor)> = later_groups
+            .chain(self.groups.range(..=self.last_listed_group))
+            .filter(|(_, group)| lists_all || group.is_behind)
+            .take(if lists_all {
+                usize::MAX
+            } else {
+                MAX_CATCH_UP_GROUP_COUNT
+            })
+            .map(|(id, group)| (*id, group.cursor))
+            .collect();
+        self.last_listed_group = cursors.last()?.0;
+        self.has_deferred_since_listing = false;
+        Some(Listing {
+            query: ListGroupChanges {
+                incarnation: self.map_version.incarnation,
+                cursors,
+                max_count: self.limits.page_size as u32,
+            },
+            slot,
+            generation: self.generation,
+        })
+    }
+
+    /// Applies the response to `listing`. `missing` has its live segments that are not stored.
+    pub fn apply_listing(
+        &mut self,
+        listing: &Listing,
+        changes: &GroupChanges,
+        missing: &[LiveSegment],
+        mut start_repair: impl FnMut(LiveSegment) -> Handle,
+    ) {
+        // A response of another incarnation has no pages, which does not mean "no entries".
+        if listing.generation != self.generation
+            || changes.position.incarnation != listing.query.incarnation
+        {
+            return;
+        }
+        for segment in missing {
+            self.add_pending(*segment, &mut start_repair);
+        }
+        let pages: BTreeMap<_, _> = changes
+            .pages
+            .iter()
+            .map(|page| (page.group, page))
+            .collect();
+        for (id, _) in &listing.query.cursors {
+            let page = pages.get(id).copied();
+            let is_complete = self.update_group(*id, |group| {
+                group.advance_cursor(page, changes.position.index);
+                group.is_complete()
+            });
+            self.signals.needs_report |= page.is_some() && is_complete == Some(true);
+        }
+    }
+
+    /// Schedules the repair of a live segment whose projection is damaged or absent.
+    pub fn add_damaged_segment(
+        &mut self,
+        segment: LiveSegment,
+        start_repair: impl FnOnce(LiveSegment) -> Handle,
+    ) {
+        let id = segment.descriptor.id;
+        // The room above `active_count` belongs to the listing in flight.
+        if self.count_active() < self.limits.active_count {
+            self.add_pending(segment, start_repair);
+        } else if !self.pending.contains_key(&id) {
+            self.rewind_group(id.group, get_index_before(segment.committed_at));
+        }
+    }
+
+    /// Lists the group again from `index`, and lowers its watermark to that index.
+    pub fn rewind_group(&mut self, id: GroupId, index: CommitIndex) {
+        if self
+            .update_group(id, |group| group.rewind_cursor(index))
+            .is_some()
+        {
+            self.generation += 1;
+            self.signals.needs_listing = true;
+        }
+    }
+
+    /// Ends the repair of a segment that is now stored durably, or is no longer live.
+    pub fn remove_pending(&mut self, segment: SegmentId) {
+        let Some(repair) = self.pending.remove(&segment) else {
+            return;
+        };
+        self.pending_bytes -= repair.size;
+        self.unrecoverable.remove(&segment);
+        self.newly_parked.remove(&segment);
+        match repair.failure {
+            Some(_) => self.parked_count -= 1,
+            None => self.signal_room(),
+        }
+        let key = (repair.committed_at, segment);
+        self.update_group(segment.group, |group| group.pending.remove(&key));
+    }
+
+    /// Parks or defers a segment after a failed repair.
+    pub fn record_failure(&mut self, segment: SegmentId, failure: RepairFailure) {
+        let Some(repair) = self.pending.get_mut(&segment) else {
+            return;
+        };
+        if repair.failure.is_none() && self.parked_count >= self.limits.parked_count {
+            let (floor, size) = (get_index_before(repair.committed_at), repair.size);
+            return self.defer_segment(segment, floor, size, failure);
+        }
+        if repair.failure.replace(failure).is_none() {
+            self.parked_count += 1;
+            self.newly_parked.insert(segment);
+            self.signals.needs_verdicts = true;
+            self.signal_room();
+        }
+        match failure {
+            RepairFailure::Unrecoverable => self.unrecoverable.insert(segment),
+            RepairFailure::Other => self.unrecoverable.remove(&segment),
+        };
+    }
+
+    fn defer_segment(
+        &mut self,
+        segment: SegmentId,
+        floor: CommitIndex,
+        size: u64,
+        failure: RepairFailure,
+    ) {
+        self.update_group(segment.group, |group| {
+            group.deferred_floor = Some(group.deferred_floor.map_or(floor, |old| old.min(floor)));
+            group.deferred.count += 1;
+            group.deferred.bytes += size;
+            group.deferred_unrecoverable_count +=
+                u64::from(failure == RepairFailure::Unrecoverable);
+        });
+        self.remove_pending(segment);
+        self.has_deferred_since_listing = true;
+        self.signals.has_deferred = true;
+    }
+
+    /// Starts another pass over the deferred segments of each group that has reached the end of
+    /// its index. Returns whether any group had deferred segments.
+    pub fn retry_deferred(&mut self) -> bool {
+        let mut has_deferred = false;
+        for group in self
+            .groups
+            .values_mut()
+            .filter(|group| group.deferred_floor.is_some())
+        {
+            has_deferred = true;
+            if !group.is_behind {
+                group.rewind_to_deferred();
+                self.generation += 1;
+                self.signals.needs_listing = true;
+            }
+        }
+        has_deferred
+    }
+
+    /// Returns the segments whose repairs have failed for the first time since the last call.
+    pub fn take_newly_parked(&mut self) -> Vec<SegmentId> {
+        std::mem::take(&mut self.newly_parked).into_iter().collect()
+    }
+
+    /// Starts a verdict round. Returns, in rotation, segments that were pending for a whole round.
+    pub fn plan_verdict_round(&mut self) -> Vec<SegmentId> {
+        self.verdict_round += 1;
+        let start = self.last_checked_segment.map_or(Unbounded, Excluded);
+        let segments: Vec<SegmentId> = (self.pending.range((start, Unbounded)))
+            .filter(|(_, repair)| repair.admitted_in_round + 1 < self.verdict_round)
+            .map(|(segment, _)| *segment)
+            .take(self.limits.active_count)
+            .collect();
+        let is_truncated = segments.len() == self.limits.active_count;
+        self.last_checked_segment = segments.last().copied().filter(|_| is_truncated);
+        segments
+    }
+
+    /// Cancels every repair and forgets every group.
+    pub fn cancel_repairs(&mut self) {
+        *self = Self::new(self.limits);
+    }
+
+    fn add_pending(&mut self, segment: LiveSegment, start: impl FnOnce(LiveSegment) -> Handle) {
+        let id = segment.descriptor.id;
+        let Some(slot) = self.slot.filter(|_| !self.pending.contains_key(&id)) else {
+            return;
+        };
+        let key = (segment.committed_at, id);
+        if self
+            .update_group(id.group, |group| group.pending.insert(key))
+            .is_none()
+        {
+            return;
+        }
+        let repair = PendingRepair {
+            committed_at: segment.committed_at,
+            size: segment.descriptor.geometry.get_projection_size(slot) as u64,
+            failure: None,
+            admitted_in_round: self.verdict_round,
+            _handle: start(segment),
+        };
+        self.signals.needs_verdicts |= self.pending.is_empty();
+        self.pending_bytes += repair.size;
+        self.pending.insert(id, repair);
+    }
+
+    /// Applies `update` if the group is owned, and signals what the catalog must learn at once.
+    fn update_group<T>(
+        &mut self,
+        id: GroupId,
+        update: impl FnOnce(&mut GroupState) -> T,
+    ) -> Option<T> {
+        let group = self.groups.get_mut(&id)?;
+        let get_milestones = |group: &GroupState| {
+            let is_rebuilt = group.get_watermark() >= group.epoch;
+            (group.is_reconciled, is_rebuilt, group.is_complete())
+        };
+        let (old_milestones, old_watermark) = (get_milestones(group), group.get_watermark());
+        let result = update(group);
+        let is_lowered = group.get_watermark() < old_watermark;
+        self.signals.needs_checkpoint |= is_lowered;
+        self.signals.needs_report |= is_lowered || get_milestones(group) != old_milestones;
+        Some(result)
+    }
+
+    /// Called after the number of active segments decreased by one.
+    fn signal_room(&mut self) {
+        self.signals.needs_listing |= self.count_active() + 1 == self.limits.active_count;
+    }
+
+    fn count_active(&self) -> usize {
+        self.pending.len() - self.parked_count
+    }
+}
+
+/// Queries.
+impl<Handle> Planner<Handle> {
+    pub fn get_map_version(&self) -> MapVersion {
+        self.map_version
+    }
+
+    pub fn get_slot(&self) -> Option<Slot> {
+        self.slot
+    }
+
+    pub fn has_pending(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    /// Whether listing at full speed would only find more segments that cannot be kept.
+    pub fn is_deferring(&self) -> bool {
+        self.has_deferred_since_listing
+    }
+
+    pub fn get_watermark(&self, group: GroupId) -> Option<CommitIndex> {
+        self.groups.get(&group).map(GroupState::get_watermark)
+    }
+
+    pub fn list_owned_groups(&self) -> impl Iterator<Item = GroupProgress> {
+        self.groups.iter().map(|(id, group)| GroupProgress {
+            group: *id,
+            epoch: group.epoch,
+            complete_through: group.get_watermark(),
+        })
+    }
+
+    /// Yields the groups that may be reported (I14).
+    pub fn list_reconciled_groups(&self) -> impl Iterator<Item = GroupProgress> {
+        (self.list_owned_groups()).filter(|progress| self.groups[&progress.group].is_reconciled)
+    }
+
+    /// Returns the pending and unrecoverable totals. The other fields are 0.
+    pub fn summarize_backlog(&self) -> RepairProgress {
+        let mut progress = RepairProgress {
+            pending_count: self.pending.len() as u64,
+            pending_bytes: self.pending_bytes,
+            unrecoverable_count: self.unrecoverable.len() as u64,
+            ..RepairProgress::default()
+        };
+        for group in self.groups.values() {
+            progress.pending_count += group.unlisted.count + group.deferred.count;
+            progress.pending_bytes += group.unlisted.bytes + group.deferred.bytes;
+            progress.unrecoverable_count += group.deferred_unrecoverable_count;
+        }
+        progress
+    }
+
+    pub fn sample_unrecoverable_segments(&self) -> Vec<SegmentId> {
+        let segments = self.unrecoverable.iter().copied();
+        segments.take(MAX_REPORTED_SEGMENT_COUNT).collect()
+    }
+}

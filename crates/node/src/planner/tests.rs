@@ -1,0 +1,357 @@
+//! Seeded simulation of the planner against a model of the catalog and the disk.
+
+use super::*;
+use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::query::{GroupPage, IndexEntry};
+use coravel_types::{CatalogIncarnation, Digest, Geometry, SegmentDescriptor, SlotSet};
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+const GROUP_COUNT: u16 = 3;
+const LIMITS: PlannerLimits = PlannerLimits {
+    active_count: 4,
+    parked_count: 3,
+    page_size: 5,
+};
+
+struct Simulation {
+    random: StdRng,
+    planner: Planner<()>,
+    position: CatalogPosition,
+    epochs: BTreeMap<GroupId, CommitIndex>,
+    live: BTreeMap<SegmentId, LiveSegment>,
+    stored: BTreeSet<SegmentId>,
+    irreparable: BTreeSet<SegmentId>,
+    /// A listing whose response and disk check have not been applied yet.
+    listing_in_flight: Option<(Listing, GroupChanges, Vec<LiveSegment>)>,
+}
+
+impl Simulation {
+    fn new(seed: u64) -> Self {
+        let mut simulation = Self {
+            random: StdRng::seed_from_u64(seed),
+            planner: Planner::new(LIMITS),
+            position: CatalogPosition {
+                incarnation: CatalogIncarnation(1),
+                index: CommitIndex(1),
+            },
+            epochs: (0..GROUP_COUNT)
+                .map(|group| (GroupId(group), CommitIndex(1)))
+                .collect(),
+            live: BTreeMap::new(),
+            stored: BTreeSet::new(),
+            irreparable: BTreeSet::new(),
+            listing_in_flight: None,
+        };
+        simulation.apply_map(&BTreeMap::new());
+        simulation
+    }
+
+    fn apply_map(&mut self, saved: &BTreeMap<GroupId, CommitIndex>) {
+        let CatalogPosition { incarnation, index } = self.position;
+        let get_saved = |group, _| saved.get(&group).copied().unwrap_or_default();
+        let version = MapVersion { incarnation, index };
+        self.planner
+            .apply_map(version, Some(Slot::ALL[0]), &self.epochs, get_saved);
+    }
+
+    /// Commits `count` segments in one command.
+    fn commit_segments(&mut self, count: usize) -> Vec<SegmentId> {
+        self.position.index.0 += 1;
+        let commit_segment = |_| {
+            let group = GroupId(self.random.random_range(0..GROUP_COUNT));
+            let id = SegmentId {
+                group,
+                ..SegmentId::from_bytes(self.random.random())
+            };
+            let geometry = Geometry::from_sizes(4096, 1, 1).unwrap();
+            let segment = LiveSegment {
+                descriptor: SegmentDescriptor {
+                    id,
+                    geometry,
+                    digest_root: Digest([0; _]),
+                },
+                committed_at: self.position.index,
+                acknowledged_slots: SlotSet::default(),
+            };
+            self.live.insert(id, segment);
+            id
+        };
+        (0..count).map(commit_segment).collect()
+    }
+
+    fn list_page(
+        &self,
+        group: GroupId,
+        cursor: IndexCursor,
+        max_count: usize,
+    ) -> Option<GroupPage> {
+        let segments = || {
+            self.live
+                .values()
+                .filter(|live| live.descriptor.id.group == group)
+        };
+        let mut keys: Vec<_> = (segments().map(|live| (live.committed_at, live.descriptor.id)))
+            .filter(|key| key.0 > cursor.complete_through && Some(*key) > cursor.partial)
+            .collect();
+        keys.sort();
+        let listed = &keys[..max_count.min(keys.len())];
+        (!keys.is_empty()).then(|| GroupPage {
+            group,
+            entries: listed
+                .iter()
+                .map(|(_, id)| IndexEntry::Live(self.live[id]))
+                .collect(),
+            next_cursor: listed.last().map_or(cursor, |last| IndexCursor {
+                complete_through: get_index_before(last.0),
+                partial: Some(*last),
+            }),
+            is_truncated: listed.len() < keys.len(),
+            live_count: segments().count() as u64,
+            live_bytes: segments().count() as u64 * 1000,
+        })
+    }
+
+    fn start_listing(&mut self, scope: ListingScope) {
+        let Some(listing) = self.planner.plan_listing(scope) else {
+            return;
+        };
+        let mut changes = GroupChanges {
+            position: self.position,
+            pages: Vec::new(),
+        };
+        let (mut remaining_count, mut missing) = (listing.query.max_count as usize, Vec::new());
+        for &(group, cursor) in &listing.query.cursors {
+            let Some(page) = self.list_page(group, cursor, remaining_count) else {
+                continue;
+            };
+            remaining_count -= page.entries.len();
+            missing.extend(page.entries.iter().filter_map(|entry| match entry {
+                IndexEntry::Live(live) if !self.stored.contains(&live.descriptor.id) => Some(*live),
+                _ => None,
+            }));
+            changes.pages.push(page);
+        }
+        self.listing_in_flight = Some((listing, changes, missing));
+    }
+
+    fn advance_listing(&mut self) {
+        let scopes = [ListingScope::AllGroups, ListingScope::GroupsBehind];
+        let scope = scopes[self.random.random_range(0..2)];
+        match self.listing_in_flight.take() {
+            Some((listing, changes, missing)) => {
+                self.planner
+                    .apply_listing(&listing, &changes, &missing, |_| ());
+            }
+            None => self.start_listing(scope),
+        }
+    }
+
+    fn finish_repair(&mut self) {
+        let Some(&id) = self.planner.pending.keys().choose(&mut self.random) else {
+            return;
+        };
+        if self.irreparable.contains(&id) || !self.live.contains_key(&id) {
+            self.planner
+                .record_failure(id, RepairFailure::Unrecoverable);
+        } else {
+            self.stored.insert(id);
+            self.planner.remove_pending(id);
+        }
+    }
+
+    fn check_verdicts(&mut self) {
+        let mut segments = self.planner.take_newly_parked();
+        segments.extend(self.planner.plan_verdict_round());
+        for id in segments
+            .into_iter()
+            .filter(|id| !self.live.contains_key(id))
+        {
+            self.planner.remove_pending(id);
+        }
+    }
+
+    fn run_node_step(&mut self) {
+        match self.random.random_range(0..20) {
+            0 => self.check_verdicts(),
+            1 => drop(self.planner.retry_deferred()),
+            2..8 => self.advance_listing(),
+            _ => self.finish_repair(),
+        }
+    }
+
+    fn run_external_step(&mut self) {
+        let victim = self.live.values().choose(&mut self.random).copied();
+        match (self.random.random_range(0..20), victim) {
+            (0..3, Some(victim)) => drop(self.live.remove(&victim.descriptor.id)),
+            (3..7, Some(victim)) => {
+                self.stored.remove(&victim.descriptor.id);
+                self.planner.add_damaged_segment(victim, |_| ());
+            }
+            (7, Some(victim)) => self.reassign_group(victim.descriptor.id.group),
+            (8, _) => self.restart_node(),
+            (kind, _) => {
+                let count = self.random.random_range(1..8);
+                let segments = self.commit_segments(count);
+                match kind {
+                    9..12 => self.irreparable.extend(segments),
+                    12..16 => self.stored.extend(segments),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn reassign_group(&mut self, group: GroupId) {
+        self.position.index.0 += 1;
+        self.epochs.insert(group, self.position.index);
+        self.stored.retain(|id| id.group != group);
+        self.apply_map(&BTreeMap::new());
+    }
+
+    fn restart_node(&mut self) {
+        let groups = self.planner.list_owned_groups();
+        let saved = groups
+            .map(|progress| (progress.group, progress.complete_through))
+            .collect();
+        (self.planner, self.listing_in_flight) = (Planner::new(LIMITS), None);
+        self.apply_map(&saved);
+        assert_eq!(self.planner.list_reconciled_groups().count(), 0, "I14");
+    }
+
+    fn list_missing(&self) -> impl Iterator<Item = &LiveSegment> {
+        self.live
+            .values()
+            .filter(|live| !self.stored.contains(&live.descriptor.id))
+    }
+
+    fn has_false_watermark(&self) -> bool {
+        self.list_missing().any(|live| {
+            self.planner.get_watermark(live.descriptor.id.group) >= Some(live.committed_at)
+        })
+    }
+
+    fn is_complete(&self) -> bool {
+        let progress = self.planner.list_reconciled_groups();
+        let complete = progress.filter(|group| group.complete_through == self.position.index);
+        complete.count() == self.epochs.len() && !self.planner.has_pending()
+    }
+
+    fn check_invariants(&self) {
+        assert!(!self.has_false_watermark());
+        let max_pending_count = LIMITS.active_count + LIMITS.page_size + LIMITS.parked_count;
+        assert!(self.planner.pending.len() <= max_pending_count);
+    }
+
+    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        for _ in 0..100_000 {
+            if is_done(self) {
+                return;
+            }
+            self.run_node_step();
+            self.check_invariants();
+        }
+        panic!(
+            "the planner did not converge: {:?}",
+            self.planner.summarize_backlog()
+        );
+    }
+}
+
+#[test]
+fn watermarks_are_true_and_irreparable_segments_stop_no_others() {
+    for seed in 0..100 {
+        let mut simulation = Simulation::new(seed);
+        for _ in 0..600 {
+            match simulation.random.random_ratio(1, 8) {
+                true => simulation.run_external_step(),
+                false => simulation.run_node_step(),
+            }
+            simulation.check_invariants();
+        }
+        simulation.run_until(|simulation| {
+            let is_irreparable =
+                |live: &LiveSegment| simulation.irreparable.contains(&live.descriptor.id);
+            simulation.list_missing().all(is_irreparable)
+        });
+        // The rest disappear by deletion or become repairable.
+        for id in std::mem::take(&mut simulation.irreparable) {
+            if simulation.random.random() {
+                simulation.live.remove(&id);
+            }
+        }
+        simulation.run_until(Simulation::is_complete);
+        assert_eq!(
+            simulation.planner.summarize_backlog(),
+            RepairProgress::default(),
+            "seed={seed}"
+        );
+    }
+}
+
+#[test]
+fn checker_detects_an_unreported_loss() {
+    let mut simulation = Simulation::new(1);
+    simulation.commit_segments(10);
+    simulation.run_until(Simulation::is_complete);
+    simulation.stored.pop_first();
+    assert!(simulation.has_false_watermark());
+}
+
+#[test]
+fn backlog_counts_unlisted_and_deferred_segments() {
+    let mut simulation = Simulation::new(2);
+    simulation.irreparable = simulation.commit_segments(100).into_iter().collect();
+    simulation.advance_listing();
+    simulation.advance_listing();
+    assert_eq!(simulation.planner.summarize_backlog().pending_count, 100);
+    for _ in 0..1000 {
+        simulation.advance_listing();
+        simulation.finish_repair();
+    }
+    let backlog = simulation.planner.summarize_backlog();
+    assert_eq!(
+        (backlog.pending_count, backlog.unrecoverable_count),
+        (100, 100)
+    );
+    assert_eq!(
+        simulation.planner.sample_unrecoverable_segments().len(),
+        LIMITS.parked_count
+    );
+}
+
+#[test]
+fn response_of_another_incarnation_completes_nothing() {
+    let mut simulation = Simulation::new(3);
+    let listing = simulation
+        .planner
+        .plan_listing(ListingScope::AllGroups)
+        .unwrap();
+    let position = CatalogPosition {
+        incarnation: CatalogIncarnation(2),
+        index: CommitIndex(50),
+    };
+    let changes = GroupChanges {
+        position,
+        pages: Vec::new(),
+    };
+    simulation
+        .planner
+        .apply_listing(&listing, &changes, &[], |_| ());
+    assert_eq!(simulation.planner.list_reconciled_groups().count(), 0);
+}
+
+#[test]
+fn damage_and_completion_are_signalled_at_once() {
+    let mut simulation = Simulation::new(4);
+    let id = simulation.commit_segments(1)[0];
+    simulation.run_until(Simulation::is_complete);
+    simulation.planner.take_signals();
+    simulation
+        .planner
+        .add_damaged_segment(simulation.live[&id], |_| ());
+    let signals = simulation.planner.take_signals();
+    assert!(signals.needs_report && signals.needs_checkpoint);
+    simulation.planner.remove_pending(id);
+    assert!(simulation.planner.take_signals().needs_report);
+}

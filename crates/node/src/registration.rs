@@ -1,0 +1,63 @@
+//! Keeps the node's record in the cluster map equal to what the node is.
+
+use crate::context::NodeContext;
+use coravel_protocol::command::Command;
+use coravel_types::{MapVersion, NodeRegistration};
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+/// Without a map by then, the node registers without comparing its record.
+const FIRST_MAP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the delay until renewed credentials are registered.
+const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub async fn maintain_registration(context: &NodeContext, address: String) -> Infallible {
+    let get_host_name = || {
+        rustix::system::uname()
+            .nodename()
+            .to_string_lossy()
+            .into_owned()
+    };
+    let host = context.config.host.clone().unwrap_or_else(get_host_name);
+    let mut maps = context.view.subscribe_map();
+    let first_map = maps.wait_for(|map| map.version != MapVersion::default());
+    drop(timeout(FIRST_MAP_TIMEOUT, first_map).await);
+    let mut last_error = None;
+    loop {
+        let registration = NodeRegistration {
+            address: address.clone(),
+            host: host.clone(),
+            capacity_bytes: context.store.get_status().capacity_bytes,
+            disk_incarnation: context.store.get_disk_incarnation(),
+            certificate_chain: context.view.get_endpoint().get_credentials().get_chain(),
+        };
+        let record = maps.borrow_and_update().nodes.get(&context.id).cloned();
+        if record.is_some_and(|record| record.registration == registration) {
+            drop(timeout(RECHECK_INTERVAL, maps.changed()).await);
+            continue;
+        }
+        let command = Command::RegisterNode(Box::new(registration));
+        let error = context.view.get_catalog().run_command(command).await.err();
+        match &error {
+            None => tracing::info!(address, host, "registered the node"),
+            Some(_) if error == last_error => {}
+            Some(error) => tracing::warn!(%error, "cannot register the node; retrying"),
+        }
+        last_error = error;
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Waits until the cluster map lists this node with its current disk.
+pub async fn wait_until_registered(context: &NodeContext) {
+    let disk_incarnation = context.store.get_disk_incarnation();
+    let mut maps = context.view.subscribe_map();
+    let registered_map = maps.wait_for(|map| {
+        let record = map.nodes.get(&context.id);
+        record.is_some_and(|record| record.registration.disk_incarnation == disk_incarnation)
+    });
+    // The sender lives as long as `context.view`.
+    drop(registered_map.await);
+}

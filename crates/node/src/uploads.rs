@@ -1,0 +1,41 @@
+//! The uploads that are arriving, which make a repair of their segments unnecessary.
+
+use coravel_types::SegmentId;
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use tokio_util::sync::CancellationToken;
+
+/// Each token is cancelled when an upload of its segment ends.
+#[derive(Default)]
+pub struct ActiveUploads(Mutex<HashMap<SegmentId, CancellationToken>>);
+
+pub struct UploadGuard<'a> {
+    uploads: &'a ActiveUploads,
+    segment: SegmentId,
+}
+
+impl ActiveUploads {
+    pub fn track_upload(&self, segment: SegmentId) -> UploadGuard<'_> {
+        self.0.lock().entry(segment).or_default();
+        UploadGuard {
+            uploads: self,
+            segment,
+        }
+    }
+
+    /// Returns at once if no upload of `segment` is arriving.
+    pub async fn wait_for_upload(&self, segment: SegmentId) {
+        let token = self.0.lock().get(&segment).cloned();
+        if let Some(token) = token {
+            token.cancelled().await;
+        }
+    }
+}
+
+impl Drop for UploadGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(token) = self.uploads.0.lock().remove(&self.segment) {
+            token.cancel();
+        }
+    }
+}
