@@ -1,0 +1,194 @@
+//! The client's tunables.
+
+use crate::{ClientError, Result};
+use coravel_types::{COLUMN_SIZE, MAX_COLUMN_COUNT, MAX_DATA_STRIPE_COUNT, MIN_COLUMN_COUNT};
+use serde::{Deserialize, Serialize};
+use std::fmt::Debug;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientConfig {
+    /// The most object bytes in one segment.
+    pub segment_size: usize,
+    /// Object bytes per stripe; a multiple of 256.
+    pub stripe_data_size: usize,
+    pub placement: Placement,
+    /// Bounds the buffers of all reads. A read that does not fit waits for `memory_timeout`.
+    pub read_memory_bytes: usize,
+    /// Bounds the buffers of all writes. A quarter more is allowed for sixth projections that are
+    /// still in transit after their acknowledgement.
+    pub write_memory_bytes: usize,
+    #[serde(with = "humantime_serde")]
+    pub memory_timeout: Duration,
+    pub manifest_cache_bytes: usize,
+    /// The receive window per source on a link with no delay. It grows with the round trip.
+    pub min_read_window_bytes: usize,
+    pub max_read_window_bytes: usize,
+    /// A node that sends no frame for this long fails its transfers.
+    #[serde(with = "humantime_serde")]
+    pub silence_timeout: Duration,
+    /// A transfer fails if its nodes stay connected but make no progress for this long.
+    #[serde(with = "humantime_serde")]
+    pub stall_timeout: Duration,
+    pub hedge: HedgeConfig,
+    pub audit: AuditConfig,
+}
+
+/// How often a write chooses a placement group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Placement {
+    /// A read depends on fewer nodes.
+    PerObject,
+    /// A read uses more disks at once.
+    PerSegment,
+}
+
+/// When a read requests another projection in place of one that lags.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct HedgeConfig {
+    /// The lag that starts a hedge while the budget lasts.
+    #[serde(with = "humantime_serde")]
+    pub min_delay: Duration,
+    /// The lag that starts a hedge when the budget is spent.
+    #[serde(with = "humantime_serde")]
+    pub max_delay: Duration,
+    /// The budget: early hedges per 100 segment reads.
+    pub budget_percent: u32,
+}
+
+/// The scheduled check of sampled projections against their digests.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct AuditConfig {
+    #[serde(with = "humantime_serde")]
+    pub interval: Duration,
+    /// Segments whose six projections are read per interval. 0 turns the audit off.
+    pub segment_count: u16,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            segment_size: 16 * MIB,
+            stripe_data_size: 256 * KIB,
+            placement: Placement::PerSegment,
+            read_memory_bytes: 2048 * MIB,
+            write_memory_bytes: 2048 * MIB,
+            memory_timeout: Duration::from_secs(10),
+            manifest_cache_bytes: 64 * MIB,
+            min_read_window_bytes: 512 * KIB,
+            max_read_window_bytes: 4 * MIB,
+            silence_timeout: Duration::from_secs(3),
+            stall_timeout: Duration::from_secs(20),
+            hedge: HedgeConfig::default(),
+            audit: AuditConfig::default(),
+        }
+    }
+}
+
+impl Default for HedgeConfig {
+    fn default() -> Self {
+        Self {
+            min_delay: Duration::from_millis(12),
+            max_delay: Duration::from_millis(40),
+            budget_percent: 10,
+        }
+    }
+}
+
+impl Default for AuditConfig {
+    fn default() -> Self {
+        Self {
+            interval: Duration::from_secs(60),
+            segment_count: 4,
+        }
+    }
+}
+
+impl ClientConfig {
+    /// Returns an error that names the first key whose value is outside its limits.
+    pub fn check_limits(&self) -> Result<()> {
+        let stripe_size = self.stripe_data_size;
+        let stripe_sizes = MIN_COLUMN_COUNT * COLUMN_SIZE..=(MAX_COLUMN_COUNT - 1) * COLUMN_SIZE;
+        check_range("stripe_data_size", stripe_size, stripe_sizes)?;
+        if !stripe_size.is_multiple_of(COLUMN_SIZE) {
+            return Err(ClientError::InvalidConfig {
+                key: "stripe_data_size",
+                expected: format!("a multiple of {COLUMN_SIZE}"),
+                value: stripe_size.to_string(),
+            });
+        }
+        let segment_sizes = stripe_size..=stripe_size * MAX_DATA_STRIPE_COUNT;
+        check_range("segment_size", self.segment_size, segment_sizes)?;
+        for (key, size) in [
+            ("read_memory_bytes", self.read_memory_bytes),
+            ("write_memory_bytes", self.write_memory_bytes),
+        ] {
+            check_range(key, size, MIB..=MIB * MIB)?;
+        }
+        let max_window = self.max_read_window_bytes;
+        check_range("max_read_window_bytes", max_window, KIB..=256 * MIB)?;
+        check_range(
+            "min_read_window_bytes",
+            self.min_read_window_bytes,
+            KIB..=max_window,
+        )?;
+        let durations = Duration::from_millis(1)..=Duration::from_secs(30 * 86_400);
+        for (key, duration) in [
+            ("memory_timeout", self.memory_timeout),
+            ("silence_timeout", self.silence_timeout),
+            ("stall_timeout", self.stall_timeout),
+            ("hedge.max_delay", self.hedge.max_delay),
+            ("audit.interval", self.audit.interval),
+        ] {
+            check_range(key, duration, durations.clone())?;
+        }
+        let min_delays = *durations.start()..=self.hedge.max_delay;
+        check_range("hedge.min_delay", self.hedge.min_delay, min_delays)?;
+        check_range("hedge.budget_percent", self.hedge.budget_percent, 0..=100)
+    }
+}
+
+fn check_range<T: PartialOrd + Debug>(
+    key: &'static str,
+    value: T,
+    limits: RangeInclusive<T>,
+) -> Result<()> {
+    match limits.contains(&value) {
+        true => Ok(()),
+        false => Err(ClientError::InvalidConfig {
+            key,
+            expected: format!("in {limits:?}"),
+            value: format!("{value:?}"),
+        }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limit_errors_name_the_key_and_value() {
+        ClientConfig::default().check_limits().unwrap();
+        for (stripe_data_size, expected_text) in [
+            (100, "stripe_data_size must be in 2048..=524032, got 100"),
+            (4097, "stripe_data_size must be a multiple of 256, got 4097"),
+            (4096, "segment_size must be in 4096..=4194304, got 16777216"),
+        ] {
+            let config = ClientConfig {
+                stripe_data_size,
+                ..ClientConfig::default()
+            };
+            let message = config.check_limits().unwrap_err().to_string();
+            assert!(message.contains(expected_text), "{message}");
+        }
+    }
+}

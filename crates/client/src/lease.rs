@@ -1,0 +1,220 @@
+//! Upload leases: opened ahead of need, renewed, rotated, and closed when no write uses them.
+
+use crate::{ClientError, Result};
+use coravel_protocol::command::{Command, Refusal, RequestId};
+use coravel_protocol::query::GetPosition;
+use coravel_rpc::{CatalogError, ClusterView};
+use coravel_types::{CatalogIncarnation, GroupId, HospitalId, LeaseId, SegmentId};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Abandoned segments are collected only after their lease closes.
+const MAX_LEASE_AGE: Duration = Duration::from_secs(300);
+/// The catalog keeps each request's outcome until its lease closes.
+const MAX_REQUEST_COUNT: u64 = 20_000;
+const ACQUISITION_TIMEOUT: Duration = Duration::from_secs(5);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Issues segment IDs and request IDs. It stays open while any write holds a reference.
+pub(crate) struct Lease {
+    id: LeaseId,
+    hospital: HospitalId,
+    incarnation: CatalogIncarnation,
+    opened_at: Instant,
+    segment_count: AtomicU32,
+    request_count: AtomicU64,
+    is_invalid: AtomicBool,
+}
+
+impl Lease {
+    pub fn get_id(&self) -> LeaseId {
+        self.id
+    }
+
+    pub fn allocate_segment_id(&self, group: GroupId) -> SegmentId {
+        // Rotation keeps the counter far below its limit. Wrapping would violate I3.
+        let counter = self
+            .segment_count
+            .fetch_update(Relaxed, Relaxed, |count| count.checked_add(1));
+        let counter = counter.expect("a lease issues fewer than 2^32 segment IDs");
+        SegmentId {
+            group,
+            shard: 0,
+            hospital: self.hospital,
+            lease: self.id,
+            counter,
+        }
+    }
+
+    pub fn allocate_request_id(&self) -> RequestId {
+        RequestId {
+            lease: self.id,
+            sequence: self.request_count.fetch_add(1, Relaxed),
+        }
+    }
+
+    pub fn is_valid(&self) -> bool {
+        !self.is_invalid.load(Relaxed)
+    }
+
+    fn needs_rotation(&self) -> bool {
+        let request_count = self.request_count.load(Relaxed);
+        let is_used = request_count > 0 || self.segment_count.load(Relaxed) > 0;
+        request_count >= MAX_REQUEST_COUNT || (is_used && self.opened_at.elapsed() >= MAX_LEASE_AGE)
+    }
+}
+
+pub(crate) struct LeaseManager {
+    view: ClusterView,
+    hospital: HospitalId,
+    current: watch::Sender<Option<Arc<Lease>>>,
+    /// Wakes `maintain_leases` before the next renewal is due.
+    attention: Notify,
+    /// Set by the first write, so that a client that only reads opens no lease.
+    first_use: CancellationToken,
+}
+
+impl LeaseManager {
+    pub fn new(view: ClusterView, hospital: HospitalId) -> Self {
+        Self {
+            view,
+            hospital,
+            current: watch::Sender::new(None),
+            attention: Notify::new(),
+            first_use: CancellationToken::new(),
+        }
+    }
+
+    /// Returns the open lease for new writes.
+    pub async fn acquire_lease(&self) -> Result<Arc<Lease>> {
+        if let Some(lease) = self
+            .current
+            .borrow()
+            .as_ref()
+            .filter(|lease| lease.is_valid())
+        {
+            return Ok(lease.clone());
+        }
+        self.first_use.cancel();
+        let mut receiver = self.current.subscribe();
+        let arrival =
+            receiver.wait_for(|lease| lease.as_ref().is_some_and(|lease| lease.is_valid()));
+        let lease = timeout(ACQUISITION_TIMEOUT, arrival)
+            .await
+            .ok()
+            .and_then(Result::ok);
+        lease
+            .and_then(|lease| lease.clone())
+            .ok_or_else(|| ClientError::CatalogUnavailable {
+                reason: format!("no upload lease opened within {ACQUISITION_TIMEOUT:?}"),
+            })
+    }
+
+    /// Records that the catalog no longer accepts `lease`, and starts to open another.
+    pub fn invalidate_lease(&self, lease: &Lease) {
+        if !lease.is_invalid.swap(true, Relaxed) {
+            self.attention.notify_one();
+        }
+    }
+
+    /// Maintains the leases until `shutdown`, then closes them.
+    pub async fn maintain_leases(&self, shutdown: CancellationToken) {
+        let mut leases = Vec::new();
+        let maintenance = async {
+            self.first_use.cancelled().await;
+            loop {
+                let delay = match self.update_leases(&mut leases).await {
+                    Ok(()) => RENEWAL_INTERVAL,
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot open or renew an upload lease");
+                        RETRY_DELAY
+                    }
+                };
+                tokio::select! {
+                    () = sleep(delay) => {}
+                    () = self.attention.notified() => {}
+                }
+            }
+        };
+        shutdown.run_until_cancelled(maintenance).await;
+        self.current.send_replace(None);
+        let closures = leases.iter().filter(|lease| lease.is_valid());
+        let closures = futures::future::join_all(closures.map(|lease| self.close_lease(lease)));
+        // The catalog closes a lease by itself when its renewals stop.
+        let _ = timeout(CLOSE_TIMEOUT, closures).await;
+    }
+
+    async fn update_leases(&self, leases: &mut Vec<Arc<Lease>>) -> Result<(), CatalogError> {
+        let catalog = self.view.get_catalog();
+        let incarnation = catalog
+            .run_query(GetPosition {})
+            .await?
+            .position
+            .incarnation;
+        for lease in leases
+            .iter()
+            .filter(|lease| lease.incarnation != incarnation)
+        {
+            lease.is_invalid.store(true, Relaxed);
+        }
+        for lease in leases.iter().filter(|lease| lease.is_valid()) {
+            // `leases` holds one reference; `current` and running writes hold the others.
+            match Arc::strong_count(lease) {
+                1 => self.close_lease(lease).await?,
+                _ => self.renew_lease(lease).await?,
+            }
+        }
+        leases.retain(|lease| lease.is_valid());
+        let is_usable = |lease: &Arc<Lease>| lease.is_valid() && !lease.needs_rotation();
+        if !self.current.borrow().as_ref().is_some_and(is_usable) {
+            let lease = Arc::new(self.create_lease(incarnation));
+            self.renew_lease(&lease).await?;
+            leases.push(lease.clone());
+            self.current.send_replace(Some(lease));
+        }
+        Ok(())
+    }
+
+    fn create_lease(&self, incarnation: CatalogIncarnation) -> Lease {
+        Lease {
+            id: LeaseId(rand::random()),
+            hospital: self.hospital,
+            incarnation,
+            opened_at: Instant::now(),
+            segment_count: AtomicU32::new(0),
+            request_count: AtomicU64::new(0),
+            is_invalid: AtomicBool::new(false),
+        }
+    }
+
+    async fn renew_lease(&self, lease: &Lease) -> Result<(), CatalogError> {
+        let command = Command::RenewLease {
+            lease: lease.id,
+            incarnation: lease.incarnation,
+        };
+        self.run_lease_command(lease, command).await
+    }
+
+    async fn close_lease(&self, lease: &Lease) -> Result<(), CatalogError> {
+        self.run_lease_command(lease, Command::CloseLease { lease: lease.id })
+            .await?;
+        lease.is_invalid.store(true, Relaxed);
+        Ok(())
+    }
+
+    async fn run_lease_command(&self, lease: &Lease, command: Command) -> Result<(), CatalogError> {
+        match self.view.get_catalog().run_command(command).await {
+            Err(CatalogError::Refused(Refusal::LeaseClosed | Refusal::WrongIncarnation)) => {
+                lease.is_invalid.store(true, Relaxed);
+                Ok(())
+            }
+            result => result,
+        }
+    }
+}

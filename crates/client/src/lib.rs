@@ -1,0 +1,46 @@
+//! The Coravel SDK: the only code that sees an object whole.
+//!
+//! A [`Client`] encrypts and encodes objects on their way to six operators, and decodes them from
+//! any four. The S3 gateway is a thin layer over it. `docs/client.md` describes its behaviour
+//! under faults and its configuration.
+
+mod audit;
+mod buckets;
+mod client;
+mod config;
+mod error;
+mod health;
+mod inspection;
+mod lease;
+mod memory;
+mod metrics;
+mod multipart;
+mod mutation;
+mod objects;
+mod read;
+#[cfg(test)]
+mod test_support;
+mod write;
+
+pub use buckets::SettingDocument;
+pub use client::Client;
+pub use config::{AuditConfig, ClientConfig, HedgeConfig, Placement};
+pub use coravel_protocol::command::{ObjectName, Precondition, Refusal, SettingName};
+pub use coravel_protocol::query::{BucketEntry, ListPage, ListRange};
+pub use coravel_segment::{
+    Checksum, ChecksumAlgorithm, ETag, Keyring, ObjectAttributes, ObjectMetadata,
+};
+pub use error::{ClientError, ErrorKind, Result};
+pub use inspection::{ObjectReport, ProjectionReport, ProjectionState, SegmentReport};
+pub use multipart::{PartList, StoredPart, UploadInfo};
+pub use objects::{ListedObject, ObjectInfo, StoredObject, Tags};
+pub use read::ObjectReader;
+pub use write::{ObjectWriter, PartWriter};
+
+/// For display and for salvage only. No ordering of live data depends on it (I15).
+fn get_unix_ms() -> u64 {
+    std::time::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default()
+        .as_millis() as u64
+}

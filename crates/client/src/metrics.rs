@@ -1,0 +1,41 @@
+//! The client's Prometheus metrics.
+
+use coravel_service::MetricsRegistry;
+use prometheus_client::metrics::counter::Counter;
+
+macro_rules! define_counters {
+    ($($name:ident: $help:literal,)*) => {
+        #[derive(Default)]
+        pub(crate) struct ClientMetrics {
+            $(pub $name: Counter,)*
+        }
+
+        impl ClientMetrics {
+            pub fn register_counters(&self, registry: &MetricsRegistry) {
+                $(registry.register(
+                    concat!("client_", stringify!($name)),
+                    $help,
+                    self.$name.clone(),
+                );)*
+            }
+        }
+    };
+}
+
+define_counters! {
+    read_bytes: "Object bytes decoded and authenticated",
+    segment_reads: "Segments that were read in whole or in part",
+    hedges: "Projections requested in place of a source that lagged",
+    hedge_wins: "Sources that were still lagging when their hedge caught up",
+    source_failures: "Projection reads that failed or ended early",
+    corrupt_blocks: "Received blocks that differ from the authenticated stripe's projection",
+    unreadable_segments: "Segment reads that failed for lack of 4 projections",
+    manifest_cache_hits: "Lookups that confirmed a cached manifest",
+    written_bytes: "Object bytes in segments that reached the write quorum",
+    segment_writes: "Segments that reached the write quorum",
+    segment_retries: "Segments that were written again under a new ID",
+    incomplete_transfers: "Projections of started segments that were skipped, failed or abandoned",
+    unknown_outcomes: "Mutations that ended with an unknown outcome",
+    audited_projections: "Projections that were read and compared with their digest",
+    audit_failures: "Audited projections that were absent or differed from their digest",
+}

@@ -1,0 +1,140 @@
+//! Commits mutations at most once, and keeps an unknown outcome apart from a refusal (I11).
+
+use crate::lease::Lease;
+use crate::{Client, Result};
+use coravel_protocol::command::{CatalogPosition, Command, Mutation, Operation, Refusal};
+use coravel_protocol::query::GetPosition;
+use coravel_rpc::CatalogError;
+use coravel_types::{ClusterMap, MapVersion};
+use std::sync::Arc;
+
+/// Each attempt includes the catalog client's own failover and retries.
+const MAX_ATTEMPT_COUNT: u32 = 2;
+
+impl Client {
+    pub(crate) async fn read_position(&self) -> Result<CatalogPosition> {
+        Ok(self.run_query(GetPosition {}).await?.position)
+    }
+
+    /// Returns a map that includes every change committed before the call, if one arrives in time.
+    pub(crate) async fn refresh_map(&self) -> Result<Arc<ClusterMap>> {
+        let version = self.run_query(GetPosition {}).await?.map_version;
+        Ok(self.wait_for_map(version).await)
+    }
+
+    /// An older map is safe, because it can only make requests to nodes fail.
+    pub(crate) async fn wait_for_map(&self, version: MapVersion) -> Arc<ClusterMap> {
+        let view = self.0.monitor.get_view();
+        view.wait_for_version(version)
+            .await
+            .unwrap_or_else(|_| view.get_map())
+    }
+
+    /// Commits an operation on a bucket or a setting.
+    pub(crate) async fn run_mutation(&self, operation: Operation) -> Result<()> {
+        let start = self.read_position().await?;
+        self.commit_under_any_lease(start, operation).await
+    }
+
+    /// Commits an operation on objects that stores no segment, if five operators answer (I10).
+    pub(crate) async fn run_object_mutation(&self, operation: Operation) -> Result<()> {
+        let (start, ()) = tokio::try_join!(
+            self.read_position(),
+            self.0.monitor.confirm_operator_quorum()
+        )?;
+        self.commit_under_any_lease(start, operation).await
+    }
+
+    async fn commit_under_any_lease(
+        &self,
+        start: CatalogPosition,
+        operation: Operation,
+    ) -> Result<()> {
+        let lease = self.0.leases.acquire_lease().await?;
+        match self.commit_mutation(&lease, start, operation.clone()).await {
+            Err(CatalogError::Refused(Refusal::LeaseClosed)) => {
+                let lease = self.0.leases.acquire_lease().await?;
+                Ok(self.commit_mutation(&lease, start, operation).await?)
+            }
+            result => Ok(result?),
+        }
+    }
+
+    /// Sends `operation` under one new request ID until the catalog decides it.
+    pub(crate) async fn commit_mutation(
+        &self,
+        lease: &Lease,
+        start: CatalogPosition,
+        operation: Operation,
+    ) -> Result<(), CatalogError> {
+        let mutation = Mutation {
+            request_id: lease.allocate_request_id(),
+            start,
+            operation,
+        };
+        let catalog = self.0.monitor.get_view().get_catalog();
+        let mut outcome = Ok(());
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
+            let result = catalog
+                .run_command(Command::Mutate(Box::new(mutation.clone())))
+                .await;
+            if let Err(CatalogError::Refused(Refusal::LeaseClosed | Refusal::WrongIncarnation)) =
+                result
+            {
+                self.0.leases.invalidate_lease(lease);
+            }
+            outcome = if attempt_index == 0 {
+                result
+            } else {
+                interpret_retry(result)
+            };
+            if !matches!(outcome, Err(CatalogError::OutcomeUnknown { .. })) {
+                return outcome;
+            }
+        }
+        self.0.metrics.unknown_outcomes.inc();
+        outcome
+    }
+}
+
+/// Returns what the retry of a request with an unknown outcome proves about that request. Only an
+/// answer from the catalog's record of request IDs proves anything.
+fn interpret_retry(result: Result<(), CatalogError>) -> Result<(), CatalogError> {
+    match result {
+        Err(
+            error @ (CatalogError::Unavailable { .. }
+            | CatalogError::Refused(
+                Refusal::LeaseClosed | Refusal::WrongIncarnation | Refusal::PermissionDenied { .. },
+            )),
+        ) => Err(CatalogError::OutcomeUnknown {
+            reason: error.to_string(),
+        }),
+        result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClientError, ErrorKind};
+
+    #[test]
+    fn retry_is_a_refusal_only_if_the_catalog_recorded_one() {
+        let get_kind =
+            |error| ClientError::from(interpret_retry(Err(error)).unwrap_err()).get_kind();
+        assert_eq!(interpret_retry(Ok(())), Ok(()));
+        assert_eq!(
+            get_kind(Refusal::PreconditionFailed.into()),
+            ErrorKind::Refused
+        );
+        for error in [
+            Refusal::LeaseClosed.into(),
+            Refusal::WrongIncarnation.into(),
+            CatalogError::Unavailable {
+                reason: String::new(),
+            },
+        ] {
+            assert_eq!(get_kind(error), ErrorKind::OutcomeUnknown);
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! Lookups, listings, tags and deletion. Every manifest is authenticated against its name (I4).
+
+use crate::{Client, ClientError, ObjectReader, Result};
+use bytes::Bytes;
+use coravel_protocol::command::{ObjectName, Operation, Precondition};
+use coravel_protocol::query::{ListObjects, ListPage, ListRange, LookupObject, ObjectEntry};
+use coravel_segment::{ManifestContext, ObjectAttributes, open_manifest, open_summary};
+use coravel_types::{Manifest, ManifestSegment, ManifestSummary, UploadId, VersionId};
+use quick_cache::Weighter;
+use std::ops::Range;
+use std::sync::Arc;
+
+const TAGS_LABEL: &str = "tags";
+/// An estimate of a cache entry's size without its segments and attributes.
+const CACHE_ENTRY_SIZE: usize = 512;
+
+pub type Tags = Vec<(String, String)>;
+
+/// One version of an object or of a part.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectInfo {
+    pub version: VersionId,
+    pub size: u64,
+    pub modified_unix_ms: u64,
+    pub attributes: ObjectAttributes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedObject {
+    pub key: String,
+    pub info: ObjectInfo,
+}
+
+/// The version of an object that was current at its lookup.
+#[derive(Clone, Debug)]
+pub struct StoredObject {
+    manifest: Arc<AuthenticManifest>,
+    tags: Tags,
+}
+
+#[derive(Debug)]
+pub(crate) struct AuthenticManifest {
+    info: ObjectInfo,
+    segments: Arc<[ManifestSegment]>,
+    sealed_size: usize,
+}
+
+pub(crate) type ManifestCache =
+    quick_cache::sync::Cache<ObjectName, Arc<AuthenticManifest>, ManifestWeighter>;
+
+#[derive(Clone)]
+pub(crate) struct ManifestWeighter;
+
+impl Weighter<ObjectName, Arc<AuthenticManifest>> for ManifestWeighter {
+    fn weight(&self, name: &ObjectName, manifest: &Arc<AuthenticManifest>) -> u64 {
+        let part_sizes = manifest.info.attributes.part_sizes.as_slice();
+        let list_size = size_of_val(&*manifest.segments) + size_of_val(part_sizes);
+        (CACHE_ENTRY_SIZE + name.key.len() + manifest.sealed_size + list_size) as u64
+    }
+}
+
+pub(crate) fn create_manifest_cache(capacity_bytes: usize) -> ManifestCache {
+    let entry_count = capacity_bytes / (2 * CACHE_ENTRY_SIZE) + 1;
+    ManifestCache::with_weighter(entry_count, capacity_bytes as u64, ManifestWeighter)
+}
+
+impl ObjectInfo {
+    pub(crate) fn from_summary(summary: &ManifestSummary, attributes: ObjectAttributes) -> Self {
+        let ManifestSummary {
+            version,
+            size,
+            modified_unix_ms,
+            ..
+        } = *summary;
+        Self {
+            version,
+            size,
+            modified_unix_ms,
+            attributes,
+        }
+    }
+}
+
+impl StoredObject {
+    pub fn get_info(&self) -> &ObjectInfo {
+        &self.manifest.info
+    }
+
+    pub fn get_tags(&self) -> &Tags {
+        &self.tags
+    }
+
+    pub fn get_segments(&self) -> &[ManifestSegment] {
+        &self.manifest.segments
+    }
+}
+
+impl Client {
+    /// Returns the current version, from one linearizable query (I12). The cache only saves
+    /// transferring and authenticating a manifest that the catalog has confirmed.
+    pub async fn lookup_object(&self, name: &ObjectName) -> Result<StoredObject> {
+        let cached = self.0.manifests.get(name);
+        let cached_version = cached.as_ref().map(|manifest| manifest.info.version);
+        let response = self
+            .run_query(LookupObject {
+                name: name.clone(),
+                cached_version,
+            })
+            .await?;
+        let manifest = match response.manifest {
+            Some(manifest) => self.authenticate_manifest(name, manifest)?,
+            None => {
+                self.0.metrics.manifest_cache_hits.inc();
+                cached.ok_or_else(|| ClientError::CatalogUnavailable {
+                    reason: "a lookup without cached_version returned no manifest".into(),
+                })?
+            }
+        };
+        let context = (self.0.hospital, name, manifest.info.version);
+        let tags = response
+            .sealed_tags
+            .map(|sealed| self.open_value(TAGS_LABEL, &context, &sealed));
+        self.wait_for_map(response.map_version).await;
+        Ok(StoredObject {
+            manifest,
+            tags: tags.transpose()?.unwrap_or_default(),
+        })
+    }
+
+    fn authenticate_manifest(
+        &self,
+        name: &ObjectName,
+        manifest: Manifest,
+    ) -> Result<Arc<AuthenticManifest>> {
+        let context = self.build_context(&name.bucket, &name.key, None);
+        let attributes = open_manifest(&self.get_keyring(), context, &manifest)?;
+        let manifest = Arc::new(AuthenticManifest {
+            info: ObjectInfo::from_summary(&manifest.summary, attributes),
+            sealed_size: manifest.summary.sealed_attributes.len(),
+            segments: manifest.segments.into(),
+        });
+        self.0.manifests.insert(name.clone(), manifest.clone());
+        Ok(manifest)
+    }
+
+    /// Returns a reader of `range`, which sends nothing until its first read.
+    pub fn read_object(&self, object: &StoredObject, range: Range<u64>) -> Result<ObjectReader> {
+        ObjectReader::new(self.clone(), object.manifest.segments.clone(), range)
+    }
+
+    /// Deletes `keys` atomically. Deleting an absent key succeeds.
+    pub async fn delete_objects(
+        &self,
+        bucket: &str,
+        keys: Vec<String>,
+        precondition: Precondition,
+    ) -> Result<()> {
+        self.run_object_mutation(Operation::DeleteObjects {
+            bucket: bucket.into(),
+            keys,
+            precondition,
+        })
+        .await
+    }
+
+    pub async fn list_objects(
+        &self,
+        bucket: &str,
+        range: ListRange,
+    ) -> Result<ListPage<ListedObject>> {
+        let page = self
+            .run_query(ListObjects {
+                bucket: bucket.into(),
+                range,
+            })
+            .await?;
+        let keyring = self.get_keyring();
+        convert_page(page, |ObjectEntry { key, summary }| {
+            let attributes =
+                open_summary(&keyring, self.build_context(bucket, &key, None), &summary)?;
+            Ok(ListedObject {
+                key,
+                info: ObjectInfo::from_summary(&summary, attributes),
+            })
+        })
+    }
+
+    /// Replaces the tags of `version`, if it is current.
+    pub async fn set_tags(&self, name: &ObjectName, version: VersionId, tags: &Tags) -> Result<()> {
+        let sealed_tags = self.seal_tags(name, version, tags);
+        self.run_object_mutation(Operation::SetTags {
+            name: name.clone(),
+            version,
+            sealed_tags,
+        })
+        .await
+    }
+
+    pub(crate) fn seal_tags(
+        &self,
+        name: &ObjectName,
+        version: VersionId,
+        tags: &Tags,
+    ) -> Option<Bytes> {
+        (!tags.is_empty())
+            .then(|| self.seal_value(TAGS_LABEL, &(self.0.hospital, name, version), tags))
+    }
+
+    pub(crate) fn build_context<'a>(
+        &self,
+        bucket: &'a str,
+        key: &'a str,
+        part: Option<(UploadId, u16)>,
+    ) -> ManifestContext<'a> {
+        ManifestContext {
+            hospital: self.0.hospital,
+            bucket,
+            key,
+            part,
+        }
+    }
+}
+
+pub(crate) fn convert_page<T, U>(
+    page: ListPage<T>,
+    convert: impl FnMut(T) -> Result<U>,
+) -> Result<ListPage<U>> {
+    let ListPage {
+        entries,
+        common_prefixes,
+        is_truncated,
+    } = page;
+    let entries = entries.into_iter().map(convert).collect::<Result<_>>()?;
+    Ok(ListPage {
+        entries,
+        common_prefixes,
+        is_truncated,
+    })
+}
