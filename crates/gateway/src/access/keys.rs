@@ -1,0 +1,140 @@
+//! A hospital's access keys, stored as one sealed setting in the catalog.
+
+use crate::GatewayError;
+use crate::setting::{read_setting, update_setting};
+use coravel_client::{Client, SettingName};
+use rand::distr::{Alphanumeric, SampleString};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::fmt;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+/// The bucket name that stands for every bucket in `Grants`.
+pub const ALL_BUCKETS: &str = "*";
+const MAX_KEY_COUNT: usize = 1000;
+const MAX_DESCRIPTION_SIZE: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Right {
+    /// Get and list objects, their tags and the bucket's configuration.
+    Read,
+    /// Create, overwrite and delete objects, and the bucket itself. Does not imply `Read`.
+    Write,
+}
+
+/// The buckets on which a key has each right.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grants {
+    pub read_buckets: BTreeSet<String>,
+    pub write_buckets: BTreeSet<String>,
+}
+
+impl Grants {
+    pub fn allow_all() -> Self {
+        let buckets = BTreeSet::from([ALL_BUCKETS.to_owned()]);
+        Self {
+            read_buckets: buckets.clone(),
+            write_buckets: buckets,
+        }
+    }
+
+    pub fn has_right(&self, right: Right, bucket: &str) -> bool {
+        let buckets = match right {
+            Right::Read => &self.read_buckets,
+            Right::Write => &self.write_buckets,
+        };
+        buckets.contains(ALL_BUCKETS) || buckets.contains(bucket)
+    }
+
+    pub fn has_any_right(&self, bucket: &str) -> bool {
+        self.has_right(Right::Read, bucket) || self.has_right(Right::Write, bucket)
+    }
+
+    fn check_buckets(&self) -> Result<(), String> {
+        if self.read_buckets.is_empty() && self.write_buckets.is_empty() {
+            return Err("it has no right on any bucket".to_owned());
+        }
+        let mut buckets = self.read_buckets.union(&self.write_buckets);
+        match buckets.find(|name| *name != ALL_BUCKETS && !s3s::path::check_bucket_name(name)) {
+            Some(name) => Err(format!("{name:?} is not a bucket name or {ALL_BUCKETS:?}")),
+            None => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AccessKey {
+    pub id: String,
+    pub secret: String,
+    pub description: String,
+    pub created_unix_seconds: u64,
+    pub grants: Grants,
+}
+
+impl fmt::Debug for AccessKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = formatter.debug_struct("AccessKey");
+        fields.field("id", &self.id).finish_non_exhaustive()
+    }
+}
+
+fn get_setting_name() -> SettingName {
+    SettingName {
+        bucket: None,
+        name: "access-keys".to_owned(),
+    }
+}
+
+fn generate_text(character_count: usize) -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), character_count)
+}
+
+/// Creates a key with a random ID and secret. Every gateway accepts it once this returns.
+pub async fn create_access_key(
+    client: &Client,
+    description: &str,
+    grants: Grants,
+) -> Result<AccessKey, GatewayError> {
+    let create_error = |reason| GatewayError::InvalidAccessKey { reason };
+    grants.check_buckets().map_err(create_error)?;
+    if description.len() > MAX_DESCRIPTION_SIZE || description.contains(char::is_control) {
+        return Err(create_error(format!(
+            "the description exceeds {MAX_DESCRIPTION_SIZE} bytes or has a control character"
+        )));
+    }
+    let now = SystemTime::now().duration_since(UNIX_EPOCH);
+    let key = AccessKey {
+        id: format!("CV{}", generate_text(18).to_ascii_uppercase()),
+        secret: generate_text(40),
+        description: description.to_owned(),
+        created_unix_seconds: now.unwrap_or_default().as_secs(),
+        grants,
+    };
+    let add_key = |keys: Option<Vec<AccessKey>>| {
+        let mut keys = keys.unwrap_or_default();
+        if keys.len() >= MAX_KEY_COUNT {
+            return Err(create_error(format!("{MAX_KEY_COUNT} keys already exist")));
+        }
+        keys.push(key.clone());
+        Ok(Some(keys))
+    };
+    update_setting(client, &get_setting_name(), add_key).await?;
+    Ok(key)
+}
+
+/// Returns the hospital's keys, oldest first.
+pub async fn list_access_keys(client: &Client) -> Result<Vec<AccessKey>, GatewayError> {
+    let setting = read_setting(client, &get_setting_name()).await?;
+    Ok(setting.map(|(_, keys)| keys).unwrap_or_default())
+}
+
+/// Removes a key. Every gateway refuses it, and URLs presigned with it, within a second.
+pub async fn revoke_access_key(client: &Client, id: &str) -> Result<(), GatewayError> {
+    let remove_key = |keys: Option<Vec<AccessKey>>| {
+        let mut keys = keys.unwrap_or_default();
+        let index = keys.iter().position(|key| key.id == id);
+        keys.remove(index.ok_or_else(|| GatewayError::NoSuchAccessKey { id: id.to_owned() })?);
+        Ok(Some(keys))
+    };
+    update_setting(client, &get_setting_name(), remove_key).await
+}

@@ -1,0 +1,13 @@
+//! Who may do what: access keys, signature checks and the table of supported operations.
+
+mod cache;
+mod keys;
+mod policy;
+mod signature;
+
+pub(crate) use cache::AccessKeyCache;
+pub use keys::{
+    ALL_BUCKETS, AccessKey, Grants, Right, create_access_key, list_access_keys, revoke_access_key,
+};
+pub(crate) use policy::{AccessPolicy, Caller};
+pub(crate) use signature::{SignatureClaim, is_signature_parameter};

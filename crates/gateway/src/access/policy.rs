@@ -1,0 +1,244 @@
+//! The supported operations, with the right, parameters and headers of each.
+//!
+//! These are allowlists because s3s routes an unknown subresource to the plain operation:
+//! `DELETE /bucket?unknown` would delete the bucket.
+
+use super::{AccessKey, AccessKeyCache, Right, is_signature_parameter};
+use crate::http::{Query, RequestState, is_header_parameter};
+use hyper::HeaderMap;
+use s3s::access::{S3Access, S3AccessContext};
+use s3s::{S3Request, S3Result, s3_error};
+use std::sync::Arc;
+
+/// The authenticated key, as a request extension.
+#[derive(Clone)]
+pub(crate) struct Caller(pub Arc<AccessKey>);
+
+impl Caller {
+    pub fn from_request<T>(request: &S3Request<T>) -> S3Result<Self> {
+        let caller = request.extensions.get().cloned();
+        caller.ok_or_else(|| s3_error!(AccessDenied, "the request is not authenticated"))
+    }
+
+    pub fn check_right(&self, right: Right, bucket: &str) -> S3Result {
+        if self.0.grants.has_right(right, bucket) {
+            return Ok(());
+        }
+        Err(s3_error!(
+            AccessDenied,
+            "the access key has no {right:?} right on bucket {bucket}"
+        ))
+    }
+}
+
+struct OperationRule {
+    name: &'static str,
+    /// `None`: either right on the bucket suffices.
+    right: Option<Right>,
+    parameters: &'static [&'static str],
+    /// Groups of header names. A trailing `*` matches any suffix.
+    headers: &'static [&'static [&'static str]],
+}
+
+const COMMON_HEADERS: &[&str] = &[
+    "x-amz-api-version",
+    "x-amz-content-sha256",
+    "x-amz-date",
+    "x-amz-te",
+    "x-amz-user-agent",
+];
+const CHECKSUM_HEADERS: &[&str] = &[
+    "x-amz-checksum-algorithm",
+    "x-amz-checksum-crc32",
+    "x-amz-checksum-crc32c",
+    "x-amz-checksum-crc64nvme",
+    "x-amz-checksum-sha1",
+    "x-amz-checksum-sha256",
+    "x-amz-sdk-checksum-algorithm",
+];
+const STREAM_HEADERS: &[&str] = &["x-amz-decoded-content-length", "x-amz-trailer"];
+const CREATE_HEADERS: &[&str] = &[
+    "x-amz-acl",
+    "x-amz-meta-*",
+    "x-amz-storage-class",
+    "x-amz-tagging",
+];
+const COPY_HEADERS: &[&str] = &["x-amz-copy-source", "x-amz-copy-source-if-*"];
+const WRITE_CONDITIONS: &[&str] = &["if-match", "if-none-match"];
+const READ_HEADERS: &[&str] = &["if-*", "x-amz-checksum-mode"];
+const READ_PARAMETERS: &[&str] = &["partNumber", "response-*", "versionId"];
+
+const fn define_rule(
+    name: &'static str,
+    right: Option<Right>,
+    parameters: &'static [&'static str],
+    headers: &'static [&'static [&'static str]],
+) -> OperationRule {
+    OperationRule {
+        name,
+        right,
+        parameters,
+        headers,
+    }
+}
+
+const READ: Option<Right> = Some(Right::Read);
+const WRITE: Option<Right> = Some(Right::Write);
+
+#[rustfmt::skip]
+const RULES: &[OperationRule] = &[
+    define_rule("GetObject", READ, READ_PARAMETERS, &[READ_HEADERS]),
+    define_rule("HeadObject", READ, READ_PARAMETERS, &[READ_HEADERS]),
+    define_rule("PutObject", WRITE, &[],
+        &[CREATE_HEADERS, CHECKSUM_HEADERS, STREAM_HEADERS, WRITE_CONDITIONS]),
+    define_rule("CopyObject", WRITE, &[],
+        &[CREATE_HEADERS, COPY_HEADERS, WRITE_CONDITIONS,
+          &["x-amz-checksum-algorithm", "x-amz-metadata-directive", "x-amz-tagging-directive"]]),
+    define_rule("DeleteObject", WRITE, &["versionId"], &[&["if-match"]]),
+    define_rule("DeleteObjects", WRITE, &["delete"], &[CHECKSUM_HEADERS]),
+    define_rule("ListObjects", READ,
+        &["delimiter", "encoding-type", "marker", "max-keys", "prefix"], &[]),
+    define_rule("ListObjectsV2", READ,
+        &["continuation-token", "delimiter", "encoding-type", "fetch-owner", "list-type",
+          "max-keys", "prefix", "start-after"], &[]),
+    define_rule("GetObjectTagging", READ, &["tagging", "versionId"], &[]),
+    define_rule("PutObjectTagging", WRITE, &["tagging", "versionId"], &[CHECKSUM_HEADERS]),
+    define_rule("DeleteObjectTagging", WRITE, &["tagging", "versionId"], &[]),
+    define_rule("CreateMultipartUpload", WRITE, &["uploads"],
+        &[CREATE_HEADERS, &["x-amz-checksum-algorithm", "x-amz-checksum-type"]]),
+    define_rule("UploadPart", WRITE, &["partNumber", "uploadId"],
+        &[CHECKSUM_HEADERS, STREAM_HEADERS]),
+    define_rule("UploadPartCopy", WRITE, &["partNumber", "uploadId"],
+        &[COPY_HEADERS, &["x-amz-copy-source-range"]]),
+    define_rule("CompleteMultipartUpload", WRITE, &["uploadId"],
+        &[CHECKSUM_HEADERS, WRITE_CONDITIONS, &["x-amz-checksum-type", "x-amz-mp-object-size"]]),
+    define_rule("AbortMultipartUpload", WRITE, &["uploadId"], &[]),
+    define_rule("ListParts", None, &["max-parts", "part-number-marker", "uploadId"], &[]),
+    define_rule("ListMultipartUploads", READ,
+        &["delimiter", "encoding-type", "key-marker", "max-uploads", "prefix", "upload-id-marker",
+          "uploads"], &[]),
+    define_rule("ListBuckets", None,
+        &["bucket-region", "continuation-token", "max-buckets", "prefix"], &[]),
+    define_rule("CreateBucket", WRITE, &[],
+        &[CHECKSUM_HEADERS,
+          &["x-amz-acl", "x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"]]),
+    define_rule("DeleteBucket", WRITE, &[], &[]),
+    define_rule("HeadBucket", None, &[], &[]),
+    define_rule("GetBucketLocation", None, &["location"], &[]),
+    define_rule("GetBucketVersioning", None, &["versioning"], &[]),
+    define_rule("GetBucketCors", READ, &["cors"], &[]),
+    define_rule("PutBucketCors", WRITE, &["cors"], &[CHECKSUM_HEADERS]),
+    define_rule("DeleteBucketCors", WRITE, &["cors"], &[]),
+];
+
+/// Headers and parameters of which only the value that describes Coravel's behaviour is accepted.
+const FIXED_VALUES: &[(&str, &str)] = &[
+    ("x-amz-acl", "private"),
+    ("x-amz-bucket-object-lock-enabled", "false"),
+    ("x-amz-object-ownership", "BucketOwnerEnforced"),
+    ("versionId", "null"),
+];
+
+fn match_name(patterns: &[&str], name: &str) -> bool {
+    patterns
+        .iter()
+        .any(|pattern| match pattern.strip_suffix('*') {
+            Some(prefix) => name.starts_with(prefix),
+            None => *pattern == name,
+        })
+}
+
+fn check_fixed_value(name: &str, value: &[u8]) -> S3Result {
+    match FIXED_VALUES.iter().find(|(fixed, _)| *fixed == name) {
+        Some((_, expected)) if !expected.as_bytes().eq_ignore_ascii_case(value) => Err(s3_error!(
+            NotImplemented,
+            "the only supported value of {name} is {expected}"
+        )),
+        _ => Ok(()),
+    }
+}
+
+impl OperationRule {
+    fn check_parameters(&self, query: &Query) -> S3Result {
+        for (name, value) in query {
+            // S3 reserves `x-` for parameters that have no effect, such as the SDKs' `x-id`.
+            let is_common =
+                is_signature_parameter(name) || is_header_parameter(name) || name.starts_with("x-");
+            if !is_common && !match_name(self.parameters, name) {
+                return Err(s3_error!(
+                    NotImplemented,
+                    "{} does not support the parameter {name:?}",
+                    self.name
+                ));
+            }
+            check_fixed_value(name, value.as_bytes())?;
+        }
+        Ok(())
+    }
+
+    fn check_headers(&self, headers: &HeaderMap) -> S3Result {
+        for (name, value) in headers {
+            let name = name.as_str();
+            if !match_name(&["x-amz-*", "if-*", "content-range"], name) || value.is_empty() {
+                continue;
+            }
+            let mut groups = self.headers.iter().chain([&COMMON_HEADERS]);
+            // A browser revalidates any GET; ignoring that only costs a full response.
+            let is_revalidation = self.right != WRITE && name.starts_with("if-");
+            if !is_revalidation && !groups.any(|group| match_name(group, name)) {
+                return Err(s3_error!(
+                    NotImplemented,
+                    "{} does not support the header {name}",
+                    self.name
+                ));
+            }
+            check_fixed_value(name, value.as_bytes())?;
+        }
+        Ok(())
+    }
+
+    fn check_caller(&self, caller: &Caller, bucket: &str) -> S3Result {
+        match self.right {
+            None if caller.0.grants.has_any_right(bucket) => Ok(()),
+            right => caller.check_right(right.unwrap_or(Right::Read), bucket),
+        }
+    }
+}
+
+pub(crate) struct AccessPolicy(pub AccessKeyCache);
+
+#[async_trait::async_trait]
+impl S3Access for AccessPolicy {
+    /// Runs after s3s has verified the signature, and before it reads the body.
+    async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result {
+        let state = RequestState::from_extensions(context.extensions_mut())?;
+        let operation = context.s3_op().name();
+        let rule = RULES.iter().find(|rule| rule.name == operation);
+        state.update_record(|record| {
+            record.operation = Some(match rule {
+                Some(rule) => rule.name.into(),
+                None => operation.to_owned().into(),
+            });
+            record.is_authenticated = context.credentials().is_some();
+        });
+        let credentials = context.credentials();
+        let credentials =
+            credentials.ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
+        let caller = Caller(self.0.get_cached_key(&credentials.access_key)?);
+        let rule = rule.ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
+        if let Some(bucket) = context.s3_path().get_bucket_name() {
+            rule.check_caller(&caller, bucket)?;
+        }
+        rule.check_parameters(&state.query)?;
+        rule.check_headers(context.headers())?;
+        if !matches!(rule.name, "PutObject" | "UploadPart") {
+            // The checksum headers of CompleteMultipartUpload describe the object.
+            let has_body_checksum = rule.name != "CompleteMultipartUpload";
+            state
+                .buffer_document(context.headers(), has_body_checksum)
+                .await?;
+        }
+        context.extensions_mut().insert(caller);
+        Ok(())
+    }
+}

@@ -1,0 +1,131 @@
+//! The gateway's configuration section.
+
+use crate::GatewayError;
+use coravel_client::ClientConfig;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GatewayConfig {
+    /// The S3 endpoint.
+    pub listen_address: SocketAddr,
+    /// The hospital's keyring. Reloaded when it changes.
+    pub keyring_file: PathBuf,
+    /// Receives one JSON line per request. Reopened when it is renamed or removed.
+    pub audit_log_file: PathBuf,
+    /// Permits a non-loopback `listen_address` without `tls`.
+    #[serde(default)]
+    pub allow_plain_http: bool,
+    /// The region that responses report. Signatures for any region are accepted.
+    #[serde(default = "get_default_region")]
+    pub region: String,
+    /// A request for the host `BUCKET.DOMAIN` addresses `BUCKET`. Other hosts are path-style.
+    #[serde(default = "get_default_domains")]
+    pub virtual_host_domains: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tls: Option<TlsConfig>,
+    #[serde(default)]
+    pub limits: LimitsConfig,
+    #[serde(default)]
+    pub client: ClientConfig,
+}
+
+/// PEM files for HTTPS. Reloaded when they change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    /// The certificate chain, leaf first.
+    pub certificate_file: PathBuf,
+    pub private_key_file: PathBuf,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LimitsConfig {
+    /// Further connections are closed as soon as they are accepted.
+    pub max_connection_count: NonZeroUsize,
+    /// Further concurrent requests get 503 `SlowDown`.
+    pub max_request_count: NonZeroUsize,
+    /// Limit on a TLS handshake, and on the wait for a connection's next complete request header.
+    #[serde(with = "humantime_serde")]
+    pub header_timeout: Duration,
+    /// How long a body may wait for the client beyond what `min_bytes_per_second` allows.
+    #[serde(with = "humantime_serde")]
+    pub body_timeout: Duration,
+    /// The lowest sustained rate at which a client may send or receive a body.
+    pub min_bytes_per_second: NonZeroUsize,
+    /// How long a shutdown waits for requests in flight.
+    #[serde(with = "humantime_serde")]
+    pub shutdown_timeout: Duration,
+}
+
+impl Default for LimitsConfig {
+    fn default() -> Self {
+        Self {
+            max_connection_count: const { NonZeroUsize::new(8192).unwrap() },
+            max_request_count: const { NonZeroUsize::new(4096).unwrap() },
+            header_timeout: Duration::from_secs(75),
+            body_timeout: Duration::from_secs(60),
+            min_bytes_per_second: const { NonZeroUsize::new(4096).unwrap() },
+            shutdown_timeout: Duration::from_secs(60),
+        }
+    }
+}
+
+pub(crate) const DEFAULT_REGION: &str = "us-east-1";
+
+fn get_default_region() -> String {
+    DEFAULT_REGION.to_owned()
+}
+
+fn get_default_domains() -> Vec<String> {
+    vec!["localhost".to_owned()]
+}
+
+impl GatewayConfig {
+    pub fn new(listen_address: SocketAddr, keyring_file: PathBuf, audit_log_file: PathBuf) -> Self {
+        Self {
+            listen_address,
+            keyring_file,
+            audit_log_file,
+            allow_plain_http: false,
+            region: get_default_region(),
+            virtual_host_domains: get_default_domains(),
+            tls: None,
+            limits: LimitsConfig::default(),
+            client: ClientConfig::default(),
+        }
+    }
+
+    pub(crate) fn check_transport_security(&self) -> Result<(), GatewayError> {
+        let is_loopback = self.listen_address.ip().to_canonical().is_loopback();
+        if self.tls.is_some() || is_loopback || self.allow_plain_http {
+            return Ok(());
+        }
+        Err(GatewayError::PlainHttp {
+            listen_address: self.listen_address,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn plain_http_needs_loopback_or_permission() {
+        let create_config =
+            |address: &str| GatewayConfig::new(address.parse().unwrap(), "k".into(), "a".into());
+        for address in ["127.0.0.1:9000", "[::1]:9000"] {
+            assert!(create_config(address).check_transport_security().is_ok());
+        }
+        let mut config = create_config("0.0.0.0:9000");
+        assert!(config.check_transport_security().is_err());
+        config.allow_plain_http = true;
+        assert!(config.check_transport_security().is_ok());
+    }
+}

@@ -1,0 +1,110 @@
+//! Errors of the gateway process, and the S3 form of the client's errors.
+
+use coravel_client::{ClientError, ErrorKind, Refusal};
+use hyper::StatusCode;
+use s3s::{S3Error, S3ErrorCode};
+use std::net::SocketAddr;
+use std::{io, path::PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum GatewayError {
+    #[error(
+        "listen_address {listen_address} is not a loopback address: \
+         configure tls, or set allow_plain_http = true"
+    )]
+    PlainHttp { listen_address: SocketAddr },
+    #[error("cannot listen on {listen_address}: {cause}")]
+    Listen {
+        listen_address: SocketAddr,
+        cause: io::Error,
+    },
+    #[error("cannot load {key} {}: {reason}", path.display())]
+    InvalidFile {
+        key: &'static str,
+        path: PathBuf,
+        reason: String,
+    },
+    #[error("cannot open audit_log_file {}: {cause}", path.display())]
+    AuditOpen { path: PathBuf, cause: io::Error },
+    #[error("the last records could not be written to audit_log_file {}", path.display())]
+    AuditIncomplete { path: PathBuf },
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
+    #[error("setting {name} cannot be decoded: {reason}")]
+    InvalidSetting { name: String, reason: String },
+    #[error("access key {id:?} does not exist")]
+    NoSuchAccessKey { id: String },
+    #[error("invalid access key: {reason}")]
+    InvalidAccessKey { reason: String },
+    #[error(transparent)]
+    Client(#[from] ClientError),
+}
+
+/// Converts a failure to the S3 error with the same meaning: 503 if the request had no effect
+/// and may be retried, 500 if its outcome is unknown.
+pub(crate) trait IntoS3Result<T> {
+    fn into_s3(self) -> Result<T, S3Error>;
+}
+
+impl<T> IntoS3Result<T> for Result<T, ClientError> {
+    fn into_s3(self) -> Result<T, S3Error> {
+        self.map_err(convert_client_error)
+    }
+}
+
+impl<T> IntoS3Result<T> for Result<T, GatewayError> {
+    fn into_s3(self) -> Result<T, S3Error> {
+        self.map_err(|error| match error {
+            GatewayError::Client(error) => convert_client_error(error),
+            _ => S3Error::with_message(S3ErrorCode::InternalError, error.to_string()),
+        })
+    }
+}
+
+pub(crate) fn convert_client_error(error: ClientError) -> S3Error {
+    let code = match (&error, error.get_kind()) {
+        (ClientError::Refused(Refusal::Conflict), _) => return create_conflict_error(),
+        (ClientError::Refused(refusal), _) => get_refusal_code(refusal),
+        (_, ErrorKind::Refused | ErrorKind::InvalidInput) => S3ErrorCode::InvalidRequest,
+        (_, ErrorKind::Unavailable) => S3ErrorCode::ServiceUnavailable,
+        (_, ErrorKind::OutcomeUnknown | ErrorKind::Internal) => {
+            tracing::warn!(%error, "a request failed");
+            S3ErrorCode::InternalError
+        }
+    };
+    S3Error::with_message(code, error.to_string())
+}
+
+fn get_refusal_code(refusal: &Refusal) -> S3ErrorCode {
+    match refusal {
+        Refusal::PermissionDenied { .. } => S3ErrorCode::AccessDenied,
+        Refusal::InvalidRequest { .. } => S3ErrorCode::InvalidRequest,
+        Refusal::NoSuchBucket => S3ErrorCode::NoSuchBucket,
+        Refusal::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
+        Refusal::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
+        Refusal::NoSuchKey => S3ErrorCode::NoSuchKey,
+        Refusal::NoSuchUpload => S3ErrorCode::NoSuchUpload,
+        Refusal::InvalidPart { .. } => S3ErrorCode::InvalidPart,
+        Refusal::PreconditionFailed => S3ErrorCode::PreconditionFailed,
+        _ => S3ErrorCode::ServiceUnavailable,
+    }
+}
+
+pub(crate) fn create_conflict_error() -> S3Error {
+    create_custom_error(
+        "ConditionalRequestConflict",
+        StatusCode::CONFLICT,
+        "another request changed the resource concurrently; retry",
+    )
+}
+
+/// Creates an error whose code s3s does not define.
+pub(crate) fn create_custom_error(
+    code: &'static str,
+    status: StatusCode,
+    message: &'static str,
+) -> S3Error {
+    let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
+    error.set_status_code(status);
+    error
+}

@@ -1,0 +1,223 @@
+//! One request, from its header to its response: admission, audit and CORS around s3s.
+
+use super::headers::{check_headers, copy_header_parameters, parse_query};
+use super::rate_guard::RateGuard;
+use super::request_state::{BodySource, RequestBody, ResponseBody};
+use super::{HostParser, RequestState, get_header_text};
+use crate::access::SignatureClaim;
+use crate::audit::{AuditLog, AuditRecord};
+use crate::metrics::GatewayMetrics;
+use crate::{GatewayConfig, LimitsConfig, cors};
+use coravel_client::Client;
+use hyper::body::{Body, Incoming};
+use hyper::header::{CONNECTION, EXPECT, HeaderValue};
+use hyper::http::request::Parts;
+use hyper::{Method, Request, Response, StatusCode};
+use parking_lot::Mutex;
+use s3s::service::S3Service;
+use s3s::{HttpResponse, S3Error, S3Result, s3_error};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+use time::OffsetDateTime;
+use tokio::sync::Semaphore;
+
+const DOCUMENT_BUDGET_BYTES: usize = 128 << 20;
+/// Bounds the audit record of an unauthenticated request.
+const MAX_CLAIM_SIZE: usize = 128;
+const MAX_COPY_SOURCE_SIZE: usize = 4096;
+
+pub(crate) struct RequestHandler {
+    s3_service: S3Service,
+    client: Client,
+    host_parser: HostParser,
+    audit_log: AuditLog,
+    metrics: Arc<GatewayMetrics>,
+    limits: LimitsConfig,
+    request_permits: Arc<Semaphore>,
+    document_budget: Arc<Semaphore>,
+}
+
+impl RequestHandler {
+    pub fn new(
+        config: &GatewayConfig,
+        s3_service: S3Service,
+        client: Client,
+        audit_log: AuditLog,
+        metrics: &Arc<GatewayMetrics>,
+    ) -> Self {
+        let permit_count = config
+            .limits
+            .max_request_count
+            .get()
+            .min(Semaphore::MAX_PERMITS);
+        Self {
+            s3_service,
+            client,
+            host_parser: HostParser::new(&config.virtual_host_domains),
+            audit_log,
+            metrics: metrics.clone(),
+            limits: config.limits.clone(),
+            request_permits: Arc::new(Semaphore::new(permit_count)),
+            document_budget: Arc::new(Semaphore::new(DOCUMENT_BUDGET_BYTES)),
+        }
+    }
+
+    /// The response has a `Connection` header only if the connection cannot be reused.
+    pub(super) async fn handle_request(
+        &self,
+        request: Request<Incoming>,
+        client_address: SocketAddr,
+    ) -> Response<ResponseBody> {
+        let (mut parts, body) = request.into_parts();
+        // hyper sends no 100 Continue for an empty body, and botocore then misreads the next
+        // response on the connection.
+        let omits_continue = parts.headers.contains_key(EXPECT) && body.is_end_stream();
+        let (state, admission) = self.admit_request(&mut parts, body, client_address);
+        let result = match admission {
+            Ok(()) => self.route_request(parts, &state).await,
+            Err(error) => Err(error),
+        };
+        let mut response = result.unwrap_or_else(create_error_response);
+        if omits_continue || !state.body.lock().is_finished() {
+            response
+                .headers_mut()
+                .insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        state.update_record(|record| {
+            record.status = Some(response.status().as_u16());
+            record.error = find_error_code(&response);
+            if let Ok(id) = HeaderValue::try_from(&record.request_id) {
+                response.headers_mut().insert("x-amz-request-id", id);
+            }
+        });
+        response.map(|inner| ResponseBody { inner, state })
+    }
+
+    fn admit_request(
+        &self,
+        parts: &mut Parts,
+        body: Incoming,
+        client_address: SocketAddr,
+    ) -> (Arc<RequestState>, S3Result) {
+        let now = OffsetDateTime::now_utc();
+        let (query, query_result) = match parse_query(&parts.uri) {
+            Ok(query) => (query, Ok(())),
+            Err(error) => (Default::default(), Err(error)),
+        };
+        let claim = SignatureClaim::from_request(&parts.headers, &query);
+        let method = truncate_text(parts.method.as_str(), MAX_CLAIM_SIZE);
+        let mut record = AuditRecord::new(now, client_address, method);
+        record.access_key = claim
+            .get_access_key_id()
+            .map(|id| truncate_text(id, MAX_CLAIM_SIZE));
+        if let Some(target) = self.host_parser.parse_target(parts) {
+            record.bucket = target.get_bucket_name().map(str::to_owned);
+            record.key = target.get_object_key().map(str::to_owned);
+        }
+        let result = query_result
+            .and_then(|()| claim.check_request(&parts.headers, now))
+            .and_then(|()| copy_header_parameters(&query, &mut parts.headers));
+        let claim = SignatureClaim::from_request(&parts.headers, &query);
+        let result = result.and_then(|()| check_headers(&parts.method, &parts.headers, claim));
+        let copy_source = get_header_text(&parts.headers, "x-amz-copy-source");
+        record.copy_source = copy_source.map(|text| truncate_text(text, MAX_COPY_SOURCE_SIZE));
+
+        self.metrics.active_requests.inc();
+        let state = Arc::new(RequestState {
+            is_payload_hash_checked: claim.is_version_4(),
+            query,
+            metrics: self.metrics.clone(),
+            started_at: Instant::now(),
+            record: Mutex::new(record),
+            audit_permit: self.audit_log.reserve_record(),
+            request_permit: self.request_permits.clone().try_acquire_owned().ok(),
+            document_budget: self.document_budget.clone(),
+            body: Mutex::new(BodySource::new(body, RateGuard::new(&self.limits))),
+        });
+        let result = self.check_permits(&state).and(result);
+        (state, result)
+    }
+
+    fn check_permits(&self, state: &RequestState) -> S3Result {
+        if state.audit_permit.is_none() {
+            self.metrics.unaudited_refusals.inc();
+            return Err(s3_error!(
+                ServiceUnavailable,
+                "the audit log cannot be written"
+            ));
+        }
+        if state.request_permit.is_none() {
+            let limit = self.limits.max_request_count;
+            return Err(s3_error!(
+                SlowDown,
+                "{limit} requests are already in flight"
+            ));
+        }
+        Ok(())
+    }
+
+    async fn route_request(
+        &self,
+        parts: Parts,
+        state: &Arc<RequestState>,
+    ) -> S3Result<HttpResponse> {
+        let is_preflight = parts.method == Method::OPTIONS;
+        if !is_preflight && !parts.headers.contains_key("origin") {
+            return Ok(self.call_s3_service(parts, state).await);
+        }
+        let bucket = state.record.lock().bucket.clone();
+        let rules = cors::find_rules(&self.client, bucket.as_deref());
+        if is_preflight {
+            state.update_record(|record| record.operation = Some("Preflight".into()));
+            let mut response = HttpResponse::default();
+            *response.headers_mut() = cors::answer_preflight(&rules.await?, &parts.headers)?;
+            return Ok(response);
+        }
+        let origin = get_header_text(&parts.headers, "origin")
+            .unwrap_or_default()
+            .to_owned();
+        let method = parts.method.clone();
+        let (rules, mut response) = tokio::join!(rules, self.call_s3_service(parts, state));
+        // The operation may have taken effect, so a failure to read the rules cannot replace its
+        // status. Without the headers, a browser withholds the response.
+        let headers = cors::get_response_headers(&rules.unwrap_or_default(), &origin, &method);
+        response.headers_mut().extend(headers);
+        Ok(response)
+    }
+
+    async fn call_s3_service(&self, mut parts: Parts, state: &Arc<RequestState>) -> HttpResponse {
+        parts.extensions.insert(state.clone());
+        let body = s3s::Body::http_body(RequestBody(state.clone()));
+        let result = self.s3_service.call(Request::from_parts(parts, body)).await;
+        let mut response =
+            result.unwrap_or_else(|_| create_error_response(s3_error!(InternalError)));
+        // s3s drops the status of a HeadObject response.
+        if response.status() == StatusCode::OK && response.headers().contains_key("content-range") {
+            *response.status_mut() = StatusCode::PARTIAL_CONTENT;
+        }
+        response
+    }
+}
+
+fn truncate_text(text: &str, max_size: usize) -> String {
+    text[..text.floor_char_boundary(max_size)].to_owned()
+}
+
+fn create_error_response(error: S3Error) -> HttpResponse {
+    error.to_http_response().unwrap_or_else(|_| {
+        let mut response = HttpResponse::default();
+        *response.status_mut() = StatusCode::INTERNAL_SERVER_ERROR;
+        response
+    })
+}
+
+/// Returns the `Code` of an error document, the only form in which s3s reports its own errors.
+fn find_error_code(response: &HttpResponse) -> Option<String> {
+    if response.status().as_u16() < 400 {
+        return None;
+    }
+    let document = response.body().bytes()?;
+    let (_, text) = str::from_utf8(&document).ok()?.split_once("<Code>")?;
+    Some(text.split_once('<')?.0.to_owned())
+}

@@ -1,0 +1,106 @@
+//! A lower bound on the rate at which a client sends or receives.
+
+use crate::LimitsConfig;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep};
+
+/// A budget of waiting time that each transferred byte replenishes. Only waits for the client
+/// consume it, so a slow cluster never counts against the client.
+pub(super) struct RateGuard {
+    budget: Duration,
+    max_budget: Duration,
+    min_bytes_per_second: f64,
+    is_waiting: bool,
+    timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl RateGuard {
+    pub fn new(limits: &LimitsConfig) -> Self {
+        Self {
+            budget: limits.body_timeout,
+            max_budget: limits.body_timeout,
+            min_bytes_per_second: limits.min_bytes_per_second.get() as f64,
+            is_waiting: false,
+            timer: None,
+        }
+    }
+
+    /// Call while the transfer is pending. Ready when the budget is exhausted.
+    pub fn poll_expiry(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let timer = self
+            .timer
+            .get_or_insert_with(|| Box::pin(tokio::time::sleep(self.budget)));
+        if !std::mem::replace(&mut self.is_waiting, true) {
+            timer.as_mut().reset(Instant::now() + self.budget);
+        }
+        timer.as_mut().poll(context)
+    }
+
+    pub fn record_progress(&mut self, byte_count: usize) {
+        if let (true, Some(timer)) = (std::mem::take(&mut self.is_waiting), &self.timer) {
+            self.budget = timer.deadline().saturating_duration_since(Instant::now());
+        }
+        let credit = Duration::from_secs_f64(byte_count as f64 / self.min_bytes_per_second);
+        self.budget = (self.budget + credit).min(self.max_budget);
+    }
+}
+
+/// A socket whose writes fail when the client reads too slowly.
+pub(super) struct GuardedSocket<'a> {
+    pub socket: &'a mut TcpStream,
+    pub guard: RateGuard,
+}
+
+impl AsyncRead for GuardedSocket<'_> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.socket).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for GuardedSocket<'_> {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(buffer)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffers: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        match Pin::new(&mut *self.socket).poll_write_vectored(context, buffers)? {
+            Poll::Ready(byte_count) => {
+                self.guard.record_progress(byte_count);
+                Poll::Ready(Ok(byte_count))
+            }
+            Poll::Pending => {
+                let expiry = self.guard.poll_expiry(context);
+                expiry.map(|()| Err(io::ErrorKind::TimedOut.into()))
+            }
+        }
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.socket).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.socket).poll_shutdown(context)
+    }
+}

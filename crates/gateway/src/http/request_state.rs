@@ -1,0 +1,246 @@
+//! What the layers of one request share: its body, its audit record and its permits.
+
+use super::Query;
+use super::rate_guard::RateGuard;
+use crate::audit::{AuditPermit, AuditRecord};
+use crate::checksum::verify_document;
+use crate::metrics::GatewayMetrics;
+use bytes::Bytes;
+use http_body::{Body, Frame, SizeHint};
+use hyper::HeaderMap;
+use hyper::body::Incoming;
+use hyper::http::Extensions;
+use parking_lot::Mutex;
+use s3s::{S3Error, S3Result, StdError, s3_error};
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Instant;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Fits a CompleteMultipartUpload of 10,000 parts with checksums.
+const MAX_DOCUMENT_SIZE: u64 = 4 << 20;
+/// s3s buffers each chunk of an aws-chunked body whole.
+const MAX_CHUNK_SIZE: usize = 16 << 20;
+/// Each buffered read occupies at least a page.
+const MIN_READ_CHARGE: usize = 4096;
+
+/// Dropping it, after the response's last byte or a disconnection, writes the audit record.
+pub(crate) struct RequestState {
+    pub query: Query,
+    /// Whether s3s checks the body against a hash in `x-amz-content-sha256`.
+    pub is_payload_hash_checked: bool,
+    pub metrics: Arc<GatewayMetrics>,
+    pub(super) started_at: Instant,
+    pub(super) record: Mutex<AuditRecord>,
+    pub(super) audit_permit: Option<AuditPermit>,
+    pub(super) request_permit: Option<OwnedSemaphorePermit>,
+    /// One permit per byte of XML that all requests together may buffer.
+    pub(super) document_budget: Arc<Semaphore>,
+    pub(super) body: Mutex<BodySource>,
+}
+
+pub(super) struct BodySource {
+    incoming: Incoming,
+    guard: RateGuard,
+    is_finished: bool,
+    received_bytes: u64,
+    /// Bytes that s3s has read since it last yielded any.
+    buffered_bytes: usize,
+    document: Option<Bytes>,
+    document_permit: Option<OwnedSemaphorePermit>,
+    /// s3s hides the cause of a body error in private types.
+    failure: Option<S3Error>,
+}
+
+impl BodySource {
+    pub fn new(incoming: Incoming, guard: RateGuard) -> Self {
+        Self {
+            is_finished: incoming.is_end_stream(),
+            incoming,
+            guard,
+            received_bytes: 0,
+            buffered_bytes: 0,
+            document: None,
+            document_permit: None,
+            failure: None,
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
+        if self.is_finished {
+            return Poll::Ready(Ok(self.document.take()));
+        }
+        if self.buffered_bytes > MAX_CHUNK_SIZE {
+            let error = s3_error!(InvalidRequest, "a chunk exceeds {MAX_CHUNK_SIZE} bytes");
+            return Poll::Ready(Err(error));
+        }
+        let Poll::Ready(frame) = Pin::new(&mut self.incoming).poll_frame(context) else {
+            ready!(self.guard.poll_expiry(context));
+            let error = s3_error!(RequestTimeout, "the body arrived too slowly");
+            return Poll::Ready(Err(error));
+        };
+        let frame = frame.transpose();
+        let frame = frame.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
+        let chunk = frame.and_then(|frame| frame.into_data().ok());
+        let size = chunk.as_ref().map_or(0, Bytes::len);
+        self.is_finished = chunk.is_none() || self.incoming.is_end_stream();
+        self.guard.record_progress(size);
+        self.received_bytes += size as u64;
+        self.buffered_bytes += size.max(MIN_READ_CHARGE);
+        Poll::Ready(Ok(chunk))
+    }
+}
+
+impl RequestState {
+    pub fn from_extensions(extensions: &Extensions) -> S3Result<Arc<Self>> {
+        let state = extensions.get().cloned();
+        state.ok_or_else(|| s3_error!(InternalError, "the request has no state"))
+    }
+
+    pub fn update_record(&self, update: impl FnOnce(&mut AuditRecord)) {
+        update(&mut self.record.lock());
+    }
+
+    /// Records that s3s has yielded the chunk that it was buffering.
+    pub fn reset_buffered_bytes(&self) {
+        self.body.lock().buffered_bytes = 0;
+    }
+
+    /// Returns the S3 error for a failure of the body stream that s3s gives to an operation.
+    pub fn convert_body_error(&self, error: &StdError) -> S3Error {
+        let failure = self.body.lock().failure.take();
+        failure.unwrap_or_else(|| match error.to_string() {
+            text if text.ends_with("Sha256Mismatch") => crate::checksum::create_payload_error(),
+            text if text.ends_with("SignatureMismatch") => {
+                s3_error!(SignatureDoesNotMatch, "a chunk's signature does not match")
+            }
+            text => s3_error!(IncompleteBody, "the body is truncated or malformed: {text}"),
+        })
+    }
+
+    /// Reads and verifies an XML body, which s3s then parses.
+    pub async fn buffer_document(&self, headers: &HeaderMap, has_checksum: bool) -> S3Result {
+        let size = match self.body.lock().incoming.size_hint().exact() {
+            Some(0) => return Ok(()),
+            Some(size @ ..=MAX_DOCUMENT_SIZE) => size,
+            Some(size) => {
+                return Err(s3_error!(
+                    MaxMessageLengthExceeded,
+                    "the body has {size} bytes, more than {MAX_DOCUMENT_SIZE}"
+                ));
+            }
+            None => {
+                return Err(s3_error!(
+                    MissingContentLength,
+                    "Content-Length is required"
+                ));
+            }
+        };
+        let permit = self
+            .document_budget
+            .clone()
+            .try_acquire_many_owned(size as u32);
+        let permit = permit.map_err(|_| s3_error!(SlowDown, "too many large XML requests"))?;
+        let mut document = Vec::with_capacity(size as usize);
+        while let Some(chunk) = poll_fn(|context| self.body.lock().poll_chunk(context)).await? {
+            document.extend_from_slice(&chunk);
+            self.reset_buffered_bytes();
+        }
+        verify_document(headers, has_checksum, &document)?;
+        let mut body = self.body.lock();
+        body.document = Some(document.into());
+        body.document_permit = Some(permit);
+        Ok(())
+    }
+}
+
+impl Drop for RequestState {
+    fn drop(&mut self) {
+        let duration = self.started_at.elapsed();
+        let record = self.record.get_mut();
+        record.duration_us = duration.as_micros() as u64;
+        record.received_bytes = self.body.get_mut().received_bytes;
+        self.metrics.observe_request(record, duration);
+        self.metrics.active_requests.dec();
+        if let Some(permit) = self.audit_permit.take() {
+            permit.write_record(record);
+        }
+    }
+}
+
+/// The request body that s3s reads.
+pub(super) struct RequestBody(pub Arc<RequestState>);
+
+impl Body for RequestBody {
+    type Data = Bytes;
+    type Error = io::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        let mut body = self.0.body.lock();
+        Poll::Ready(match ready!(body.poll_chunk(context)) {
+            Ok(chunk) => chunk.map(|chunk| Ok(Frame::data(chunk))),
+            Err(error) => {
+                body.failure = Some(error);
+                Some(Err(io::ErrorKind::InvalidData.into()))
+            }
+        })
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        let body = self.0.body.lock();
+        match &body.document {
+            Some(document) => SizeHint::with_exact(document.len() as u64),
+            None => body.incoming.size_hint(),
+        }
+    }
+}
+
+/// A response body that counts its bytes and keeps the request's state until it ends.
+pub(crate) struct ResponseBody {
+    pub(super) inner: s3s::Body,
+    pub(super) state: Arc<RequestState>,
+}
+
+impl Body for ResponseBody {
+    type Data = Bytes;
+    type Error = StdError;
+
+    /// An error makes hyper close the connection short of the declared length.
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
+        let frame = ready!(Pin::new(&mut self.inner).poll_frame(context));
+        match &frame {
+            Some(Ok(frame)) => {
+                let size = frame.data_ref().map_or(0, Bytes::len);
+                self.state.record.lock().sent_bytes += size as u64;
+            }
+            Some(Err(error)) => {
+                tracing::warn!(%error, "aborting a response");
+                self.state.metrics.aborted_responses.inc();
+                self.state.record.lock().error = Some("ResponseAborted".to_owned());
+            }
+            None => {}
+        }
+        Poll::Ready(frame)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.inner.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.inner.size_hint()
+    }
+}

@@ -1,0 +1,25 @@
+//! The S3 gateway: a hospital's only entry to the store.
+//!
+//! A request passes through `http` (connections, limits, audit), s3s (parsing and signatures),
+//! `access` (rights and supported operations) and `operations`, which calls `coravel_client`.
+
+mod access;
+mod audit;
+mod checksum;
+mod config;
+mod cors;
+mod error;
+mod http;
+mod md5_pool;
+mod metrics;
+mod operations;
+mod reload;
+mod server;
+mod setting;
+
+pub use access::{
+    ALL_BUCKETS, AccessKey, Grants, Right, create_access_key, list_access_keys, revoke_access_key,
+};
+pub use config::{GatewayConfig, LimitsConfig, TlsConfig};
+pub use error::GatewayError;
+pub use server::{run_gateway, start_client};

@@ -1,0 +1,173 @@
+//! Conversion between an object's stored attributes and their S3 form.
+
+use crate::checksum::{format_checksum, get_header_name, get_type_name};
+use crate::http::get_header_text;
+use coravel_client::{ObjectAttributes, ObjectMetadata, ObjectName};
+use coravel_segment::ChecksumAlgorithm;
+use hyper::HeaderMap;
+use hyper::header::HeaderValue;
+use s3s::dto::{ETag, Metadata, Owner, Timestamp};
+use s3s::{S3Error, S3Result, s3_error};
+use std::time::{Duration, UNIX_EPOCH};
+
+/// Request headers that are stored with an object and returned when it is read.
+pub(super) const STORED_HEADERS: [&str; 6] = [
+    "cache-control",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-type",
+    "expires",
+];
+pub(super) const STORAGE_CLASS: &str = "STANDARD";
+const MAX_USER_METADATA_SIZE: usize = 2048;
+const MAX_STORED_HEADERS_SIZE: usize = 4096;
+
+pub(super) fn create_name(bucket: &str, key: &str) -> ObjectName {
+    ObjectName {
+        bucket: bucket.to_owned(),
+        key: key.to_owned(),
+    }
+}
+
+pub(super) fn check_storage_class(headers: &HeaderMap) -> S3Result {
+    match get_header_text(headers, "x-amz-storage-class") {
+        None | Some("" | STORAGE_CLASS) => Ok(()),
+        Some(name) => Err(s3_error!(
+            NotImplemented,
+            "storage class {name:?} is not supported; the only one is {STORAGE_CLASS}"
+        )),
+    }
+}
+
+pub(super) fn parse_metadata(
+    headers: &HeaderMap,
+    user_metadata: Option<Metadata>,
+) -> S3Result<ObjectMetadata> {
+    check_storage_class(headers)?;
+    let mut metadata = ObjectMetadata {
+        headers: Vec::new(),
+        user_metadata: user_metadata.into_iter().flatten().collect(),
+    };
+    metadata.user_metadata.sort();
+    for name in STORED_HEADERS {
+        let mut value = get_header_text(headers, name)
+            .unwrap_or_default()
+            .to_owned();
+        if name == "content-encoding" && value.contains("aws-chunked") {
+            let encodings = value.split(',').map(str::trim);
+            value = Vec::from_iter(encodings.filter(|name| *name != "aws-chunked")).join(",");
+        }
+        if !value.is_empty() {
+            metadata.headers.push((name.to_owned(), value));
+        }
+    }
+    for (kind, entries, max_size) in [
+        (
+            "user metadata",
+            &metadata.user_metadata,
+            MAX_USER_METADATA_SIZE,
+        ),
+        ("stored headers", &metadata.headers, MAX_STORED_HEADERS_SIZE),
+    ] {
+        let size: usize = entries
+            .iter()
+            .map(|(name, value)| name.len() + value.len())
+            .sum();
+        if size > max_size {
+            return Err(s3_error!(
+                MetadataTooLarge,
+                "{size} bytes of {kind} exceed {max_size}"
+            ));
+        }
+    }
+    Ok(metadata)
+}
+
+pub(super) fn insert_header(
+    headers: &mut HeaderMap,
+    name: &'static str,
+    value: impl AsRef<str>,
+) -> S3Result {
+    let value = HeaderValue::try_from(value.as_ref());
+    let value = value.map_err(|_| s3_error!(InvalidArgument, "invalid value for header {name}"))?;
+    headers
+        .try_insert(name, value)
+        .map_err(S3Error::internal_error)?;
+    Ok(())
+}
+
+pub(super) fn create_checksum_headers(attributes: &ObjectAttributes) -> S3Result<HeaderMap> {
+    let mut headers = HeaderMap::new();
+    if let Some(checksum) = &attributes.checksum {
+        let value = format_checksum(checksum, attributes.etag.part_count);
+        insert_header(&mut headers, get_header_name(checksum.algorithm), value)?;
+        insert_header(&mut headers, "x-amz-checksum-type", get_type_name(checksum))?;
+    }
+    Ok(headers)
+}
+
+/// Returns the checksum of `attributes` if its algorithm is `algorithm`.
+pub(super) fn find_checksum(
+    attributes: &ObjectAttributes,
+    algorithm: ChecksumAlgorithm,
+) -> Option<String> {
+    let checksum = attributes
+        .checksum
+        .as_ref()
+        .filter(|checksum| checksum.algorithm == algorithm);
+    checksum.map(|checksum| format_checksum(checksum, attributes.etag.part_count))
+}
+
+/// Builds an s3s structure that has an ETag and one field per checksum algorithm.
+macro_rules! create_with_checksums {
+    ($attributes:expr, $type:ident { $($fields:tt)* }) => {{
+        use coravel_segment::ChecksumAlgorithm as Algorithm;
+        use $crate::operations::attributes::{convert_etag, find_checksum};
+        $type {
+            e_tag: Some(convert_etag($attributes)),
+            checksum_crc32: find_checksum($attributes, Algorithm::Crc32),
+            checksum_crc32c: find_checksum($attributes, Algorithm::Crc32c),
+            checksum_crc64nvme: find_checksum($attributes, Algorithm::Crc64Nvme),
+            checksum_sha1: find_checksum($attributes, Algorithm::Sha1),
+            checksum_sha256: find_checksum($attributes, Algorithm::Sha256),
+            $($fields)*
+        }
+    }};
+}
+pub(super) use create_with_checksums;
+
+pub(super) fn convert_checksum_type(
+    attributes: &ObjectAttributes,
+) -> Option<s3s::dto::ChecksumType> {
+    attributes
+        .checksum
+        .as_ref()
+        .map(get_type_name)
+        .map(s3s::dto::ChecksumType::from_static)
+}
+
+pub(super) fn convert_algorithm(
+    attributes: &ObjectAttributes,
+) -> Option<s3s::dto::ChecksumAlgorithm> {
+    let name = crate::checksum::get_algorithm_name(attributes.checksum.as_ref()?.algorithm);
+    Some(s3s::dto::ChecksumAlgorithm::from_static(name))
+}
+
+pub(super) fn convert_etag(attributes: &ObjectAttributes) -> ETag {
+    ETag::Strong(attributes.etag.to_string())
+}
+
+/// Truncates to seconds, so that listings agree with `Last-Modified` and with conditions.
+pub(super) fn convert_time(unix_ms: u64) -> Timestamp {
+    const END_OF_YEAR_9999_SECONDS: u64 = 253_402_300_799;
+    (UNIX_EPOCH + Duration::from_secs((unix_ms / 1000).min(END_OF_YEAR_9999_SECONDS))).into()
+}
+
+/// Every object belongs to the hospital, whichever key wrote it.
+pub(super) fn create_owner() -> Option<Owner> {
+    Some(Owner {
+        display_name: Some("hospital".to_owned()),
+        id: Some("hospital".to_owned()),
+    })
+}

@@ -1,0 +1,187 @@
+//! Buckets and their configuration.
+
+use super::attributes::{convert_time, create_owner};
+use super::{Operations, Reply};
+use crate::access::Caller;
+use crate::config::DEFAULT_REGION;
+use crate::cors::{self, CorsRule};
+use crate::error::IntoS3Result;
+use crate::setting::{read_setting, update_setting};
+use coravel_client::{ClientError, Refusal};
+use s3s::dto::*;
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+const MAX_CORS_RULE_COUNT: usize = 100;
+const MAX_CORS_SIZE: usize = 64 * 1024;
+
+pub(super) async fn create_bucket(
+    operations: &Operations,
+    request: S3Request<CreateBucketInput>,
+) -> Reply<CreateBucketOutput> {
+    let input = request.input;
+    let configuration = input.create_bucket_configuration.unwrap_or_default();
+    if configuration.bucket.is_some() || configuration.location.is_some() {
+        return Err(s3_error!(
+            NotImplemented,
+            "directory buckets are not supported"
+        ));
+    }
+    match operations.client.create_bucket(&input.bucket).await {
+        // As in Amazon's us-east-1, creating one's own bucket again succeeds.
+        Err(ClientError::Refused(Refusal::BucketExists)) => {}
+        result => result.into_s3()?,
+    }
+    Ok(S3Response::new(CreateBucketOutput {
+        location: Some(format!("/{}", input.bucket)),
+    }))
+}
+
+pub(super) async fn delete_bucket(
+    operations: &Operations,
+    request: S3Request<DeleteBucketInput>,
+) -> Reply<DeleteBucketOutput> {
+    operations
+        .client
+        .delete_bucket(&request.input.bucket)
+        .await
+        .into_s3()?;
+    Ok(S3Response::new(DeleteBucketOutput::default()))
+}
+
+pub(super) async fn head_bucket(
+    operations: &Operations,
+    request: S3Request<HeadBucketInput>,
+) -> Reply<HeadBucketOutput> {
+    operations
+        .client
+        .get_bucket(&request.input.bucket)
+        .await
+        .into_s3()?;
+    Ok(S3Response::new(HeadBucketOutput {
+        bucket_region: Some(operations.region.clone()),
+        ..Default::default()
+    }))
+}
+
+/// Lists the buckets on which the caller has a right.
+pub(super) async fn list_buckets(
+    operations: &Operations,
+    request: S3Request<ListBucketsInput>,
+) -> Reply<ListBucketsOutput> {
+    let caller = Caller::from_request(&request)?;
+    let input = request.input;
+    let max_count = match input.max_buckets {
+        None => usize::MAX,
+        Some(count @ 1..) => count as usize,
+        Some(count) => {
+            return Err(s3_error!(
+                InvalidArgument,
+                "max-buckets {count} is not positive"
+            ));
+        }
+    };
+    let mut entries = operations.client.list_buckets().await.into_s3()?;
+    entries.retain(|entry| {
+        caller.0.grants.has_any_right(&entry.bucket)
+            && entry
+                .bucket
+                .starts_with(input.prefix.as_deref().unwrap_or_default())
+            && Some(&entry.bucket) > input.continuation_token.as_ref()
+            && input
+                .bucket_region
+                .as_ref()
+                .is_none_or(|region| *region == operations.region)
+    });
+    let continuation_token =
+        (entries.len() > max_count).then(|| entries[max_count - 1].bucket.clone());
+    let buckets = entries.into_iter().take(max_count).map(|entry| Bucket {
+        bucket_region: Some(operations.region.clone()),
+        creation_date: Some(convert_time(entry.created_unix_ms)),
+        name: Some(entry.bucket),
+    });
+    Ok(S3Response::new(ListBucketsOutput {
+        buckets: Some(buckets.collect()),
+        continuation_token,
+        owner: create_owner(),
+        prefix: input.prefix,
+    }))
+}
+
+pub(super) async fn get_bucket_location(
+    operations: &Operations,
+    request: S3Request<GetBucketLocationInput>,
+) -> Reply<GetBucketLocationOutput> {
+    operations
+        .client
+        .get_bucket(&request.input.bucket)
+        .await
+        .into_s3()?;
+    let region = Some(operations.region.clone()).filter(|region| region != DEFAULT_REGION);
+    Ok(S3Response::new(GetBucketLocationOutput {
+        location_constraint: region.map(Into::into),
+    }))
+}
+
+/// Reports that versioning has never been enabled.
+pub(super) async fn get_bucket_versioning(
+    operations: &Operations,
+    request: S3Request<GetBucketVersioningInput>,
+) -> Reply<GetBucketVersioningOutput> {
+    operations
+        .client
+        .get_bucket(&request.input.bucket)
+        .await
+        .into_s3()?;
+    Ok(S3Response::new(GetBucketVersioningOutput::default()))
+}
+
+pub(super) async fn get_bucket_cors(
+    operations: &Operations,
+    request: S3Request<GetBucketCorsInput>,
+) -> Reply<GetBucketCorsOutput> {
+    let (client, bucket) = (&operations.client, &request.input.bucket);
+    client.get_bucket(bucket).await.into_s3()?;
+    let setting = read_setting::<Vec<CorsRule>>(client, &cors::get_setting_name(bucket)).await;
+    let (_, rules) = setting
+        .into_s3()?
+        .ok_or_else(|| s3_error!(NoSuchCORSConfiguration, "the bucket has no CORS rules"))?;
+    Ok(S3Response::new(GetBucketCorsOutput {
+        cors_rules: Some(rules.into_iter().map(CorsRule::into_dto).collect()),
+    }))
+}
+
+pub(super) async fn put_bucket_cors(
+    operations: &Operations,
+    request: S3Request<PutBucketCorsInput>,
+) -> Reply<PutBucketCorsOutput> {
+    let rules = request.input.cors_configuration.cors_rules.into_iter();
+    let rules: Vec<_> = rules.map(CorsRule::from_dto).collect::<S3Result<_>>()?;
+    let is_small = serde_json::to_vec(&rules).is_ok_and(|json| json.len() <= MAX_CORS_SIZE);
+    if !is_small || !(1..=MAX_CORS_RULE_COUNT).contains(&rules.len()) {
+        return Err(s3_error!(
+            InvalidRequest,
+            "a bucket has 1 to {MAX_CORS_RULE_COUNT} CORS rules, of {MAX_CORS_SIZE} bytes at most"
+        ));
+    }
+    replace_cors_rules(operations, &request.input.bucket, Some(rules)).await?;
+    Ok(S3Response::new(PutBucketCorsOutput::default()))
+}
+
+pub(super) async fn delete_bucket_cors(
+    operations: &Operations,
+    request: S3Request<DeleteBucketCorsInput>,
+) -> Reply<DeleteBucketCorsOutput> {
+    replace_cors_rules(operations, &request.input.bucket, None).await?;
+    Ok(S3Response::new(DeleteBucketCorsOutput::default()))
+}
+
+async fn replace_cors_rules(
+    operations: &Operations,
+    bucket: &str,
+    rules: Option<Vec<CorsRule>>,
+) -> S3Result {
+    let name = cors::get_setting_name(bucket);
+    update_setting(&operations.client, &name, |_| Ok(rules.clone()))
+        .await
+        .into_s3()
+}

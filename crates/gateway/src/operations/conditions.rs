@@ -1,0 +1,103 @@
+//! Conditional reads and writes.
+
+use super::attributes::{convert_etag, convert_time};
+use crate::error::{IntoS3Result, convert_client_error, create_conflict_error};
+use coravel_client::{Client, ClientError, ObjectInfo, ObjectName, Precondition, Refusal};
+use hyper::HeaderMap;
+use s3s::dto::{ETag, ETagCondition, Timestamp, TimestampFormat};
+use s3s::{S3Result, s3_error};
+
+/// Whether the header `name`, a list of entity tags or `*`, matches. `None` if it is absent.
+/// The raw header is used because s3s parses a list as one tag.
+fn match_etag(
+    headers: &HeaderMap,
+    name: &str,
+    info: &ObjectInfo,
+    allows_weak: bool,
+) -> Option<bool> {
+    let list = headers
+        .get(name)
+        .filter(|value| !value.is_empty())?
+        .as_bytes();
+    let current = convert_etag(&info.attributes);
+    let tags = list.split(|&byte| byte == b',').map(<[u8]>::trim_ascii);
+    let mut conditions = tags.filter_map(|tag| ETagCondition::parse_http_header(tag).ok());
+    Some(conditions.any(|condition| match condition {
+        ETagCondition::Any => true,
+        ETagCondition::ETag(ETag::Weak(_)) if !allows_weak => false,
+        ETagCondition::ETag(etag) => etag.weak_cmp(&current),
+    }))
+}
+
+fn is_modified_since(headers: &HeaderMap, name: &str, info: &ObjectInfo) -> Option<bool> {
+    let text = crate::http::get_header_text(headers, name)?;
+    let time = Timestamp::parse(TimestampFormat::HttpDate, text).ok()?;
+    Some(convert_time(info.modified_unix_ms) > time)
+}
+
+/// Evaluates the conditions whose header names start with `prefix`, in the order of RFC 9110.
+/// Returns whether the caller's copy is still current.
+pub(super) fn check_read_conditions(
+    headers: &HeaderMap,
+    prefix: &str,
+    info: &ObjectInfo,
+) -> S3Result<bool> {
+    let get_name = |suffix| format!("{prefix}{suffix}");
+    let has_changed = match_etag(headers, &get_name("if-match"), info, false)
+        .map(|is_match| !is_match)
+        .or_else(|| is_modified_since(headers, &get_name("if-unmodified-since"), info));
+    if has_changed == Some(true) {
+        return Err(s3_error!(PreconditionFailed, "the object has changed"));
+    }
+    let is_current = match_etag(headers, &get_name("if-none-match"), info, true).or_else(|| {
+        is_modified_since(headers, &get_name("if-modified-since"), info).map(|modified| !modified)
+    });
+    Ok(is_current == Some(true))
+}
+
+/// Whether `Range` applies. A date in `If-Range` cannot tell apart two writes in one second, so
+/// only an ETag matches; the alternative is the whole object, which is always correct.
+pub(super) fn allow_range(headers: &HeaderMap, info: &ObjectInfo) -> bool {
+    match_etag(headers, "if-range", info, false) != Some(false)
+}
+
+/// Converts `If-Match` and `If-None-Match` to the condition that the catalog checks at commit.
+pub(super) async fn resolve_precondition(
+    client: &Client,
+    name: &ObjectName,
+    headers: &HeaderMap,
+) -> S3Result<Precondition> {
+    let get_value = |name| headers.get(name).filter(|value| !value.is_empty());
+    match (get_value("if-match"), get_value("if-none-match")) {
+        (None, None) => Ok(Precondition::None),
+        (None, Some(value)) if value == "*" => Ok(Precondition::Absent),
+        (_, Some(_)) => Err(s3_error!(
+            NotImplemented,
+            "a write supports If-None-Match only as * and without If-Match"
+        )),
+        (Some(_), None) => {
+            let object = client.lookup_object(name).await.into_s3()?;
+            match match_etag(headers, "if-match", object.get_info(), false) {
+                Some(true) => Ok(Precondition::Version(object.get_info().version)),
+                _ => Err(s3_error!(
+                    PreconditionFailed,
+                    "If-Match is not the object's ETag"
+                )),
+            }
+        }
+    }
+}
+
+/// Converts the result of a commit under `precondition`.
+pub(super) fn convert_commit_result<T>(
+    result: Result<T, ClientError>,
+    precondition: Precondition,
+) -> S3Result<T> {
+    result.map_err(|error| match (error, precondition) {
+        // The version that replaced the matching one may have the same ETag.
+        (ClientError::Refused(Refusal::PreconditionFailed), Precondition::Version(_)) => {
+            create_conflict_error()
+        }
+        (error, _) => convert_client_error(error),
+    })
+}

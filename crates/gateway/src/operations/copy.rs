@@ -1,0 +1,182 @@
+//! CopyObject and UploadPartCopy. A copy is read and written again, under new segment IDs (I3).
+
+use super::attributes::{
+    STORED_HEADERS, check_storage_class, convert_checksum_type, convert_time, create_name,
+    create_with_checksums, parse_metadata,
+};
+use super::conditions::{check_read_conditions, resolve_precondition};
+use super::multipart::store_part;
+use super::tagging::parse_tag_header;
+use super::write::{Content, store_object};
+use super::{Operations, Reply};
+use crate::access::{Caller, Right};
+use crate::checksum::parse_algorithm;
+use crate::error::{IntoS3Result, convert_client_error};
+use coravel_client::{Client, ObjectName, StoredObject};
+use futures::{StreamExt, TryStreamExt, stream};
+use s3s::dto::{
+    CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
+    Range as RangeHeader, UploadPartCopyInput, UploadPartCopyOutput,
+};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+use std::ops::Range;
+
+/// Checks the caller's right to read the source, and the request's conditions on it.
+async fn open_source<T>(
+    client: &Client,
+    request: &S3Request<T>,
+    source: &CopySource,
+) -> S3Result<(ObjectName, StoredObject)> {
+    let CopySource::Bucket {
+        bucket,
+        key,
+        version_id,
+    } = source
+    else {
+        return Err(s3_error!(
+            NotImplemented,
+            "the copy source must be BUCKET/KEY"
+        ));
+    };
+    Caller::from_request(request)?.check_right(Right::Read, bucket)?;
+    if version_id.as_deref().is_some_and(|id| id != "null") {
+        return Err(s3_error!(
+            NotImplemented,
+            "the only supported value of versionId is null"
+        ));
+    }
+    let name = create_name(bucket, key);
+    let object = client.lookup_object(&name).await.into_s3()?;
+    if check_read_conditions(&request.headers, "x-amz-copy-source-", object.get_info())? {
+        return Err(s3_error!(
+            PreconditionFailed,
+            "the copy source has not changed"
+        ));
+    }
+    Ok((name, object))
+}
+
+fn read_source(client: &Client, object: &StoredObject, range: Range<u64>) -> S3Result<Content> {
+    let size = range.end - range.start;
+    let (client, object) = (client.clone(), object.clone());
+    // The read starts at the first poll, so it holds no memory while the writer waits for its own.
+    let reader = stream::once(async move { client.read_object(&object, range) });
+    let chunks = reader.map_ok(|reader| reader.into_stream()).try_flatten();
+    Content::new(size, chunks.map_err(convert_client_error).boxed())
+}
+
+/// Returns whether a directive is `REPLACE`.
+fn parse_directive(directive: Option<&str>) -> S3Result<bool> {
+    match directive {
+        None | Some("COPY") => Ok(false),
+        Some("REPLACE") => Ok(true),
+        Some(other) => Err(s3_error!(
+            InvalidArgument,
+            "directive {other:?} is not COPY or REPLACE"
+        )),
+    }
+}
+
+pub(super) async fn copy_object(
+    operations: &Operations,
+    request: S3Request<CopyObjectInput>,
+) -> Reply<CopyObjectOutput> {
+    let client = &operations.client;
+    let (source_name, source) = open_source(client, &request, &request.input.copy_source).await?;
+    let S3Request { input, headers, .. } = request;
+    let name = create_name(&input.bucket, &input.key);
+    let source_info = source.get_info();
+    let replaces_metadata =
+        parse_directive(input.metadata_directive.as_ref().map(|name| name.as_str()))?;
+    if name == source_name
+        && !replaces_metadata
+        && input.storage_class.is_none()
+        && input.checksum_algorithm.is_none()
+    {
+        return Err(s3_error!(
+            InvalidRequest,
+            "a copy of an object onto itself must change something"
+        ));
+    }
+    let metadata = if replaces_metadata {
+        parse_metadata(&headers, input.metadata)?
+    } else {
+        check_storage_class(&headers)?;
+        let mut metadata = source_info.attributes.metadata.clone();
+        metadata
+            .headers
+            .retain(|(name, _)| STORED_HEADERS.contains(&name.as_str()));
+        metadata
+    };
+    let tags = match parse_directive(input.tagging_directive.as_ref().map(|name| name.as_str()))? {
+        true => parse_tag_header(input.tagging.as_deref())?,
+        false => source.get_tags().clone(),
+    };
+    let mut content = read_source(client, &source, 0..source_info.size)?;
+    if let Some(name) = &input.checksum_algorithm {
+        content
+            .verifier
+            .require_algorithm(parse_algorithm(name.as_str())?)?;
+    } else if let Some(checksum) = &source_info.attributes.checksum {
+        content.verifier.require_algorithm(checksum.algorithm)?;
+    }
+    let mut precondition = resolve_precondition(client, &name, &headers).await?;
+    if name == source_name && precondition == coravel_client::Precondition::None {
+        // Otherwise a metadata update could undo a write that was acknowledged during the copy.
+        precondition = coravel_client::Precondition::Version(source_info.version);
+    }
+    let info = store_object(operations, &name, content, metadata, &tags, precondition).await?;
+    let result = create_with_checksums!(
+        &info.attributes,
+        CopyObjectResult {
+            checksum_type: convert_checksum_type(&info.attributes),
+            last_modified: Some(convert_time(info.modified_unix_ms)),
+        }
+    );
+    Ok(S3Response::new(CopyObjectOutput {
+        copy_object_result: Some(result),
+        ..Default::default()
+    }))
+}
+
+pub(super) async fn upload_part_copy(
+    operations: &Operations,
+    request: S3Request<UploadPartCopyInput>,
+) -> Reply<UploadPartCopyOutput> {
+    let input = &request.input;
+    let (_, source) = open_source(&operations.client, &request, &input.copy_source).await?;
+    let size = source.get_info().size;
+    let range = match input.copy_source_range.as_deref().map(RangeHeader::parse) {
+        None => 0..size,
+        Some(Ok(RangeHeader::Int {
+            first,
+            last: Some(last),
+        })) if last < size => first..last + 1,
+        Some(_) => {
+            return Err(s3_error!(
+                InvalidArgument,
+                "x-amz-copy-source-range must be bytes=FIRST-LAST within the source's {size} bytes"
+            ));
+        }
+    };
+    let content = read_source(&operations.client, &source, range)?;
+    let name = create_name(&input.bucket, &input.key);
+    let info = store_part(
+        operations,
+        &name,
+        &input.upload_id,
+        input.part_number,
+        content,
+    )
+    .await?;
+    let result = create_with_checksums!(
+        &info.attributes,
+        CopyPartResult {
+            last_modified: Some(convert_time(info.modified_unix_ms)),
+        }
+    );
+    Ok(S3Response::new(UploadPartCopyOutput {
+        copy_part_result: Some(result),
+        ..Default::default()
+    }))
+}

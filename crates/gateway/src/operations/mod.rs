@@ -1,0 +1,69 @@
+//! The S3 operations. `access::AccessPolicy` has authorized each request and refused every
+//! parameter and header that its operation does not implement.
+
+mod attributes;
+mod bucket;
+mod conditions;
+mod copy;
+mod delete;
+mod list;
+mod multipart;
+mod read;
+mod tagging;
+mod upload_completion;
+mod write;
+
+use crate::md5_pool::Md5Pool;
+use coravel_client::Client;
+use s3s::dto::*;
+use s3s::{S3Request, S3Response, S3Result};
+
+pub(crate) struct Operations {
+    pub client: Client,
+    pub md5_pool: Md5Pool,
+    pub region: String,
+}
+
+type Reply<T> = S3Result<S3Response<T>>;
+
+macro_rules! dispatch_operations {
+    ($($module:ident::$name:ident($input:ty) -> $output:ty;)*) => {
+        #[async_trait::async_trait]
+        impl s3s::S3 for Operations {
+            $(async fn $name(&self, request: S3Request<$input>) -> Reply<$output> {
+                $module::$name(self, request).await
+            })*
+        }
+    };
+}
+
+dispatch_operations! {
+    bucket::create_bucket(CreateBucketInput) -> CreateBucketOutput;
+    bucket::delete_bucket(DeleteBucketInput) -> DeleteBucketOutput;
+    bucket::head_bucket(HeadBucketInput) -> HeadBucketOutput;
+    bucket::list_buckets(ListBucketsInput) -> ListBucketsOutput;
+    bucket::get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput;
+    bucket::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
+    bucket::get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput;
+    bucket::put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput;
+    bucket::delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput;
+    read::get_object(GetObjectInput) -> GetObjectOutput;
+    read::head_object(HeadObjectInput) -> HeadObjectOutput;
+    write::put_object(PutObjectInput) -> PutObjectOutput;
+    copy::copy_object(CopyObjectInput) -> CopyObjectOutput;
+    copy::upload_part_copy(UploadPartCopyInput) -> UploadPartCopyOutput;
+    delete::delete_object(DeleteObjectInput) -> DeleteObjectOutput;
+    delete::delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput;
+    list::list_objects(ListObjectsInput) -> ListObjectsOutput;
+    list::list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output;
+    list::list_multipart_uploads(ListMultipartUploadsInput) -> ListMultipartUploadsOutput;
+    multipart::create_multipart_upload(CreateMultipartUploadInput) -> CreateMultipartUploadOutput;
+    multipart::upload_part(UploadPartInput) -> UploadPartOutput;
+    multipart::list_parts(ListPartsInput) -> ListPartsOutput;
+    multipart::abort_multipart_upload(AbortMultipartUploadInput) -> AbortMultipartUploadOutput;
+    upload_completion::complete_multipart_upload(CompleteMultipartUploadInput)
+        -> CompleteMultipartUploadOutput;
+    tagging::get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput;
+    tagging::put_object_tagging(PutObjectTaggingInput) -> PutObjectTaggingOutput;
+    tagging::delete_object_tagging(DeleteObjectTaggingInput) -> DeleteObjectTaggingOutput;
+}

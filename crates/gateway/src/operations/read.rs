@@ -1,0 +1,177 @@
+//! GetObject and HeadObject.
+
+use super::attributes::{
+    STORED_HEADERS, convert_etag, convert_time, create_checksum_headers, create_name, insert_header,
+};
+use super::conditions::{allow_range, check_read_conditions};
+use super::{Operations, Reply};
+use crate::error::{IntoS3Result, create_custom_error};
+use crate::http::{RequestState, get_header_text};
+use coravel_client::{ObjectInfo, StoredObject};
+use futures::{StreamExt, stream};
+use hyper::{HeaderMap, StatusCode};
+use s3s::dto::{
+    GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, Metadata,
+    Range as RangeHeader, StreamingBlob, TimestampFormat,
+};
+use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
+use std::ops::Range;
+use sync_wrapper::SyncStream;
+
+const DEFAULT_CONTENT_TYPE: &str = "binary/octet-stream";
+
+pub(super) async fn get_object(
+    operations: &Operations,
+    request: S3Request<GetObjectInput>,
+) -> Reply<GetObjectOutput> {
+    let input = &request.input;
+    let name = create_name(&input.bucket, &input.key);
+    let object = operations.client.lookup_object(&name).await.into_s3()?;
+    let (range, headers) = plan_response(&request, &object, input.range, input.part_number)?;
+    let mut reader = operations.client.read_object(&object, range).into_s3()?;
+    // An unreadable object gets an error status instead of a truncated body.
+    let first_chunk = reader.read_chunk().await.into_s3()?;
+    let chunks = stream::iter(first_chunk.map(Ok)).chain(reader.into_stream());
+    let output = GetObjectOutput {
+        body: Some(StreamingBlob::wrap(SyncStream::new(chunks))),
+        metadata: get_user_metadata(object.get_info()),
+        ..Default::default()
+    };
+    Ok(S3Response::with_headers(output, headers))
+}
+
+pub(super) async fn head_object(
+    operations: &Operations,
+    request: S3Request<HeadObjectInput>,
+) -> Reply<HeadObjectOutput> {
+    let input = &request.input;
+    let name = create_name(&input.bucket, &input.key);
+    let object = operations.client.lookup_object(&name).await.into_s3()?;
+    let (_, headers) = plan_response(&request, &object, input.range, input.part_number)?;
+    let output = HeadObjectOutput {
+        metadata: get_user_metadata(object.get_info()),
+        ..Default::default()
+    };
+    Ok(S3Response::with_headers(output, headers))
+}
+
+fn get_user_metadata(info: &ObjectInfo) -> Option<Metadata> {
+    Some(
+        info.attributes
+            .metadata
+            .user_metadata
+            .iter()
+            .cloned()
+            .collect(),
+    )
+}
+
+/// Returns the bytes to send, and the headers that GET and HEAD share.
+fn plan_response<T>(
+    request: &S3Request<T>,
+    object: &StoredObject,
+    range_header: Option<RangeHeader>,
+    part_number: Option<i32>,
+) -> S3Result<(Range<u64>, HeaderMap)> {
+    let info = object.get_info();
+    let mut headers = create_object_headers(request, info)?;
+    if check_read_conditions(&request.headers, "", info)? {
+        let mut error = S3Error::new(S3ErrorCode::NotModified);
+        error.set_headers(headers);
+        return Err(error);
+    }
+    let range_header = range_header.filter(|_| allow_range(&request.headers, info));
+    let selection = select_range(info, range_header, part_number)?;
+    let range = selection.clone().unwrap_or(0..info.size);
+    if selection.is_some() && !range.is_empty() {
+        let value = format!("bytes {}-{}/{}", range.start, range.end - 1, info.size);
+        insert_header(&mut headers, "content-range", value)?;
+    }
+    headers.insert("content-length", (range.end - range.start).into());
+    insert_header(&mut headers, "accept-ranges", "bytes")?;
+    if let (Some(_), Some(part_count)) = (part_number, info.attributes.etag.part_count) {
+        headers.insert("x-amz-mp-parts-count", part_count.into());
+    }
+    if !object.get_tags().is_empty() {
+        headers.insert("x-amz-tagging-count", object.get_tags().len().into());
+    }
+    // A client checks the bytes that it receives against this value.
+    if get_header_text(&request.headers, "x-amz-checksum-mode") == Some("ENABLED")
+        && range == (0..info.size)
+    {
+        headers.extend(create_checksum_headers(&info.attributes)?);
+    }
+    Ok((range, headers))
+}
+
+fn create_object_headers<T>(request: &S3Request<T>, info: &ObjectInfo) -> S3Result<HeaderMap> {
+    let mut headers = HeaderMap::with_capacity(12);
+    let etag = convert_etag(&info.attributes).to_http_header();
+    headers.insert("etag", etag.map_err(S3Error::internal_error)?);
+    let mut modified = Vec::with_capacity(32);
+    convert_time(info.modified_unix_ms)
+        .format(TimestampFormat::HttpDate, &mut modified)
+        .map_err(S3Error::internal_error)?;
+    insert_header(
+        &mut headers,
+        "last-modified",
+        String::from_utf8_lossy(&modified),
+    )?;
+    insert_header(&mut headers, "content-type", DEFAULT_CONTENT_TYPE)?;
+    let state = RequestState::from_extensions(&request.extensions)?;
+    let stored = info.attributes.metadata.headers.iter();
+    let stored = stored.map(|(name, value)| (name.as_str(), value));
+    let overrides = state.query.iter();
+    let overrides =
+        overrides.filter_map(|(name, value)| Some((name.strip_prefix("response-")?, value)));
+    for (name, value) in stored.chain(overrides) {
+        if let Some(name) = STORED_HEADERS.into_iter().find(|known| *known == name) {
+            insert_header(&mut headers, name, value)?;
+        }
+    }
+    Ok(headers)
+}
+
+/// Returns `None` if the request is for the whole object.
+fn select_range(
+    info: &ObjectInfo,
+    range_header: Option<RangeHeader>,
+    part_number: Option<i32>,
+) -> S3Result<Option<Range<u64>>> {
+    match (range_header, part_number) {
+        (None, None) => Ok(None),
+        (Some(range), None) => range.check(info.size).map(Some).or_else(|_| {
+            let mut error = s3_error!(InvalidRange, "the object has {} bytes", info.size);
+            let mut headers = HeaderMap::new();
+            insert_header(
+                &mut headers,
+                "content-range",
+                format!("bytes */{}", info.size),
+            )?;
+            insert_header(&mut headers, "content-type", "application/xml")?;
+            error.set_headers(headers);
+            Err(error)
+        }),
+        (None, Some(part_number)) => {
+            let index = usize::from(super::multipart::parse_part_number(part_number)?) - 1;
+            let sizes = match info.attributes.part_sizes.as_slice() {
+                [] => &[info.size],
+                sizes => sizes,
+            };
+            let size = sizes.get(index).ok_or_else(|| {
+                let message = "partNumber exceeds the object's part count";
+                create_custom_error(
+                    "InvalidPartNumber",
+                    StatusCode::RANGE_NOT_SATISFIABLE,
+                    message,
+                )
+            })?;
+            let start: u64 = sizes[..index].iter().sum();
+            Ok(Some(start..start + size))
+        }
+        (Some(_), Some(_)) => Err(s3_error!(
+            InvalidRequest,
+            "Range and partNumber exclude each other"
+        )),
+    }
+}

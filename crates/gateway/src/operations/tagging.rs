@@ -1,0 +1,92 @@
+//! Object tags.
+
+use super::attributes::create_name;
+use super::{Operations, Reply};
+use crate::error::{IntoS3Result, create_conflict_error};
+use coravel_client::{Client, ClientError, ObjectName, Refusal, Tags};
+use s3s::dto::{
+    DeleteObjectTaggingInput, DeleteObjectTaggingOutput, GetObjectTaggingInput,
+    GetObjectTaggingOutput, PutObjectTaggingInput, PutObjectTaggingOutput, Tag,
+};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+const MAX_TAG_COUNT: usize = 10;
+const MAX_KEY_LENGTH: usize = 128;
+const MAX_VALUE_LENGTH: usize = 256;
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// Parses `x-amz-tagging`.
+pub(super) fn parse_tag_header(header: Option<&str>) -> S3Result<Tags> {
+    let pairs = form_urlencoded::parse(header.unwrap_or_default().as_bytes());
+    validate_tags(pairs.into_owned().collect())
+}
+
+fn validate_tags(mut tags: Tags) -> S3Result<Tags> {
+    tags.sort();
+    if tags.len() > MAX_TAG_COUNT || tags.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+        return Err(s3_error!(
+            InvalidTag,
+            "an object has at most {MAX_TAG_COUNT} tags, with distinct keys"
+        ));
+    }
+    let is_valid = |text: &str, max_length| {
+        text.chars().count() <= max_length && !text.contains(char::is_control)
+    };
+    for (key, value) in &tags {
+        if key.is_empty() || !is_valid(key, MAX_KEY_LENGTH) || !is_valid(value, MAX_VALUE_LENGTH) {
+            return Err(s3_error!(
+                InvalidTag,
+                "a tag's key has 1 to {MAX_KEY_LENGTH} characters and its value at most \
+                 {MAX_VALUE_LENGTH}, none of them control characters"
+            ));
+        }
+    }
+    Ok(tags)
+}
+
+async fn replace_tags(client: &Client, name: &ObjectName, tags: &Tags) -> S3Result {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let object = client.lookup_object(name).await.into_s3()?;
+        match client.set_tags(name, object.get_info().version, tags).await {
+            Err(ClientError::Refused(Refusal::PreconditionFailed | Refusal::Conflict)) => {}
+            result => return result.into_s3(),
+        }
+    }
+    Err(create_conflict_error())
+}
+
+pub(super) async fn get_object_tagging(
+    operations: &Operations,
+    request: S3Request<GetObjectTaggingInput>,
+) -> Reply<GetObjectTaggingOutput> {
+    let name = create_name(&request.input.bucket, &request.input.key);
+    let object = operations.client.lookup_object(&name).await.into_s3()?;
+    let tags = object.get_tags().iter().cloned().map(|(key, value)| Tag {
+        key: Some(key),
+        value: Some(value),
+    });
+    Ok(S3Response::new(GetObjectTaggingOutput {
+        tag_set: tags.collect(),
+        version_id: None,
+    }))
+}
+
+pub(super) async fn put_object_tagging(
+    operations: &Operations,
+    request: S3Request<PutObjectTaggingInput>,
+) -> Reply<PutObjectTaggingOutput> {
+    let name = create_name(&request.input.bucket, &request.input.key);
+    let tags = request.input.tagging.tag_set.into_iter();
+    let tags = tags.map(|tag| (tag.key.unwrap_or_default(), tag.value.unwrap_or_default()));
+    replace_tags(&operations.client, &name, &validate_tags(tags.collect())?).await?;
+    Ok(S3Response::new(PutObjectTaggingOutput::default()))
+}
+
+pub(super) async fn delete_object_tagging(
+    operations: &Operations,
+    request: S3Request<DeleteObjectTaggingInput>,
+) -> Reply<DeleteObjectTaggingOutput> {
+    let name = create_name(&request.input.bucket, &request.input.key);
+    replace_tags(&operations.client, &name, &Tags::new()).await?;
+    Ok(S3Response::new(DeleteObjectTaggingOutput::default()))
+}

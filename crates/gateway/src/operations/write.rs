@@ -1,0 +1,179 @@
+//! PutObject, and the path from a body to a writer that all writes share.
+
+use super::attributes::{convert_etag, create_checksum_headers, create_name, parse_metadata};
+use super::conditions::{convert_commit_result, resolve_precondition};
+use super::tagging::parse_tag_header;
+use super::{Operations, Reply};
+use crate::checksum::BodyVerifier;
+use crate::error::IntoS3Result;
+use crate::http::{RequestState, get_header_text};
+use bytes::Bytes;
+use coravel_client::{
+    ClientError, ObjectAttributes, ObjectInfo, ObjectMetadata, ObjectName, ObjectWriter,
+    PartWriter, Precondition, Tags,
+};
+use coravel_segment::ETag;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use md5_many::Md5State;
+use s3s::dto::{PutObjectInput, PutObjectOutput, StreamingBlob};
+use s3s::{S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
+
+const MAX_BODY_SIZE: u64 = 5 << 30;
+/// Smaller bodies are hashed on the request's task, which saves two thread wakeups.
+const MIN_POOLED_MD5_SIZE: u64 = 64 * 1024;
+/// For a larger body, a catalog query costs less than sending the body to a missing bucket.
+const MIN_BUCKET_CHECK_SIZE: u64 = 4 << 20;
+
+pub(super) trait ChunkWriter: Send {
+    fn add_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), ClientError>> + Send;
+}
+
+impl ChunkWriter for ObjectWriter {
+    fn add_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), ClientError>> + Send {
+        self.write_chunk(chunk)
+    }
+}
+
+impl ChunkWriter for PartWriter {
+    fn add_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), ClientError>> + Send {
+        self.write_chunk(chunk)
+    }
+}
+
+/// The bytes of a new object or part, with the checks that they must pass.
+pub(super) struct Content {
+    pub size: u64,
+    pub verifier: BodyVerifier,
+    chunks: BoxStream<'static, S3Result<Bytes>>,
+    trailers: Option<TrailingHeaders>,
+}
+
+impl Content {
+    pub fn new(size: u64, chunks: BoxStream<'static, S3Result<Bytes>>) -> S3Result<Self> {
+        if size > MAX_BODY_SIZE {
+            return Err(s3_error!(
+                EntityTooLarge,
+                "{size} bytes exceed the limit of {MAX_BODY_SIZE} for one request"
+            ));
+        }
+        Ok(Self {
+            size,
+            verifier: BodyVerifier::default(),
+            chunks,
+            trailers: None,
+        })
+    }
+
+    pub fn from_request<T>(body: Option<StreamingBlob>, request: &S3Request<T>) -> S3Result<Self> {
+        let headers = &request.headers;
+        let size = get_header_text(headers, "x-amz-decoded-content-length")
+            .or_else(|| get_header_text(headers, "content-length"))
+            .and_then(|text| text.parse().ok())
+            .ok_or_else(|| s3_error!(MissingContentLength, "Content-Length is required"))?;
+        let state = RequestState::from_extensions(&request.extensions)?;
+        let mut verifier = BodyVerifier::from_headers(headers, state.is_payload_hash_checked)?;
+        verifier.expect_checksum(headers)?;
+        let chunks = stream::iter(body).flatten().map(move |chunk| {
+            state.reset_buffered_bytes();
+            chunk.map_err(|error| state.convert_body_error(&error))
+        });
+        Ok(Self {
+            verifier,
+            trailers: request.trailing_headers.clone(),
+            ..Self::new(size, chunks.boxed())?
+        })
+    }
+
+    /// Streams the content to `writer`. Returns its ETag and checksum if it passes every check.
+    pub async fn transfer_chunks(
+        mut self,
+        operations: &Operations,
+        writer: &mut impl ChunkWriter,
+    ) -> S3Result<ObjectAttributes> {
+        let is_pooled = self.size >= MIN_POOLED_MD5_SIZE;
+        let mut pooled_md5 = is_pooled.then(|| operations.md5_pool.open_stream());
+        let mut inline_md5 = Md5State::new();
+        let (declared_size, mut received_size) = (self.size, 0);
+        while let Some(chunk) = self.chunks.try_next().await? {
+            received_size += chunk.len() as u64;
+            if received_size > declared_size {
+                break;
+            }
+            match &mut pooled_md5 {
+                Some(stream) => stream.add_chunk(chunk.clone()).await,
+                None => inline_md5.update(&chunk),
+            }
+            self.verifier.add_bytes(&chunk);
+            writer.add_chunk(chunk).await.into_s3()?;
+        }
+        if received_size != declared_size {
+            return Err(s3_error!(
+                IncompleteBody,
+                "received {received_size} bytes, but the declared length is {declared_size}"
+            ));
+        }
+        let md5 = match pooled_md5 {
+            Some(stream) => stream.compute_digest().await,
+            None => inline_md5.finalize(),
+        };
+        let trailers = self.trailers.and_then(|trailers| trailers.take());
+        Ok(ObjectAttributes {
+            etag: ETag {
+                md5,
+                part_count: None,
+            },
+            checksum: self
+                .verifier
+                .verify_body(md5, &trailers.unwrap_or_default())?,
+            ..Default::default()
+        })
+    }
+}
+
+pub(super) async fn store_object(
+    operations: &Operations,
+    name: &ObjectName,
+    content: Content,
+    metadata: ObjectMetadata,
+    tags: &Tags,
+    precondition: Precondition,
+) -> S3Result<ObjectInfo> {
+    let client = &operations.client;
+    if content.size >= MIN_BUCKET_CHECK_SIZE {
+        client.get_bucket(&name.bucket).await.into_s3()?;
+    }
+    let mut writer = client
+        .start_put(name, content.size, &metadata)
+        .await
+        .into_s3()?;
+    let attributes = ObjectAttributes {
+        metadata,
+        ..content.transfer_chunks(operations, &mut writer).await?
+    };
+    convert_commit_result(
+        writer.commit(&attributes, tags, precondition).await,
+        precondition,
+    )
+}
+
+pub(super) async fn put_object(
+    operations: &Operations,
+    mut request: S3Request<PutObjectInput>,
+) -> Reply<PutObjectOutput> {
+    let content = Content::from_request(request.input.body.take(), &request)?;
+    let S3Request { input, headers, .. } = request;
+    let name = create_name(&input.bucket, &input.key);
+    let metadata = parse_metadata(&headers, input.metadata)?;
+    let tags = parse_tag_header(input.tagging.as_deref())?;
+    let precondition = resolve_precondition(&operations.client, &name, &headers).await?;
+    let info = store_object(operations, &name, content, metadata, &tags, precondition).await?;
+    let output = PutObjectOutput {
+        e_tag: Some(convert_etag(&info.attributes)),
+        ..Default::default()
+    };
+    Ok(S3Response::with_headers(
+        output,
+        create_checksum_headers(&info.attributes)?,
+    ))
+}

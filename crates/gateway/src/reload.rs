@@ -1,0 +1,101 @@
+//! Files that the gateway loads at startup and again when they change.
+
+use crate::{GatewayError, TlsConfig};
+use arc_swap::ArcSwap;
+use coravel_client::{Client, Keyring};
+use rustls::ServerConfig;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use std::fmt::Display;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+fn create_file_error(key: &'static str, path: &Path, cause: impl Display) -> GatewayError {
+    GatewayError::InvalidFile {
+        key,
+        path: path.to_owned(),
+        reason: cause.to_string(),
+    }
+}
+
+pub(crate) fn load_keyring(path: &Path) -> Result<Keyring, GatewayError> {
+    Keyring::load(path).map_err(|error| create_file_error("keyring_file", path, error))
+}
+
+pub(crate) fn load_tls_config(files: &TlsConfig) -> Result<Arc<ServerConfig>, GatewayError> {
+    let create_certificate_error = |error: &dyn Display| {
+        create_file_error("tls.certificate_file", &files.certificate_file, error)
+    };
+    let chain = CertificateDer::pem_file_iter(&files.certificate_file)
+        .and_then(Iterator::collect)
+        .map_err(|error| create_certificate_error(&error))?;
+    let private_key = PrivateKeyDer::from_pem_file(&files.private_key_file).map_err(|error| {
+        create_file_error("tls.private_key_file", &files.private_key_file, error)
+    })?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let mut config = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .and_then(|builder| {
+            builder
+                .with_no_client_auth()
+                .with_single_cert(chain, private_key)
+        })
+        .map_err(|error| create_certificate_error(&error))?;
+    config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    Ok(Arc::new(config))
+}
+
+pub(crate) async fn watch_keyring(path: PathBuf, mut current: Keyring, client: Client) {
+    let paths = vec![path.clone()];
+    let reload = move || {
+        let keyring = load_keyring(&path)?;
+        if !keyring.includes_keyring(&current) {
+            return Err(create_file_error(
+                "keyring_file",
+                &path,
+                "it lacks a key that is in use",
+            ));
+        }
+        current = keyring.clone();
+        client.replace_keyring(keyring);
+        Ok(())
+    };
+    watch_files(paths, reload).await;
+}
+
+pub(crate) async fn watch_tls_config(files: TlsConfig, current: Arc<ArcSwap<ServerConfig>>) {
+    let paths = vec![
+        files.certificate_file.clone(),
+        files.private_key_file.clone(),
+    ];
+    watch_files(paths, || {
+        load_tls_config(&files).map(|config| current.store(config))
+    })
+    .await;
+}
+
+/// Calls `reload` at once, which covers a change since the first load, and after every change of
+/// a file in `paths`. If it fails, the previous contents stay in use. Never returns.
+async fn watch_files(paths: Vec<PathBuf>, mut reload: impl FnMut() -> Result<(), GatewayError>) {
+    let mut loaded_versions = Vec::new();
+    loop {
+        let mut versions = Vec::new();
+        for path in &paths {
+            let metadata = tokio::fs::metadata(path).await.ok();
+            versions.push(
+                metadata.map(|file| (file.ino(), file.size(), file.ctime(), file.ctime_nsec())),
+            );
+        }
+        if versions != loaded_versions {
+            match reload() {
+                Ok(()) => tracing::info!(?paths, "loaded"),
+                Err(error) => tracing::error!(%error, "keeping the previous contents"),
+            }
+            loaded_versions = versions;
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

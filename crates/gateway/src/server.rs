@@ -1,0 +1,91 @@
+//! Startup and shutdown of the gateway.
+
+use crate::access::{AccessKeyCache, AccessPolicy};
+use crate::audit::AuditLog;
+use crate::http::{HostParser, HttpServer, RequestHandler, bind_listener};
+use crate::md5_pool::Md5Pool;
+use crate::metrics::GatewayMetrics;
+use crate::operations::Operations;
+use crate::reload::{load_keyring, load_tls_config, watch_keyring, watch_tls_config};
+use crate::{GatewayConfig, GatewayError};
+use arc_swap::ArcSwap;
+use coravel_client::Client;
+use coravel_service::ServiceContext;
+use s3s::service::{S3Service, S3ServiceBuilder};
+use std::sync::Arc;
+use tokio::task::JoinSet;
+
+/// Starts a client with the gateway's keyring and settings.
+pub async fn start_client(
+    context: &ServiceContext,
+    config: &GatewayConfig,
+) -> Result<Client, GatewayError> {
+    let keyring = load_keyring(&config.keyring_file)?;
+    Ok(Client::start(context, config.client.clone(), keyring)?)
+}
+
+/// Serves S3 until `context.shutdown` is cancelled and the requests in flight have finished.
+pub async fn run_gateway(
+    context: ServiceContext,
+    config: GatewayConfig,
+) -> Result<(), GatewayError> {
+    config.check_transport_security()?;
+    let mut background_tasks = JoinSet::new();
+    let mut tls_config = None;
+    if let Some(files) = &config.tls {
+        let current = tls_config.insert(Arc::new(ArcSwap::new(load_tls_config(files)?)));
+        background_tasks.spawn(watch_tls_config(files.clone(), current.clone()));
+    }
+    let (audit_log, audit_writer) = AuditLog::open(&config.audit_log_file)?;
+    let listener = bind_listener(config.listen_address)?;
+    let keyring = load_keyring(&config.keyring_file)?;
+    let client = Client::start(&context, config.client.clone(), keyring.clone())?;
+    let access_keys = AccessKeyCache::new(client.clone());
+    let s3_service = build_s3_service(&config, &client, &access_keys)?;
+
+    let keyring_file = config.keyring_file.clone();
+    background_tasks.spawn(watch_keyring(keyring_file, keyring, client.clone()));
+    let (readiness, ready_client) = (context.readiness.clone(), client.clone());
+    let shutdown = context.shutdown.clone();
+    background_tasks.spawn(async move {
+        ready_client.wait_until_ready().await;
+        readiness.set_ready(true);
+        tokio::select! {
+            () = access_keys.run_refresh_loop() => {}
+            () = shutdown.cancelled() => readiness.set_ready(false),
+        }
+    });
+
+    let metrics = Arc::new(GatewayMetrics::new(&context.metrics));
+    let handler = RequestHandler::new(&config, s3_service, client.clone(), audit_log, &metrics);
+    let server = HttpServer {
+        handler,
+        tls_config,
+        limits: config.limits,
+        metrics,
+        shutdown: context.shutdown,
+    };
+    tracing::info!(address = %config.listen_address, "serving S3");
+    let executors = context.endpoint.get_executors();
+    server.serve_connections(listener, executors).await;
+    background_tasks.shutdown().await;
+    client.shut_down().await;
+    audit_writer.wait_until_flushed().await
+}
+
+fn build_s3_service(
+    config: &GatewayConfig,
+    client: &Client,
+    access_keys: &AccessKeyCache,
+) -> Result<S3Service, GatewayError> {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut builder = S3ServiceBuilder::new(Operations {
+        client: client.clone(),
+        md5_pool: Md5Pool::start(core_count.min(16)).map_err(GatewayError::Thread)?,
+        region: config.region.clone(),
+    });
+    builder.set_auth(access_keys.clone());
+    builder.set_access(AccessPolicy(access_keys.clone()));
+    builder.set_host(HostParser::new(&config.virtual_host_domains));
+    Ok(builder.build())
+}

@@ -1,0 +1,65 @@
+//! Versioned JSON documents that a hospital's gateways share through the catalog.
+
+use crate::GatewayError;
+use coravel_client::{Client, ClientError, Refusal, SettingName};
+use coravel_types::CommitIndex;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+const FORMAT_VERSION: u32 = 1;
+const MAX_ATTEMPT_COUNT: usize = 32;
+
+#[derive(Serialize, Deserialize)]
+struct Envelope<T> {
+    format_version: u32,
+    content: T,
+}
+
+/// Reads a document linearizably.
+pub(crate) async fn read_setting<T: DeserializeOwned>(
+    client: &Client,
+    name: &SettingName,
+) -> Result<Option<(CommitIndex, T)>, GatewayError> {
+    let Some(document) = client.get_setting(name).await? else {
+        return Ok(None);
+    };
+    let content =
+        decode_envelope(&document.content).map_err(|reason| GatewayError::InvalidSetting {
+            name: name.name.clone(),
+            reason,
+        })?;
+    Ok(Some((document.revision, content)))
+}
+
+fn decode_envelope<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    // serde's messages quote the input, which may hold secrets.
+    let describe_error = |error: serde_json::Error| format!("{:?} error", error.classify());
+    let envelope: Envelope<serde_json::Value> =
+        serde_json::from_slice(bytes).map_err(describe_error)?;
+    match envelope.format_version {
+        FORMAT_VERSION => serde_json::from_value(envelope.content).map_err(describe_error),
+        version => Err(format!("format_version {version} is not {FORMAT_VERSION}")),
+    }
+}
+
+/// Atomically replaces a document with `update(current)`, where `None` means absent.
+pub(crate) async fn update_setting<T: Serialize + DeserializeOwned>(
+    client: &Client,
+    name: &SettingName,
+    update: impl Fn(Option<T>) -> Result<Option<T>, GatewayError>,
+) -> Result<(), GatewayError> {
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let (revision, current) = read_setting(client, name).await?.unzip();
+        let encoded = update(current)?.map(|content| {
+            let envelope = Envelope {
+                format_version: FORMAT_VERSION,
+                content,
+            };
+            serde_json::to_vec(&envelope).expect("settings are serializable")
+        });
+        match client.set_setting(name, revision, encoded.as_deref()).await {
+            Err(ClientError::Refused(Refusal::PreconditionFailed | Refusal::Conflict)) => {}
+            result => return Ok(result?),
+        }
+    }
+    Err(ClientError::Refused(Refusal::Conflict).into())
+}
