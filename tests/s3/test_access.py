@@ -1,0 +1,96 @@
+"""Access keys, their rights and the audit log."""
+
+import json
+from pathlib import Path
+
+from botocore.exceptions import ClientError
+
+from cluster import expect_error, wait_until
+from samples import check_object, list_keys
+
+
+def create_key(cluster, *arguments):
+    return json.loads(cluster.run_gateway_command("access-key", "create", *arguments))
+
+
+def test_rights_are_per_bucket(cluster, s3):
+    readable, writable, hidden = (cluster.create_bucket() for _ in range(3))
+    for bucket in [readable, writable, hidden]:
+        s3.put_object(Bucket=bucket, Key="k", Body=bucket.encode())
+    limited = cluster.create_client(1, create_key(cluster, "--read", readable, "--write", writable))
+    assert {entry["Name"] for entry in limited.list_buckets()["Buckets"]} == {readable, writable}
+    check_object(limited, readable, "k", readable.encode())
+    limited.copy_object(Bucket=writable, Key="copy", CopySource=f"{readable}/k")
+    upload = {"Bucket": writable, "Key": "parts"}
+    upload["UploadId"] = limited.create_multipart_upload(**upload)["UploadId"]
+    for bucket in [writable, hidden]:
+        for request, arguments in [
+            (limited.get_object, {"Bucket": bucket, "Key": "k"}),
+            (limited.get_object_tagging, {"Bucket": bucket, "Key": "k"}),
+            (limited.list_objects, {"Bucket": bucket}),
+            (limited.copy_object, {"Bucket": writable, "Key": "other", "CopySource": f"{bucket}/k"}),
+            (limited.upload_part_copy, upload | {"PartNumber": 1, "CopySource": f"{bucket}/k"}),
+        ]:
+            with expect_error("AccessDenied"):
+                request(**arguments)
+    for bucket in [readable, hidden]:
+        for request, arguments in [
+            (limited.put_object, {"Key": "k"}),
+            (limited.delete_object, {"Key": "k"}),
+            (limited.delete_objects, {"Delete": {"Objects": [{"Key": "k"}]}}),
+            (limited.create_multipart_upload, {"Key": "k"}),
+            (limited.delete_bucket, {}),
+        ]:
+            with expect_error("AccessDenied"):
+                request(Bucket=bucket, **arguments)
+        check_object(s3, bucket, "k", bucket.encode())
+    assert list_keys(s3, writable) == ["copy", "k"]
+
+
+def is_key_refused(client):
+    try:
+        client.list_buckets()
+    except ClientError as error:
+        return error.response["Error"]["Code"] == "InvalidAccessKeyId"
+    return False
+
+
+def test_keys_change_on_every_gateway_without_a_restart(cluster):
+    key = create_key(cluster, "--read", "*", "--description", "viewer")
+    clients = [cluster.create_client(index, key) for index in range(2)]
+    assert not any(map(is_key_refused, clients))
+    listing = cluster.run_gateway_command("access-key", "list")
+    assert key["access_key"] in listing and "viewer" in listing and key["secret_key"] not in listing
+    cluster.run_gateway_command("access-key", "revoke", key["access_key"])
+    wait_until(lambda: all(map(is_key_refused, clients)), "revocation", timeout_s=3)
+    assert key["access_key"] not in cluster.run_gateway_command("access-key", "list")
+    for path in Path(cluster.directory).rglob("*"):
+        if path.is_file() and path.parts[len(cluster.directory.parts)].startswith(("catalog", "gateway")):
+            assert key["secret_key"].encode() not in path.read_bytes(), path
+
+
+def test_audit_log_records_who_did_what(cluster, s3, raw, bucket):
+    key, access_key = 'a"\n{b', cluster.description["s3"]["access_key"]
+    request_id = s3.put_object(Bucket=bucket, Key=key, Body=b"123")["ResponseMetadata"]["RequestId"]
+    check_object(s3, bucket, key, b"123")
+    s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": "x"}, {"Key": "y"}]})
+    raw.send_request("GET", f"/{bucket}/anonymous", {})
+    raw.send_request("GET", f"/{bucket}/mismatch", raw.sign_v4("GET", "/", {}))
+
+    def read_records():
+        records = [record for record in cluster.read_audit_records() if record["bucket"] == bucket]
+        return len(records) == 6 and sorted(records, key=lambda record: record["time"])
+
+    records = wait_until(read_records, "audit records")
+    fields = ["operation", "key", "access_key", "is_authenticated", "status", "error"]
+    assert [tuple(record[field] for field in fields) for record in records] == [
+        ("CreateBucket", None, access_key, True, 200, None),
+        ("PutObject", key, access_key, True, 200, None),
+        ("GetObject", key, access_key, True, 200, None),
+        ("DeleteObjects", None, access_key, True, 200, None),
+        ("GetObject", "anonymous", None, False, 403, "AccessDenied"),
+        (None, "mismatch", access_key, False, 403, "SignatureDoesNotMatch"),
+    ]
+    assert (records[1]["request_id"], records[1]["received_bytes"]) == (request_id, 3)
+    assert (records[2]["sent_bytes"], records[3]["keys"]) == (3, ["x", "y"])
+    assert cluster.get_metric('coravel_s3_requests_total{operation="GetObject",status="403"}') >= 1

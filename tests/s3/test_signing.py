@@ -1,0 +1,132 @@
+"""Every signing mode stores the same bytes, and a body that fails a check stores nothing."""
+
+import hashlib
+import socket
+
+import pytest
+
+from raw_client import (
+    SIGNED_CHUNKS,
+    SIGNED_TRAILER,
+    UNSIGNED_TRAILER,
+    RawClient,
+    compute_sha256,
+    encode_base64,
+    read_response,
+)
+from samples import check_object, generate_bytes, list_keys
+
+CHUNKED_MODES = [SIGNED_CHUNKS, SIGNED_TRAILER, UNSIGNED_TRAILER]
+CONTENT = generate_bytes(700_001)
+
+
+@pytest.fixture
+def existing_path(s3, bucket):
+    """The path of an object that the test must leave unchanged."""
+    s3.put_object(Bucket=bucket, Key="k", Body=b"original")
+    yield f"/{bucket}/k"
+    check_object(s3, bucket, "k", b"original")
+
+
+@pytest.mark.parametrize("content", [b"", b"0\r\n\r\n", CONTENT], ids=len)
+def test_every_signing_mode_stores_the_same_bytes(each_cluster, content):
+    s3, raw, bucket = each_cluster.create_client(), RawClient(each_cluster), each_cluster.create_bucket()
+    responses = []
+    for mode in ["UNSIGNED-PAYLOAD", compute_sha256(content)]:
+        responses.append(raw.send_signed("PUT", f"/{bucket}/{mode}", {"x-amz-content-sha256": mode}, content))
+    for mode in CHUNKED_MODES:
+        headers, frames = raw.encode_chunked_put(f"/{bucket}/{mode}", content, mode)
+        responses.append(raw.send_request("PUT", f"/{bucket}/{mode}", headers, b"".join(frames)))
+    responses.append(raw.send_request("PUT", f"/{bucket}/v2", raw.sign_v2("PUT", f"/{bucket}/v2", {}), content))
+    for version in ["s3", "s3v4"]:
+        signer, name = each_cluster.create_client(signature_version=version), {"Bucket": bucket, "Key": version}
+        responses.append(raw.send_url("PUT", signer.generate_presigned_url("put_object", name), body=content))
+        assert raw.send_url("GET", signer.generate_presigned_url("get_object", name)).body == content
+    assert [response.outcome for response in responses] == [(200, None)] * 8
+    keys = list_keys(s3, bucket)
+    assert len(keys) == 8
+    for key in keys:
+        check_object(s3, bucket, key, content)
+        assert "ContentEncoding" not in s3.head_object(Bucket=bucket, Key=key)
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "code"),
+    [
+        ("content-md5", encode_base64(bytes(16)), "BadDigest"),
+        ("content-md5", "AAAA", "InvalidDigest"),
+        ("x-amz-checksum-crc32", encode_base64(bytes(4)), "BadDigest"),
+        ("x-amz-checksum-crc32c", encode_base64(bytes(4)), "BadDigest"),
+        ("x-amz-checksum-crc64nvme", encode_base64(bytes(8)), "BadDigest"),
+        ("x-amz-checksum-sha1", encode_base64(bytes(20)), "BadDigest"),
+        ("x-amz-checksum-sha256", encode_base64(bytes(32)), "BadDigest"),
+        ("x-amz-content-sha256", "0" * 64, "XAmzContentSHA256Mismatch"),
+        ("content-encoding", "aws-chunked", "InvalidRequest"),
+    ],
+)
+def test_body_that_contradicts_a_header_is_refused(raw, bucket, existing_path, name, value, code):
+    assert raw.send_signed("PUT", existing_path, {name: value}, CONTENT).outcome == (400, code)
+    headers = raw.sign_v2("PUT", existing_path, {name: value})
+    assert raw.send_request("PUT", existing_path, headers, CONTENT).outcome == (400, code)
+    document = b"<Delete><Object><Key>k</Key></Object></Delete>"
+    assert raw.send_signed("POST", f"/{bucket}?delete", {name: value}, document).outcome == (400, code)
+
+
+@pytest.mark.parametrize("mode", CHUNKED_MODES)
+def test_damaged_chunked_body_is_refused(raw, existing_path, mode):
+    headers, frames = raw.encode_chunked_put(existing_path, CONTENT, mode)
+    body = b"".join(frames)
+    damaged = [
+        b"".join(frames[:3]),
+        b"".join(frames[:3] + frames[-2:]),
+        b"".join(frames[:1] + frames),
+        body[:100_000],
+        body[:1000] + bytes([body[1000] ^ 1]) + body[1001:],
+    ]
+    if mode != SIGNED_CHUNKS:
+        damaged += [b"".join(frames[:-2]), b"".join([*frames[:-1], b"\r\n"])]
+    for body in damaged:
+        assert raw.send_request("PUT", existing_path, headers, body).status in [400, 403]
+
+
+def test_oversized_chunk_is_refused(raw, existing_path):
+    headers, frames = raw.encode_chunked_put(existing_path, bytes(20 << 20), UNSIGNED_TRAILER, chunk_size=20 << 20)
+    assert raw.send_request("PUT", existing_path, headers, b"".join(frames)).outcome == (400, "InvalidRequest")
+
+
+def test_connection_that_ends_inside_the_body_stores_nothing(raw, existing_path):
+    headers = raw.sign_v4("PUT", existing_path, {"content-length": str(len(CONTENT))})
+    with raw.open_connection() as connection:
+        connection.sendall(raw.encode_head("PUT", existing_path, headers) + CONTENT[:-1])
+        connection.shutdown(socket.SHUT_WR)
+        assert read_response(connection).outcome == (400, "IncompleteBody")
+
+
+def test_invalid_signatures_are_refused(cluster, raw, bucket, existing_path):
+    signed = raw.sign_v4("PUT", existing_path, {})
+    for headers, code in [
+        ({}, "AccessDenied"),
+        (raw.sign_v4("PUT", f"/{bucket}/other", {}), "SignatureDoesNotMatch"),
+        (signed | {"x-amz-meta-unsigned": "1"}, "AccessDenied"),
+        (raw.sign_v2("PUT", existing_path, {}, skew_s=1000), "RequestTimeTooSkewed"),
+        (raw.sign_v2("PUT", existing_path, {}, skew_s=-1000), "RequestTimeTooSkewed"),
+    ]:
+        assert raw.send_request("PUT", existing_path, headers, b"new").outcome == (403, code)
+    for version in ["s3", "s3v4"]:
+        presign = cluster.create_client(signature_version=version).generate_presigned_url
+        name = {"Bucket": bucket, "Key": "k"}
+        too_long = raw.send_url("PUT", presign("put_object", name, ExpiresIn=8 * 86400))
+        assert too_long.outcome == (400, "AuthorizationQueryParametersError")
+        assert raw.send_url("PUT", presign("put_object", name, ExpiresIn=-5)).status in [400, 403]
+        assert raw.send_url("PUT", presign("get_object", name)).status == 403
+        assert raw.send_url("PUT", presign("put_object", name) + "&x-amz-meta-a=1").status == 403
+        assert raw.send_url("PUT", presign("put_object", name), {"x-amz-copy-source": f"{bucket}/k"}).status == 403
+
+
+def test_presigned_url_carries_headers_as_parameters(s3, raw, bucket):
+    name = {"Bucket": bucket, "Key": "k"}
+    md5 = encode_base64(hashlib.md5(b"123").digest())
+    url = s3.generate_presigned_url("put_object", name | {"Metadata": {"a": "1"}, "ContentMD5": md5})
+    assert raw.send_url("PUT", url, body=b"124").outcome == (400, "BadDigest")
+    assert raw.send_url("PUT", url, body=b"123").status == 200
+    assert s3.head_object(**name)["Metadata"] == {"a": "1"}

@@ -1,0 +1,105 @@
+"""aws-cli, rclone and restic with default settings, over HTTP and HTTPS."""
+
+import hashlib
+import json
+import os
+from pathlib import Path
+
+import pytest
+
+from cluster import run_command
+from samples import generate_bytes, list_keys, load_dicom_files
+
+
+def hash_files(directory: Path) -> dict[Path, str]:
+    files = [path for path in directory.rglob("*") if path.is_file()]
+    return {path.relative_to(directory): hashlib.sha256(path.read_bytes()).hexdigest() for path in files}
+
+
+@pytest.fixture(scope="module")
+def source_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("source")
+    (directory / "study 1+ü").mkdir()
+    for name, content in load_dicom_files().items():
+        (directory / "study 1+ü" / name).write_bytes(content)
+    (directory / "large").write_bytes(generate_bytes(60_000_000))
+    (directory / "empty").touch()
+    return directory
+
+
+def create_environment(cluster, **variables):
+    settings = cluster.description["s3"]
+    return (
+        os.environ
+        | variables
+        | {
+            "AWS_ACCESS_KEY_ID": settings["access_key"],
+            "AWS_SECRET_ACCESS_KEY": settings["secret_key"],
+            "AWS_DEFAULT_REGION": settings["region"],
+        }
+    )
+
+
+def list_ca_arguments(cluster, option):
+    ca_file = cluster.description["s3"]["ca_file"]
+    return [option, ca_file] if ca_file else []
+
+
+def test_aws_cli(each_cluster, source_directory, tmp_path):
+    def run_aws(*arguments):
+        options = ["--endpoint-url", each_cluster.get_gateway()["s3_endpoint"]]
+        options += list_ca_arguments(each_cluster, "--ca-bundle")
+        return run_command("aws", *options, *arguments, env=create_environment(each_cluster))
+
+    run_aws("s3", "mb", "s3://aws-cli")
+    run_aws("s3", "sync", source_directory, "s3://aws-cli/a")
+    head = run_aws("s3api", "head-object", "--bucket", "aws-cli", "--key", "a/large", "--checksum-mode", "ENABLED")
+    assert json.loads(head)["ChecksumType"] == "FULL_OBJECT"
+    run_aws("s3", "mv", "--recursive", "s3://aws-cli/a", "s3://aws-cli/b")
+    run_aws("s3", "sync", "s3://aws-cli/b", tmp_path)
+    assert hash_files(tmp_path) == hash_files(source_directory)
+    run_aws("s3", "rb", "--force", "s3://aws-cli")
+
+
+def test_rclone(each_cluster, source_directory, tmp_path):
+    settings = each_cluster.description["s3"]
+    environment = os.environ | {
+        "RCLONE_CONFIG": os.devnull,
+        "RCLONE_CONFIG_STORE_TYPE": "s3",
+        "RCLONE_CONFIG_STORE_PROVIDER": "Other",
+        "RCLONE_CONFIG_STORE_ENDPOINT": each_cluster.get_gateway()["s3_endpoint"],
+        "RCLONE_CONFIG_STORE_ACCESS_KEY_ID": settings["access_key"],
+        "RCLONE_CONFIG_STORE_SECRET_ACCESS_KEY": settings["secret_key"],
+    }
+
+    def run_rclone(*arguments):
+        return run_command("rclone", *list_ca_arguments(each_cluster, "--ca-cert"), *arguments, env=environment)
+
+    run_rclone("copy", source_directory, "store:rclone/a")
+    run_rclone("check", source_directory, "store:rclone/a")
+    run_rclone("move", "store:rclone/a", "store:rclone/b")
+    run_rclone("touch", "store:rclone/b/empty")
+    run_rclone("copy", "store:rclone/b", tmp_path)
+    assert hash_files(tmp_path) == hash_files(source_directory)
+    run_rclone("purge", "store:rclone")
+    assert "rclone" not in run_rclone("lsd", "store:")
+
+
+def test_restic(each_cluster, source_directory, tmp_path):
+    environment = create_environment(
+        each_cluster,
+        RESTIC_REPOSITORY=f"s3:{each_cluster.get_gateway()['s3_endpoint']}/restic",
+        RESTIC_PASSWORD="test",
+        RESTIC_CACHE_DIR=str(tmp_path / "cache"),
+    )
+
+    def run_restic(*arguments):
+        options = list_ca_arguments(each_cluster, "--cacert")
+        return run_command("restic", *options, *arguments, env=environment, cwd=source_directory)
+
+    run_restic("init")
+    run_restic("backup", ".")
+    run_restic("check", "--read-data")
+    run_restic("restore", "latest", "--target", tmp_path / "restored")
+    assert hash_files(tmp_path / "restored") == hash_files(source_directory)
+    assert not [key for key in list_keys(each_cluster.create_client(), "restic") if key.startswith("locks/")]
