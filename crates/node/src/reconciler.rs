@@ -158,6 +158,11 @@ pub async fn find_missing(
 pub fn add_damaged_segment(context: &Arc<NodeContext>, segment: LiveSegment) {
     context.update_planner(|planner| {
         planner.add_damaged_segment(segment, |segment| start_repair(context, segment));
+        // The planner has no groups before the first map.
+        let group = segment.descriptor.id.group;
+        if planner.get_watermark(group).is_none() {
+            context.checkpointer.clear_watermark(group);
+        }
     });
 }
 

@@ -1,0 +1,99 @@
+//! Deletion on positive evidence only (I9, I13).
+
+use crate::cluster::*;
+use coravel_protocol::query::{IndexEntry, Verdict};
+use coravel_types::CatalogIncarnation;
+use std::time::Duration;
+
+#[tokio::test]
+async fn dead_entry_deletes_and_absence_from_the_index_does_not() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let (dead, superseded) = (node.store_segment(1).await, node.store_segment(2).await);
+    cluster.catalog.update_state(|state| {
+        state.supersede_segment(dead.get_id());
+        state.supersede_segment(superseded.get_id());
+        state.log.push(Some(IndexEntry::Dead(dead.get_id())));
+    });
+    wait_until("the dead file is deleted", || {
+        !node.get_path(&dead).exists()
+    })
+    .await;
+    assert_eq!(node.run_scrub().await.deleted_count, 0);
+    node.assert_stored(&superseded).await;
+}
+
+#[tokio::test]
+async fn sweep_deletes_only_dead_orphans() {
+    let cluster = Cluster::start();
+    let node = cluster
+        .start_node(0, |config| {
+            config.sweep_interval = Duration::from_millis(50)
+        })
+        .await;
+    let live = node.store_segment(0).await;
+    let [retained, unknown, dead] = [1, 2, 3].map(|counter| Projection::generate(counter, SLOT));
+    for (projection, verdict) in [
+        (&retained, Verdict::Retained),
+        (&unknown, Verdict::Unknown),
+        (&dead, Verdict::Dead),
+    ] {
+        node.put_projection(GATEWAY, projection).await.unwrap();
+        cluster
+            .catalog
+            .update_state(|state| state.verdicts.insert(projection.get_id(), verdict));
+    }
+    wait_until("the orphan is deleted", || !node.get_path(&dead).exists()).await;
+    for projection in [&live, &retained, &unknown] {
+        node.assert_stored(projection).await;
+    }
+}
+
+#[tokio::test]
+async fn previous_owner_keeps_its_group_until_the_release() {
+    let cluster = Cluster::start();
+    let mut node = cluster.start_node(0, |_| {}).await;
+    let (live, unknown) = (node.store_segment(1).await, Projection::generate(2, SLOT));
+    node.put_projection(GATEWAY, &unknown).await.unwrap();
+    cluster
+        .catalog
+        .update_state(|state| state.verdicts.insert(unknown.get_id(), Verdict::Unknown));
+    node.wait_until_complete().await;
+    let successor = cluster.start_node(1, |_| {}).await;
+    cluster.assign_group(successor.id, &[node.id]);
+    successor.wait_until_complete().await;
+    node.run_scrub().await;
+    node.assert_stored(&live).await;
+
+    node.stop_process().await;
+    cluster.assign_group(successor.id, &[]);
+    node.start_process();
+    wait_until("the released file is deleted", || {
+        !node.get_path(&live).exists()
+    })
+    .await;
+    node.assert_stored(&unknown).await;
+
+    cluster.assign_group(node.id, &[successor.id]);
+    node.wait_until_complete().await;
+    node.assert_stored(&live).await;
+}
+
+#[tokio::test]
+async fn restored_catalog_releases_nothing() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    node.wait_until_complete().await;
+    cluster.catalog.update_state(|state| {
+        state.map.version.incarnation = CatalogIncarnation(2);
+        state.map.groups[0][SLOT.to_index()].owner = get_node_id(1, 1);
+        state.map.groups[0][SLOT.to_index()].epoch = state.advance_map_version();
+    });
+    node.wait_for_report("the new map", |report| {
+        report.map_version == cluster.get_map_version()
+    })
+    .await;
+    node.run_scrub().await;
+    node.assert_stored(&projection).await;
+}

@@ -1,0 +1,7 @@
+//! Real nodes, sockets and disks, with a catalog whose state each test sets directly.
+
+mod cluster;
+mod collection;
+mod mock_catalog;
+mod reconciliation;
+mod requests;

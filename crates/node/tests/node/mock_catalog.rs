@@ -1,0 +1,183 @@
+//! A single catalog replica that answers a node's requests from `CatalogState`.
+
+use coravel_protocol::catalog::*;
+use coravel_protocol::command::{CatalogPosition, Command};
+use coravel_protocol::query::*;
+use coravel_protocol::status::NodeReport;
+use coravel_transport::{Stream, TransportError};
+use coravel_types::*;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+
+#[derive(Default)]
+pub struct CatalogState {
+    pub map: ClusterMap,
+    /// Entry `i` has commit index `i + 1`.
+    pub log: Vec<Option<IndexEntry>>,
+    /// A segment without an entry is `Retained`.
+    pub verdicts: BTreeMap<SegmentId, Verdict>,
+    pub is_unavailable: bool,
+    pub reports: BTreeMap<NodeId, NodeReport>,
+    pub registration_count: usize,
+    pub listed_entry_count: usize,
+}
+
+impl CatalogState {
+    pub fn get_index(&self) -> CommitIndex {
+        CommitIndex(self.log.len() as u64)
+    }
+
+    /// Starts a new version of the map, and returns its index.
+    pub fn advance_map_version(&mut self) -> CommitIndex {
+        self.log.push(None);
+        self.map.version.index = self.get_index();
+        self.get_index()
+    }
+
+    pub fn commit_segment(&mut self, descriptor: SegmentDescriptor) {
+        let segment = LiveSegment {
+            descriptor,
+            committed_at: CommitIndex(self.get_index().0 + 1),
+            acknowledged_slots: SlotSet::default(),
+        };
+        self.log.push(Some(IndexEntry::Live(segment)));
+        self.verdicts.insert(descriptor.id, Verdict::Live(segment));
+    }
+
+    /// Starts the grace period of `segment`.
+    pub fn supersede_segment(&mut self, segment: SegmentId) {
+        if let Some(Verdict::Live(live)) = self.verdicts.remove(&segment) {
+            self.log[live.committed_at.0 as usize - 1] = None;
+        }
+    }
+
+    fn get_position(&self) -> CatalogPosition {
+        CatalogPosition {
+            incarnation: self.map.version.incarnation,
+            index: self.get_index(),
+        }
+    }
+
+    fn list_page(&mut self, group: GroupId, cursor: IndexCursor) -> Option<GroupPage> {
+        let later_entries = self
+            .log
+            .iter()
+            .skip(cursor.complete_through.0 as usize)
+            .flatten();
+        let is_in_group = |entry: &IndexEntry| match entry {
+            IndexEntry::Live(live) => live.descriptor.id.group == group,
+            IndexEntry::Dead(segment) => segment.group == group,
+        };
+        let entries: Vec<_> = later_entries.copied().filter(is_in_group).collect();
+        self.listed_entry_count += entries.len();
+        (!entries.is_empty()).then(|| GroupPage {
+            group,
+            entries,
+            next_cursor: IndexCursor {
+                complete_through: self.get_index(),
+                partial: None,
+            },
+            is_truncated: false,
+            live_count: 0,
+            live_bytes: 0,
+        })
+    }
+
+    fn answer_query(&mut self, query: Query) -> QueryOutcome {
+        let position = self.get_position();
+        Ok(match query {
+            Query::GetPosition(_) => {
+                let map_version = self.map.version;
+                GetPosition::encode_response(&PositionResponse {
+                    position,
+                    map_version,
+                })
+            }
+            Query::GetVerdicts(query) => {
+                let get_verdict = |id| self.verdicts.get(id).copied().unwrap_or(Verdict::Retained);
+                GetVerdicts::encode_response(&query.segments.iter().map(get_verdict).collect())
+            }
+            Query::ListGroupChanges(query) => {
+                let pages = (query.cursors.into_iter())
+                    .filter(|_| query.incarnation == position.incarnation)
+                    .filter_map(|(group, cursor)| self.list_page(group, cursor))
+                    .collect();
+                ListGroupChanges::encode_response(&GroupChanges { position, pages })
+            }
+            query => panic!("a node sent {query:?}"),
+        })
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct MockCatalog(watch::Sender<CatalogState>);
+
+impl MockCatalog {
+    pub fn update_state<T>(&self, update: impl FnOnce(&mut CatalogState) -> T) -> T {
+        let mut result = None;
+        self.0.send_modify(|state| result = Some(update(state)));
+        result.unwrap()
+    }
+
+    pub fn get_state(&self) -> watch::Ref<'_, CatalogState> {
+        self.0.borrow()
+    }
+
+    pub async fn serve_stream(self, mut stream: Stream) -> Result<(), TransportError> {
+        let Identity::Node(node) = stream.get_peer() else {
+            panic!("only nodes call the mock catalog");
+        };
+        let request = stream.receive_message().await?;
+        if self.get_state().is_unavailable {
+            let failure = CatalogFailure::Unavailable {
+                reason: "set by the test".into(),
+            };
+            return stream.send_message(&CatalogReply::<()>::Err(failure)).await;
+        }
+        match request {
+            CatalogRequest::Query(query) => {
+                let outcome = self.update_state(|state| state.answer_query(query));
+                stream.send_message(&CatalogReply::Ok(outcome)).await
+            }
+            CatalogRequest::Command(Command::RegisterNode(registration)) => {
+                let record = NodeRecord {
+                    registration: *registration,
+                    state: NodeState::In,
+                };
+                self.update_state(|state| {
+                    state.registration_count += 1;
+                    state.map.nodes.insert(node, Arc::new(record));
+                    state.advance_map_version();
+                });
+                stream
+                    .send_message(&CatalogReply::<CommandOutcome>::Ok(Ok(())))
+                    .await
+            }
+            CatalogRequest::ReportNode => {
+                stream.send_message(&CatalogReply::Ok(())).await?;
+                loop {
+                    let report = stream.receive_message().await?;
+                    self.update_state(|state| state.reports.insert(node, report));
+                }
+            }
+            CatalogRequest::WatchCluster { .. } => self.send_maps(stream).await,
+            request => panic!("a node sent {request:?}"),
+        }
+    }
+
+    async fn send_maps(&self, mut stream: Stream) -> Result<(), TransportError> {
+        stream.send_message(&CatalogReply::Ok(())).await?;
+        let mut states = self.0.subscribe();
+        loop {
+            let map = states.borrow().map.clone();
+            let version = map.version;
+            stream
+                .send_message(&ClusterUpdate::Map(Box::new(map)))
+                .await?;
+            let change = states.wait_for(|state| state.map.version != version);
+            drop(tokio::time::timeout(Duration::from_secs(1), change).await);
+        }
+    }
+}

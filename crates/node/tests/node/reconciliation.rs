@@ -1,0 +1,201 @@
+//! Watermarks, restarts, damage and scrub. A previous owner is the source of every repair.
+
+use crate::cluster::*;
+use coravel_node::NodeConfig;
+use coravel_protocol::node::{NodeFailure, NodeRequest};
+use coravel_protocol::query::Verdict;
+use coravel_protocol::status::NodeReport;
+use std::fs;
+use std::time::Duration;
+
+/// Returns the previous owner, the owner and the projections that both hold.
+async fn start_moved_group(
+    cluster: &Cluster,
+    configure_owner: impl FnOnce(&mut NodeConfig),
+) -> (Node<'_>, Node<'_>, [Projection; 3]) {
+    let previous = cluster.start_node(0, |_| {}).await;
+    let owner = cluster.start_node(1, configure_owner).await;
+    let projections = [
+        previous.store_segment(1).await,
+        previous.store_segment(2).await,
+        previous.store_segment(3).await,
+    ];
+    cluster.assign_group(owner.id, &[previous.id]);
+    owner.wait_until_complete().await;
+    (previous, owner, projections)
+}
+
+fn corrupt_file(node: &Node, projection: &Projection) {
+    let mut bytes = fs::read(node.get_path(projection)).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(node.get_path(projection), bytes).unwrap();
+}
+
+fn has_original_file(owner: &Node, previous: &Node, projection: &Projection) -> bool {
+    fs::read(owner.get_path(projection)).ok() == fs::read(previous.get_path(projection)).ok()
+}
+
+fn create_incompleteness_check(
+    cluster: &Cluster,
+    projection: &Projection,
+) -> impl Fn(&NodeReport) -> bool + use<> {
+    let Verdict::Live(live) = cluster.catalog.get_state().verdicts[&projection.get_id()] else {
+        panic!("the segment is not live");
+    };
+    move |report| {
+        report.unrecoverable_segments == [live.descriptor.id]
+            && report.groups[0].complete_through.0 == live.committed_at.0 - 1
+    }
+}
+
+#[tokio::test]
+async fn restart_lists_nothing_again_and_registers_only_a_new_disk() {
+    let cluster = Cluster::start();
+    let (_previous, mut owner, projections) = start_moved_group(&cluster, |_| {}).await;
+    let get_counts = || {
+        let state = cluster.catalog.get_state();
+        (state.listed_entry_count, state.registration_count)
+    };
+    let counts = get_counts();
+    owner.stop_process().await;
+    owner.start_process();
+    owner.wait_until_complete().await;
+    assert_eq!(get_counts(), counts);
+
+    owner.stop_process().await;
+    fs::remove_dir_all(&owner.config.data_dir).unwrap();
+    owner.start_process();
+    owner.wait_until_complete().await;
+    assert_eq!(get_counts().1, counts.1 + 1);
+    for projection in &projections {
+        owner.assert_stored(projection).await;
+    }
+}
+
+#[tokio::test]
+async fn copied_checkpoint_does_not_cover_a_file_that_the_copy_lacks() {
+    let cluster = Cluster::start();
+    let (_previous, mut owner, [lost, ..]) = start_moved_group(&cluster, |_| {}).await;
+    owner.stop_process().await;
+    let [checkpoint, copy] = ["checkpoint", "copy"].map(|name| owner.config.data_dir.join(name));
+    fs::copy(&checkpoint, &copy).unwrap();
+    fs::rename(copy, checkpoint).unwrap();
+    fs::remove_file(owner.get_path(&lost)).unwrap();
+    owner.start_process();
+    owner.wait_until_complete().await;
+    owner.assert_stored(&lost).await;
+}
+
+#[tokio::test]
+async fn irreparable_segment_is_reported_stops_no_other_and_ends_with_its_deletion() {
+    let cluster = Cluster::start();
+    let irreparable = Projection::generate(9, SLOT);
+    cluster.commit_segment(&irreparable);
+    let (previous, owner) = (
+        cluster.start_node(0, |_| {}).await,
+        cluster.start_node(1, |_| {}).await,
+    );
+    let later = previous.store_segment(1).await;
+    cluster.assign_group(owner.id, &[previous.id]);
+    owner
+        .wait_for_report(
+            "the segment is named",
+            create_incompleteness_check(&cluster, &irreparable),
+        )
+        .await;
+    wait_until("the later segment is copied", || {
+        owner.get_path(&later).exists()
+    })
+    .await;
+
+    cluster
+        .catalog
+        .update_state(|state| state.supersede_segment(irreparable.get_id()));
+    owner.wait_until_complete().await;
+    owner
+        .wait_for_report("the backlog is empty", |report| {
+            report.repair.pending_count == 0
+        })
+        .await;
+}
+
+#[tokio::test]
+async fn corruption_found_by_a_read_lowers_the_watermark_across_a_restart() {
+    let cluster = Cluster::start();
+    let (mut previous, mut owner, [_, damaged, _]) = start_moved_group(&cluster, |_| {}).await;
+    previous.stop_process().await;
+    corrupt_file(&owner, &damaged);
+    let reply = owner
+        .read_ranges(GATEWAY, damaged.header, &[damaged.get_all_stripes()])
+        .await;
+    assert_eq!(reply.err(), Some(NodeFailure::Corrupt));
+    let is_incomplete = create_incompleteness_check(&cluster, &damaged);
+    owner
+        .wait_for_report("the watermark decreases", &is_incomplete)
+        .await;
+    owner.stop_process().await;
+    owner.start_process();
+    owner
+        .wait_for_report("the watermark stays low", &is_incomplete)
+        .await;
+
+    previous.start_process();
+    owner.wait_until_complete().await;
+    owner.assert_stored(&damaged).await;
+}
+
+#[tokio::test]
+async fn check_projection_restores_a_corrupt_and_an_absent_file() {
+    let cluster = Cluster::start();
+    let (previous, owner, [corrupt, absent, _]) = start_moved_group(&cluster, |_| {}).await;
+    corrupt_file(&owner, &corrupt);
+    fs::remove_file(owner.get_path(&absent)).unwrap();
+    for projection in [&corrupt, &absent] {
+        let request = NodeRequest::CheckProjection {
+            segment: projection.get_id(),
+        };
+        owner.call_node::<()>(GATEWAY, request).await.unwrap();
+        wait_until("the file is restored", || {
+            has_original_file(&owner, &previous, projection)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn requested_scrub_ends_after_its_repairs() {
+    let cluster = Cluster::start();
+    let (previous, owner, projections) = start_moved_group(&cluster, |_| {}).await;
+    corrupt_file(&owner, &projections[0]);
+    fs::remove_file(owner.get_path(&projections[2])).unwrap();
+    let summary = owner.run_scrub().await;
+    assert_eq!(
+        (
+            summary.checked_count,
+            summary.damaged_count,
+            summary.unrepaired_count
+        ),
+        (3, 2, 0)
+    );
+    assert!(
+        projections
+            .iter()
+            .all(|projection| has_original_file(&owner, &previous, projection))
+    );
+    assert_eq!(owner.run_scrub().await.damaged_count, 0);
+}
+
+#[tokio::test]
+async fn background_scrub_restores_files_that_nobody_reads() {
+    let cluster = Cluster::start();
+    let configure = |config: &mut NodeConfig| config.scrub_interval = Duration::from_millis(100);
+    let (previous, owner, projections) = start_moved_group(&cluster, configure).await;
+    corrupt_file(&owner, &projections[0]);
+    fs::write(owner.get_path(&projections[1]), []).unwrap();
+    fs::remove_file(owner.get_path(&projections[2])).unwrap();
+    let is_restored = |projection| has_original_file(&owner, &previous, projection);
+    wait_until("the files are restored", || {
+        projections.iter().all(is_restored)
+    })
+    .await;
+}

@@ -1,0 +1,199 @@
+//! Authorization, validation and limits of requests.
+
+use crate::cluster::*;
+use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest, StoredProjections};
+use coravel_protocol::status::DiskHealth;
+use coravel_types::*;
+use std::num::NonZeroU32;
+
+const OTHER_GATEWAY: Identity = Identity::Gateway(GatewayId {
+    hospital: HospitalId(4),
+    index: 0,
+});
+
+#[track_caller]
+fn assert_denied<T>(reply: NodeReply<T>) {
+    let failure = reply.err();
+    assert!(
+        matches!(failure, Some(NodeFailure::PermissionDenied { .. })),
+        "{failure:?}"
+    );
+}
+
+#[tokio::test]
+async fn ranges_are_served_and_invalid_ones_refused() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    node.assert_stored(&projection).await;
+    let header = projection.header;
+    let get_offset = |stripe| header.geometry.get_block_offset(SLOT, stripe);
+    let expected = [
+        &projection.blocks[..get_offset(1)],
+        &projection.blocks[get_offset(3)..get_offset(5)],
+    ];
+    assert!(
+        node.read_ranges(GATEWAY, header, &[0..1, 3..5])
+            .await
+            .unwrap()
+            == expected.concat()
+    );
+    let reply = node.read_ranges(GATEWAY, header, &[0..1, 3..100]).await;
+    assert!(matches!(reply, Err(NodeFailure::InvalidRequest { .. })));
+
+    let absent = Projection::generate(2, SLOT);
+    assert_eq!(
+        node.read_ranges(GATEWAY, absent.header, &[]).await,
+        Err(NodeFailure::NotFound)
+    );
+    let segments = vec![absent.get_id(), projection.get_id()];
+    let reply =
+        node.call_node::<StoredProjections>(GATEWAY, NodeRequest::StatProjections { segments });
+    assert_eq!(reply.await.unwrap().is_stored, [false, true]);
+}
+
+#[tokio::test]
+async fn only_the_hospital_writes_and_only_to_the_owner_of_the_slot() {
+    let cluster = Cluster::start();
+    let (owner, other) = (
+        cluster.start_node(0, |_| {}).await,
+        cluster.start_node(1, |_| {}).await,
+    );
+    let projection = Projection::generate(1, SLOT);
+    for caller in [OTHER_GATEWAY, Identity::Admin, Identity::Node(other.id)] {
+        assert_denied(owner.put_projection(caller, &projection).await);
+    }
+    assert_denied(other.put_projection(GATEWAY, &projection).await);
+
+    // A false map makes the node the owner of a second slot.
+    cluster.catalog.update_state(|state| {
+        state.map.groups[0][2].owner = owner.id;
+        state.advance_map_version();
+    });
+    assert_denied(
+        owner
+            .put_projection(GATEWAY, &Projection::generate(1, Slot::ALL[2]))
+            .await,
+    );
+    assert!(!owner.get_path(&projection).exists() && !other.get_path(&projection).exists());
+}
+
+#[tokio::test]
+async fn only_the_hospital_and_the_owner_in_the_same_slot_read() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    let (header, segment) = (projection.header, projection.get_id());
+    let stripes = [projection.get_all_stripes()];
+    let (same_slot, other_slot) = (get_node_id(1, 1), get_node_id(2, 0));
+    let nodes = [same_slot, other_slot].map(Identity::Node);
+    for caller in [
+        OTHER_GATEWAY,
+        Identity::Admin,
+        Identity::Catalog(CatalogHostId(0)),
+        nodes[0],
+        nodes[1],
+    ] {
+        assert_denied(node.read_ranges(caller, header, &stripes).await);
+        assert_denied(
+            node.call_node::<()>(caller, NodeRequest::CheckProjection { segment })
+                .await,
+        );
+        let request = NodeRequest::StatProjections {
+            segments: vec![segment],
+        };
+        assert_denied(node.call_node::<StoredProjections>(caller, request).await);
+    }
+    assert_denied(node.call_node::<()>(GATEWAY, NodeRequest::Scrub).await);
+
+    // The owner of another slot names its own slot, or a false map gives it this one.
+    let relabelled = ProjectionHeader {
+        slot: Slot::ALL[2],
+        ..header
+    };
+    assert_denied(node.read_ranges(nodes[1], relabelled, &stripes).await);
+    cluster.assign_group(other_slot, &[node.id]);
+    assert_denied(node.read_ranges(nodes[1], header, &stripes).await);
+
+    cluster.assign_group(same_slot, &[node.id]);
+    assert!(node.read_ranges(nodes[0], header, &stripes).await.unwrap() == projection.blocks);
+}
+
+#[tokio::test]
+async fn upload_beyond_the_limit_is_busy_and_an_abandoned_one_stores_nothing() {
+    let cluster = Cluster::start();
+    let node = cluster
+        .start_node(0, |config| config.max_concurrent_uploads = NonZeroU32::MIN)
+        .await;
+    let projection = Projection::generate(1, SLOT);
+    let mut first = node.start_upload(GATEWAY, &projection).await;
+    first.send_bytes(&projection.blocks).await.unwrap();
+    let received = format!("received_bytes_total {}", projection.blocks.len());
+    wait_until("the blocks arrive", || {
+        node.get_metrics_text().contains(&received)
+    })
+    .await;
+    assert_eq!(
+        node.put_projection(GATEWAY, &projection).await,
+        Err(NodeFailure::Busy)
+    );
+    drop(first);
+    wait_until("the upload ends", || {
+        node.get_metrics_text().contains("aborted")
+    })
+    .await;
+    assert!(!node.get_path(&projection).exists());
+    node.put_projection(GATEWAY, &projection).await.unwrap();
+}
+
+#[tokio::test]
+async fn full_disk_refuses_uploads_and_serves_reads() {
+    let cluster = Cluster::start();
+    let node = cluster
+        .start_node(0, |config| config.capacity_bytes = Some(500_000))
+        .await;
+    let stored = node.store_segment(1).await;
+    let reply = node
+        .put_projection(GATEWAY, &Projection::generate(2, SLOT))
+        .await;
+    assert_eq!(reply, Err(NodeFailure::DiskFull));
+    node.assert_stored(&stored).await;
+}
+
+#[tokio::test]
+async fn deleted_data_directory_is_reported_as_a_failed_disk() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    node.wait_until_complete().await;
+    std::fs::remove_dir_all(node.config.data_dir.join("projections")).unwrap();
+    node.wait_for_report("the disk has failed", |report| {
+        report.disk_health == DiskHealth::Failed && report.groups.is_empty()
+    })
+    .await;
+    let reply = node
+        .call_node::<DiskIncarnation>(GATEWAY, NodeRequest::Probe)
+        .await;
+    assert!(matches!(reply, Err(NodeFailure::Unavailable { .. })));
+}
+
+#[tokio::test]
+async fn node_that_starts_without_the_catalog_serves_reads() {
+    let cluster = Cluster::start();
+    let mut node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    node.stop_process().await;
+    cluster
+        .catalog
+        .update_state(|state| state.is_unavailable = true);
+    node.start_process();
+    let address = node.config.listen_address;
+    wait_until("the node listens", || {
+        std::net::TcpStream::connect(address).is_ok()
+    })
+    .await;
+    node.assert_stored(&projection).await;
+    cluster
+        .catalog
+        .update_state(|state| state.is_unavailable = false);
+    node.wait_until_complete().await;
+}
