@@ -22,6 +22,8 @@ mod keys;
 mod subject;
 #[cfg(feature = "test-support")]
 mod test_cluster;
+#[cfg(test)]
+mod tests;
 
 pub use anchor::TrustAnchor;
 pub use authority::{Authority, DEFAULT_INTERMEDIATE_VALIDITY, DEFAULT_LEAF_VALIDITY};
