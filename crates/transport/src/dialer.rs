@@ -123,8 +123,7 @@ impl Pool {
     }
 
     fn has_open_connection(&self) -> bool {
-        let state = self.state.lock();
-        (state.connections.values()).any(|connection| !connection.state.lock().is_closed())
+        !self.state.lock().connections.is_empty()
     }
 
     /// Uses the connection of `shard_index`, or else any other that is responsive.
@@ -209,7 +208,7 @@ impl Pool {
     }
 
     async fn dial_peer(
-        &self,
+        self: &Arc<Self>,
         context: &EndpointContext,
     ) -> Result<Arc<Connection>, ConnectionError> {
         let socket = connect_socket(&self.address).await?;
@@ -223,9 +222,13 @@ impl Pool {
         let owner = ConnectionOwner::Pool(self.changes.clone());
         let (connection, driver) = Connection::new(session, owner);
         let registration = context.registry.register_connection(&connection)?;
+        let pool = Arc::downgrade(self);
         tokio::spawn(async move {
             driver.await;
             drop(registration);
+            if let Some(pool) = pool.upgrade() {
+                pool.state.lock().remove_closed_connections();
+            }
         });
         Ok(connection)
     }
@@ -257,10 +260,19 @@ impl PoolState {
             if is_replaced {
                 state.retire(now);
             }
-            !is_replaced && !state.is_closed()
+            !is_replaced
         });
-        self.connections
-            .extend(result.map(|connection| (shard_index, connection)));
+        match result {
+            Ok(connection) => drop(self.connections.insert(shard_index, connection)),
+            // Limits the rate at which a pool retries to grow.
+            Err(_) => self.transferred_size = 0,
+        }
+        self.remove_closed_connections();
+    }
+
+    /// Releases their file descriptors.
+    fn remove_closed_connections(&mut self) {
+        (self.connections).retain(|_, connection| !connection.state.lock().is_closed());
     }
 }
 

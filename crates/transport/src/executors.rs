@@ -28,6 +28,7 @@ struct Executor {
     runtimes: Vec<Runtime>,
     shards: Vec<Handle>,
     next_shard: AtomicUsize,
+    connection_count: AtomicUsize,
 }
 
 impl Executors {
@@ -44,6 +45,7 @@ impl Executors {
             runtimes: Vec::new(),
             shards: vec![Handle::current()],
             next_shard: AtomicUsize::new(0),
+            connection_count: AtomicUsize::new(0),
         })))
     }
 
@@ -53,6 +55,13 @@ impl Executors {
     {
         let shard_index = self.0[priority as usize].find_least_loaded_shard();
         self.get_shard(priority, shard_index).spawn(future)
+    }
+
+    /// Returns each shard in turn, so that accepted connections are spread evenly.
+    pub(crate) fn select_connection_shard(&self, priority: Priority) -> &Handle {
+        let executor = &self.0[priority as usize];
+        let connection_index = executor.connection_count.fetch_add(1, Ordering::Relaxed);
+        &executor.shards[connection_index % executor.shards.len()]
     }
 
     pub(crate) fn get_shard(&self, priority: Priority, shard_index: usize) -> &Handle {
@@ -82,6 +91,7 @@ impl Executor {
             runtimes: Vec::new(),
             shards: Vec::new(),
             next_shard: AtomicUsize::new(0),
+            connection_count: AtomicUsize::new(0),
         };
         // Under comparison: one runtime per thread against one work-stealing runtime.
         let is_sharded = std::env::var_os("CORAVEL_SHARDED_EXECUTORS").is_some();
@@ -102,8 +112,17 @@ impl Executor {
         self.next_shard.fetch_add(1, Ordering::Relaxed) % self.shards.len()
     }
 
+    /// Returns the next shard in turn whose thread is parked, or else the next shard in turn.
     fn find_least_loaded_shard(&self) -> usize {
-        self.take_next_shard()
+        let first_index = self.take_next_shard();
+        if self.runtimes.len() < 2 {
+            return first_index;
+        }
+        let is_parked =
+            |index: &usize| self.shards[*index].metrics().worker_park_unpark_count(0) % 2 == 1;
+        let mut candidates = std::iter::once(first_index)
+            .chain((1..self.shards.len()).map(|_| self.take_next_shard()));
+        candidates.find(is_parked).unwrap_or(first_index)
     }
 }
 

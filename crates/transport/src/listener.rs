@@ -4,6 +4,7 @@ use crate::connection::{Connection, ConnectionOwner, StreamHandler};
 use crate::endpoint::{EndpointContext, HANDSHAKE_TIMEOUT};
 use crate::socket::configure_socket;
 use crate::{ConnectionError, Priority, tls};
+use socket2::SockRef;
 use std::{io, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
@@ -19,7 +20,8 @@ pub(crate) async fn accept_connections(
     listener: std::net::TcpListener,
     handler: StreamHandler,
 ) -> io::Result<()> {
-    socket2::SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+    configure_socket(SockRef::from(&listener), listener.local_addr()?)?;
+    SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
     let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
@@ -49,10 +51,10 @@ pub(crate) async fn accept_connections(
 async fn accept_socket(listener: &TcpListener) -> (std::net::TcpStream, std::net::SocketAddr) {
     let mut has_logged_error = false;
     loop {
-        let result = listener.accept().await.and_then(|(socket, address)| {
-            configure_socket(&socket)?;
-            Ok((socket.into_std()?, address))
-        });
+        let result = listener
+            .accept()
+            .await
+            .and_then(|(socket, address)| Ok((socket.into_std()?, address)));
         match result {
             Ok(accepted) => return accepted,
             Err(error) if !has_logged_error => {
@@ -76,7 +78,10 @@ async fn start_connection(
         .map_err(|_| ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT))??;
     let (connection, driver) = Connection::new(session, ConnectionOwner::Listener(handler));
     let registration = context.registry.register_connection(&connection)?;
-    context.executors.spawn(connection.priority, async move {
+    let shard = context
+        .executors
+        .select_connection_shard(connection.priority);
+    shard.spawn(async move {
         tokio::select! {
             biased;
             () = driver => {}

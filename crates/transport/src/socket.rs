@@ -1,9 +1,9 @@
 //! TCP connections and their options.
 
 use socket2::{SockRef, TcpKeepalive};
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::io::unix::AsyncFd;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 
 /// Unsent bytes in the kernel, which a newly sent small message cannot overtake.
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
@@ -14,11 +14,27 @@ const TCP_KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 /// A new attempt replaces the kernel's exponential backoff, so a healed partition is noticed soon.
 const CONNECT_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(700);
 
-pub(crate) fn configure_socket(socket: &TcpStream) -> io::Result<()> {
-    let socket = SockRef::from(socket);
+/// Sets the options of a socket that connects to, or listens on, `address`. Accepted sockets
+/// inherit them from their listener.
+pub(crate) fn configure_socket(socket: SockRef<'_>, address: SocketAddr) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    socket.set_tcp_keepalive(&TCP_KEEPALIVE)
+    socket.set_tcp_keepalive(&TCP_KEEPALIVE)?;
+    if address.ip().is_loopback() {
+        // Loopback has no congestion, and BBR's pacing timers cost CPU (journal/transport.md).
+        // If the system forbids Reno, its default is still correct.
+        socket.set_tcp_congestion(b"reno").ok();
+    }
+    Ok(())
+}
+
+async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    configure_socket(SockRef::from(&socket), address)?;
+    socket.connect(address).await
 }
 
 /// Connects to one of the addresses of `address`. Retries for as long as one of them does not
@@ -27,8 +43,8 @@ pub(crate) async fn connect_socket(address: &str) -> io::Result<TcpStream> {
     let mut candidates: VecDeque<_> = tokio::net::lookup_host(address).await?.collect();
     let mut last_error = io::Error::new(io::ErrorKind::NotFound, "the host name has no address");
     while let Some(candidate) = candidates.pop_front() {
-        match tokio::time::timeout(CONNECT_ATTEMPT_TIMEOUT, TcpStream::connect(candidate)).await {
-            Ok(Ok(socket)) => return configure_socket(&socket).map(|()| socket),
+        match tokio::time::timeout(CONNECT_ATTEMPT_TIMEOUT, connect_address(candidate)).await {
+            Ok(Ok(socket)) => return Ok(socket),
             Ok(Err(error)) => last_error = error,
             Err(_) => candidates.push_back(candidate),
         }

@@ -10,6 +10,8 @@ mod liveness;
 mod message;
 mod state;
 mod stream_state;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 pub(crate) use liveness::MAX_TIMER_DELAY;
@@ -114,10 +116,9 @@ impl Connection {
     /// Fails every open stream with `cause`. Only the first call has an effect.
     pub fn close(&self, cause: ConnectionError) {
         let mut writer = self.writer.lock();
-        if self.state.lock().close(cause.clone()) {
-            writer.close(&self.socket, &cause);
-            // This fails only if the peer has already reset the connection.
-            self.socket.shutdown(Shutdown::Both).ok();
-        }
+        self.state.lock().close(cause.clone());
+        writer.close(&self.socket, &cause);
+        // This fails only if the connection has already ended.
+        self.socket.shutdown(Shutdown::Both).ok();
     }
 }

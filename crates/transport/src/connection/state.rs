@@ -90,8 +90,7 @@ impl State {
         self.schedule_timer(now + RETIRED_IDLE_TIMEOUT);
     }
 
-    /// Returns `false` if the connection was already closed.
-    pub(super) fn close(&mut self, cause: ConnectionError) -> bool {
+    pub(super) fn close(&mut self, cause: ConnectionError) {
         let peer = self.peer;
         let error = match cause {
             ConnectionError::Revoked => TransportError::Revoked { peer },
@@ -101,8 +100,8 @@ impl State {
             stream.end_with(error.clone());
         }
         self.staged_frames = Vec::new();
+        self.is_closed = true;
         self.wake_driver();
-        !mem::replace(&mut self.is_closed, true)
     }
 }
 
@@ -436,6 +435,8 @@ impl State {
         }
         let idle_deadline = self.last_used_at + self.get_idle_timeout();
         if idle_deadline <= now {
+            // Under this lock, so that no stream opens on the closing connection.
+            self.is_closed = true;
             return Err(ConnectionError::ClosedLocally);
         }
         let liveness_deadline = self.find_liveness_deadline().unwrap_or(idle_deadline);

@@ -41,10 +41,7 @@ impl TlsConfig {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..aws_lc_rs::default_provider()
         });
-        let verifier = Arc::new(Verifier {
-            anchor: credentials.get_trust_anchor().clone(),
-            algorithms: provider.signature_verification_algorithms,
-        });
+        let verifier = create_verifier(&credentials);
         let chain = credentials.get_chain().0.into_iter();
         let chain = chain.map(|der| der.to_vec().into()).collect();
         let key = CertifiedKey::from_der(chain, credentials.get_tls_private_key(), &provider)?;
@@ -105,9 +102,16 @@ fn convert_error(error: PkiError) -> rustls::Error {
 
 /// Accepts every identity of the cluster. The dialer then checks the exact one.
 #[derive(Debug)]
-struct Verifier {
+pub(super) struct Verifier {
     anchor: TrustAnchor,
     algorithms: WebPkiSupportedAlgorithms,
+}
+
+pub(super) fn create_verifier(credentials: &Credentials) -> Arc<Verifier> {
+    Arc::new(Verifier {
+        anchor: credentials.get_trust_anchor().clone(),
+        algorithms: aws_lc_rs::default_provider().signature_verification_algorithms,
+    })
 }
 
 impl Verifier {

@@ -4,6 +4,8 @@
 mod config;
 mod handshake;
 mod record;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use config::TlsConfig;
 pub(crate) use handshake::{Session, accept_session, connect_session};

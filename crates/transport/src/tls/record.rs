@@ -15,7 +15,7 @@ const MAX_BODY_SIZE: usize = MAX_CONTENT_SIZE + 256;
 /// The header, the inner content type and the tag.
 const RECORD_OVERHEAD: usize = RECORD_HEADER_SIZE + 1 + TAG_SIZE;
 /// RFC 8446, section 5.5, allows 2^24.5 full records under one AES-GCM key.
-const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
+pub(super) const MAX_RECORDS_PER_KEY: u64 = 1 << 23;
 
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
@@ -152,6 +152,14 @@ impl Sealer {
             .seal_out_of_place_scatter(nonce, header, content, ciphertext, &[kind], trailer)
             .map_err(|_| Error::EncryptError)?;
         Ok(record_size)
+    }
+}
+
+#[cfg(test)]
+impl Sealer {
+    /// Returns the number of records sealed under the current key.
+    pub(super) fn get_sequence_number(&self) -> u64 {
+        self.key.sequence_number
     }
 }
 

@@ -1,5 +1,7 @@
 //! Streams between endpoints over real sockets.
 
+mod faults;
 mod fixture;
 mod identity;
 mod messages;
+mod proxy;
