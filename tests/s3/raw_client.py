@@ -109,13 +109,13 @@ class RawClient:
         return headers | {"date": date, "authorization": f"AWS {self.settings['access_key']}:{signature}"}
 
     def encode_chunked_put(
-        self, path: str, content: bytes, mode: str, chunk_size: int = 65536, extra_headers: Headers | None = None
+        self, path: str, content: bytes, mode: str, chunk_size: int = 65536
     ) -> tuple[Headers, list[bytes]]:
         """Return signed headers, and frames of which the last two are the empty chunk and the trailers."""
         headers = {"x-amz-content-sha256": mode, "x-amz-decoded-content-length": str(len(content))}
         if mode != SIGNED_CHUNKS:
             headers |= {"x-amz-trailer": "x-amz-checksum-crc32", "content-encoding": "aws-chunked"}
-        headers = self.sign_v4("PUT", path, headers | (extra_headers or {}))
+        headers = self.sign_v4("PUT", path, headers)
         signature = headers["authorization"][-64:]
         frames = []
         for chunk in [*(content[start : start + chunk_size] for start in range(0, len(content), chunk_size)), b""]:

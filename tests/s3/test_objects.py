@@ -95,7 +95,22 @@ def test_bucket_lifecycle(s3, bucket):
 
 
 def test_unusual_keys(s3, bucket):
-    keys = ["a", "a/", "a/b", "a//b", "/a", "a b+c%20", "<&>\"'", " x ", "ü/影像", "\x01\n", "?#", "../x", "k" * 1024]
+    keys = [
+        "a",
+        "a/",
+        "a/b",
+        "a//b",
+        "/a",
+        "a b+c%20",
+        "<&>\"'",
+        " x ",
+        "ü/影像",
+        "\x01\n",
+        "?#",
+        "../x",
+        "a\r\n",
+        "k" * 1024,
+    ]
     for key in keys:
         s3.put_object(Bucket=bucket, Key=key, Body=key.encode())
         s3.copy_object(Bucket=bucket, Key="copy", CopySource={"Bucket": bucket, "Key": key})

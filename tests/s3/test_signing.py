@@ -89,9 +89,13 @@ def test_damaged_chunked_body_is_refused(raw, existing_path, mode):
         assert raw.send_request("PUT", existing_path, headers, body).status in [400, 403]
 
 
-def test_oversized_chunk_is_refused(raw, existing_path):
-    headers, frames = raw.encode_chunked_put(existing_path, bytes(20 << 20), UNSIGNED_TRAILER, chunk_size=20 << 20)
-    assert raw.send_request("PUT", existing_path, headers, b"".join(frames)).outcome == (400, "InvalidRequest")
+def test_only_signed_chunks_have_a_size_limit(s3, raw, bucket):
+    content = generate_bytes(20 << 20)
+    for mode, expected in [(SIGNED_CHUNKS, (400, "InvalidRequest")), (UNSIGNED_TRAILER, (200, None))]:
+        headers, frames = raw.encode_chunked_put(f"/{bucket}/{mode}", content, mode, chunk_size=len(content))
+        assert raw.send_request("PUT", f"/{bucket}/{mode}", headers, b"".join(frames)).outcome == expected
+    assert list_keys(s3, bucket) == [UNSIGNED_TRAILER]
+    check_object(s3, bucket, UNSIGNED_TRAILER, content)
 
 
 def test_connection_that_ends_inside_the_body_stores_nothing(raw, existing_path):

@@ -64,25 +64,33 @@ impl HttpServer {
         let server = Arc::new(self);
         let connections = TaskTracker::new();
         let abort = CancellationToken::new();
+        let start_connection = |(socket, address)| {
+            if connections.len() >= server.limits.max_connection_count.get() {
+                server.metrics.refused_connections.inc();
+                return;
+            }
+            let task = server
+                .clone()
+                .run_connection(socket, address, abort.child_token());
+            executors.spawn(Priority::Foreground, connections.track_future(task));
+        };
         while let Some(accepted) = server.shutdown.run_until_cancelled(listener.accept()).await {
             // Deregistering lets the socket join the reactor of the executor that serves it.
             match accepted.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
-                Ok(_) if connections.len() >= server.limits.max_connection_count.get() => {
-                    server.metrics.refused_connections.inc();
-                }
-                Ok((socket, address)) => {
-                    let task = server
-                        .clone()
-                        .run_connection(socket, address, abort.child_token());
-                    executors.spawn(Priority::Foreground, connections.track_future(task));
-                }
+                Ok(connection) => start_connection(connection),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(ACCEPT_RETRY_INTERVAL).await;
                 }
             }
         }
-        drop(listener);
+        // Closing the listener would reset the connections in its backlog.
+        if let Ok(listener) = listener.into_std() {
+            let backlog = std::iter::from_fn(|| listener.accept().ok());
+            backlog
+                .take(ACCEPT_BACKLOG as usize)
+                .for_each(start_connection);
+        }
         connections.close();
         if timeout(server.limits.shutdown_timeout, connections.wait())
             .await
@@ -119,6 +127,7 @@ impl HttpServer {
         socket: std::net::TcpStream,
         address: SocketAddr,
     ) -> io::Result<()> {
+        socket.set_nonblocking(true)?;
         let mut socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
         let guarded = GuardedSocket {

@@ -133,7 +133,11 @@ impl RequestHandler {
             audit_permit: self.audit_log.reserve_record(),
             request_permit: self.request_permits.clone().try_acquire_owned().ok(),
             document_budget: self.document_budget.clone(),
-            body: Mutex::new(BodySource::new(body, RateGuard::new(&self.limits))),
+            body: Mutex::new(BodySource::new(
+                body,
+                &parts.headers,
+                RateGuard::new(&self.limits),
+            )),
         });
         let result = self.check_permits(&state).and(result);
         (state, result)
@@ -192,12 +196,30 @@ impl RequestHandler {
         let result = self.s3_service.call(Request::from_parts(parts, body)).await;
         let mut response =
             result.unwrap_or_else(|_| create_error_response(s3_error!(InternalError)));
+        escape_control_characters(response.body_mut());
         // s3s drops the status of a HeadObject response.
         if response.status() == StatusCode::OK && response.headers().contains_key("content-range") {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
         response
     }
+}
+
+/// s3s writes control characters into XML literally, and a parser would read a key's CR as LF.
+/// Only XML bodies are in memory; objects are streams.
+fn escape_control_characters(body: &mut s3s::Body) {
+    let needs_escape = |byte: &u8| *byte < b' ' && !b"\t\n".contains(byte);
+    let Some(document) = body.bytes().filter(|bytes| bytes.iter().any(needs_escape)) else {
+        return;
+    };
+    let mut escaped = Vec::with_capacity(document.len());
+    for byte in document {
+        match needs_escape(&byte) {
+            true => escaped.extend_from_slice(format!("&#{byte};").as_bytes()),
+            false => escaped.push(byte),
+        }
+    }
+    *body = escaped.into();
 }
 
 fn truncate_text(text: &str, max_size: usize) -> String {

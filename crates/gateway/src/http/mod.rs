@@ -1,5 +1,6 @@
 //! Everything between the socket and s3s.
 
+mod chunk_splitter;
 mod connection;
 mod handler;
 mod headers;

@@ -1,7 +1,8 @@
 //! What the layers of one request share: its body, its audit record and its permits.
 
-use super::Query;
+use super::chunk_splitter::ChunkSplitter;
 use super::rate_guard::RateGuard;
+use super::{Query, get_header_text};
 use crate::audit::{AuditPermit, AuditRecord};
 use crate::checksum::verify_document;
 use crate::metrics::GatewayMetrics;
@@ -22,7 +23,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Fits a CompleteMultipartUpload of 10,000 parts with checksums.
 const MAX_DOCUMENT_SIZE: u64 = 4 << 20;
-/// s3s buffers each chunk of an aws-chunked body whole.
+/// s3s buffers each signed chunk of an aws-chunked body whole.
 const MAX_CHUNK_SIZE: usize = 16 << 20;
 /// Each buffered read occupies at least a page.
 const MIN_READ_CHARGE: usize = 4096;
@@ -45,6 +46,7 @@ pub(crate) struct RequestState {
 pub(super) struct BodySource {
     incoming: Incoming,
     guard: RateGuard,
+    splitter: Option<ChunkSplitter>,
     is_finished: bool,
     received_bytes: u64,
     /// Bytes that s3s has read since it last yielded any.
@@ -56,8 +58,11 @@ pub(super) struct BodySource {
 }
 
 impl BodySource {
-    pub fn new(incoming: Incoming, guard: RateGuard) -> Self {
+    pub fn new(incoming: Incoming, headers: &HeaderMap, guard: RateGuard) -> Self {
+        let payload_mode = get_header_text(headers, "x-amz-content-sha256");
+        let has_unsigned_chunks = payload_mode == Some("STREAMING-UNSIGNED-PAYLOAD-TRAILER");
         Self {
+            splitter: has_unsigned_chunks.then(ChunkSplitter::new),
             is_finished: incoming.is_end_stream(),
             incoming,
             guard,
@@ -74,6 +79,18 @@ impl BodySource {
     }
 
     fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
+        loop {
+            if let Some(output) = self.splitter.as_mut().and_then(ChunkSplitter::take_output) {
+                return Poll::Ready(Ok(Some(output)));
+            }
+            match (ready!(self.poll_incoming(context))?, &mut self.splitter) {
+                (Some(input), Some(splitter)) => splitter.set_input(input),
+                (chunk, _) => return Poll::Ready(Ok(chunk)),
+            }
+        }
+    }
+
+    fn poll_incoming(&mut self, context: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
         if self.is_finished {
             return Poll::Ready(Ok(self.document.take()));
         }
