@@ -2,18 +2,33 @@
 
 use coravel_types::{GroupId, SegmentId};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags};
 use rustix::io::{Errno, Result};
 use std::fs::File;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
 pub const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 /// The sticky bit marks a file as damaged. It belongs to the inode, so it survives a restart and
 /// disappears atomically with the file's replacement.
 pub const DAMAGE_MARK: Mode = Mode::SVTX;
-/// The name that a replacement has between its link and its rename.
-const REPLACEMENT_NAME: &str = "replacement";
+const TEMPORARY_PREFIX: &str = "temporary-";
+/// Starts the name of each file that this process is committing.
+static OWN_TEMPORARY_PREFIX: LazyLock<String> =
+    LazyLock::new(|| format!("{TEMPORARY_PREFIX}{:016x}-", rand::random::<u64>()));
+
+/// What a commit does if the segment already has a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ExistingFile {
+    Replace,
+    Keep,
+}
+
+/// Returns whether `name` is a file that an earlier process left in the middle of a commit.
+pub fn is_abandoned_name(name: &str) -> bool {
+    name.starts_with(TEMPORARY_PREFIX) && !name.starts_with(&*OWN_TEMPORARY_PREFIX)
+}
 
 /// Returns the path of the group's directory, relative to the projections directory.
 pub fn format_group_path(group: GroupId) -> String {
@@ -81,28 +96,52 @@ impl GroupDirectory {
         Ok(())
     }
 
-    /// Gives `file` the name of `segment`. Fails with `EXIST` if that name is in use.
-    pub fn link_file(&self, projections: &File, file: &File, segment: SegmentId) -> Result<()> {
-        let mut generation = self.link_generation.lock();
-        link_descriptor(file, projections, &format_projection_path(segment))?;
-        *generation += 1;
-        Ok(())
+    /// Syncs the unnamed `file`, then gives it the name of `segment`. Returns the size of the file
+    /// that it replaced, which may be 0, or `None` if an existing file was kept.
+    pub fn publish_file(
+        &self,
+        projections: &File,
+        file: &File,
+        segment: SegmentId,
+        existing: ExistingFile,
+    ) -> Result<Option<i64>> {
+        let (prefix, suffix) = (&*OWN_TEMPORARY_PREFIX, rand::random::<u64>());
+        let temporary_path = format!("{}/{prefix}{suffix:016x}", self.path);
+        // The link precedes the fsync, so that the fsync covers the inode's link count. Without a
+        // journal, ext4 does not write that count with the directory.
+        link_descriptor(file, projections, &temporary_path)?;
+        // After an error the file is deleted, so this fsync is never retried.
+        let result = rustix::fs::fsync(file)
+            .and_then(|()| self.rename_file(projections, &temporary_path, segment, existing));
+        if !matches!(result, Ok(Some(_))) {
+            // A listing by the next process deletes the file if this fails.
+            let _ = rustix::fs::unlinkat(projections, &temporary_path, AtFlags::empty());
+        }
+        result
     }
 
-    /// Replaces the file of `segment` atomically. Returns the size of the replaced file.
-    pub fn replace_file(&self, projections: &File, file: &File, segment: SegmentId) -> Result<i64> {
-        let mut generation = self.link_generation.lock();
+    fn rename_file(
+        &self,
+        projections: &File,
+        source: &str,
+        segment: SegmentId,
+        existing: ExistingFile,
+    ) -> Result<Option<i64>> {
         let path = format_projection_path(segment);
-        let temporary_path = format!("{}/{REPLACEMENT_NAME}", self.path);
-        match rustix::fs::unlinkat(projections, &temporary_path, AtFlags::empty()) {
-            Ok(()) | Err(Errno::NOENT) => {}
-            Err(errno) => return Err(errno),
-        }
-        let replaced = rustix::fs::statat(projections, &path, AtFlags::empty());
-        link_descriptor(file, projections, &temporary_path)?;
-        rustix::fs::renameat(projections, &temporary_path, projections, &path)?;
+        let rename =
+            |flags| rustix::fs::renameat_with(projections, source, projections, &path, flags);
+        let mut generation = self.link_generation.lock();
+        let replaced_size = match rename(RenameFlags::NOREPLACE) {
+            Err(Errno::EXIST) if existing == ExistingFile::Keep => return Ok(None),
+            Err(Errno::EXIST) => {
+                let replaced = rustix::fs::statat(projections, &path, AtFlags::empty());
+                rename(RenameFlags::empty())?;
+                replaced.map_or(0, |status| status.st_size)
+            }
+            result => result.map(|()| 0)?,
+        };
         *generation += 1;
-        Ok(replaced.map_or(0, |status| status.st_size))
+        Ok(Some(replaced_size))
     }
 
     /// Makes every earlier link durable by calling `sync` on the directories that need it. One
@@ -153,7 +192,9 @@ mod tests {
             let mut segment = SegmentId::from_bytes([0; _]);
             segment.counter = counter;
             let file = group.create_unnamed_file(&projections).unwrap();
-            group.link_file(&projections, &file, segment).unwrap();
+            group
+                .publish_file(&projections, &file, segment, ExistingFile::Keep)
+                .unwrap();
         };
         let count_syncs = || {
             let sync_count = Cell::new(0);

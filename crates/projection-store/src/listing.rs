@@ -1,7 +1,7 @@
 //! Listings of the stored groups and segments.
 
 use crate::disk::Disk;
-use crate::group::{format_group_path, open_directory, parse_group_name};
+use crate::group::{format_group_path, is_abandoned_name, open_directory, parse_group_name};
 use crate::{ProjectionStore, StoreError};
 use coravel_types::{GroupId, SegmentId};
 use rustix::fs::{AtFlags, Dir};
@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// A pass over one group's directory, in bounded memory. It may omit files that are created
-/// meanwhile. A pass that reaches its end corrects the group's disk usage.
+/// meanwhile. A pass that reaches its end corrects the group's disk usage. It
+/// deletes the temporary files of commits that a crash interrupted.
 pub struct SegmentListing {
     store: ProjectionStore,
     /// `None` after the end or an error.
@@ -90,6 +91,9 @@ impl DirectoryScan {
                 let status = rustix::fs::statat(self.entries.fd()?, name, AtFlags::empty());
                 self.usage_correction += status.map_or(0, |status| status.st_size);
                 segments.push(segment);
+            } else if name.to_str().is_ok_and(is_abandoned_name) {
+                // The next listing tries again.
+                let _ = rustix::fs::unlinkat(self.entries.fd()?, name, AtFlags::empty());
             }
         }
         Ok((segments, Some(self)))

@@ -2,10 +2,10 @@
 
 use crate::disk::Disk;
 use crate::format::{self, Metadata};
+use crate::group::ExistingFile;
 use crate::{ProjectionStore, StoreError};
 use coravel_transport::Buffer;
 use coravel_types::{ProjectionDigests, ProjectionHeader, SegmentDescriptor};
-use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice};
 
@@ -28,13 +28,6 @@ struct Draft {
     /// The blocks from `written_stripe_count` on.
     unwritten_blocks: Vec<Buffer>,
     written_stripe_count: usize,
-}
-
-/// What a commit does if the segment already has a file.
-#[derive(Clone, Copy)]
-enum ExistingFile {
-    Replace,
-    Keep,
 }
 
 impl ProjectionStore {
@@ -215,17 +208,8 @@ impl Draft {
                 file
             }
         };
-        // After an error the file never receives a name, so this fsync is not retried.
-        file.sync_all()?;
-        let (group, projections) = (disk.get_group(segment.group), disk.get_projections());
-        let replaced_size = match (group.link_file(projections, &file, segment), existing) {
-            (Ok(()), _) => Some(0),
-            (Err(Errno::EXIST), ExistingFile::Keep) => None,
-            (Err(Errno::EXIST), ExistingFile::Replace) => {
-                Some(group.replace_file(projections, &file, segment)?)
-            }
-            (Err(errno), _) => return Err(errno.into()),
-        };
+        let group = disk.get_group(segment.group);
+        let replaced_size = group.publish_file(disk.get_projections(), &file, segment, existing)?;
         if let Some(replaced_size) = replaced_size {
             let size = format::get_file_size(self.header) as i64;
             disk.add_used_bytes(&group, size - replaced_size);

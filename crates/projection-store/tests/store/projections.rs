@@ -224,6 +224,12 @@ async fn listing_returns_every_segment_and_corrects_the_usage() {
     )
     .unwrap();
 
+    let abandoned_path = fixture
+        .config
+        .data_dir
+        .join("projections/001a/temporary-0-0");
+    fs::write(&abandoned_path, "text").unwrap();
+
     let fixture = fixture.reopen_store();
     assert_eq!(fixture.store.get_status().used_bytes, 0);
     assert_eq!(fixture.store.list_groups().await.unwrap(), [GROUP].into());
@@ -234,5 +240,7 @@ async fn listing_returns_every_segment_and_corrects_the_usage() {
         listed.extend(batch);
     }
     assert_eq!(listed, expected);
+    assert!(!abandoned_path.exists());
+    assert!(abandoned_path.with_file_name("notes").exists());
     assert_eq!(fixture.store.get_status().used_bytes, used_bytes);
 }
