@@ -1,0 +1,19 @@
+//! Connects openraft to the other replicas, under the restart rule.
+
+mod compaction;
+mod election;
+mod membership;
+mod network;
+mod observer;
+mod raft_server;
+mod rejoin;
+mod transfer;
+
+pub use compaction::{run_compaction, write_checkpoint};
+pub use election::{run_election_timer, transfer_leadership};
+pub use membership::{admit_replica, list_replicas, reconcile_membership};
+pub use network::NetworkFactory;
+pub use observer::{follow_raft_state, read_view, track_readiness};
+pub use raft_server::serve_raft_message;
+pub use rejoin::{answer_probe, run_activation, run_rejoin};
+pub use transfer::{receive_export, send_export};

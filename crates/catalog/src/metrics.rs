@@ -1,0 +1,44 @@
+//! The replica's Prometheus metrics.
+
+use coravel_service::MetricsRegistry;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+
+macro_rules! define_metrics {
+    ($($field:ident: $type:ty = $initial:expr, $help:literal;)*) => {
+        #[derive(Clone)]
+        pub struct CatalogMetrics {
+            $(#[doc = $help] pub $field: $type,)*
+        }
+
+        impl CatalogMetrics {
+            pub fn register(registry: &MetricsRegistry) -> Self {
+                let metrics = Self { $($field: $initial,)* };
+                $(
+                    let name = concat!("catalog_", stringify!($field));
+                    registry.register(name, $help, metrics.$field.clone());
+                )*
+                metrics
+            }
+        }
+    };
+}
+
+fn build_latency_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_125, 2.0, 16))
+}
+
+define_metrics! {
+    is_leader: Gauge = Gauge::default(), "1 on the leader";
+    is_ready: Gauge = Gauge::default(), "1 on a voter that has caught up and hears a leader";
+    leader_changes: Counter = Counter::default(), "Leaders that this replica has seen elected";
+    applied_log_index: Gauge = Gauge::default(), "The last applied Raft log index";
+    log_bytes: Gauge = Gauge::default(), "The size of the Raft log";
+    command_duration_seconds: Histogram = build_latency_histogram(), "Time to decide a command";
+    query_duration_seconds: Histogram = build_latency_histogram(), "Time to answer a query";
+    failed_requests: Counter = Counter::default(), "Requests answered with Unavailable or OutcomeUnknown";
+    map_watchers: Gauge = Gauge::default(), "Open cluster map streams";
+    snapshots_installed: Counter = Counter::default(), "Snapshots received from a leader";
+    archive_lag_entries: Gauge = Gauge::default(), "Applied log entries that the archive lacks";
+    archive_errors: Counter = Counter::default(), "Failed attempts to write the archive";
+}

@@ -1,0 +1,121 @@
+//! The types that instantiate openraft.
+
+use bytes::Bytes;
+use coravel_catalog_state::LogCommand;
+use coravel_protocol::catalog::CommandOutcome;
+use coravel_types::CatalogHostId;
+use openraft::{EmptyNode, EntryPayload, alias};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::fmt;
+
+openraft::declare_raft_types!(
+    pub TypeConfig:
+        D = CommandBatch,
+        R = Vec<CommandOutcome>,
+        NodeId = ReplicaId,
+        Node = EmptyNode,
+);
+
+pub type Raft = openraft::Raft<TypeConfig, crate::storage::StateStore>;
+pub type Entry = alias::EntryOf<TypeConfig>;
+pub type LeaderId = alias::LeaderIdOf<TypeConfig>;
+pub type LogId = alias::LogIdOf<TypeConfig>;
+pub type Vote = alias::VoteOf<TypeConfig>;
+pub type Membership = openraft::Membership<ReplicaId, EmptyNode>;
+pub type StoredMembership = alias::StoredMembershipOf<TypeConfig>;
+pub type SnapshotMeta = alias::SnapshotMetaOf<TypeConfig>;
+pub type Snapshot = alias::SnapshotOf<TypeConfig, crate::storage::SnapshotData>;
+
+/// A Raft ID: one data directory of one host.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ReplicaId {
+    pub host: CatalogHostId,
+    /// 1 for a founding member, otherwise random. No replica has 0.
+    pub disk: u64,
+}
+
+impl ReplicaId {
+    pub fn from_founding_host(host: CatalogHostId) -> Self {
+        Self { host, disk: 1 }
+    }
+
+    pub fn generate(host: CatalogHostId) -> Self {
+        Self {
+            host,
+            disk: rand::random_range(2..=u64::MAX),
+        }
+    }
+}
+
+impl fmt::Display for ReplicaId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{:x}", self.host, self.disk)
+    }
+}
+
+/// Distinguishes a restored catalog from its predecessors, whose replicas it must ignore.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RaftGroupId(pub u64);
+
+impl fmt::Display for RaftGroupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// The payload of a log entry: the concatenated postcard encodings of `LogCommand`s.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommandBatch(pub Bytes);
+
+impl CommandBatch {
+    pub fn encode_commands(commands: &[LogCommand]) -> Self {
+        let encodings: Vec<Vec<u8>> = commands.iter().map(encode_value).collect();
+        Self(encodings.concat().into())
+    }
+
+    /// Appends the commands to `commands` and returns their count.
+    pub fn decode_commands(&self, commands: &mut Vec<LogCommand>) -> postcard::Result<usize> {
+        let initial_count = commands.len();
+        let mut remainder = &self.0[..];
+        while !remainder.is_empty() {
+            let command;
+            (command, remainder) = postcard::take_from_bytes(remainder)?;
+            commands.push(command);
+        }
+        Ok(commands.len() - initial_count)
+    }
+}
+
+// Commands contain object names, so only their size is ever printed.
+impl fmt::Display for CommandBatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} bytes of commands", self.0.len())
+    }
+}
+
+impl fmt::Debug for CommandBatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("catalog types are serializable")
+}
+
+/// Returns the approximate memory that `entry` occupies, in bytes.
+pub fn estimate_entry_size(entry: &Entry) -> usize {
+    size_of::<Entry>()
+        + match &entry.payload {
+            EntryPayload::Normal(batch) => batch.0.len(),
+            _ => 0,
+        }
+}
+
+/// Returns a membership without learners.
+pub fn build_membership(voters: BTreeSet<ReplicaId>) -> Membership {
+    Membership::new_with_defaults(vec![voters], [])
+}

@@ -1,0 +1,135 @@
+use super::simulation::{Coverage, Simulation, Violation, Weakening};
+use super::*;
+use coravel_types::CatalogHostId;
+
+/// `CORAVEL_SEED_COUNT` selects the long form.
+fn get_seed_count() -> u64 {
+    std::env::var("CORAVEL_SEED_COUNT").map_or(3000, |count| count.parse().expect("a seed count"))
+}
+
+#[test]
+fn simulation_commits_one_sequence_and_recovers() {
+    let mut total = Coverage::default();
+    for seed in 0..get_seed_count() {
+        let coverage = Simulation::run_seed(seed, None)
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
+        total.commit_count += coverage.commit_count;
+        total.rollback_count += coverage.rollback_count;
+        total.fresh_entry_count += coverage.fresh_entry_count;
+        total.epoch_count += coverage.epoch_count;
+    }
+    println!("{total:?}");
+    let counts = [
+        total.commit_count,
+        total.rollback_count,
+        total.fresh_entry_count,
+        total.epoch_count,
+    ];
+    assert!(
+        counts.iter().all(|&count| count as u64 > get_seed_count()),
+        "{total:?}"
+    );
+}
+
+#[test]
+fn simulation_finds_a_conflict_under_each_weakening() {
+    use Weakening::*;
+    for weakening in [
+        TrustEveryDisk,
+        AllowTwoOldDisks,
+        IgnoreMinLog,
+        VoteBeforeApplying,
+        ReuseCommittedEntry,
+        IgnorePromise,
+    ] {
+        let has_conflict = |&seed: &u64| {
+            Simulation::run_seed(seed, Some(weakening)).err() == Some(Violation::ConflictingCommit)
+        };
+        let seed = (0..100_000).find(has_conflict);
+        println!("{weakening:?}: first conflict at seed {seed:?}");
+        assert!(seed.is_some(), "{weakening:?} caused no conflict");
+    }
+}
+
+fn get_id(host: u32) -> ReplicaId {
+    ReplicaId::from_founding_host(CatalogHostId(host))
+}
+
+/// Returns the replies of restarted `hosts`, whose last log index is their host number.
+fn build_round(hosts: &[u32], voter_sets: &[&[u32]], promised_epoch: Epoch) -> ProbeRound {
+    let build_reply = |host: u32| ProbeReply {
+        boot_id: 1,
+        is_active: false,
+        is_leader: false,
+        vote_epoch: Epoch(0),
+        promised_epoch,
+        last_log_id: Some(LogId::new(Epoch(0).get_first_leader_id(), host.into())),
+        voter_sets: voter_sets
+            .iter()
+            .map(|voters| voters.iter().copied().map(get_id).collect())
+            .collect(),
+    };
+    hosts
+        .iter()
+        .map(|&host| (get_id(host), build_reply(host)))
+        .collect()
+}
+
+fn decide_step(previous: &ProbeRound, current: &ProbeRound) -> Step {
+    RestartState::new(get_id(0), Epoch(0)).handle_probe_rounds(previous, current)
+}
+
+#[test]
+fn new_epoch_needs_four_restarted_voters_of_every_set() {
+    let decide = |hosts: &[u32], voter_sets: &[&[u32]]| {
+        let round = build_round(hosts, voter_sets, Epoch(6));
+        decide_step(&round, &round)
+    };
+    let (old, new): (&[u32], &[u32]) = (&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 5]);
+    assert_eq!(decide(&[0, 1, 2], &[old]), Step::Wait);
+    assert_eq!(decide(&[0, 1, 2, 5], &[old]), Step::Wait);
+    assert_eq!(
+        decide(&[0, 1, 2, 4], &[old]),
+        Step::RequestPromises(Epoch(7))
+    );
+    assert_eq!(decide(&[0, 1, 2, 4], &[old, new]), Step::Wait);
+    assert_eq!(
+        decide(&[0, 1, 2, 3], &[old, new]),
+        Step::RequestPromises(Epoch(7))
+    );
+    assert_eq!(decide(&[0], &[&[0]]), Step::RequestPromises(Epoch(7)));
+}
+
+#[test]
+fn process_that_restarted_between_rounds_is_not_counted() {
+    let previous = build_round(&[0, 1, 2, 3], &[&[0, 1, 2, 3, 4]], Epoch(0));
+    let mut current = previous.clone();
+    current.get_mut(&get_id(3)).unwrap().boot_id = 2;
+    assert_eq!(decide_step(&previous, &current), Step::Wait);
+}
+
+#[test]
+fn log_of_a_learner_does_not_raise_the_minimum() {
+    let build = |epoch| build_round(&[0, 1, 2, 3, 9], &[&[0, 1, 2, 3, 4]], Epoch(epoch));
+    let mut rule = RestartState::new(get_id(0), Epoch(0));
+    assert_eq!(
+        rule.handle_probe_rounds(&build(0), &build(0)),
+        Step::RequestPromises(Epoch(1))
+    );
+    assert_eq!(
+        rule.handle_probe_rounds(&build(0), &build(1)),
+        Step::RequestPromises(Epoch(1))
+    );
+    assert_eq!(
+        rule.handle_probe_rounds(&build(1), &build(1)),
+        Step::EnterEpoch(Epoch(1))
+    );
+    let min_log_id = build(1)[&get_id(3)].last_log_id;
+    assert_eq!(
+        rule.get_phase(),
+        Phase::Electing {
+            epoch: Epoch(1),
+            min_log_id
+        }
+    );
+}

@@ -1,0 +1,284 @@
+//! The leader's duties: node reports, hints, status and the commands that fall due.
+
+use super::commands::{get_unix_ms, run_internal_commands};
+use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
+use crate::consensus::{list_replicas, reconcile_membership};
+use crate::error::{ReplicaError, RequestError, build_unavailable};
+use crate::replica::{RaftView, Replica};
+use crate::storage::run_blocking;
+use coravel_catalog_state::{InternalCommand, Monitor, ReportStreamId, StateError, StateMachine};
+use coravel_protocol::catalog::CatalogFailure;
+use coravel_protocol::status::{CatalogStatus, ClusterStatus, FaultReport, NodeReport};
+use coravel_transport::Stream;
+use coravel_types::{CatalogIncarnation, GatewayId, NodeId};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Nodes report every second.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Computing hints takes at most one part in this many of a core.
+const HINT_PAUSE_FACTOR: u32 = 10;
+
+/// The soft state of one term. It exists once the leader has applied every earlier commit.
+pub struct Leadership {
+    monitor: Arc<Mutex<Monitor>>,
+    /// Signals that a node has come up, gone down or changed its disk health.
+    node_change: Notify,
+    /// Serializes changes of the catalog's addresses.
+    pub address_lock: Mutex<()>,
+    pub ended: CancellationToken,
+}
+
+impl Leadership {
+    /// Runs an operation that reads the disk or visits every placement group.
+    async fn run_on_monitor<T: Send + 'static>(
+        &self,
+        replica: &Replica,
+        operation: impl FnOnce(&mut Monitor, &StateMachine) -> Result<T, StateError> + Send + 'static,
+    ) -> Result<T, CatalogFailure> {
+        let mut monitor = self.monitor.clone().lock_owned().await;
+        let state = replica.state.clone();
+        let result = run_blocking(move || operation(&mut monitor, &state)).await;
+        result.map_err(|error| replica.stop_with_error(error))
+    }
+}
+
+pub fn get_leadership(replica: &Replica) -> Result<Arc<Leadership>, CatalogFailure> {
+    replica.check_leader()?;
+    let leadership = replica.leadership.borrow().clone();
+    leadership.ok_or_else(|| build_unavailable("the leader has not confirmed a quorum yet"))
+}
+
+/// Performs the duties of a leader or a follower, and starts anew at each change of vote.
+pub async fn follow_role(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let mut views = replica.view.subscribe();
+    loop {
+        let view = views.borrow_and_update().clone();
+        let get_role = |view: &RaftView| (view.vote, view.leader, view.is_leader);
+        tokio::select! {
+            () = perform_duties(&replica, &view) => {}
+            () = async { drop(views.wait_for(|newer| get_role(newer) != get_role(&view)).await) } => {}
+        }
+        if let Some(leadership) = replica.leadership.send_replace(None) {
+            leadership.ended.cancel();
+        }
+    }
+}
+
+async fn perform_duties(replica: &Replica, view: &RaftView) {
+    drop(
+        replica
+            .restart
+            .subscribe()
+            .wait_for(|rule| rule.is_active())
+            .await,
+    );
+    match view.leader {
+        Some(_) if view.is_leader => {
+            tokio::join!(maintain_membership(replica), run_monitor(replica));
+        }
+        Some(leader) => loop {
+            if let Err(error) = relay_hints(replica, leader.host).await {
+                tracing::debug!(%error, "the stream of hints ended");
+            }
+            sleep(RETRY_DELAY * 5).await;
+        },
+        None => std::future::pending().await,
+    }
+}
+
+async fn maintain_membership(replica: &Replica) {
+    loop {
+        if let Err(error) = reconcile_membership(replica).await {
+            tracing::info!(%error, "a membership change failed");
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Applies every earlier commit, and starts the first incarnation of a new catalog.
+async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
+    wait_for_commits(replica).await?;
+    if !replica.is_started() {
+        let commands = vec![
+            InternalCommand::StartIncarnation(CatalogIncarnation(rand::random_range(1..=u64::MAX))),
+            InternalCommand::SetCatalogAddresses(replica.configured_addresses.clone()),
+        ];
+        run_internal_commands(replica, commands).await??;
+    }
+    // A restored catalog starts with one voter, and must not acknowledge a command on one disk.
+    let host_count = replica.state.get_map().membership.catalog_addresses.len();
+    let membership = replica.get_view().membership;
+    let voter_sets = membership.membership().get_joint_config();
+    if voter_sets.iter().any(|voters| voters.len() < host_count) {
+        return Err(build_unavailable("some catalog hosts have not joined").into());
+    }
+    Ok(())
+}
+
+async fn run_monitor(replica: &Replica) {
+    while let Err(error) = prepare_leadership(replica).await {
+        tracing::debug!(%error, "the leader is not ready");
+        sleep(RETRY_DELAY).await;
+    }
+    let monitor = Monitor::new(replica.config.monitor.clone(), Instant::now());
+    let leadership = Arc::new(Leadership {
+        monitor: Arc::new(Mutex::new(monitor)),
+        node_change: Notify::new(),
+        address_lock: Mutex::new(()),
+        ended: CancellationToken::new(),
+    });
+    replica.leadership.send_replace(Some(leadership.clone()));
+    tokio::join!(
+        publish_hints(replica, &leadership),
+        propose_due_commands(replica, &leadership)
+    );
+}
+
+/// A change of a node's state is published at once, and watermarks at each poll.
+async fn publish_hints(replica: &Replica, leadership: &Leadership) {
+    loop {
+        let computation = leadership.run_on_monitor(replica, |monitor, state| {
+            let start = Instant::now();
+            Ok((monitor.compute_hints(state, start), start.elapsed()))
+        });
+        if let Ok((hints, duration)) = computation.await {
+            let mut pause = duration * HINT_PAUSE_FACTOR;
+            if replica.feed.publish_hints(hints) {
+                pause += replica.feed.get_publication_pause();
+            }
+            sleep(pause.min(POLL_INTERVAL)).await;
+        }
+        let _ = timeout(POLL_INTERVAL, leadership.node_change.notified()).await;
+    }
+}
+
+async fn propose_due_commands(replica: &Replica, leadership: &Leadership) {
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let poll = leadership.run_on_monitor(replica, |monitor, state| {
+            monitor.poll_commands(state, Instant::now(), get_unix_ms())
+        });
+        if let Ok(commands) = poll.await
+            && !commands.is_empty()
+        {
+            let result = run_internal_commands(replica, commands).await;
+            if result != Ok(Ok(())) {
+                tracing::debug!(?result, "an internal command failed");
+            }
+        }
+    }
+}
+
+pub async fn serve_reports(
+    replica: &Replica,
+    stream: &mut Stream,
+    node: NodeId,
+) -> Result<(), RequestError> {
+    let leadership = get_leadership(replica)?;
+    // A deposed leader that does not know it yet must not keep the node's reports.
+    wait_for_commits(replica).await?;
+    send_reply(stream, ()).await?;
+    let stream_id = leadership
+        .monitor
+        .lock()
+        .await
+        .handle_stream_opened(node, Instant::now());
+    let mut is_connected = replica.is_connected.subscribe();
+    let result = tokio::select! {
+        result = receive_reports(replica, &leadership, stream, node, stream_id) => result,
+        () = leadership.ended.cancelled() => Ok(()),
+        () = async { drop(is_connected.wait_for(|is_connected| !is_connected).await) } => Ok(()),
+    };
+    leadership
+        .monitor
+        .lock()
+        .await
+        .handle_stream_closed(node, stream_id, Instant::now());
+    leadership.node_change.notify_one();
+    result
+}
+
+async fn receive_reports(
+    replica: &Replica,
+    leadership: &Leadership,
+    stream: &mut Stream,
+    node: NodeId,
+    stream_id: ReportStreamId,
+) -> Result<(), RequestError> {
+    let mut disk_health = None;
+    loop {
+        let report: NodeReport = timeout(REPORT_TIMEOUT, stream.receive_message()).await??;
+        let has_changed = disk_health.replace(report.disk_health) != Some(report.disk_health);
+        leadership.monitor.lock().await.handle_report(
+            &replica.state,
+            node,
+            stream_id,
+            report,
+            Instant::now(),
+        );
+        if has_changed {
+            leadership.node_change.notify_one();
+        }
+    }
+}
+
+pub async fn record_fault(
+    replica: &Replica,
+    gateway: GatewayId,
+    report: FaultReport,
+) -> Result<(), CatalogFailure> {
+    let leadership = get_leadership(replica)?;
+    let record = leadership.run_on_monitor(replica, move |monitor, state| {
+        monitor.handle_fault_report(state, gateway, report)
+    });
+    if let Err(refusal) = record.await? {
+        tracing::debug!(%gateway, %refusal, "a fault report was refused");
+    }
+    Ok(())
+}
+
+pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogFailure> {
+    let leadership = get_leadership(replica)?;
+    wait_for_commits(replica).await?;
+    // The read index may have come from a successor.
+    if !Arc::ptr_eq(&leadership, &get_leadership(replica)?) {
+        return Err(build_unavailable("the leader changed"));
+    }
+    let members = list_replicas(replica);
+    let mut replicas: Vec<_> = members
+        .iter()
+        .map(|(id, member)| member.to_status(id.host))
+        .collect();
+    let member_hosts: BTreeSet<_> = members.keys().map(|id| id.host).collect();
+    for &host in replica.state.get_map().membership.catalog_addresses.keys() {
+        if !member_hosts.contains(&host) {
+            let lag = replica
+                .log
+                .get_last_log_id()
+                .map_or(0, |log_id| log_id.index + 1);
+            replicas.push(coravel_protocol::status::ReplicaStatus {
+                host,
+                is_voter: false,
+                is_up: false,
+                lag,
+            });
+        }
+    }
+    let catalog = CatalogStatus {
+        leader: replica.id.host,
+        commit_index: replica.state.get_position().index,
+        replicas,
+    };
+    leadership
+        .run_on_monitor(replica, |monitor, state| {
+            monitor.compute_status(state, catalog, Instant::now())
+        })
+        .await
+}

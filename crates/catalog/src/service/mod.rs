@@ -1,0 +1,16 @@
+//! Answers the requests of gateways, nodes and administrators.
+
+mod commands;
+mod dispatch;
+mod feed;
+mod internal_server;
+mod leadership;
+mod proposals;
+mod reads;
+
+pub use commands::get_unix_ms;
+pub use dispatch::{send_reply, serve_listener};
+pub use feed::{ClusterFeed, apply_map, follow_map};
+pub use leadership::{Leadership, follow_role};
+pub use proposals::{ProposalQueue, run_proposer};
+pub use reads::{ReadQueue, run_read_rounds};

@@ -1,0 +1,25 @@
+//! A replica's data directory: its identity and vote, its log and its state machine.
+
+mod data_dir;
+mod log_files;
+mod log_store;
+mod record;
+mod state_store;
+
+pub use data_dir::{DataDir, ReplicaRecord, check_host_is_listed, initialize_data_dir};
+pub use log_files::LogFiles;
+pub use log_store::LogStore;
+pub use record::{PendingFile, create_directory};
+pub use state_store::{AppliedState, SnapshotData, StateStore, apply_entries};
+
+use crate::ReplicaError;
+
+/// Runs disk I/O outside the runtime's worker threads.
+pub async fn run_blocking<T: Send + 'static, E: Into<ReplicaError> + Send + 'static>(
+    operation: impl FnOnce() -> Result<T, E> + Send + 'static,
+) -> Result<T, ReplicaError> {
+    let result = tokio::task::spawn_blocking(operation).await;
+    result
+        .map_err(ReplicaError::from_cause)?
+        .map_err(Into::into)
+}
