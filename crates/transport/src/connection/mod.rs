@@ -86,28 +86,23 @@ impl Connection {
             stage_header(&mut state)?;
             state.take_staged_frames(Instant::now())
         };
-        writer.enqueue_output(&frames, payload);
-        if writer.is_backlog_full() {
-            writer.hold_permit(permit);
-            if self.write_backlog(&mut writer) {
-                return Ok(());
-            }
+        writer.enqueue_output(&frames, payload, Some(permit));
+        if !self.write_backlog(&mut writer) {
+            drop(writer);
+            self.state.lock().wake_driver();
         }
-        self.has_backlog.store(true, Ordering::SeqCst);
-        drop(writer);
-        self.state.lock().wake_driver();
         Ok(())
     }
 
     /// Writes the backlog and then the staged frames. Returns whether the socket took everything.
     fn write_staged_frames(&self, now: Instant) -> bool {
         let mut writer = self.writer.lock();
-        if writer.is_backlog_full() && !self.write_backlog(&mut writer) {
+        if !self.write_backlog(&mut writer) {
             return false;
         }
         let frames = self.state.lock().take_staged_frames(now);
         if !frames.is_empty() {
-            writer.enqueue_output(&frames, &[]);
+            writer.enqueue_output(&frames, &[], None);
         }
         self.write_backlog(&mut writer)
     }

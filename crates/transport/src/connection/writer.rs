@@ -4,24 +4,22 @@ use crate::tls::{Sealer, compute_sealed_size};
 use crate::{Buffer, ConnectionError};
 use rustls::AlertDescription;
 use std::collections::VecDeque;
-use std::io::{self, IoSlice, Write};
+use std::io::{self, Write};
 use std::net::{Shutdown, TcpStream};
 use tokio::sync::OwnedSemaphorePermit;
-
-/// Less output than this waits until the sending task yields, in case more follows.
-const MIN_WRITE_SIZE: usize = 200_000;
-
-const MAX_BACKLOG_LENGTH: usize = 16;
 
 pub(super) struct Writer {
     /// `None` after a failure or `close`; all later output is discarded.
     sealer: Option<Sealer>,
-    /// At most `MIN_WRITE_SIZE` bytes, one batch of staged frames and one chunk.
-    backlog: VecDeque<Buffer>,
-    /// The part of the first buffer that the socket has taken.
+    /// At most one batch of staged frames from the driver, and one chunk.
+    backlog: VecDeque<Output>,
+}
+
+struct Output {
+    records: Buffer,
     written_size: usize,
-    /// Held while the backlog is at least `MIN_WRITE_SIZE`.
-    permit: Option<OwnedSemaphorePermit>,
+    /// Released once the kernel has the whole chunk.
+    _permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Writer {
@@ -29,14 +27,17 @@ impl Writer {
         Self {
             sealer: Some(sealer),
             backlog: VecDeque::new(),
-            written_size: 0,
-            permit: None,
         }
     }
 
     /// Encrypts `frames` and `payload` into separate records, which lets the receiver decrypt the
     /// payload directly into its message buffer.
-    pub fn enqueue_output(&mut self, frames: &[u8], payload: &[u8]) {
+    pub fn enqueue_output(
+        &mut self,
+        frames: &[u8],
+        payload: &[u8],
+        permit: Option<OwnedSemaphorePermit>,
+    ) {
         let Some(sealer) = &mut self.sealer else {
             return;
         };
@@ -48,7 +49,11 @@ impl Writer {
         match result {
             Ok(size) => {
                 records.truncate(size);
-                self.backlog.push_back(records);
+                self.backlog.push_back(Output {
+                    records,
+                    written_size: 0,
+                    _permit: permit,
+                });
             }
             Err(error) => {
                 tracing::error!(%error, "cannot encrypt a TLS record");
@@ -57,54 +62,29 @@ impl Writer {
         }
     }
 
-    /// Returns whether the backlog is large enough to write, and too large to add to.
-    pub fn is_backlog_full(&self) -> bool {
-        let size: usize = self.backlog.iter().map(|records| records.len()).sum();
-        size - self.written_size >= MIN_WRITE_SIZE || self.backlog.len() >= MAX_BACKLOG_LENGTH
-    }
-
-    /// Keeps `permit` until the backlog is empty.
-    pub fn hold_permit(&mut self, permit: OwnedSemaphorePermit) {
-        self.permit = Some(permit);
-    }
-
-    fn discard_written_bytes(&mut self, size: usize) {
-        self.written_size += size;
-        while let Some(records) = self
-            .backlog
-            .pop_front_if(|records| records.len() <= self.written_size)
-        {
-            self.written_size -= records.len();
-        }
-    }
-
-    fn clear_backlog(&mut self) {
-        (self.backlog, self.written_size, self.permit) = (VecDeque::new(), 0, None);
-    }
-
     /// Writes until the socket is full. Returns whether the backlog is empty.
     ///
     /// An error only shuts the socket down. The driver then delivers what the peer had already
     /// sent, such as a reply that explains the failure, before it closes the connection.
     pub fn write_backlog(&mut self, mut socket: &TcpStream) -> bool {
-        while !self.backlog.is_empty() && self.sealer.is_some() {
-            let mut slices: Vec<_> = self
-                .backlog
-                .iter()
-                .map(|records| IoSlice::new(records))
-                .collect();
-            slices[0].advance(self.written_size);
-            match socket.write_vectored(&slices) {
-                Ok(size) => self.discard_written_bytes(size),
+        while let Some(output) = self.backlog.front_mut() {
+            match socket.write(&output.records[output.written_size..]) {
+                Ok(size) => output.written_size += size,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
-                Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-                Err(_) => self.sealer = None,
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                Err(_) => {
+                    self.sealer = None;
+                    break;
+                }
+            }
+            if output.written_size == output.records.len() {
+                self.backlog.pop_front();
             }
         }
         if self.sealer.is_none() {
+            self.backlog.clear();
             socket.shutdown(Shutdown::Both).ok();
         }
-        self.clear_backlog();
         true
     }
 
@@ -125,6 +105,6 @@ impl Writer {
         {
             socket.write_all(&record).ok();
         }
-        self.clear_backlog();
+        self.backlog.clear();
     }
 }
