@@ -1,0 +1,88 @@
+//! `coravel access-key`.
+
+use super::gateway::GatewayArguments;
+use crate::terminal::print_line;
+use anyhow::Result;
+use clap::{ArgGroup, Subcommand};
+use coravel_client::Client;
+use coravel_gateway::{AccessKey, Grants, create_access_key, list_access_keys, revoke_access_key};
+use serde_json::{Value, json};
+use std::time::{Duration, UNIX_EPOCH};
+
+#[derive(Subcommand)]
+pub enum AccessKeyCommand {
+    /// Create a key for all of the hospital's gateways, and print it with its secret as JSON
+    #[command(group = ArgGroup::new("rights").required(true).multiple(true))]
+    Create {
+        /// A bucket that the key may read and list; '*' for all
+        #[arg(long, value_name = "BUCKET", group = "rights")]
+        read: Vec<String>,
+        /// A bucket that the key may create, write and delete; '*' for all
+        #[arg(long, value_name = "BUCKET", group = "rights")]
+        write: Vec<String>,
+        #[arg(long, default_value = "")]
+        description: String,
+        #[command(flatten)]
+        gateway: GatewayArguments,
+    },
+    /// Print each key as a line of JSON, without its secret
+    List(GatewayArguments),
+    /// Remove a key; running gateways refuse it within a second
+    Revoke {
+        access_key: String,
+        #[command(flatten)]
+        gateway: GatewayArguments,
+    },
+}
+
+impl AccessKeyCommand {
+    pub async fn run(self) -> Result<()> {
+        let (Self::Create { gateway, .. } | Self::List(gateway) | Self::Revoke { gateway, .. }) =
+            &self;
+        let client = gateway.start_client().await?;
+        let result = self.run_with_client(&client).await;
+        client.shut_down().await;
+        result
+    }
+
+    async fn run_with_client(self, client: &Client) -> Result<()> {
+        match self {
+            Self::Create {
+                read,
+                write,
+                description,
+                ..
+            } => {
+                let grants = Grants {
+                    read_buckets: read.into_iter().collect(),
+                    write_buckets: write.into_iter().collect(),
+                };
+                let key = create_access_key(client, &description, grants).await?;
+                let mut document = describe_key(&key);
+                document["secret_key"] = key.secret.into();
+                print_line(document)?;
+            }
+            Self::List(_) => {
+                for key in list_access_keys(client).await? {
+                    print_line(describe_key(&key))?;
+                }
+            }
+            Self::Revoke { access_key, .. } => {
+                revoke_access_key(client, &access_key).await?;
+                print_line(format_args!("Revoked {access_key}."))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn describe_key(key: &AccessKey) -> Value {
+    let created = UNIX_EPOCH + Duration::from_secs(key.created_unix_seconds);
+    json!({
+        "access_key": key.id,
+        "description": key.description,
+        "created": humantime::format_rfc3339_seconds(created).to_string(),
+        "read": key.grants.read_buckets,
+        "write": key.grants.write_buckets,
+    })
+}

@@ -1,0 +1,163 @@
+//! `coravel dev`.
+
+use crate::server::run_until_interrupted;
+use crate::terminal::print_line;
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use coravel_devcluster::{ClusterOptions, ConfigOverride, DevCluster, Role};
+use coravel_service::TerminationSignals;
+use std::num::NonZeroU16;
+use std::path::PathBuf;
+use std::time::Duration;
+
+const EXIT_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Subcommand)]
+pub enum DevCommand {
+    /// Create or reopen a cluster on loopback, and start every process that is not running
+    Up(UpArguments),
+    /// Enrol and start an operator that has no slot, as a replacement
+    AddOperator {
+        #[command(flatten)]
+        cluster: ClusterDirectory,
+        #[arg(long)]
+        name: String,
+        /// [default: as many as each initial operator has]
+        #[arg(long, value_name = "N")]
+        nodes: Option<NonZeroU16>,
+    },
+    /// Add one node to an operator
+    AddNode {
+        #[command(flatten)]
+        cluster: ClusterDirectory,
+        #[arg(long, value_name = "NAME")]
+        operator: String,
+    },
+    /// End the cluster's processes and keep its data
+    Down(ClusterDirectory),
+}
+
+#[derive(Args)]
+pub struct ClusterDirectory {
+    /// Holds the cluster's keys, configuration, data and logs
+    #[arg(long)]
+    dir: PathBuf,
+}
+
+#[derive(Args)]
+pub struct UpArguments {
+    #[command(flatten)]
+    cluster: ClusterDirectory,
+    /// [default: 1]
+    #[arg(long, value_name = "N")]
+    nodes_per_operator: Option<NonZeroU16>,
+    /// [default: 1]
+    #[arg(long, value_name = "N")]
+    gateways: Option<NonZeroU16>,
+    /// The first gateway's S3 port; all other ports follow it [default: free ports]
+    #[arg(long, value_name = "PORT")]
+    base_port: Option<NonZeroU16>,
+    /// Serve S3 over HTTPS
+    #[arg(long)]
+    s3_tls: bool,
+    /// Add a hospital with its own keys and one gateway
+    #[arg(long)]
+    second_hospital: bool,
+    /// Override a dotted configuration key on every process that has it
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    overrides: Vec<ConfigOverride>,
+    /// Exit once the cluster accepts writes, and leave it running
+    #[arg(long)]
+    detach: bool,
+}
+
+/// Returns the defaults for a cluster that runs this executable.
+pub fn build_cluster_options() -> Result<ClusterOptions> {
+    let binary = std::env::current_exe().context("cannot find the path of this executable")?;
+    Ok(ClusterOptions::new(binary))
+}
+
+impl DevCommand {
+    pub async fn run(self) -> Result<()> {
+        let message = match self {
+            Self::Up(arguments) => return arguments.run().await,
+            Self::AddOperator {
+                cluster,
+                name,
+                nodes,
+            } => {
+                let mut cluster = DevCluster::open(&cluster.dir)?;
+                run_until_interrupted(async { Ok(cluster.add_operator(&name, nodes).await?) })
+                    .await?;
+                cluster.detach();
+                format!("Operator {name} is up and has no slot.")
+            }
+            Self::AddNode { cluster, operator } => {
+                let mut cluster = DevCluster::open(&cluster.dir)?;
+                let name =
+                    run_until_interrupted(async { Ok(cluster.add_node(&operator).await?) }).await?;
+                cluster.detach();
+                format!("Node {name} is up.")
+            }
+            Self::Down(cluster) => {
+                DevCluster::open(&cluster.dir)?.stop_cluster()?;
+                "The cluster is down.".to_owned()
+            }
+        };
+        Ok(print_line(message)?)
+    }
+}
+
+impl UpArguments {
+    async fn run(self) -> Result<()> {
+        let mut signals = TerminationSignals::install()?;
+        let options = ClusterOptions {
+            nodes_per_operator: self.nodes_per_operator,
+            gateway_count: self.gateways,
+            base_port: self.base_port,
+            s3_tls: self.s3_tls,
+            second_hospital: self.second_hospital,
+            overrides: self.overrides,
+            ..build_cluster_options()?
+        };
+        let starting = async { Ok(DevCluster::start(&self.cluster.dir, &options).await?) };
+        let mut cluster = run_until_interrupted(starting).await?;
+        let summary = format_cluster(&cluster);
+        if self.detach {
+            cluster.detach();
+            return Ok(print_line(summary)?);
+        }
+        print_line(format_args!("{summary}\nPress Ctrl-C to stop it."))?;
+        tokio::select! {
+            () = signals.wait_for_signal() => Ok(cluster.stop_cluster()?),
+            result = wait_for_cluster_exit(&cluster) => result,
+        }
+    }
+}
+
+/// Returns when no process is left, as after `dev down`.
+async fn wait_for_cluster_exit(cluster: &DevCluster) -> Result<()> {
+    let processes = cluster.get_description().processes.iter();
+    let names: Vec<_> = processes.map(|process| &process.name).collect();
+    while cluster.is_any_running(&names)? {
+        tokio::time::sleep(EXIT_CHECK_INTERVAL).await;
+    }
+    Ok(())
+}
+
+fn format_cluster(cluster: &DevCluster) -> String {
+    let description = cluster.get_description();
+    let gateways = description.list_processes(Role::Gateway);
+    let endpoints: Vec<_> = gateways
+        .filter_map(|it| it.s3_endpoint.as_deref())
+        .collect();
+    format!(
+        "The cluster accepts writes.\n  \
+         S3 endpoint: {}\n  \
+         Access key:  see \"s3\" in {}\n  \
+         Status:      coravel status --config {}",
+        endpoints.join(" "),
+        cluster.get_directory().join("cluster.json").display(),
+        description.admin_config.display(),
+    )
+}

@@ -1,0 +1,44 @@
+//! `coravel gateway`, and the argument of commands that act as one of a hospital's gateways.
+
+use crate::server::run_server;
+use anyhow::{Context, Result};
+use clap::Args;
+use coravel_client::Client;
+use coravel_deployment::{ConfigFile, Role};
+use coravel_gateway::GatewayConfig;
+use coravel_service::ServiceContext;
+use coravel_transport::Executors;
+use std::path::PathBuf;
+use std::time::Duration;
+
+const READY_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Args)]
+pub struct GatewayArguments {
+    /// The gateway's configuration
+    #[arg(long, value_name = "GATEWAY_CONFIG")]
+    pub config: PathBuf,
+}
+
+impl GatewayArguments {
+    pub async fn run(self) -> Result<()> {
+        run_server(&self.config, Role::Gateway, coravel_gateway::run_gateway).await
+    }
+
+    /// Loads the gateway's configuration and credentials into this process.
+    pub fn create_context(&self) -> Result<(ServiceContext, GatewayConfig)> {
+        let (service, config) = ConfigFile::read(&self.config)?.parse_process(Role::Gateway)?;
+        let context = service.create_context(Role::Gateway, Executors::from_current_runtime())?;
+        Ok((context, config))
+    }
+
+    /// Returns a client with the gateway's identity and keyring. Call `Client::shut_down` after use.
+    pub async fn start_client(&self) -> Result<Client> {
+        let (context, config) = self.create_context()?;
+        let client = coravel_gateway::start_client(&context, &config).await?;
+        (tokio::time::timeout(READY_TIMEOUT, client.wait_until_ready()).await).with_context(
+            || format!("no catalog with placed groups answered within {READY_TIMEOUT:?}"),
+        )?;
+        Ok(client)
+    }
+}

@@ -1,0 +1,15 @@
+//! One module per group of subcommands.
+
+pub mod access_key;
+pub mod admin;
+pub mod catalog;
+pub mod certificate;
+pub mod dev;
+pub mod enrolment;
+pub mod gateway;
+pub mod keyring;
+pub mod node;
+pub mod revoke;
+pub mod scrub;
+pub mod status;
+pub mod trust;

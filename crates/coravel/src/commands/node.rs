@@ -1,0 +1,56 @@
+//! `coravel node`.
+
+use super::admin::{AdminArguments, ProcessReference};
+use crate::{server::run_server, terminal::print_line};
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use coravel_deployment::Role;
+use coravel_protocol::command::AdminCommand;
+use std::path::PathBuf;
+
+#[derive(Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct NodeArguments {
+    /// Run the node that this file configures
+    #[arg(long, value_name = "FILE", required = true)]
+    config: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Option<NodeCommand>,
+}
+
+#[derive(Subcommand)]
+enum NodeCommand {
+    /// Move a node's placement groups to the other nodes of its operator
+    Drain(NodeSelection),
+    /// Let a drained or marked-out node own placement groups again
+    MarkIn(NodeSelection),
+}
+
+#[derive(Args)]
+struct NodeSelection {
+    /// OPERATOR.INDEX, with the operator's name or number
+    node: ProcessReference,
+    #[command(flatten)]
+    admin: AdminArguments,
+}
+
+impl NodeArguments {
+    pub async fn run(self) -> Result<()> {
+        let Some(command) = self.command else {
+            let path = self.config.context("--config is required")?;
+            return run_server(&path, Role::Node, coravel_node::run_node).await;
+        };
+        let (NodeCommand::Drain(selection) | NodeCommand::MarkIn(selection)) = &command;
+        let administrator = selection.admin.create_administrator()?;
+        let node = selection.node.resolve_node(&administrator).await?;
+        let (command, outcome) = match command {
+            NodeCommand::Drain(_) => (
+                AdminCommand::DrainNode { node },
+                "is draining; keep it running until `status --nodes` shows 0 unreleased groups",
+            ),
+            NodeCommand::MarkIn(_) => (AdminCommand::MarkNodeIn { node }, "is marked in"),
+        };
+        administrator.run_command(command).await?;
+        Ok(print_line(format_args!("Node {node} {outcome}."))?)
+    }
+}

@@ -1,0 +1,127 @@
+//! The `coravel` executable: the three server roles, administration, and local clusters.
+
+mod bench;
+mod commands;
+mod demo;
+mod server;
+mod terminal;
+
+use anyhow::Result;
+use clap::{CommandFactory, Parser, Subcommand};
+use commands::*;
+use std::io::{self, Write};
+use std::process::ExitCode;
+use tokio::runtime::Builder;
+
+/// An S3 object store that repairs a lost operator without revealing any file
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Store DICOM files on a temporary cluster, lose an operator and rebuild it
+    Demo(demo::DemoArguments),
+    /// Run a cluster on this machine
+    #[command(subcommand)]
+    Dev(dev::DevCommand),
+    /// Measure a temporary cluster
+    #[command(subcommand)]
+    Bench(bench::BenchCommand),
+    /// Run a storage node, or drain one
+    Node(node::NodeArguments),
+    /// Run or administer a catalog replica
+    Catalog(catalog::CatalogArguments),
+    /// Run an S3 gateway
+    Gateway(gateway::GatewayArguments),
+    /// Show operators, redundancy and repair progress
+    Status(status::StatusArguments),
+    /// Initialize a cluster as the Trust
+    #[command(subcommand)]
+    Trust(trust::TrustCommand),
+    /// Enrol or replace an operator
+    #[command(subcommand)]
+    Operator(enrolment::OperatorCommand),
+    /// Enrol a hospital
+    #[command(subcommand)]
+    Hospital(enrolment::HospitalCommand),
+    /// Request, issue, install and renew certificates
+    #[command(subcommand)]
+    Certificate(certificate::CertificateCommand),
+    /// Permanently refuse a node, gateway, operator or hospital
+    Revoke(revoke::RevokeArguments),
+    /// Manage a hospital's encryption keys
+    #[command(subcommand)]
+    Keyring(keyring::KeyringCommand),
+    /// Manage a hospital's S3 access keys
+    #[command(subcommand)]
+    AccessKey(access_key::AccessKeyCommand),
+    /// Verify every stored projection
+    #[command(subcommand)]
+    Scrub(scrub::ScrubCommand),
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    async fn run(self) -> Result<()> {
+        match self {
+            Self::Demo(arguments) => arguments.run().await,
+            Self::Dev(command) => command.run().await,
+            Self::Bench(command) => command.run().await,
+            Self::Node(arguments) => arguments.run().await,
+            Self::Catalog(arguments) => arguments.run().await,
+            Self::Gateway(arguments) => arguments.run().await,
+            Self::Status(arguments) => arguments.run().await,
+            Self::Trust(command) => command.run().await,
+            Self::Operator(command) => command.run().await,
+            Self::Hospital(command) => command.run().await,
+            Self::Certificate(command) => command.run(),
+            Self::Revoke(arguments) => arguments.run().await,
+            Self::Keyring(command) => command.run(),
+            Self::AccessKey(command) => command.run().await,
+            Self::Scrub(command) => command.run().await,
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Arguments::command(), "coravel", &mut script);
+                Ok(io::stdout().write_all(&script)?)
+            }
+        }
+    }
+
+    /// Servers create their own executors, and administration commands start faster without any.
+    fn needs_worker_threads(&self) -> bool {
+        matches!(self, Self::Demo(_) | Self::Bench(_))
+    }
+}
+
+fn run_command(command: Command) -> Result<()> {
+    coravel_service::raise_open_file_limit()?;
+    let mut builder = match command.needs_worker_threads() {
+        true => Builder::new_multi_thread(),
+        false => Builder::new_current_thread(),
+    };
+    let runtime = builder.enable_all().build()?;
+    let result = runtime.block_on(command.run());
+    runtime.shutdown_background();
+    result
+}
+
+fn main() -> ExitCode {
+    let Err(error) = run_command(Arguments::parse().command) else {
+        return ExitCode::SUCCESS;
+    };
+    let io_error = error.downcast_ref::<io::Error>();
+    if io_error.is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+        terminal::print_diagnostic(format_args!("error: {error:#}"));
+    }
+    ExitCode::FAILURE
+}
+
+#[test]
+fn arguments_are_consistent() {
+    Arguments::command().debug_assert();
+}

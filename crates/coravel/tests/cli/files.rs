@@ -1,0 +1,85 @@
+//! Commands that need no running cluster.
+
+use crate::support::Workspace;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+#[test]
+fn configuration_error_names_file_key_and_value() {
+    let workspace = Workspace::new();
+    let config = "credentials_dir = 'keys'\ncatalog_addresses = { 0 = '127.0.0.1:1' }\n\
+                  [node]\ndata_dir = 'data'\nlisten_address = 'nowhere'\n";
+    fs::write(workspace.get_path("node.toml"), config).unwrap();
+    let expected = "node.toml: node.listen_address = \"nowhere\": invalid socket address";
+    workspace.assert_failure("node --config node.toml", expected);
+    workspace.assert_failure("gateway --config node.toml", "expected a [gateway] section");
+    workspace.assert_failure("catalog --config absent.toml", "absent.toml: No such file");
+}
+
+#[test]
+fn unknown_override_creates_nothing() {
+    let workspace = Workspace::new();
+    let command = "dev up --dir cluster --detach --set node.repair.absent=1";
+    workspace.assert_failure(command, "node.repair.absent = 1: unknown field");
+    assert!(!workspace.get_path("cluster").exists());
+}
+
+#[test]
+fn keyring_commands_never_lose_a_key() {
+    let workspace = Workspace::new();
+    workspace.run_command("keyring create --file keyring");
+    workspace.assert_failure("keyring create --file keyring", "already exists");
+    workspace.run_command("keyring backup --file keyring --output old");
+    workspace.run_command("keyring add-key --file keyring");
+    workspace.assert_failure(
+        "keyring restore --file keyring --from old",
+        "not overwritten",
+    );
+    workspace.run_command("keyring backup --file keyring --output new");
+    workspace.run_command("keyring restore --file restored --from new");
+
+    let read_file = |name| fs::read(workspace.get_path(name)).unwrap();
+    assert_eq!(read_file("restored"), read_file("keyring"));
+    assert!(
+        workspace
+            .run_command("keyring list --file restored")
+            .contains("key 2,")
+    );
+    let permissions = fs::metadata(workspace.get_path("new"))
+        .unwrap()
+        .permissions();
+    assert_eq!(permissions.mode() & 0o777, 0o600);
+}
+
+#[test]
+fn authorities_issue_only_their_own_leaves() {
+    let workspace = Workspace::new();
+    workspace.run_command("trust init --dir trust --catalog 127.0.0.1:1");
+    workspace.assert_failure(
+        "trust init --dir trust --catalog 127.0.0.1:1",
+        "already holds",
+    );
+    workspace.run_command("certificate request --dir north --output north.csr");
+    workspace.run_command(
+        "hospital enrol north --request north.csr --output north.pem --config trust/admin.toml",
+    );
+    workspace.run_command("certificate install north.pem --dir north");
+
+    let issued = workspace.run_command("certificate issue gateway 4 --authority north --dir keys");
+    assert!(issued.starts_with("gateway 0.4 of cluster"), "{issued}");
+    workspace.assert_failure(
+        "certificate issue node 4 --authority north --dir other",
+        "is hospital 0",
+    );
+    let command = "certificate issue gateway 5 --authority north --dir keys";
+    workspace.assert_failure(command, "expected a certificate for gateway 0.4");
+}
+
+#[test]
+fn completions_list_subcommands() {
+    assert!(
+        Workspace::new()
+            .run_command("completions bash")
+            .contains("add-operator")
+    );
+}

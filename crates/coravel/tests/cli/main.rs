@@ -1,0 +1,7 @@
+//! Tests of the `coravel` executable, driven through its command line.
+
+mod deployment;
+mod dev_cluster;
+mod files;
+mod scenarios;
+mod support;
