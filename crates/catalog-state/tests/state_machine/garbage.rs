@@ -1,0 +1,153 @@
+//! Verdicts, the group index and restores (I13).
+
+use crate::fixture::*;
+use crate::harness::*;
+use coravel_catalog_state::InternalCommand;
+use coravel_protocol::command::*;
+use coravel_protocol::query::*;
+use coravel_types::*;
+
+#[test]
+fn superseded_segment_is_retained_then_dead_for_good() {
+    let mut harness = Harness::new();
+    let segment = get_first_segment(&harness.put_object("a"));
+    assert!(matches!(harness.get_verdict(segment), Verdict::Live(_)));
+    harness
+        .mutate_now(build_delete("a", Precondition::None))
+        .unwrap();
+    harness.rotate_lease();
+    harness.end_grace_periods(harness.unix_ms - 1);
+    harness.trim_tables();
+    assert_eq!(
+        (harness.get_verdict(segment), harness.list_index(1)),
+        (Verdict::Retained, vec![])
+    );
+    harness.end_grace_periods(harness.unix_ms);
+    assert_eq!(harness.get_verdict(segment), Verdict::Dead);
+    assert_eq!(harness.list_index(1), [IndexEntry::Dead(segment)]);
+    harness.rotate_lease();
+    harness.trim_tables();
+    assert_eq!(
+        (harness.get_verdict(segment), harness.list_index(1)),
+        (Verdict::Dead, vec![])
+    );
+}
+
+#[test]
+fn uncommitted_segment_is_dead_only_after_its_lease_closes() {
+    let mut harness = Harness::new();
+    let object = harness.build_object(&[0]);
+    let segment = get_first_segment(&object);
+    let expire_lease = |harness: &Harness, renewed_at| {
+        let command = InternalCommand::ExpireLeases(vec![(segment.lease, renewed_at)]);
+        harness.apply_internal(command).unwrap();
+    };
+    let opened_at = harness.machine.get_position().index;
+    harness
+        .apply_client(CALLER, harness.writer.build_renewal())
+        .unwrap();
+    expire_lease(&harness, opened_at);
+    assert_eq!(harness.get_verdict(segment), Verdict::Retained);
+    expire_lease(&harness, harness.machine.get_position().index);
+    assert_eq!(harness.get_verdict(segment), Verdict::Dead);
+    let put = build_put("a", &object, Precondition::None);
+    assert_eq!(harness.mutate_now(put), Err(Refusal::LeaseClosed));
+    let lease = LeaseId([9; 16]);
+    assert_eq!(
+        harness.get_verdict(SegmentId { lease, ..segment }),
+        Verdict::Unknown
+    );
+}
+
+#[test]
+fn restore_keeps_the_segments_of_the_lost_history() {
+    let mut harness = Harness::new();
+    let saved = harness.put_object("saved");
+    let backup = harness.export_snapshot();
+    let mut lost_objects = vec![harness.put_object("under a saved lease")];
+    harness.rotate_lease();
+    lost_objects.push(harness.put_object("under a lost lease"));
+    let old_position = harness.machine.get_position();
+    harness.restore_backup(&backup, 7);
+
+    let outcome = harness.apply_client(CALLER, harness.writer.build_renewal());
+    assert_eq!(outcome, Err(Refusal::WrongIncarnation));
+    harness.rotate_lease();
+    let outcome = harness.mutate_from(old_position, build_delete("saved", Precondition::None));
+    assert_eq!(outcome, Err(Refusal::WrongIncarnation));
+    for object in &lost_objects {
+        assert_eq!(
+            harness.get_verdict(get_first_segment(object)),
+            Verdict::Unknown
+        );
+    }
+    assert_eq!(harness.lookup_object("saved"), Ok(saved.manifest));
+    let map = harness.machine.get_map();
+    assert_eq!(map.version.incarnation, CatalogIncarnation(7));
+    assert!(
+        map.groups
+            .iter()
+            .flatten()
+            .all(|item| item.epoch == map.version.index)
+    );
+    let query = ListGroupChanges {
+        incarnation: old_position.incarnation,
+        cursors: vec![(GroupId(0), IndexCursor::default())],
+        max_count: 10,
+    };
+    let changes = harness
+        .run_query(Identity::Node(build_node_id(0, 0)), query)
+        .unwrap();
+    assert_eq!(changes.pages, []);
+}
+
+#[test]
+fn cursor_resumes_inside_a_command_and_covers_only_listed_entries() {
+    let mut harness = Harness::new();
+    let object = harness.build_object(&[0, 0, 0]);
+    harness
+        .mutate_now(build_put("a", &object, Precondition::None))
+        .unwrap();
+    let committed_at = harness.machine.get_position().index;
+    let read_page = |cursor| {
+        harness
+            .list_changes(vec![(GroupId(0), cursor)], 2)
+            .pages
+            .pop()
+    };
+    let first = read_page(IndexCursor::default()).unwrap();
+    assert_eq!(
+        (first.entries.len(), first.is_truncated, first.live_count),
+        (2, true, 3)
+    );
+    assert!(first.next_cursor.complete_through < committed_at);
+    let second = read_page(first.next_cursor).unwrap();
+    assert_eq!((second.entries.len(), second.is_truncated), (1, false));
+    assert_eq!(second.next_cursor.complete_through, committed_at);
+    assert_eq!(read_page(second.next_cursor), None);
+}
+
+#[test]
+fn cleanup_returns_the_state_to_its_earlier_size() {
+    let mut harness = Harness::new();
+    let initial_size = harness.export_snapshot().len();
+    for key in (0..300).map(|number| number.to_string()) {
+        harness.put_object(&key);
+        harness.put_object(&key);
+        harness
+            .mutate_now(build_delete(&key, Precondition::None))
+            .unwrap();
+    }
+    harness.end_grace_periods(u64::MAX);
+    assert!(
+        harness.list_index(100).len() < 600,
+        "one command's work is bounded"
+    );
+    harness.end_grace_periods(u64::MAX);
+    assert_eq!(harness.list_index(100).len(), 600);
+    harness.rotate_lease();
+    harness.trim_tables();
+    harness.trim_tables();
+    // One closed lease and one group summary remain.
+    assert!(harness.export_snapshot().len() < initial_size + 200);
+}

@@ -1,0 +1,13 @@
+//! Tests of the state machine and the monitor through their public interface.
+
+mod access;
+mod fixture;
+mod garbage;
+mod harness;
+mod model;
+mod monitor;
+mod objects;
+mod placement;
+mod simulation;
+mod snapshots;
+mod uploads;

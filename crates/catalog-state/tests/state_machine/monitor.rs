@@ -1,0 +1,358 @@
+//! Status, hints and due commands, in virtual time.
+
+use crate::fixture::*;
+use crate::harness::*;
+use coravel_catalog_state::{InternalCommand, Monitor, MonitorConfig, ReportStreamId};
+use coravel_protocol::command::*;
+use coravel_protocol::query::Verdict;
+use coravel_protocol::status::*;
+use coravel_types::*;
+use std::time::{Duration, Instant};
+
+struct Leader {
+    harness: Harness,
+    monitor: Monitor,
+    now: Instant,
+    /// The only segment of object "a", in group 0.
+    segment: SegmentId,
+}
+
+impl Leader {
+    fn new() -> Self {
+        let (mut harness, now) = (Harness::new(), Instant::now());
+        let segment = get_first_segment(&harness.put_object("a"));
+        let monitor = Monitor::new(MonitorConfig::default(), now);
+        Self {
+            harness,
+            monitor,
+            now,
+            segment,
+        }
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        self.now += duration;
+        self.harness.catalog.unix_ms += duration.as_millis() as u64;
+    }
+
+    /// Sends the report of a complete node, after `edit`.
+    fn send_report(&mut self, node: NodeId, edit: impl FnOnce(&mut NodeReport)) -> ReportStreamId {
+        let machine = &self.harness.machine;
+        let mut report = build_report(&machine.get_map(), node, machine.get_position().index);
+        edit(&mut report);
+        let stream = self.monitor.handle_stream_opened(node, self.now);
+        self.monitor
+            .handle_report(machine, node, stream, report, self.now);
+        stream
+    }
+
+    fn send_reports_except(&mut self, silent_nodes: &[NodeId]) {
+        for &node in self.harness.machine.get_map().nodes.keys() {
+            if !silent_nodes.contains(&node) {
+                self.send_report(node, |_| {});
+            }
+        }
+    }
+
+    fn send_finding(&mut self, node: NodeId, finding: Finding) {
+        let report = FaultReport {
+            node,
+            segment: self.segment,
+            finding,
+        };
+        let outcome = self
+            .monitor
+            .handle_fault_report(&self.harness.machine, GATEWAY, report);
+        outcome.unwrap().unwrap();
+    }
+
+    fn get_status(&mut self) -> ClusterStatus {
+        compute_status(&mut self.monitor, &self.harness.machine, self.now)
+    }
+
+    fn get_hints(&mut self) -> ClusterHints {
+        self.monitor.compute_hints(&self.harness.machine, self.now)
+    }
+
+    fn poll_commands(&mut self) -> Vec<InternalCommand> {
+        let harness = &self.harness;
+        self.monitor
+            .poll_commands(&harness.machine, self.now, harness.unix_ms)
+            .unwrap()
+    }
+
+    fn apply_due_commands(&mut self) {
+        for command in self.poll_commands() {
+            self.harness.apply_internal(command).unwrap();
+        }
+    }
+
+    fn get_node_state(&self, node: NodeId) -> NodeState {
+        self.harness.machine.get_map().nodes[&node].state
+    }
+
+    fn count_previous_owners(&self) -> usize {
+        let map = self.harness.machine.get_map();
+        map.get_previous_owners(GroupId(0), Slot::ALL[0]).len()
+    }
+}
+
+fn clear_watermarks(report: &mut NodeReport) {
+    for progress in &mut report.groups {
+        progress.complete_through = CommitIndex(0);
+    }
+}
+
+/// Each makes a report no evidence of completeness.
+const INVALIDATING_EDITS: [fn(&mut NodeReport); 6] = [
+    |report| report.groups.clear(),
+    |report| report.groups[0].epoch.0 -= 1,
+    |report| report.disk_incarnation.0 += 1,
+    |report| report.map_version.incarnation.0 += 1,
+    |report| report.disk_health = DiskHealth::Failed,
+    clear_watermarks,
+];
+
+#[test]
+fn redundancy_needs_a_current_report_from_every_owner() {
+    let mut leader = Leader::new();
+    let status = leader.get_status();
+    assert_eq!((status.writable, status.full_redundancy), (false, false));
+    assert_eq!(status.repair.pending_count, 6);
+    let owner = leader.harness.get_owner(0, 0);
+    for edit in INVALIDATING_EDITS {
+        leader.send_reports_except(&[]);
+        assert!(leader.get_status().full_redundancy);
+        leader.send_report(owner, edit);
+        let status = leader.get_status();
+        assert_eq!((status.writable, status.full_redundancy), (true, false));
+    }
+    leader.send_report(owner, |report| {
+        report.groups[0].complete_through.0 = u64::MAX
+    });
+    leader.harness.put_object("b");
+    leader.send_reports_except(&[owner]);
+    assert!(!leader.get_status().full_redundancy);
+}
+
+#[test]
+fn node_is_down_when_its_current_stream_ends_or_its_report_is_overdue() {
+    let mut leader = Leader::new();
+    assert_eq!(leader.get_hints(), ClusterHints::default());
+    let [first, second] = [0, 1].map(|slot| leader.harness.get_owner(0, slot));
+    leader.send_reports_except(&[]);
+    let [old, current] = [(); 2].map(|()| leader.send_report(first, |_| {}));
+    leader.monitor.handle_stream_closed(first, old, leader.now);
+    assert!(leader.get_status().full_redundancy);
+    leader
+        .monitor
+        .handle_stream_closed(first, current, leader.now);
+    leader.send_report(second, |report| report.disk_health = DiskHealth::Full);
+    let hints = leader.get_hints();
+    assert_eq!(
+        (hints.down_nodes, hints.unwritable_nodes),
+        ([first].into(), [second].into())
+    );
+    assert_eq!(
+        hints.slot_watermarks,
+        [leader.harness.machine.get_position().index; SLOT_COUNT]
+    );
+    assert!(!leader.get_status().full_redundancy);
+
+    leader.advance_time(MonitorConfig::default().report_timeout);
+    let silent_nodes: Vec<_> = (0..6)
+        .map(|index| build_node_id(index / 3, index % 3))
+        .collect();
+    leader.send_reports_except(&silent_nodes);
+    assert_eq!(Vec::from_iter(leader.get_hints().down_nodes), silent_nodes);
+    let status = leader.get_status();
+    assert!(!status.writable && !status.operators[1].reachable && status.operators[2].reachable);
+}
+
+#[test]
+fn rebuild_and_release_wait_for_the_new_owner() {
+    let mut leader = Leader::new();
+    leader.harness.add_operator(6, None, 1);
+    leader.harness.replace_operator(0, 6, 0).unwrap();
+    let owner = build_node_id(6, 0);
+    for edit in INVALIDATING_EDITS {
+        leader.send_report(owner, edit);
+        leader.apply_due_commands();
+        let operators = leader.get_status().operators;
+        assert!(operators[0].replaced && operators[6].rebuilding && !operators[1].rebuilding);
+        assert_eq!(leader.count_previous_owners(), 1);
+    }
+    leader.send_report(owner, |_| {});
+    leader.harness.put_object("committed after the replacement");
+    assert!(!leader.get_status().operators[6].rebuilding);
+    leader.apply_due_commands();
+    assert_eq!(leader.count_previous_owners(), 0);
+    leader.monitor = Monitor::new(MonitorConfig::default(), leader.now);
+    assert!(!leader.get_status().operators[6].rebuilding);
+}
+
+#[test]
+fn delayed_release_is_ignored_after_a_new_epoch_or_disk() {
+    let changes: [fn(&Harness); 2] = [
+        |harness| {
+            harness.replace_operator(6, 0, 0).unwrap();
+            harness.replace_operator(0, 6, 0).unwrap();
+        },
+        |harness| {
+            let (node, disk_incarnation) = (build_node_id(6, 0), DiskIncarnation(2));
+            harness.register_node(
+                node,
+                NodeRegistration {
+                    disk_incarnation,
+                    ..build_registration(node)
+                },
+            );
+        },
+    ];
+    for change in changes {
+        let mut leader = Leader::new();
+        leader.harness.add_operator(6, None, 1);
+        leader.harness.replace_operator(0, 6, 0).unwrap();
+        leader.send_reports_except(&[]);
+        let release = leader.poll_commands().remove(0);
+        assert!(matches!(release, InternalCommand::ReleasePreviousOwners(_)));
+        change(&leader.harness);
+        leader.harness.apply_internal(release).unwrap();
+        assert!(leader.count_previous_owners() > 0);
+    }
+}
+
+#[test]
+fn audit_finding_counts_until_it_is_verified_or_obsolete() {
+    let mut leader = Leader::new();
+    let owner = leader.harness.get_owner(0, 0);
+    leader.send_report(owner, clear_watermarks);
+    leader.send_finding(owner, Finding::Absent);
+    leader.send_reports_except(&[]);
+    assert!(leader.get_status().full_redundancy);
+    leader.send_finding(owner, Finding::Absent);
+    leader.send_reports_except(&[]);
+    let status = leader.get_status();
+    assert_eq!(
+        (
+            status.full_redundancy,
+            status.operators[0].audit_failure_count
+        ),
+        (false, 1)
+    );
+    leader.send_finding(owner, Finding::Verified);
+    assert!(leader.get_status().full_redundancy);
+    leader.send_finding(owner, Finding::DigestMismatch);
+    leader.apply_due_commands();
+    assert!(!leader.get_status().full_redundancy);
+    leader
+        .harness
+        .mutate_now(build_delete("a", Precondition::None))
+        .unwrap();
+    leader.apply_due_commands();
+    assert!(leader.get_status().full_redundancy);
+}
+
+#[test]
+fn status_names_objects_and_uploads_with_unrecoverable_segments() {
+    let mut leader = Leader::new();
+    let (upload, part) = (UploadId([1; 16]), (1, leader.harness.build_object(&[0])));
+    leader
+        .harness
+        .mutate_now(build_create_upload("b", upload))
+        .unwrap();
+    leader
+        .harness
+        .mutate_now(build_put_part("b", upload, &part))
+        .unwrap();
+    let segments = vec![leader.segment, get_first_segment(&part.1)];
+    leader.send_report(build_node_id(0, 0), |report| {
+        report.unrecoverable_segments = segments
+    });
+    let expected = ["a", "b"].map(|key| AffectedObject {
+        hospital: GATEWAY.hospital,
+        bucket: BUCKET.into(),
+        key: key.into(),
+    });
+    assert_eq!(leader.get_status().unrecoverable_objects, expected);
+    let tail = leader.harness.build_object(&[0]);
+    leader
+        .harness
+        .mutate_now(build_complete("b", upload, &[part], &tail))
+        .unwrap();
+    leader.harness.put_object("a");
+    assert_eq!(leader.get_status().unrecoverable_objects, expected[1..]);
+}
+
+#[test]
+fn single_down_node_is_marked_out_and_in_but_an_outage_moves_nothing() {
+    let (mut leader, config) = (Leader::new(), MonitorConfig::default());
+    let silent_nodes = [
+        build_node_id(0, 0),
+        build_node_id(1, 0),
+        build_node_id(1, 1),
+    ];
+    for (duration, expected) in [
+        (config.report_timeout, NodeState::In),
+        (config.mark_out_timeout, NodeState::Out),
+    ] {
+        leader.advance_time(duration);
+        leader.send_reports_except(&silent_nodes);
+        leader.apply_due_commands();
+        let states = silent_nodes.map(|node| leader.get_node_state(node));
+        assert_eq!(states, [expected, NodeState::In, NodeState::In]);
+    }
+    let (node, machine) = (silent_nodes[0], leader.harness.machine.clone());
+    let stream = leader.monitor.handle_stream_opened(node, leader.now);
+    for _ in 0..=config.mark_in_delay.as_secs() {
+        assert_eq!(leader.get_node_state(node), NodeState::Out);
+        leader.advance_time(Duration::from_secs(1));
+        let report = build_empty_report(&machine.get_map(), node);
+        leader
+            .monitor
+            .handle_report(&machine, node, stream, report, leader.now);
+        leader.apply_due_commands();
+    }
+    assert_eq!(leader.get_node_state(node), NodeState::In);
+}
+
+#[test]
+fn failed_disk_is_marked_out_at_once_if_its_data_fits() {
+    let mut leader = Leader::new();
+    let node = leader.harness.get_owner(0, 0);
+    for (free_bytes, expected) in [(100, NodeState::In), (1 << 20, NodeState::Out)] {
+        for index in 0..3 {
+            leader.send_report(build_node_id(0, index), |report| {
+                report.free_bytes = free_bytes
+            });
+        }
+        leader.send_report(node, |report| report.disk_health = DiskHealth::Failed);
+        leader.apply_due_commands();
+        assert_eq!(leader.get_node_state(node), expected);
+    }
+}
+
+#[test]
+fn leases_expire_and_cleanup_ends() {
+    let (mut leader, config) = (Leader::new(), MonitorConfig::default());
+    let uncommitted = get_first_segment(&leader.harness.build_object(&[0]));
+    leader.harness.put_object("a");
+    for _ in 0..3 {
+        (leader
+            .harness
+            .apply_client(CALLER, leader.harness.writer.build_renewal()))
+        .unwrap();
+        leader.apply_due_commands();
+        leader.advance_time(config.lease_timeout);
+        assert_eq!(leader.harness.get_verdict(uncommitted), Verdict::Retained);
+    }
+    leader.apply_due_commands();
+    let verdicts = [uncommitted, leader.segment].map(|id| leader.harness.get_verdict(id));
+    assert_eq!(verdicts, [Verdict::Dead, Verdict::Retained]);
+    for (duration, entry_count) in [(config.grace_period, 2), (config.tombstone_retention, 1)] {
+        leader.advance_time(duration);
+        leader.apply_due_commands();
+        assert_eq!(leader.harness.list_index(10).len(), entry_count);
+    }
+    assert_eq!(leader.poll_commands(), []);
+}

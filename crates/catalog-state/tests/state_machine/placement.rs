@@ -1,0 +1,215 @@
+//! Balance, host separation, movement and operator replacement.
+
+use crate::fixture::*;
+use crate::harness::*;
+use coravel_catalog_state::InternalCommand;
+use coravel_protocol::command::AdminCommand;
+use coravel_types::*;
+use std::collections::{BTreeMap, BTreeSet};
+
+fn count_groups(map: &ClusterMap, slot: usize) -> BTreeMap<NodeId, usize> {
+    let mut counts = BTreeMap::new();
+    for group in &map.groups {
+        *counts.entry(group[slot].owner).or_default() += 1;
+    }
+    counts
+}
+
+#[track_caller]
+fn assert_balanced(map: &ClusterMap, slot: usize, node_count: usize) {
+    let counts = count_groups(map, slot);
+    assert_eq!(counts.len(), node_count);
+    let spread = counts.values().max().unwrap() - counts.values().min().unwrap();
+    assert!(spread <= 1, "counts={counts:?}");
+}
+
+/// Returns the old and new owner of every changed assignment.
+fn list_moves(older: &ClusterMap, newer: &ClusterMap) -> Vec<(NodeId, NodeId)> {
+    let pairs = older
+        .groups
+        .iter()
+        .flatten()
+        .zip(newer.groups.iter().flatten());
+    (pairs.filter(|(old, new)| old != new))
+        .map(|(old, new)| (old.owner, new.owner))
+        .collect()
+}
+
+/// Returns a catalog in which every operator has one node on each of `host_count` hosts.
+fn build_shared_hosts(directory: &tempfile::TempDir, host_count: u32) -> Catalog {
+    let catalog = Catalog::open(&directory.path().join("catalog"), CACHE_SIZE_BYTES);
+    for operator in 0..6 {
+        catalog.add_operator(operator, Some(operator as usize), 0);
+        for node in (0..host_count).map(|index| build_node_id(operator, index)) {
+            let host = node.index.to_string();
+            catalog.register_node(
+                node,
+                NodeRegistration {
+                    host,
+                    ..build_registration(node)
+                },
+            );
+        }
+    }
+    catalog
+}
+
+#[test]
+fn full_size_table_is_balanced_and_spreads_a_rebuild() {
+    let map = Harness::with_size(166, 16_384).machine.get_map();
+    for slot in 0..SLOT_COUNT {
+        assert_balanced(&map, slot, 166);
+    }
+    for node in (0..166).map(|index| build_node_id(0, index)) {
+        let groups = map.groups.iter().filter(|group| group[0].owner == node);
+        let helpers: BTreeSet<_> = groups.flatten().map(|item| item.owner).collect();
+        // 98 independent draws from 166 nodes give 74 different ones per slot on average.
+        assert!(helpers.len() > 5 * 65, "helper_count={}", helpers.len());
+    }
+}
+
+#[test]
+fn groups_are_proportional_to_capacity() {
+    let harness = Harness::with_size(3, 600);
+    let node = build_node_id(0, 0);
+    let capacity_bytes = 4 * CAPACITY_BYTES;
+    harness.register_node(
+        node,
+        NodeRegistration {
+            capacity_bytes,
+            ..build_registration(node)
+        },
+    );
+    let counts = count_groups(&harness.machine.get_map(), 0);
+    assert_eq!(Vec::from_iter(counts.into_values()), [400, 100, 100]);
+}
+
+#[test]
+fn each_group_is_on_six_hosts_unless_waived() {
+    for host_count in [6, 7, 12] {
+        let directory = tempfile::tempdir().unwrap();
+        let catalog = build_shared_hosts(&directory, host_count);
+        catalog.place_groups(840).unwrap();
+        let outcome = catalog.apply_admin(AdminCommand::DrainNode {
+            node: build_node_id(3, 0),
+        });
+        assert_eq!(outcome.is_ok(), host_count > 6);
+        let map = catalog.machine.get_map();
+        assert_balanced(&map, 5, host_count as usize);
+        for group in &map.groups {
+            assert_eq!(
+                BTreeSet::from(group.map(|item| item.owner.index)).len(),
+                SLOT_COUNT
+            );
+        }
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let catalog = build_shared_hosts(&directory, 5);
+    assert_invalid(catalog.place_groups(8), "six hosts");
+    let command = AdminCommand::PlaceGroups {
+        group_count: 8,
+        allow_shared_hosts: true,
+    };
+    catalog.apply_admin(command).unwrap();
+    assert_invalid(catalog.place_groups(9), "fixed at 8");
+}
+
+#[test]
+fn adding_and_removing_a_node_moves_only_its_groups() {
+    let harness = Harness::with_size(10, 1000);
+    let (initial, added) = (harness.machine.get_map(), build_node_id(2, 10));
+    harness.register_node(added, build_registration(added));
+    let grown = harness.machine.get_map();
+    assert_balanced(&grown, 2, 11);
+    assert!(
+        list_moves(&initial, &grown)
+            .iter()
+            .all(|&(_, new)| new == added)
+    );
+    harness.register_node(added, build_registration(added));
+    assert_eq!(harness.machine.get_map(), grown);
+
+    let node = build_node_id(2, 0);
+    harness
+        .apply_admin(AdminCommand::DrainNode { node })
+        .unwrap();
+    let drained = harness.machine.get_map();
+    assert_balanced(&drained, 2, 10);
+    assert!(
+        list_moves(&grown, &drained)
+            .iter()
+            .all(|&(old, _)| old == node)
+    );
+
+    let (node, unavailable) = (build_node_id(2, 1), build_node_id(2, 2));
+    let unavailable_nodes = BTreeSet::from([node, unavailable]);
+    (harness.apply_internal(InternalCommand::MarkNodeOut {
+        node,
+        unavailable_nodes,
+    }))
+    .unwrap();
+    let moves = list_moves(&drained, &harness.machine.get_map());
+    assert_eq!(moves.len(), 100);
+    assert!(
+        moves
+            .iter()
+            .all(|&(old, new)| old == node && new != unavailable)
+    );
+}
+
+#[test]
+fn last_node_of_a_slot_cannot_be_drained() {
+    let harness = Harness::with_size(1, 1);
+    let (map, node) = (harness.machine.get_map(), build_node_id(0, 0));
+    assert_invalid(
+        harness.apply_admin(AdminCommand::DrainNode { node }),
+        "0 eligible nodes",
+    );
+    assert_eq!(harness.machine.get_map(), map);
+}
+
+#[test]
+fn repeated_replacement_keeps_every_source_until_it_is_revoked() {
+    let harness = Harness::new();
+    let mut expected_sources = vec![harness.get_owner(0, 0)];
+    for (old, new) in [(0, 6), (6, 7), (7, 8)] {
+        harness.add_operator(new, None, 2);
+        harness.replace_operator(old, new, 0).unwrap();
+        let map = harness.machine.get_map();
+        harness.replace_operator(old, new, 0).unwrap();
+        assert_eq!(harness.machine.get_map(), map);
+        assert_balanced(&map, 0, 2);
+        expected_sources.insert(0, harness.get_owner(0, 0));
+    }
+    let list_sources = || {
+        Vec::from_iter(
+            harness
+                .machine
+                .get_map()
+                .list_sources(GroupId(0), Slot::ALL[0]),
+        )
+    };
+    assert_eq!(list_sources(), expected_sources);
+    (harness.apply_admin(AdminCommand::Revoke(Revocation::Operator(OperatorId(6))))).unwrap();
+    expected_sources.remove(2);
+    assert_eq!(list_sources(), expected_sources);
+}
+
+#[test]
+fn operator_never_gets_a_second_slot() {
+    let harness = Harness::new();
+    harness.add_operator(6, None, 0);
+    assert_invalid(harness.replace_operator(0, 6, 0), "0 eligible nodes");
+    harness.add_operator(6, None, 1);
+    assert_invalid(harness.replace_operator(0, 6, 1), "does not hold slot 1");
+    harness.replace_operator(0, 6, 0).unwrap();
+    for operator in [0, 2, 6] {
+        assert_invalid(harness.replace_operator(1, operator, 1), "is bound to slot");
+    }
+    let command = AdminCommand::EnrolOperator {
+        operator: OperatorId(7),
+        name: "op7".into(),
+        grant: Some(build_grant(7, 1)),
+    };
+    assert_invalid(harness.apply_admin(command), "not vacant");
+}

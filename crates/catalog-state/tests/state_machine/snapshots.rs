@@ -1,0 +1,159 @@
+//! Persistence, snapshots and determinism.
+
+use crate::fixture::*;
+use crate::harness::*;
+use coravel_catalog_state::{Durability, LogCommand, StateError, StateMachine};
+use coravel_protocol::command::*;
+
+#[test]
+fn crash_keeps_the_last_durable_batch_with_its_raft_metadata() {
+    let mut harness = Harness::new();
+    harness.put_object("durable");
+    (harness
+        .machine
+        .apply_batch(&[], b"flushed", Durability::Immediate))
+    .unwrap();
+    let position = harness.machine.get_position();
+    harness.put_object("deferred");
+    std::fs::copy(harness.get_path("catalog"), harness.get_path("crashed")).unwrap();
+    harness.catalog.machine =
+        StateMachine::open(&harness.get_path("crashed"), CACHE_SIZE_BYTES).unwrap();
+    assert_eq!(
+        harness.machine.get_raft_metadata().unwrap().unwrap(),
+        b"flushed"
+    );
+    assert_eq!(harness.machine.get_position(), position);
+    assert!(harness.lookup_object("durable").is_ok());
+    assert_eq!(harness.lookup_object("deferred"), Err(Refusal::NoSuchKey));
+}
+
+#[test]
+fn map_survives_reopening_after_many_changes() {
+    let mut harness = Harness::new();
+    for node in (3..150).map(|index| build_node_id(index % 6, index)) {
+        harness.register_node(node, build_registration(node));
+    }
+    let map = harness.machine.get_map();
+    harness.reopen_database();
+    assert_eq!(harness.machine.get_map(), map);
+}
+
+#[test]
+fn snapshot_is_isolated_and_its_import_is_durable() {
+    let mut source = Harness::new();
+    let object = source.put_object("a");
+    let (snapshot, map) = (
+        source.machine.open_snapshot().unwrap(),
+        source.machine.get_map(),
+    );
+    source.put_object("a");
+    let mut bytes = Vec::new();
+    snapshot.export(&mut bytes).unwrap();
+
+    let mut target = Harness::with_size(1, 1);
+    target.put_object("replaced");
+    target.machine.import_snapshot(bytes.as_slice()).unwrap();
+    target.reopen_database();
+    assert_eq!(target.machine.get_position(), snapshot.get_position());
+    assert_eq!(target.machine.get_map(), map);
+    assert_eq!(target.lookup_object("a"), Ok(object.manifest));
+    assert_eq!(target.lookup_object("replaced"), Err(Refusal::NoSuchKey));
+    assert_eq!(target.export_snapshot(), bytes);
+}
+
+#[test]
+fn damaged_snapshot_changes_nothing() {
+    let mut harness = Harness::with_size(1, 1);
+    let snapshot = harness.export_snapshot();
+    harness.put_object("a");
+    let expected = harness.export_snapshot();
+    for offset in (0..snapshot.len()).step_by(41).chain([snapshot.len() - 1]) {
+        let mut flipped = snapshot.clone();
+        flipped[offset] ^= 1;
+        for damaged in [&flipped[..], &snapshot[..offset]] {
+            let result = harness.machine.import_snapshot(damaged);
+            assert!(
+                matches!(result, Err(StateError::InvalidSnapshot { .. })),
+                "offset={offset}"
+            );
+        }
+    }
+    assert!(!harness.get_path("catalog.import").exists());
+    harness.reopen_database();
+    assert_eq!(harness.export_snapshot(), expected);
+}
+
+#[test]
+fn other_format_versions_are_refused() {
+    let harness = Harness::with_size(1, 1);
+    let mut snapshot = harness.export_snapshot();
+    snapshot[16] = 2;
+    let result = harness.machine.import_snapshot(snapshot.as_slice());
+    assert!(matches!(result, Err(StateError::FormatVersion(2))));
+
+    let path = harness.get_path("newer");
+    let database = redb::Database::create(&path).unwrap();
+    let transaction = database.begin_write().unwrap();
+    let table = redb::TableDefinition::<&[u8], &[u8]>::new("META");
+    transaction
+        .open_table(table)
+        .unwrap()
+        .insert(&[0][..], &[2][..])
+        .unwrap();
+    transaction.commit().unwrap();
+    drop(database);
+    let result = StateMachine::open(&path, CACHE_SIZE_BYTES);
+    assert!(matches!(result, Err(StateError::FormatVersion(2))));
+}
+
+#[test]
+fn corrupt_file_fails_to_open() {
+    let mut harness = Harness::with_size(1, 1);
+    let root = harness.put_object("a").manifest.segments[0]
+        .descriptor
+        .digest_root;
+    harness.reopen_database();
+    let mut bytes = std::fs::read(harness.get_path("catalog")).unwrap();
+    for offset in 0..bytes.len() {
+        if bytes[offset..].starts_with(&root.0) {
+            bytes[offset] ^= 1;
+        }
+    }
+    std::fs::write(harness.get_path("corrupt"), bytes).unwrap();
+    assert!(StateMachine::open(&harness.get_path("corrupt"), CACHE_SIZE_BYTES).is_err());
+}
+
+#[test]
+fn state_does_not_depend_on_batch_boundaries() {
+    let export_after_batches = |batch_size: usize| {
+        let mut harness = Harness::new();
+        let mut start = harness.machine.get_position();
+        let mut commands = Vec::new();
+        for number in 0..40 {
+            let object = harness.build_object(&[number % GROUP_COUNT]);
+            let put = build_put(&(number % 3).to_string(), &object, Precondition::None);
+            let node = build_node_id(0, number.into());
+            let register = Command::RegisterNode(Box::new(build_registration(node)));
+            let mutation = harness.writer.build_mutation(start, put);
+            for (caller, command) in [
+                (CALLER, mutation),
+                (coravel_types::Identity::Node(node), register),
+            ] {
+                commands.push(LogCommand::Client {
+                    caller,
+                    command,
+                    unix_ms: 1,
+                });
+            }
+            start.index.0 += 1;
+        }
+        for batch in commands.chunks(batch_size) {
+            harness
+                .machine
+                .apply_batch(batch, b"", Durability::Deferred)
+                .unwrap();
+        }
+        harness.export_snapshot()
+    };
+    assert_eq!(export_after_batches(1), export_after_batches(33));
+}

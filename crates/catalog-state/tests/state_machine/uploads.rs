@@ -1,0 +1,181 @@
+//! Multipart uploads.
+
+use crate::fixture::*;
+use crate::harness::*;
+use coravel_catalog_state::InternalCommand;
+use coravel_protocol::command::*;
+use coravel_protocol::query::*;
+use coravel_types::*;
+
+const UPLOAD: UploadId = UploadId([1; 16]);
+
+/// Creates an upload of key "a" with parts 1 to 3, then closes their lease.
+fn create_upload() -> (Harness, Vec<(u16, StoredManifest)>) {
+    let mut harness = Harness::new();
+    harness
+        .mutate_now(build_create_upload("a", UPLOAD))
+        .unwrap();
+    let parts: Vec<_> = (1..=3)
+        .map(|number| (number, harness.build_object(&[0, 1])))
+        .collect();
+    for part in &parts {
+        harness
+            .mutate_now(build_put_part("a", UPLOAD, part))
+            .unwrap();
+    }
+    harness.rotate_lease();
+    (harness, parts)
+}
+
+fn complete_upload(harness: &mut Harness, parts: &[(u16, StoredManifest)]) -> Outcome {
+    let tail = harness.build_object(&[2]);
+    harness.mutate_now(build_complete("a", UPLOAD, parts, &tail))
+}
+
+fn build_abort() -> Operation {
+    Operation::AbortUpload {
+        name: build_name("a"),
+        upload: UPLOAD,
+    }
+}
+
+#[test]
+fn completion_keeps_listed_parts_and_is_never_undone() {
+    let (mut harness, mut parts) = create_upload();
+    let unlisted = parts.remove(1);
+    complete_upload(&mut harness, &parts).unwrap();
+    let manifest = harness.lookup_object("a").unwrap();
+    assert_eq!(manifest.segments.len(), 5);
+    assert_eq!(
+        harness.get_verdict(get_first_segment(&unlisted.1)),
+        Verdict::Retained
+    );
+
+    let late_part = (1, harness.build_object(&[0]));
+    for operation in [build_abort(), build_put_part("a", UPLOAD, &late_part)] {
+        assert_eq!(harness.mutate_now(operation), Err(Refusal::NoSuchUpload));
+    }
+    assert_eq!(complete_upload(&mut harness, &parts), Ok(()));
+    assert_eq!(
+        complete_upload(&mut harness, &parts[..1]),
+        Err(Refusal::NoSuchUpload)
+    );
+    (harness.apply_internal(InternalCommand::AbortUploads {
+        through_unix_ms: u64::MAX,
+    }))
+    .unwrap();
+    assert_eq!(harness.lookup_object("a"), Ok(manifest));
+
+    let newer = harness.put_object("a");
+    assert_eq!(
+        complete_upload(&mut harness, &parts),
+        Err(Refusal::NoSuchUpload)
+    );
+    assert_eq!(harness.lookup_object("a"), Ok(newer.manifest));
+    assert_eq!(harness.list_index(10).len(), 1);
+}
+
+#[test]
+fn every_kind_of_abort_supersedes_the_parts() {
+    let aborts: [fn(&mut Harness) -> Outcome; 3] = [
+        |harness| harness.mutate_now(build_abort()),
+        |harness| {
+            harness.mutate_now(Operation::DeleteBucket {
+                bucket: BUCKET.into(),
+            })
+        },
+        |harness| {
+            let through_unix_ms = harness.unix_ms;
+            harness.apply_internal(InternalCommand::AbortUploads { through_unix_ms })
+        },
+    ];
+    for abort in aborts {
+        let (mut harness, parts) = create_upload();
+        let through_unix_ms = harness.unix_ms - 1;
+        harness
+            .apply_internal(InternalCommand::AbortUploads { through_unix_ms })
+            .unwrap();
+        assert_eq!(harness.list_index(10).len(), 6);
+        abort(&mut harness).unwrap();
+        assert!(complete_upload(&mut harness, &parts).is_err());
+        assert_eq!(harness.list_index(10), []);
+        assert_eq!(
+            harness.get_verdict(get_first_segment(&parts[0].1)),
+            Verdict::Retained
+        );
+    }
+}
+
+#[test]
+fn completion_needs_the_current_parts_with_five_projections_each() {
+    let (mut harness, mut parts) = create_upload();
+    let start = harness.machine.get_position();
+    let mut altered = parts.clone();
+    altered[0].1.manifest.segments[0].descriptor.digest_root = Digest([0; 32]);
+    assert_invalid(complete_upload(&mut harness, &altered), "does not begin");
+    altered = parts.clone();
+    altered[1].1.acknowledgements[1].truncate(4);
+    let outcome = complete_upload(&mut harness, &altered);
+    assert!(matches!(
+        outcome,
+        Err(Refusal::TooFewAcknowledgements { .. })
+    ));
+
+    let [newer, stalled] = [(); 2].map(|()| (2, harness.build_object(&[3])));
+    harness
+        .mutate_now(build_put_part("a", UPLOAD, &newer))
+        .unwrap();
+    harness
+        .mutate_from(start, build_put_part("a", UPLOAD, &stalled))
+        .unwrap();
+    assert_eq!(
+        complete_upload(&mut harness, &parts),
+        Err(Refusal::InvalidPart { part_number: 2 })
+    );
+    parts[1] = newer;
+    complete_upload(&mut harness, &parts).unwrap();
+    assert_eq!(harness.list_index(10).len(), 6);
+}
+
+#[test]
+fn uploads_and_parts_are_listed_in_pages() {
+    let (mut harness, parts) = create_upload();
+    let expected = [
+        ("a", UPLOAD),
+        ("a", UploadId([0xff; 16])),
+        ("a\0", UploadId([0; 16])),
+    ];
+    for (key, upload) in &expected[1..] {
+        harness
+            .mutate_now(build_create_upload(key, *upload))
+            .unwrap();
+    }
+    let mut query = ListUploads {
+        bucket: BUCKET.into(),
+        range: ListRange {
+            max_count: 1,
+            ..ListRange::default()
+        },
+        after_upload: None,
+    };
+    for (index, (key, upload)) in expected.into_iter().enumerate() {
+        let page = harness.run_query(CALLER, query.clone()).unwrap();
+        assert_eq!(
+            (page.entries[0].key.as_str(), page.entries[0].upload),
+            (key, upload)
+        );
+        assert_eq!(page.is_truncated, index < 2);
+        (query.range.start_after, query.after_upload) = (Some(key.into()), Some(upload));
+    }
+    let query = ListParts {
+        name: build_name("a"),
+        upload: UPLOAD,
+        after_part_number: 1,
+        max_count: 1,
+    };
+    let page = harness.run_query(CALLER, query).unwrap();
+    assert_eq!(
+        (page.parts, page.is_truncated),
+        (vec![(2, parts[1].1.manifest.clone())], true)
+    );
+}
