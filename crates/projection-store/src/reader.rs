@@ -30,9 +30,9 @@ pub struct ProjectionReader {
     file: Arc<ProjectionFile>,
 }
 
-struct ProjectionFile {
-    file: File,
-    metadata: Metadata,
+pub(crate) struct ProjectionFile {
+    pub file: File,
+    pub metadata: Metadata,
 }
 
 type ReadFunction = fn(&File, &mut [u8], u64) -> io::Result<()>;
@@ -131,7 +131,7 @@ impl ProjectionReader {
 }
 
 impl ProjectionFile {
-    fn read_blocks(
+    pub fn read_blocks(
         &self,
         read: ReadFunction,
         stripes: &Range<usize>,
@@ -216,7 +216,7 @@ fn open_file(disk: &Disk, segment: SegmentId) -> Result<ProjectionFile, StoreErr
     }
 }
 
-fn read_metadata(
+pub(crate) fn read_metadata(
     file: &File,
     read: ReadFunction,
     segment: SegmentId,
