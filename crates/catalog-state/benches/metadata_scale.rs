@@ -1,4 +1,4 @@
-//! Loads the state machine with 60 MB objects and measures it at that size.
+//! Loads the state machine with objects and measures it at that size.
 //!
 //! `cargo bench -p coravel-catalog-state -- --directory DIR --object-count 33000000`
 
@@ -44,9 +44,8 @@ struct Arguments {
     /// Stops loading when the database has this size.
     #[arg(long, default_value_t = 39_000_000_000)]
     max_size_bytes: u64,
-    /// Uploads each object as 8 parts and a final segment, not as one PUT of 4 segments.
-    #[arg(long)]
-    multipart: bool,
+    #[arg(long, value_enum, default_value_t = Layout::Put)]
+    layout: Layout,
     /// Only exports the snapshot. An import needs space for a second database.
     #[arg(long)]
     skip_import: bool,
@@ -58,11 +57,31 @@ struct Arguments {
     bench: bool,
 }
 
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Layout {
+    /// 60 MB in one PUT of 4 segments.
+    Put,
+    /// 60 MB in 8 parts and a final segment: 10 commits.
+    Multipart,
+    /// 0.3 MB in one PUT of 1 segment.
+    Small,
+}
+
+impl Layout {
+    fn get_segment_count(self) -> usize {
+        match self {
+            Self::Put => 4,
+            Self::Multipart => 9,
+            Self::Small => 1,
+        }
+    }
+}
+
 struct Workload {
     catalog: Catalog,
     writers: Vec<Writer>,
     random: StdRng,
-    is_multipart: bool,
+    layout: Layout,
     object_count: u64,
     /// Objects created by `load_objects`, once it has returned.
     loaded_count: Option<u64>,
@@ -111,12 +130,13 @@ impl Workload {
                 .collect();
             self.writers[writer_index].build_manifest(map, &groups, data_size)
         };
-        if !self.is_multipart {
-            return vec![build_put(
-                &key,
-                &build_manifest(4, 15_000_000),
-                Precondition::None,
-            )];
+        let object = match self.layout {
+            Layout::Put => Some(build_manifest(4, 15_000_000)),
+            Layout::Small => Some(build_manifest(1, 300_000)),
+            Layout::Multipart => None,
+        };
+        if let Some(object) = object {
+            return vec![build_put(&key, &object, Precondition::None)];
         }
         let parts: Vec<_> = (1..=8)
             .map(|number| (number, build_manifest(1, 7_500_000)))
@@ -190,7 +210,10 @@ impl Workload {
             }
         }
         let rate = commands.len() as f64 / started_at.elapsed().as_secs_f64();
-        println!("batches of {batch_size}: {rate:.0} commits/s, longest flush {longest_flush:.0?}");
+        println!(
+            "{:?} in batches of {batch_size}: {rate:.0} commits/s, longest flush {longest_flush:.0?}",
+            self.layout
+        );
     }
 
     fn measure_lookups(&mut self) {
@@ -202,7 +225,8 @@ impl Workload {
             };
             measure_time(|| {
                 let response = self.catalog.run_query(Identity::Gateway(GATEWAY), query);
-                assert_eq!(response.unwrap().manifest.unwrap().summary.size, 60_000_000);
+                let segments = response.unwrap().manifest.unwrap().segments;
+                assert_eq!(segments.len(), self.layout.get_segment_count());
             })
         };
         let mut times: Vec<_> = (0..100_000).map(measure_lookup).collect();
@@ -273,7 +297,7 @@ fn get_allocated_size(path: &Path) -> u64 {
 fn print_size(label: &str, path: &Path, workload: &Workload) {
     let size = get_allocated_size(path);
     let per_object = size / workload.object_count;
-    let per_segment = per_object / if workload.is_multipart { 9 } else { 4 };
+    let per_segment = per_object / workload.layout.get_segment_count() as u64;
     println!("{label}: {size} bytes, {per_object} per object, {per_segment} per segment");
 }
 
@@ -332,7 +356,7 @@ fn main() {
         catalog: Catalog::open(&path, CACHE_SIZE_BYTES),
         writers: Vec::new(),
         random: StdRng::seed_from_u64(1),
-        is_multipart: arguments.multipart,
+        layout: arguments.layout,
         object_count: 0,
         loaded_count: None,
     };
@@ -344,13 +368,16 @@ fn main() {
     println!("register the nodes and place the groups: {setup_time:.1?}");
     workload.load_objects(&arguments, &path);
     print_size("database", &path, &workload);
-    for batch_size in [1, 16, 256, 2048] {
-        workload.measure_commits(batch_size);
-    }
+    measure_snapshot(&workload, directory.path(), arguments.skip_import);
     workload.measure_lookups();
+    for layout in [arguments.layout, Layout::Small] {
+        workload.layout = layout;
+        for batch_size in [1, 16, 256, 2048] {
+            workload.measure_commits(batch_size);
+        }
+    }
     measure_monitor(&workload.catalog.machine);
     measure_replacement(&workload.catalog);
-    measure_snapshot(&workload, directory.path(), arguments.skip_import);
     drop(workload);
     measure_crash_recovery(&path);
 }

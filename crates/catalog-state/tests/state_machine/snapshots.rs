@@ -157,3 +157,16 @@ fn state_does_not_depend_on_batch_boundaries() {
     };
     assert_eq!(export_after_batches(1), export_after_batches(33));
 }
+
+#[test]
+fn deferred_batches_reuse_their_pages() {
+    let mut harness = Harness::new();
+    for _ in 0..2000 {
+        harness.put_object("a");
+    }
+    // Without reuse, each batch would add about ten pages of 4 KiB.
+    let size = std::fs::metadata(harness.get_path("catalog"))
+        .unwrap()
+        .len();
+    assert!(size < 8 << 20, "size={size}");
+}
