@@ -3,7 +3,6 @@
 import contextlib
 import json
 import os
-import shutil
 import signal
 import ssl
 
@@ -104,7 +103,6 @@ def test_keyring_is_reloaded(cluster, s3, bucket):
     s3.put_object(Bucket=bucket, Key="old", Body=b"old")
     keyring_file = cluster.get_gateway_file(cluster.get_gateway_config()["keyring_file"])
     run_command(BINARY, "keyring", "add-key", "--file", keyring_file)
-    shutil.copy(keyring_file, cluster.get_gateway_file(cluster.get_gateway_config(1)["keyring_file"], 1))
     # The command seals the access keys under the new key, which the gateway must then have.
     key = json.loads(cluster.run_gateway_command("access-key", "create", "--read", bucket))
     for index in range(2):
