@@ -95,19 +95,21 @@ impl Placement {
         SlotPlanner::new(self, map, &owners, slot, &nodes)
     }
 
-    /// A node that loses a group becomes its newest previous owner (I9).
+    /// A node that loses a group becomes its newest previous owner (I9), unless it is revoked.
     fn store_owners(self, map: &mut ClusterMap, slot: Slot, planner: &SlotPlanner) {
         for (group, owner) in planner.list_owners() {
             let assignment = &mut map.groups[group][slot.to_index()];
-            if assignment.owner != owner {
-                let key = (GroupId(group as u16), slot);
-                let previous_owners = map.previous_owners.entry(key).or_default();
-                previous_owners.retain(|&node| node != owner);
-                previous_owners.insert(0, assignment.owner);
-                *assignment = Assignment {
-                    owner,
-                    epoch: self.epoch,
-                };
+            if assignment.owner == owner {
+                continue;
+            }
+            let epoch = self.epoch;
+            let old_owner = std::mem::replace(assignment, Assignment { owner, epoch }).owner;
+            let key = (GroupId(group as u16), slot);
+            let mut previous_owners = map.previous_owners.remove(&key).unwrap_or_default();
+            previous_owners.insert(0, old_owner);
+            previous_owners.retain(|&node| node != owner && !is_revoked(map, Identity::Node(node)));
+            if !previous_owners.is_empty() {
+                map.previous_owners.insert(key, previous_owners);
             }
         }
     }

@@ -213,3 +213,26 @@ fn operator_never_gets_a_second_slot() {
     };
     assert_invalid(harness.apply_admin(command), "not vacant");
 }
+
+#[test]
+fn revoked_nodes_lose_their_groups_and_are_no_sources() {
+    let harness = Harness::new();
+    let node = build_node_id(1, 0);
+    for revocation in [
+        Revocation::Identity(Identity::Node(node)),
+        Revocation::Operator(OperatorId(0)),
+    ] {
+        harness
+            .apply_admin(AdminCommand::Revoke(revocation))
+            .unwrap();
+    }
+    harness.add_operator(6, None, 1);
+    harness.replace_operator(0, 6, 0).unwrap();
+    assert_invalid(
+        harness.apply_admin(AdminCommand::MarkNodeIn { node }),
+        "revoked",
+    );
+    let map = harness.machine.get_map();
+    assert_balanced(&map, 1, 2);
+    assert_eq!(map.previous_owners, BTreeMap::new());
+}
