@@ -62,6 +62,11 @@ enum Command {
     /// Verify every stored projection
     #[command(subcommand)]
     Scrub(scrub::ScrubCommand),
+    /// Inspect or verify one object's stored projections
+    #[command(subcommand)]
+    Object(object::ObjectCommand),
+    /// Restore files from a keyring and four operators' disks, without a catalog
+    Salvage(salvage::SalvageArguments),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -84,6 +89,8 @@ impl Command {
             Self::Keyring(command) => command.run(),
             Self::AccessKey(command) => command.run().await,
             Self::Scrub(command) => command.run().await,
+            Self::Object(command) => command.run().await,
+            Self::Salvage(arguments) => arguments.run(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Arguments::command(), "coravel", &mut script);

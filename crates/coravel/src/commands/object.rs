@@ -1,0 +1,58 @@
+//! `coravel object`.
+
+use super::gateway::GatewayArguments;
+use crate::terminal::print_line;
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use coravel_client::ObjectName;
+
+#[derive(Subcommand)]
+pub enum ObjectCommand {
+    /// List the object's segments with the node and the recorded digest of each slot
+    Inspect(ObjectArguments),
+    /// Encode the object afresh, and fail unless all six stored projections equal the result
+    Verify(ObjectArguments),
+}
+
+#[derive(Args)]
+pub struct ObjectArguments {
+    #[arg(value_name = "s3://BUCKET/KEY", value_parser = parse_object_url)]
+    name: ObjectName,
+    /// Print one JSON document
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    gateway: GatewayArguments,
+}
+
+fn parse_object_url(url: &str) -> Result<ObjectName, &'static str> {
+    (url.strip_prefix("s3://")
+        .and_then(|path| path.split_once('/')))
+    .filter(|(bucket, key)| !bucket.is_empty() && !key.is_empty())
+    .map(|(bucket, key)| ObjectName {
+        bucket: bucket.into(),
+        key: key.into(),
+    })
+    .ok_or("expected s3://BUCKET/KEY")
+}
+
+impl ObjectCommand {
+    pub async fn run(self) -> Result<()> {
+        let (Self::Inspect(arguments) | Self::Verify(arguments)) = &self;
+        let (context, config) = arguments.gateway.create_context()?;
+        let client = coravel_gateway::start_client(&context, &config).await?;
+        let report = match self {
+            Self::Inspect(_) => client.inspect_object(&arguments.name).await?,
+            Self::Verify(_) => client.verify_object(&arguments.name).await?,
+        };
+        match arguments.json {
+            true => print_line(serde_json::to_string_pretty(&report)?)?,
+            false => print_line(&report)?,
+        }
+        ensure!(
+            matches!(self, Self::Inspect(_)) || report.is_intact(),
+            "not every projection is present and equal to a fresh encode"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,44 @@
+//! `coravel salvage`.
+
+use crate::terminal::print_line;
+use anyhow::{Result, ensure};
+use clap::Args;
+use coravel_salvage::{REPORT_FILE_NAME, salvage_objects};
+use coravel_segment::Keyring;
+use std::path::PathBuf;
+
+#[derive(Args)]
+pub struct SalvageArguments {
+    /// The hospital's keyring
+    #[arg(long, value_name = "FILE")]
+    keyring: PathBuf,
+    /// An empty or new directory for the restored files and the report
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    /// Node data directories of at least four operators, or directories that contain them
+    #[arg(value_name = "DATA_DIR", required = true)]
+    input_directories: Vec<PathBuf>,
+}
+
+impl SalvageArguments {
+    pub fn run(self) -> Result<()> {
+        let keyring = Keyring::load(&self.keyring)?;
+        let summary = salvage_objects(&keyring, &self.input_directories, &self.output)?;
+        print_line(serde_json::to_string_pretty(&summary)?)?;
+        ensure!(
+            summary.restored_count > 0,
+            "no object was restored: of {} segments, {} have fewer than 4 projections and {} do \
+             not open with this keyring",
+            summary.segment_count,
+            summary.insufficient_segment_count,
+            summary.unauthenticated_segment_count,
+        );
+        ensure!(
+            summary.incomplete_count == 0,
+            "{} writes are incomplete; {} lists them",
+            summary.incomplete_count,
+            self.output.join(REPORT_FILE_NAME).display(),
+        );
+        Ok(())
+    }
+}

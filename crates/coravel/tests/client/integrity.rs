@@ -1,0 +1,218 @@
+//! Operators that alter or discard data, and the commands that examine or salvage objects.
+
+use crate::support::*;
+use coravel_client::ProjectionState;
+use coravel_projection_store::{ProjectionStore, StoreConfig};
+use coravel_types::{Identity, SegmentDescriptor, SegmentId};
+use serde_json::Value;
+use std::ffi::OsStr;
+use std::fs;
+use std::path::PathBuf;
+use std::process::{Command, Output};
+use std::time::Duration;
+
+async fn store_object(fixture: &Fixture, content: &bytes::Bytes) -> SegmentDescriptor {
+    fixture.put_object("key", content).await.unwrap();
+    fixture.wait_until_intact("key").await;
+    fixture
+        .cluster
+        .wait_for_redundancy(CONDITION_TIMEOUT)
+        .await
+        .unwrap();
+    fixture
+        .client
+        .lookup_object(&build_name("key"))
+        .await
+        .unwrap()
+        .get_segments()[0]
+        .descriptor
+}
+
+fn get_data_dir(fixture: &Fixture, operator_index: usize) -> PathBuf {
+    let name = &fixture.list_nodes(&[operator_index])[0];
+    fixture
+        .cluster
+        .get_description()
+        .get_process(name)
+        .unwrap()
+        .data_dir
+        .clone()
+}
+
+fn find_projection_file(fixture: &Fixture, operator_index: usize, segment: SegmentId) -> PathBuf {
+    let mut entries = walkdir::WalkDir::new(get_data_dir(fixture, operator_index))
+        .into_iter()
+        .flatten();
+    entries
+        .find(|entry| *entry.file_name() == *segment.to_string())
+        .unwrap()
+        .into_path()
+}
+
+/// Inverts one block and stores it with valid checksums, so that the node serves it.
+async fn falsify_block(
+    fixture: &Fixture,
+    operator_index: usize,
+    segment: SegmentId,
+    stripe_index: usize,
+) {
+    let name = &fixture.list_nodes(&[operator_index])[0];
+    let process = fixture.cluster.get_description().get_process(name).unwrap();
+    let Identity::Node(node) = process.identity else {
+        panic!("{name} is not a node")
+    };
+    let cluster = fixture
+        .context
+        .endpoint
+        .get_credentials()
+        .get_trust_anchor()
+        .get_cluster_id();
+    let store = ProjectionStore::open(&StoreConfig::new(&process.data_dir, cluster, node)).unwrap();
+    let reader = store.open_projection(segment).await.unwrap();
+    let header = reader.get_header();
+    store.delete_projections(vec![segment]).await.unwrap();
+    let mut writer = store.create_projection(header).await.unwrap();
+    for index in 0..header.geometry.get_stripe_count() {
+        let mut block = reader.read_blocks(index..index + 1).await.unwrap();
+        if index == stripe_index {
+            block.iter_mut().for_each(|byte| *byte = !*byte);
+        }
+        writer.append_blocks(block).await.unwrap();
+    }
+    writer.commit(reader.get_digests()).await.unwrap();
+}
+
+fn run_coravel(arguments: &[&dyn AsRef<OsStr>]) -> Output {
+    Command::new(BINARY).args(arguments).output().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_key_and_data_blocks_are_bypassed_and_reported() {
+    let mut fixture = Fixture::start(1, |_| {}).await;
+    let content = generate_content(SEGMENT_SIZE, 1);
+    let segment = store_object(&fixture, &content).await.id;
+    // Any four sources include one of these three.
+    let (wrong_stripes, names) = ([0, 1, 9], fixture.list_nodes(&[0, 1, 2]));
+    fixture.cluster.stop_processes(&names).unwrap();
+    for (operator_index, stripe_index) in wrong_stripes.into_iter().enumerate() {
+        falsify_block(&fixture, operator_index, segment, stripe_index).await;
+    }
+    fixture.cluster.start_processes(&names).unwrap();
+    fixture.cluster.wait_until_ready(&names).await.unwrap();
+
+    let report = fixture
+        .client
+        .verify_object(&build_name("key"))
+        .await
+        .unwrap();
+    let states: Vec<_> = report.segments[0]
+        .projections
+        .iter()
+        .map(|it| it.state.clone())
+        .collect();
+    assert_eq!(
+        states[..3],
+        wrong_stripes.map(|index| ProjectionState::Different(format!("stripe {index}")))
+    );
+    assert!(
+        states[3..]
+            .iter()
+            .all(|state| *state == ProjectionState::Equal)
+            && !report.is_intact()
+    );
+    fixture.assert_content("key", &content).await;
+    assert!(fixture.get_counter("corrupt_blocks") > 0);
+    let status = fixture
+        .cluster
+        .wait_for_status("a fault report", CONDITION_TIMEOUT, |status| {
+            status
+                .operators
+                .iter()
+                .any(|operator| operator.audit_failure_count > 0)
+        });
+    let status = status.await.unwrap();
+    assert!(
+        status.operators[3..]
+            .iter()
+            .all(|operator| operator.audit_failure_count == 0)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn audit_finds_a_discarded_projection_and_the_node_restores_it() {
+    let fixture = Fixture::start(1, |config| {
+        config.audit.interval = Duration::from_millis(100)
+    })
+    .await;
+    let segment = store_object(&fixture, &generate_content(STRIPE_SIZE, 2))
+        .await
+        .id;
+    let path = find_projection_file(&fixture, 4, segment);
+    let expected = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    wait_until("the restored file", async || {
+        fs::read(&path).is_ok_and(|actual| actual == expected)
+    })
+    .await;
+    let status = fixture
+        .cluster
+        .wait_for_redundancy(CONDITION_TIMEOUT)
+        .await
+        .unwrap();
+    assert!(status.operators[4].audit_failure_count > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_inspect_verify_and_salvage_an_object() {
+    let mut fixture = Fixture::start(1, |_| {}).await;
+    let content = generate_content(2 * SEGMENT_SIZE + 1, 3);
+    store_object(&fixture, &content).await;
+    let config = fixture
+        .cluster
+        .get_description()
+        .get_process("gateway0")
+        .unwrap()
+        .config_file
+        .clone();
+    let run_object_command = |verb: &str| {
+        run_coravel(&[
+            &"object",
+            &verb,
+            &"s3://scans/key",
+            &"--json",
+            &"--config",
+            &config,
+        ])
+    };
+    assert!(run_object_command("verify").status.success());
+    fixture
+        .cluster
+        .kill_processes(&fixture.list_nodes(&[3]))
+        .unwrap();
+    assert_eq!(run_object_command("verify").status.code(), Some(1));
+    let report: Value = serde_json::from_slice(&run_object_command("inspect").stdout).unwrap();
+    let projections = &report["segments"][2]["projections"];
+    assert_eq!(
+        (&projections[2]["state"], &projections[3]["state"]),
+        (&"present".into(), &"unavailable".into())
+    );
+    assert_eq!(projections[3]["digest"].as_str().unwrap().len(), 64);
+
+    fixture.cluster.stop_cluster().unwrap();
+    let output = tempfile::tempdir().unwrap();
+    let [first, second, third, fourth] = [0, 2, 3, 5].map(|index| get_data_dir(&fixture, index));
+    let keyring = &fixture.gateway.keyring_file;
+    let result = run_coravel(&[
+        &"salvage",
+        &"--keyring",
+        keyring,
+        &"--output",
+        &output.path(),
+        &first,
+        &second,
+        &third,
+        &fourth,
+    ]);
+    assert!(result.status.success(), "{result:?}");
+    assert!(fs::read(output.path().join("objects/scans/key")).unwrap() == content);
+}

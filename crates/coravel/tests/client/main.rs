@@ -1,0 +1,6 @@
+//! Tests of the SDK against clusters of real processes.
+
+mod integrity;
+mod reads;
+mod support;
+mod writes;
