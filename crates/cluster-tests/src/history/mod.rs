@@ -1,0 +1,93 @@
+//! A record of what S3 clients sent and received, the workload that produces it, and its checker.
+
+mod checker;
+mod recorder;
+mod register;
+#[cfg(test)]
+mod tests;
+mod workload;
+
+pub use checker::{Summary, Violation, check_history};
+pub use recorder::{Recorder, Upload};
+pub use workload::{Workload, WorkloadOptions};
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::Path;
+
+/// An ETag without quotes, which identifies a body. `None` is an absent key.
+pub type Version = Option<String>;
+
+/// Times are microseconds on the recorder's monotonic clock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Event {
+    pub start_us: i64,
+    pub end_us: i64,
+    /// Empty for an event that concerns no key.
+    pub key: String,
+    pub action: Action,
+    /// The gateway, the method and any error, for a person who reads the history.
+    pub detail: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    /// PUT, CompleteMultipartUpload, or DELETE if `version` is `None`.
+    Write {
+        version: Version,
+        /// The version that `If-Match` or `If-None-Match: *` requires.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        condition: Option<Condition>,
+        outcome: Outcome,
+    },
+    /// GET, HEAD, or one key of a listing.
+    Read { version: Version },
+    /// A request that failed, and neither changed nor revealed a key's version.
+    Failure,
+    /// A response that is wrong whatever else happened, such as a body that contradicts its ETag.
+    WrongResponse,
+    /// Fewer than five operators were reachable throughout the event.
+    Outage,
+    /// A step of the nemesis.
+    Fault,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    Absent,
+    Matches(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Acknowledged,
+    /// 412, or 404 for `If-Match`.
+    ConditionFailed,
+    /// 503 or 409, or the request was never sent.
+    Refused,
+    /// 500, a timeout or a broken connection: it may take effect at any later time.
+    Unknown,
+}
+
+/// Writes one JSON line per event.
+pub fn write_history(path: &Path, events: &[Event]) -> Result<()> {
+    let file = File::create(path).with_context(|| format!("cannot create {path:?}"))?;
+    let mut writer = BufWriter::new(file);
+    for event in events {
+        writeln!(writer, "{}", serde_json::to_string(event)?)?;
+    }
+    Ok(writer.flush()?)
+}
+
+pub fn read_history(path: &Path) -> Result<Vec<Event>> {
+    let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+    let events = (1..).zip(text.lines()).map(|(line_number, line)| {
+        serde_json::from_str(line).with_context(|| format!("{path:?}, line {line_number}"))
+    });
+    events.collect()
+}

@@ -1,0 +1,237 @@
+//! The seeded schedule of faults.
+//!
+//! It stays within the promises. A round destroys data of at most one operator and one catalog
+//! replica, and the next round starts only after they have been restored (P1, I14).
+
+use crate::Direction;
+use coravel_types::{SLOT_COUNT, Slot};
+use rand::{Rng, rngs::SmallRng, seq::IndexedRandom, seq::SliceRandom};
+use std::time::Duration;
+
+/// The processes that a fault applies to. Names are resolved when the round starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Node(Slot),
+    Operator(Slot),
+    Gateway,
+    Leader,
+    Follower,
+    LeaderAndFollower,
+    /// Three followers.
+    CatalogMajority,
+    AllReplicas,
+}
+
+/// A fault that destroys no data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interruption {
+    Kill,
+    Pause,
+    Partition(Direction),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultKind {
+    Interrupt(Interruption),
+    /// SIGTERM, then a restart.
+    Stop,
+    Wipe,
+    /// The data directory reverts to its content at the start of the round.
+    RollBack,
+    /// Files are damaged: a node's while it runs, a replica's while it is down.
+    Corrupt,
+    /// A new operator takes over the slot. The old one is wiped, or returns with its data.
+    Replace {
+        does_return: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fault {
+    pub kind: FaultKind,
+    pub target: Target,
+    /// Since the previous fault of the round began.
+    pub begin_delay: Duration,
+    /// Since the previous fault of the round ended, or since the last one began.
+    pub end_delay: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Round {
+    /// Faults that overlap. They end in the order in which they began.
+    Faults(Vec<Fault>),
+    /// Reachable operators go 6, 5, 4, 3 and back.
+    QuorumSequence([(Slot, Interruption); 3]),
+}
+
+impl FaultKind {
+    pub fn destroys_data(self) -> bool {
+        !matches!(self, Self::Interrupt(_) | Self::Stop)
+    }
+}
+
+/// Returns `round_count` rounds of faults, and one quorum sequence among them.
+pub fn generate_plan(random: &mut SmallRng, round_count: usize) -> Vec<Round> {
+    let mut rounds: Vec<Round> = (0..round_count).map(|_| generate_round(random)).collect();
+    let [first, second, third, ..] = shuffle_slots(random);
+    let steps = [first, second, third].map(|slot| (slot, choose_interruption(random)));
+    rounds.insert(
+        random.random_range(0..=round_count),
+        Round::QuorumSequence(steps),
+    );
+    rounds
+}
+
+fn generate_round(random: &mut SmallRng) -> Round {
+    let slots = shuffle_slots(random);
+    let mut choices = Vec::new();
+    while choices.is_empty() {
+        if random.random_bool(0.5) {
+            choices.push(choose_data_loss(random, slots[0]));
+        }
+        for (slot, probability) in [(slots[1], 0.45), (slots[2], 0.1)] {
+            if random.random_bool(probability) {
+                choices.push((
+                    choose_lossless_kind(random),
+                    choose_storage_target(random, slot),
+                ));
+            }
+        }
+        if random.random_bool(0.65) {
+            choices.extend(choose_catalog_faults(random));
+        }
+        if random.random_bool(0.35) {
+            choices.push((choose_lossless_kind(random), Target::Gateway));
+        }
+    }
+    choices.shuffle(random);
+    let faults = choices
+        .into_iter()
+        .enumerate()
+        .map(|(index, (kind, target))| {
+            // The longest delays exceed the timeouts for silence, reports, mark-out and garbage.
+            let max_end_ms = match index {
+                0 if random.random_bool(0.2) => 5000,
+                0 => 1500,
+                _ => 400,
+            };
+            Fault {
+                kind,
+                target,
+                begin_delay: Duration::from_millis(random.random_range(0..500)),
+                end_delay: Duration::from_millis(random.random_range(0..max_end_ms)),
+            }
+        });
+    Round::Faults(faults.collect())
+}
+
+fn shuffle_slots(random: &mut SmallRng) -> [Slot; SLOT_COUNT] {
+    let mut slots = Slot::ALL;
+    slots.shuffle(random);
+    slots
+}
+
+fn choose_one<T: Copy>(random: &mut SmallRng, choices: &[T]) -> T {
+    *choices.choose(random).expect("choices is not empty")
+}
+
+fn choose_interruption(random: &mut SmallRng) -> Interruption {
+    let direction = choose_one(
+        random,
+        &[Direction::Inbound, Direction::Outbound, Direction::Both],
+    );
+    choose_one(
+        random,
+        &[
+            Interruption::Kill,
+            Interruption::Pause,
+            Interruption::Partition(direction),
+        ],
+    )
+}
+
+fn choose_lossless_kind(random: &mut SmallRng) -> FaultKind {
+    match random.random_bool(0.1) {
+        true => FaultKind::Stop,
+        false => FaultKind::Interrupt(choose_interruption(random)),
+    }
+}
+
+fn choose_storage_target(random: &mut SmallRng, slot: Slot) -> Target {
+    choose_one(random, &[Target::Node(slot), Target::Operator(slot)])
+}
+
+fn choose_disk_fault(random: &mut SmallRng) -> FaultKind {
+    choose_one(
+        random,
+        &[FaultKind::Wipe, FaultKind::RollBack, FaultKind::Corrupt],
+    )
+}
+
+fn choose_data_loss(random: &mut SmallRng, slot: Slot) -> (FaultKind, Target) {
+    match random.random_bool(0.25) {
+        true => (
+            FaultKind::Replace {
+                does_return: random.random(),
+            },
+            Target::Operator(slot),
+        ),
+        false => (
+            choose_disk_fault(random),
+            choose_storage_target(random, slot),
+        ),
+    }
+}
+
+fn choose_catalog_faults(random: &mut SmallRng) -> Vec<(FaultKind, Target)> {
+    use Target::*;
+    let one_replica = choose_one(random, &[Leader, Follower]);
+    match random.random_range(0..10) {
+        0..6 => {
+            let target = choose_one(
+                random,
+                &[
+                    Leader,
+                    Leader,
+                    LeaderAndFollower,
+                    CatalogMajority,
+                    AllReplicas,
+                ],
+            );
+            vec![(choose_lossless_kind(random), target)]
+        }
+        6..8 => vec![(choose_disk_fault(random), one_replica)],
+        _ => vec![
+            (choose_disk_fault(random), one_replica),
+            (FaultKind::Interrupt(Interruption::Kill), AllReplicas),
+        ],
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::SeedableRng;
+
+    #[test]
+    fn round_destroys_data_of_at_most_one_operator_and_one_replica() {
+        let generate_rounds = || generate_plan(&mut SmallRng::seed_from_u64(1), 1000);
+        assert_eq!(generate_rounds(), generate_rounds());
+        for round in generate_rounds() {
+            let Round::Faults(faults) = round else {
+                continue;
+            };
+            let targets = faults
+                .iter()
+                .filter(|it| it.kind.destroys_data())
+                .map(|it| it.target);
+            let (operators, replicas): (Vec<_>, Vec<_>) =
+                targets.partition(|it| matches!(it, Target::Node(_) | Target::Operator(_)));
+            assert!(operators.len() <= 1);
+            assert!(matches!(
+                replicas[..],
+                [] | [Target::Leader | Target::Follower]
+            ));
+        }
+    }
+}

@@ -1,0 +1,3 @@
+//! The promises and the recovery procedures, on clusters of real processes.
+
+mod histories;
