@@ -4,7 +4,7 @@
 use crate::checkpoint::{GroupRecord, wait_until_due};
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
-use coravel_protocol::query::{GetPosition, Verdict};
+use coravel_protocol::query::Verdict;
 use coravel_types::{ClusterMap, GroupId, NodeId, SegmentId, Slot};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -158,9 +158,7 @@ async fn empty_group(
     while let Some(segments) = listing.read_batch(QUERY_BATCH_SIZE).await? {
         let known =
             filter_by_verdict(context, &segments, |verdict| verdict != Verdict::Unknown).await?;
-        let current = context.view.get_catalog().run_query(GetPosition {}).await?;
-        (context.view.wait_for_version(current.map_version).await)
-            .map_err(|_| MaintenanceError::StaleMap)?;
+        context.wait_for_current_map().await?;
         context.release_fence.0.send_replace(Some(group));
         let result = match is_released(&context.view.get_map(), context.id, slot, group, record) {
             true => Some(context.delete_projections(known, "released").await),

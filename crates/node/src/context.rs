@@ -8,7 +8,7 @@ use crate::metrics::NodeMetrics;
 use crate::planner::Planner;
 use crate::uploads::ActiveUploads;
 use coravel_projection_store::{DiskStatus, ProjectionStore};
-use coravel_protocol::query::{GetVerdicts, Verdict};
+use coravel_protocol::query::{GetPosition, GetVerdicts, Verdict};
 use coravel_protocol::status::DiskHealth;
 use coravel_repair::Repairer;
 use coravel_rpc::ClusterView;
@@ -71,6 +71,21 @@ impl NodeContext {
             }
         }
         result
+    }
+
+    /// Returns the store handle for a task on the executor of `priority`.
+    pub fn get_store(&self, priority: Priority) -> &ProjectionStore {
+        match priority {
+            Priority::Foreground => &self.store,
+            Priority::Background => &self.background_store,
+        }
+    }
+
+    /// Waits for a map that includes every change before this call.
+    pub async fn wait_for_current_map(&self) -> Result<(), MaintenanceError> {
+        let current = self.view.get_catalog().run_query(GetPosition {}).await?;
+        let map = self.view.wait_for_version(current.map_version).await;
+        map.map(drop).map_err(|_| MaintenanceError::StaleMap)
     }
 
     pub fn get_disk_status(&self) -> DiskStatus {

@@ -3,7 +3,7 @@
 use crate::context::{NodeContext, TaskHandle};
 use crate::error::MaintenanceError;
 use crate::planner::{Listing, ListingScope, Planner, RepairFailure};
-use coravel_projection_store::{Presence, StoreError};
+use coravel_projection_store::{Presence, ProjectionStore, StoreError};
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
 use coravel_repair::RepairError;
 use coravel_transport::Priority;
@@ -125,7 +125,7 @@ async fn run_listing(
             }
         }
     }
-    let missing = find_missing(context, listing.slot, live).await?;
+    let missing = find_missing(&context.store, listing.slot, live).await?;
     context.update_planner(|planner| {
         planner.apply_listing(listing, &changes, &missing, |segment| {
             start_repair(context, segment)
@@ -139,7 +139,7 @@ async fn run_listing(
 
 /// Returns those of `segments` that are not stored durably.
 pub async fn find_missing(
-    context: &NodeContext,
+    store: &ProjectionStore,
     slot: Slot,
     segments: Vec<LiveSegment>,
 ) -> Result<Vec<LiveSegment>, StoreError> {
@@ -149,7 +149,7 @@ pub async fn find_missing(
     let headers = segments
         .iter()
         .map(|segment| segment.descriptor.to_header(slot));
-    let presences = context.store.stat_projections(headers.collect()).await?;
+    let presences = store.stat_projections(headers.collect()).await?;
     let missing = (segments.into_iter().zip(presences))
         .filter_map(|(segment, presence)| (presence != Presence::Stored).then_some(segment));
     Ok(missing.collect())
@@ -200,7 +200,10 @@ async fn restore_if_missing(
         .release_fence
         .wait_for_deletion(segment.descriptor.id.group)
         .await;
-    match find_missing(context, slot, vec![segment]).await?.is_empty() {
+    match find_missing(&context.store, slot, vec![segment])
+        .await?
+        .is_empty()
+    {
         true => Ok(()),
         false => context.repairer.restore_projection(segment).await,
     }

@@ -7,9 +7,7 @@ use crate::error::MaintenanceError;
 use crate::reconciler::{add_damaged_segment, find_missing};
 use coravel_projection_store::{Presence, StoreError};
 use coravel_protocol::node::ScrubSummary;
-use coravel_protocol::query::{
-    GetPosition, IndexCursor, IndexEntry, ListGroupChanges, LiveSegment, Verdict,
-};
+use coravel_protocol::query::{IndexCursor, IndexEntry, ListGroupChanges, LiveSegment, Verdict};
 use coravel_types::{GroupId, MapVersion, SegmentDescriptor, SegmentId, Slot};
 use std::convert::Infallible;
 use std::num::NonZeroU64;
@@ -65,15 +63,14 @@ pub async fn scrub_periodically(context: &Arc<NodeContext>) -> Infallible {
 
 /// Scrubs and sweeps the whole disk without a rate limit, and waits for the repairs.
 pub async fn run_full_scrub(context: Arc<NodeContext>) -> Result<ScrubSummary, MaintenanceError> {
-    let current = context.view.get_catalog().run_query(GetPosition {}).await?;
-    (context.view.wait_for_version(current.map_version).await)
-        .map_err(|_| MaintenanceError::StaleMap)?;
+    context.wait_for_current_map().await?;
     let mut scrub = Scrub::new(&context, ScrubPosition::default(), None);
     while scrub.position.is_some() {
         scrub.scrub_page().await?;
     }
     scrub.summary.deleted_count += sweep_orphans(&context, Duration::ZERO).await?;
-    scrub.summary.unrepaired_count = scrub.wait_for_repairs().await?;
+    let unrepaired_count = scrub.wait_for_repairs().await?;
+    scrub.summary.unrepaired_count += unrepaired_count;
     context.metrics.scrub_passes.inc();
     tracing::info!(summary = ?scrub.summary, "the requested scrub ended");
     Ok(scrub.summary)
@@ -84,7 +81,12 @@ pub async fn check_projection(
     context: &Arc<NodeContext>,
     segment: SegmentId,
 ) -> Result<(), MaintenanceError> {
-    if context.store.stat_segments(vec![segment]).await? != [Presence::Stored] {
+    if context
+        .background_store
+        .stat_segments(vec![segment])
+        .await?
+        != [Presence::Stored]
+    {
         context.store.report_damage(segment);
     } else if let [(_, Verdict::Live(live))] = context.fetch_verdicts(&[segment]).await?[..]
         && !verify_projection(context, live.descriptor).await?
@@ -198,15 +200,24 @@ impl<'a> Scrub<'a> {
     async fn scrub_segment(&mut self, slot: Slot, segment: LiveSegment) -> Result<(), StoreError> {
         let size = segment.descriptor.geometry.get_projection_size(slot) as u64;
         self.summary.checked_count += 1;
-        if verify_projection(self.context, segment.descriptor).await? {
-            self.summary.checked_bytes += size;
-            self.context.metrics.scrubbed_bytes.inc_by(size);
-        } else {
-            add_damaged_segment(self.context, segment);
-            self.summary.damaged_count += 1;
-            if self.damaged.len() < MAX_TRACKED_DAMAGE_COUNT {
-                self.damaged.push(segment);
+        match verify_projection(self.context, segment.descriptor).await {
+            Ok(true) => {
+                self.summary.checked_bytes += size;
+                self.context.metrics.scrubbed_bytes.inc_by(size);
             }
+            Ok(false) => {
+                add_damaged_segment(self.context, segment);
+                self.summary.damaged_count += 1;
+                if self.damaged.len() < MAX_TRACKED_DAMAGE_COUNT {
+                    self.damaged.push(segment);
+                }
+            }
+            // One file with wrong permissions must not stop the pass. The store logs the error.
+            Err(StoreError::Io(_)) => {
+                self.summary.damaged_count += 1;
+                self.summary.unrepaired_count += 1;
+            }
+            Err(error) => return Err(error),
         }
         if let Some(rate) = self.bytes_per_second {
             let seconds = size.max(MIN_CHARGED_BYTES) as f64 / rate.get() as f64;
@@ -218,7 +229,8 @@ impl<'a> Scrub<'a> {
     /// Returns the number of damaged projections that were not restored.
     async fn wait_for_repairs(&mut self) -> Result<u64, StoreError> {
         let context = self.context;
-        let untracked_count = self.summary.damaged_count - self.damaged.len() as u64;
+        let untracked_count =
+            self.summary.damaged_count - self.summary.unrepaired_count - self.damaged.len() as u64;
         let mut progress = (context.repairer.get_restored_bytes(), Instant::now());
         let untracked_backlog = loop {
             let backlog_count = self.forget_covered_segments().min(untracked_count);
@@ -234,7 +246,7 @@ impl<'a> Scrub<'a> {
         };
         let mut remaining = std::mem::take(&mut self.damaged);
         if let Some(slot) = context.store.get_slot() {
-            remaining = find_missing(context, slot, remaining).await?;
+            remaining = find_missing(&context.background_store, slot, remaining).await?;
         }
         Ok(remaining.len() as u64 + untracked_backlog)
     }

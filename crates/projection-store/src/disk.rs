@@ -85,7 +85,7 @@ impl Disk {
         if let Some(directory) = self.groups.read().get(&group) {
             return directory.clone();
         }
-        let create_state = || Arc::new(GroupDirectory::new(group));
+        let create_state = || Arc::new(GroupDirectory::new(group, self.is_memory_backed));
         (self.groups.write().entry(group))
             .or_insert_with(create_state)
             .clone()
@@ -169,9 +169,9 @@ impl Disk {
             })
     }
 
-    /// Makes the group's links durable.
+    /// Makes the group's names durable.
     pub fn sync_group(&self, group: &GroupDirectory) -> Result<(), StoreError> {
-        group.sync_links(self.get_projections(), |directory| {
+        group.sync_names(self.get_projections(), |directory| {
             self.sync_directory(|| directory.sync_all())
         })?;
         self.check_not_failed()

@@ -7,7 +7,7 @@ use rustix::io::{Errno, Result};
 use std::fs::File;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::SeqCst};
 
 pub const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 /// The sticky bit marks a file as damaged. It belongs to the inode, so it survives a restart and
@@ -49,14 +49,18 @@ pub fn open_directory(projections: &File, path: &str) -> Result<OwnedFd> {
     rustix::fs::openat(projections, path, flags, Mode::empty())
 }
 
+/// No lock is held around a system call on tmpfs, where network threads make these calls: a
+/// preempted low-priority thread would stall foreground requests.
 pub struct GroupDirectory {
     path: String,
-    /// Counts links. It is locked during each link, so a thread that has seen a file reads a
-    /// value that includes the file's link. It starts at 1 because an earlier process may have
-    /// left links that are not durable.
-    link_generation: Mutex<u64>,
-    /// The last durable `link_generation`. It is locked during the sync.
-    synced_generation: Mutex<u64>,
+    /// Commits that may have renamed their file and have not synced the directory.
+    unsynced_commit_count: AtomicU64,
+    started_sync_count: AtomicU64,
+    /// The highest number among the successful syncs. While it is 0, an earlier process may have
+    /// left names that are not durable.
+    last_successful_sync: AtomicU64,
+    /// Held during a sync, so that those who arrive meanwhile share the next. `None` on tmpfs.
+    sync_lock: Option<Mutex<()>>,
     /// Whether the directory's own entry may not be durable.
     needs_parent_sync: AtomicBool,
     /// An estimate, which each complete listing corrects.
@@ -64,11 +68,13 @@ pub struct GroupDirectory {
 }
 
 impl GroupDirectory {
-    pub fn new(group: GroupId) -> Self {
+    pub fn new(group: GroupId, is_memory_backed: bool) -> Self {
         Self {
             path: format_group_path(group),
-            link_generation: Mutex::new(1),
-            synced_generation: Mutex::new(0),
+            unsynced_commit_count: AtomicU64::new(0),
+            started_sync_count: AtomicU64::new(0),
+            last_successful_sync: AtomicU64::new(0),
+            sync_lock: (!is_memory_backed).then(Mutex::default),
             needs_parent_sync: AtomicBool::new(true),
             used_bytes: AtomicI64::new(0),
         }
@@ -88,12 +94,26 @@ impl GroupDirectory {
     }
 
     fn create_directory(&self, projections: &File) -> Result<()> {
-        let _no_links = self.link_generation.lock();
+        self.needs_parent_sync.store(true, SeqCst);
         match rustix::fs::mkdirat(projections, &self.path, Mode::RWXU) {
-            Ok(()) | Err(Errno::EXIST) => self.needs_parent_sync.store(true, Ordering::SeqCst),
-            Err(errno) => return Err(errno),
+            Err(Errno::EXIST) => Ok(()),
+            result => result,
         }
-        Ok(())
+    }
+
+    /// Runs `commit`, which publishes a file and then syncs the directory.
+    pub fn track_commit<T>(&self, commit: impl FnOnce() -> T) -> T {
+        self.unsynced_commit_count.fetch_add(1, SeqCst);
+        let result = commit();
+        self.unsynced_commit_count.fetch_sub(1, SeqCst);
+        result
+    }
+
+    /// Returns whether a name that the caller has seen may not be durable.
+    pub fn has_unsynced_names(&self) -> bool {
+        // A sync that has started and not succeeded is in progress or has failed.
+        self.unsynced_commit_count.load(SeqCst) > 0
+            || self.last_successful_sync.load(SeqCst) < self.started_sync_count.load(SeqCst).max(1)
     }
 
     /// Syncs the unnamed `file`, then gives it the name of `segment`. Returns the size of the file
@@ -130,39 +150,35 @@ impl GroupDirectory {
         let path = format_projection_path(segment);
         let rename =
             |flags| rustix::fs::renameat_with(projections, source, projections, &path, flags);
-        let mut generation = self.link_generation.lock();
-        let replaced_size = match rename(RenameFlags::NOREPLACE) {
-            Err(Errno::EXIST) if existing == ExistingFile::Keep => return Ok(None),
+        match rename(RenameFlags::NOREPLACE) {
+            Err(Errno::EXIST) if existing == ExistingFile::Keep => Ok(None),
             Err(Errno::EXIST) => {
                 let replaced = rustix::fs::statat(projections, &path, AtFlags::empty());
                 rename(RenameFlags::empty())?;
-                replaced.map_or(0, |status| status.st_size)
+                Ok(Some(replaced.map_or(0, |status| status.st_size)))
             }
-            result => result.map(|()| 0)?,
-        };
-        *generation += 1;
-        Ok(Some(replaced_size))
+            result => result.map(|()| Some(0)),
+        }
     }
 
-    /// Makes every earlier link durable by calling `sync` on the directories that need it. One
-    /// sync serves all callers that waited for it.
-    pub fn sync_links<E: From<Errno>>(
+    /// Makes every existing name durable by calling `sync` on the directories that need it. One
+    /// sync serves all callers that arrived before it started.
+    pub fn sync_names<E: From<Errno>>(
         &self,
         projections: &File,
         sync: impl Fn(&File) -> std::result::Result<(), E>,
     ) -> std::result::Result<(), E> {
-        let required_generation = *self.link_generation.lock();
-        let mut synced_generation = self.synced_generation.lock();
-        if *synced_generation >= required_generation {
+        let earlier_sync_count = self.started_sync_count.load(SeqCst);
+        let _guard = self.sync_lock.as_ref().map(Mutex::lock);
+        if self.last_successful_sync.load(SeqCst) > earlier_sync_count {
             return Ok(());
         }
-        let directory = File::from(open_directory(projections, &self.path)?);
-        let generation = *self.link_generation.lock();
-        sync(&directory)?;
-        if self.needs_parent_sync.swap(false, Ordering::SeqCst) {
+        let sync_number = self.started_sync_count.fetch_add(1, SeqCst) + 1;
+        sync(&open_directory(projections, &self.path)?.into())?;
+        if self.needs_parent_sync.swap(false, SeqCst) {
             sync(projections)?;
         }
-        *synced_generation = generation;
+        self.last_successful_sync.fetch_max(sync_number, SeqCst);
         Ok(())
     }
 }
@@ -181,37 +197,43 @@ fn link_descriptor(file: &File, directory: &File, path: &str) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::cell::Cell;
 
-    #[test]
-    fn one_sync_covers_all_earlier_links_and_a_failed_sync_covers_none() {
+    fn create_group() -> (tempfile::TempDir, File, GroupDirectory) {
         let directory = tempfile::tempdir().unwrap();
         let projections = File::open(directory.path()).unwrap();
-        let group = GroupDirectory::new(GroupId(0));
-        let link_segment = |counter| {
-            let mut segment = SegmentId::from_bytes([0; _]);
-            segment.counter = counter;
-            let file = group.create_unnamed_file(&projections).unwrap();
-            group
-                .publish_file(&projections, &file, segment, ExistingFile::Keep)
-                .unwrap();
+        let group = GroupDirectory::new(GroupId(0), false);
+        group.create_directory(&projections).unwrap();
+        (directory, projections, group)
+    }
+
+    #[test]
+    fn names_are_unsynced_at_startup_during_a_commit_and_after_a_failed_sync() {
+        let (_directory, projections, group) = create_group();
+        assert!(group.has_unsynced_names());
+        for result in [Ok(()), Err(Errno::IO), Ok(())] {
+            assert_eq!(group.sync_names(&projections, |_| result), result);
+            assert_eq!(group.has_unsynced_names(), result.is_err());
+        }
+        assert!(group.track_commit(|| group.has_unsynced_names()));
+    }
+
+    #[test]
+    fn each_caller_is_covered_by_a_sync_that_started_after_its_rename() {
+        let (_directory, projections, group) = create_group();
+        let (rename_count, durable_count) = (AtomicU64::new(0), AtomicU64::new(0));
+        let sync = |_: &File| {
+            let covered_count = rename_count.load(SeqCst);
+            std::thread::yield_now();
+            durable_count.fetch_max(covered_count, SeqCst);
+            Ok::<(), Errno>(())
         };
-        let count_syncs = || {
-            let sync_count = Cell::new(0);
-            let sync = |_: &File| {
-                sync_count.set(sync_count.get() + 1);
-                Ok::<(), Errno>(())
-            };
-            group.sync_links(&projections, sync).unwrap();
-            sync_count.get()
+        let commit_repeatedly = || {
+            for _ in 0..300 {
+                let rename_number = rename_count.fetch_add(1, SeqCst) + 1;
+                group.sync_names(&projections, sync).unwrap();
+                assert!(durable_count.load(SeqCst) >= rename_number);
+            }
         };
-        link_segment(1);
-        link_segment(2);
-        assert_eq!(count_syncs(), 2, "the directory and its parent");
-        assert_eq!(count_syncs(), 0);
-        link_segment(3);
-        let failed_sync = group.sync_links(&projections, |_| Err(Errno::IO));
-        assert_eq!(failed_sync, Err(Errno::IO));
-        assert_eq!(count_syncs(), 1);
+        std::thread::scope(|scope| (0..8).for_each(|_| drop(scope.spawn(commit_repeatedly))));
     }
 }

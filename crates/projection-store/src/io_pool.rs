@@ -3,35 +3,59 @@
 use coravel_transport::Priority;
 use std::io;
 use tokio::runtime::{Builder, Runtime};
+use tokio::task::spawn_blocking;
 
 /// Threads start on demand and exit when idle. Each caller waits for its job, so the callers'
 /// concurrency limits bound the queue.
-pub struct IoPool(Option<Runtime>);
+pub struct IoPool {
+    priority: Priority,
+    /// `None` only in `drop`.
+    runtime: Option<Runtime>,
+}
 
 impl IoPool {
     pub fn new(priority: Priority, max_thread_count: usize) -> io::Result<Self> {
-        let mut builder = Builder::new_current_thread();
-        builder.max_blocking_threads(max_thread_count.max(1));
-        match priority {
-            Priority::Foreground => builder.thread_name("disk"),
-            Priority::Background => builder
+        let max_thread_count = max_thread_count.max(1);
+        let runtime = match priority {
+            Priority::Foreground => Builder::new_current_thread()
+                .thread_name("disk")
+                .max_blocking_threads(max_thread_count)
+                .build(),
+            Priority::Background => Builder::new_multi_thread()
+                .worker_threads(1)
                 .thread_name("disk-background")
-                .on_thread_start(lower_io_priority),
+                .on_thread_start(lower_io_priority)
+                .max_blocking_threads(max_thread_count)
+                .build(),
         };
-        Ok(Self(Some(builder.build()?)))
+        Ok(Self {
+            priority,
+            runtime: Some(runtime?),
+        })
     }
 
     /// Runs `job` to its end even if the returned future is dropped.
     pub async fn run_job<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let runtime = self.0.as_ref().expect("the runtime is taken only in drop");
-        (runtime.spawn_blocking(job).await)
-            .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        let runtime = self
+            .runtime
+            .as_ref()
+            .expect("the pool is not being dropped");
+        let result = match self.priority {
+            Priority::Foreground => runtime.spawn_blocking(job).await,
+            // A thread inherits the CPU priority of its creator. The runtime's worker creates
+            // these, so that none of them is starved while it holds a file system lock.
+            Priority::Background => runtime
+                .spawn(async { spawn_blocking(job).await })
+                .await
+                .flatten(),
+        };
+        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     }
 }
 
 impl Drop for IoPool {
     fn drop(&mut self) {
-        if let Some(runtime) = self.0.take() {
+        if let Some(runtime) = self.runtime.take() {
             runtime.shutdown_background();
         }
     }

@@ -47,6 +47,7 @@ pub enum Presence {
     /// The file is durable, has the expected size and is not marked as damaged.
     Stored,
     Absent,
+    /// Includes a file whose inode cannot be read.
     Damaged,
 }
 
@@ -78,7 +79,8 @@ impl ProjectionStore {
     }
 
     /// Returns a handle to the same store. A background handle has its own threads with a low I/O
-    /// priority, and its readers read the whole projection ahead on a cache miss.
+    /// priority, and its readers read the whole projection ahead on a cache miss. A thread with a
+    /// low CPU priority must use a background handle.
     pub fn with_priority(&self, priority: Priority) -> Self {
         Self {
             shared: self.shared.clone(),
@@ -226,43 +228,39 @@ fn stat_files(
     let mut stored_groups = BTreeSet::new();
     let mut presences = Vec::new();
     for (segment, expected_size) in files {
-        let presence = stat_file(disk, segment, expected_size)?;
+        let presence = stat_file(disk, segment, expected_size);
         if presence == Presence::Stored {
             stored_groups.insert(segment.group);
         }
         presences.push(presence);
     }
-    // A file is visible between its link and the sync of its directory.
-    for group in stored_groups {
-        disk.sync_group(&disk.get_group(group))?;
+    // A file is visible between its rename and the sync of its directory.
+    for group in stored_groups.into_iter().map(|group| disk.get_group(group)) {
+        if group.has_unsynced_names() {
+            disk.sync_group(&group)?;
+        }
     }
+    disk.check_not_failed()?;
     Ok(presences)
 }
 
-fn stat_file(
-    disk: &Disk,
-    segment: SegmentId,
-    expected_size: Option<u64>,
-) -> Result<Presence, StoreError> {
+fn stat_file(disk: &Disk, segment: SegmentId, expected_size: Option<u64>) -> Presence {
     let path = format_projection_path(segment);
     let status = match rustix::fs::statat(disk.get_projections(), path, AtFlags::empty()) {
         Ok(status) => status,
-        Err(Errno::NOENT) => return Ok(Presence::Absent),
+        Err(Errno::NOENT) => return Presence::Absent,
         Err(errno) => {
-            let error = disk.record_error(errno.into());
-            return error
-                .is_media_error()
-                .then_some(Presence::Damaged)
-                .ok_or(error);
+            disk.record_error(errno.into());
+            return Presence::Damaged;
         }
     };
     let size = status.st_size as u64;
     let has_valid_size = expected_size.map_or(size > 0, |expected| size == expected);
     let is_marked = Mode::from_raw_mode(status.st_mode).contains(DAMAGE_MARK);
-    Ok(match has_valid_size && !is_marked {
+    match has_valid_size && !is_marked {
         true => Presence::Stored,
         false => Presence::Damaged,
-    })
+    }
 }
 
 fn delete_file(disk: &Disk, segment: SegmentId) -> Result<bool, StoreError> {

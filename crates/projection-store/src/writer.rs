@@ -209,13 +209,16 @@ impl Draft {
             }
         };
         let group = disk.get_group(segment.group);
-        let replaced_size = group.publish_file(disk.get_projections(), &file, segment, existing)?;
-        if let Some(replaced_size) = replaced_size {
-            let size = format::get_file_size(self.header) as i64;
-            disk.add_used_bytes(&group, size - replaced_size);
-        }
-        disk.sync_group(&group)?;
-        Ok(replaced_size.is_some())
+        group.track_commit(|| {
+            let replaced_size =
+                group.publish_file(disk.get_projections(), &file, segment, existing)?;
+            if let Some(replaced_size) = replaced_size {
+                let size = format::get_file_size(self.header) as i64;
+                disk.add_used_bytes(&group, size - replaced_size);
+            }
+            disk.sync_group(&group)?;
+            Ok(replaced_size.is_some())
+        })
     }
 }
 

@@ -25,6 +25,8 @@ pub struct GroupState {
     pub deferred_floor: Option<CommitIndex>,
     pub deferred: Backlog,
     pub deferred_unrecoverable_count: u64,
+    /// The same count at the end of the previous pass, while the next pass is in progress.
+    previous_unrecoverable_count: u64,
     /// An estimate of the live segments after the cursor.
     pub unlisted: Backlog,
     /// Live segments before the cursor, if this pass started at index 0.
@@ -54,6 +56,7 @@ impl GroupState {
             deferred_floor: None,
             deferred: Backlog::default(),
             deferred_unrecoverable_count: 0,
+            previous_unrecoverable_count: 0,
             unlisted: Backlog::default(),
             listed_count: (watermark.0 == 0).then_some(0),
         }
@@ -69,6 +72,12 @@ impl GroupState {
             .fold(self.cursor.complete_through, CommitIndex::min)
     }
 
+    /// Returns the unrecoverable segments that are not parked. A new pass does not reset it.
+    pub fn estimate_unrecoverable_count(&self) -> u64 {
+        let known_count = self.deferred.count + self.unlisted.count + self.pending.len() as u64;
+        (self.previous_unrecoverable_count.min(known_count)).max(self.deferred_unrecoverable_count)
+    }
+
     pub fn is_complete(&self) -> bool {
         !self.is_behind && self.pending.is_empty() && self.deferred_floor.is_none()
     }
@@ -80,6 +89,7 @@ impl GroupState {
         let Some(page) = page.filter(|page| page.is_truncated) else {
             self.cursor = create_cursor(position.max(self.cursor.complete_through));
             (self.unlisted, self.listed_count) = (Backlog::default(), None);
+            self.previous_unrecoverable_count = 0;
             return;
         };
         self.cursor = page.next_cursor;
@@ -113,7 +123,8 @@ impl GroupState {
         if let Some(floor) = self.deferred_floor.take() {
             self.rewind_cursor(floor);
             self.unlisted = std::mem::take(&mut self.deferred);
-            self.deferred_unrecoverable_count = 0;
+            self.previous_unrecoverable_count =
+                std::mem::take(&mut self.deferred_unrecoverable_count);
         }
     }
 }

@@ -444,7 +444,7 @@ impl<Handle> Planner<Handle> {
         for group in self.groups.values() {
             progress.pending_count += group.unlisted.count + group.deferred.count;
             progress.pending_bytes += group.unlisted.bytes + group.deferred.bytes;
-            progress.unrecoverable_count += group.deferred_unrecoverable_count;
+            progress.unrecoverable_count += group.estimate_unrecoverable_count();
         }
         progress
     }

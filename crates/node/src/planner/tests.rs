@@ -318,6 +318,11 @@ fn backlog_counts_unlisted_and_deferred_segments() {
         simulation.planner.sample_unrecoverable_segments().len(),
         LIMITS.parked_count
     );
+    assert!(simulation.planner.retry_deferred());
+    assert_eq!(
+        simulation.planner.summarize_backlog().unrecoverable_count,
+        100
+    );
 }
 
 #[test]

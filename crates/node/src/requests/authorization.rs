@@ -3,7 +3,7 @@
 //! Identities come from certificates, and slots from grants that the Trust's root key signed.
 
 use coravel_protocol::node::NodeFailure;
-use coravel_types::{ClusterMap, GroupId, Identity, NodeId, ProjectionHeader, SegmentId, Slot};
+use coravel_types::{ClusterMap, Identity, NodeId, ProjectionHeader, SegmentId, Slot};
 
 pub fn deny_request(reason: impl ToString) -> NodeFailure {
     NodeFailure::PermissionDenied {
@@ -30,7 +30,7 @@ pub fn check_recipient(
     slot: Slot,
     header: ProjectionHeader,
 ) -> Result<(), NodeFailure> {
-    let group: GroupId = header.segment.group;
+    let group = header.segment.group;
     if slot != header.slot {
         let reason = format!("node {node} has slot {slot}, not slot {}", header.slot);
         return Err(deny_request(reason));

@@ -184,9 +184,10 @@ impl RequestServer {
             check_hospital(stream.get_peer(), *segment)?;
             context.release_fence.wait_for_deletion(segment.group).await;
         }
+        let store = context.get_store(stream.get_priority());
         let mut is_stored = Vec::with_capacity(count);
         for batch in segments.chunks(STAT_BATCH_SIZE) {
-            let presences = context.store.stat_segments(batch.to_vec()).await?;
+            let presences = store.stat_segments(batch.to_vec()).await?;
             is_stored.extend(
                 presences
                     .iter()

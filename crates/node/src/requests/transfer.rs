@@ -4,7 +4,7 @@ use super::authorization::{check_hospital, check_recipient, deny_request};
 use super::{IDLE_TIMEOUT, RequestError, report_unavailable, send_reply};
 use crate::context::NodeContext;
 use coravel_protocol::node::NodeFailure;
-use coravel_transport::{Priority, Stream, TransportError};
+use coravel_transport::{Stream, TransportError};
 use coravel_types::{Identity, MapVersion, NodeId, ProjectionHeader};
 use std::ops::Range;
 use tokio::time::timeout;
@@ -26,7 +26,8 @@ pub async fn receive_projection(
         .release_fence
         .wait_for_deletion(header.segment.group)
         .await;
-    let mut writer = context.store.create_projection(header).await?;
+    let store = context.get_store(stream.get_priority());
+    let mut writer = store.create_projection(header).await?;
     while !writer.is_complete() {
         let blocks = timeout(IDLE_TIMEOUT, stream.receive_bytes()).await??;
         let blocks = blocks.ok_or(TransportError::StreamClosed { peer })?;
@@ -45,20 +46,12 @@ pub async fn send_projection(
     ranges: &[Range<u16>],
     map_version: MapVersion,
 ) -> Result<(), RequestError> {
-    let store = match stream.get_peer() {
-        Identity::Node(caller) => {
-            authorize_recipient(context, caller, header, map_version).await?;
-            &context.background_store
-        }
+    match stream.get_peer() {
+        Identity::Node(caller) => authorize_recipient(context, caller, header, map_version).await?,
         // A gateway's right does not depend on the map, so its reads never wait for the catalog.
-        caller => {
-            check_hospital(caller, header.segment)?;
-            match stream.get_priority() {
-                Priority::Foreground => &context.store,
-                Priority::Background => &context.background_store,
-            }
-        }
-    };
+        caller => check_hospital(caller, header.segment)?,
+    }
+    let store = context.get_store(stream.get_priority());
     let mut batches = split_ranges(header, ranges)?;
     let reader = store.open_projection(header.segment).await?;
     // This also makes the stored slot equal to the slot that a calling node was checked against.
