@@ -29,7 +29,7 @@ pub struct RestoreSummary {
 /// or a host's archive directory, of which it uses the latest generation.
 ///
 /// Restore on one host only. The other hosts of `catalog_addresses` start with empty directories
-/// and copy from it. The catalog accepts commands once all of them have joined.
+/// and copy from it. The catalog accepts commands once four of five have joined.
 pub fn restore_data_dir(
     data_dir: &Path,
     host: CatalogHostId,

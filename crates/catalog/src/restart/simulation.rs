@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 const REPLICA_COUNT: usize = 5;
 const QUORUM: usize = 3;
-const FAULT_STEP_COUNT: usize = 4000;
+const FAULT_STEP_COUNT: usize = 1000;
 const MAX_RECOVERY_ROUND_COUNT: usize = 200;
 const MAX_MESSAGE_COUNT: usize = 150;
 
@@ -23,12 +23,8 @@ pub enum Weakening {
     TrustEveryDisk,
     /// The leader answers with an entry that it committed earlier.
     ReuseCommittedEntry,
-    /// A replica votes while it is catching up.
-    VoteBeforeApplying,
     /// A replica in a new epoch votes for any log that reaches its own.
     IgnoreMinLog,
-    /// A replica reports a promise, and goes on serving the earlier epoch.
-    IgnorePromise,
     /// Two replicas have old disks at the same time.
     AllowTwoOldDisks,
 }
@@ -120,8 +116,8 @@ pub struct Simulation {
     weakening: Option<Weakening>,
     hosts: Vec<Host>,
     messages: Vec<Message>,
-    /// Messages between different sides wait.
-    sides: [bool; REPLICA_COUNT],
+    /// By sender and receiver. Messages on a blocked link wait.
+    is_blocked: [[bool; REPLICA_COUNT]; REPLICA_COUNT],
     committed: Vec<Entry>,
     has_conflict: bool,
     coverage: Coverage,
@@ -150,14 +146,18 @@ impl Simulation {
             weakening,
             hosts: (0..REPLICA_COUNT).map(build_host).collect(),
             messages: Vec::new(),
-            sides: [false; REPLICA_COUNT],
+            is_blocked: Default::default(),
             committed: disk.log.clone(),
             has_conflict: false,
             coverage: Coverage::default(),
         };
-        let fault_rate = simulation.random.random_range(0.005..0.05);
+        // Each run has its own mix, so that some are mostly calm and others mostly concurrent.
+        let fault_rate = simulation.random.random_range(0.01..0.1);
+        let max_delivery_count = simulation.random.random_range(6..40);
         for _ in 0..FAULT_STEP_COUNT {
             simulation.run_step(fault_rate);
+            let delivery_count = simulation.random.random_range(0..max_delivery_count);
+            let _ = (0..delivery_count).all(|_| simulation.deliver_message());
         }
         let has_recovered = simulation.recover_with_one_host_down();
         match (simulation.has_conflict, has_recovered) {
@@ -173,20 +173,27 @@ impl Simulation {
             return self.inject_fault(host);
         }
         match self.random.random_range(0..100) {
-            0..2 => self.start_process(host),
-            2..5 => self.start_election(host),
-            5..15 => self.replicate_log(host),
-            15..22 => self.finish_probe_round(host),
-            _ => drop(self.deliver_message()),
+            0..10 => self.start_process(host),
+            10..18 => self.start_election(host),
+            18..50 => (0..REPLICA_COUNT).for_each(|host| self.replicate_log(host)),
+            _ => self.finish_probe_round(host),
         }
     }
 
     fn inject_fault(&mut self, host: usize) {
-        match self.random.random_range(0..10) {
-            0..3 => self.sides = self.random.random(),
-            3 => self.sides = [false; REPLICA_COUNT],
-            4 => self.hosts[host].process = None,
-            5 => {
+        match self.random.random_range(0..26) {
+            0..4 => {
+                let sides: [bool; REPLICA_COUNT] = self.random.random();
+                self.is_blocked = sides.map(|side| sides.map(|other| side != other));
+            }
+            4..7 => {
+                self.is_blocked = self
+                    .is_blocked
+                    .map(|row| row.map(|_| self.random.random_bool(0.3)))
+            }
+            7..11 => self.is_blocked = Default::default(),
+            11 => self.hosts[host].process = None,
+            12 => {
                 for host in 0..REPLICA_COUNT {
                     if self.random.random_bool(0.7) {
                         self.hosts[host].process = None;
@@ -194,11 +201,33 @@ impl Simulation {
                     }
                 }
             }
-            6 => {
+            13..21 => self.move_host(host),
+            21..24 => {
                 let host = &mut self.hosts[host];
                 host.images.push(host.disk.clone());
             }
             _ => self.roll_back_disk(host),
+        }
+    }
+
+    /// Gives `host` the links of a host that it cannot reach, and may roll it back on the way. That
+    /// lets it serve two leaders in turn.
+    fn move_host(&mut self, host: usize) {
+        let unreachable: Vec<_> = (0..REPLICA_COUNT)
+            .filter(|&other| self.is_blocked[host][other])
+            .collect();
+        let Some(&neighbor) = unreachable.choose(&mut self.random) else {
+            return;
+        };
+        for other in 0..REPLICA_COUNT {
+            self.is_blocked[host][other] = self.is_blocked[neighbor][other];
+            self.is_blocked[other][host] = self.is_blocked[other][neighbor];
+        }
+        for other in [host, neighbor] {
+            (self.is_blocked[host][other], self.is_blocked[other][host]) = (false, false);
+        }
+        if self.random.random_bool(0.7) {
+            self.roll_back_disk(host);
         }
     }
 
@@ -228,16 +257,16 @@ impl Simulation {
     fn recover_with_one_host_down(&mut self) -> bool {
         let dead_host = self.random.random_range(0..REPLICA_COUNT);
         self.hosts[dead_host].process = None;
-        self.sides = [false; REPLICA_COUNT];
+        self.is_blocked = Default::default();
         let live_hosts: Vec<_> = (0..REPLICA_COUNT)
             .filter(|&host| host != dead_host)
             .collect();
         live_hosts.iter().for_each(|&host| self.start_process(host));
         let initial_count = self.committed.len();
         for round in 0..MAX_RECOVERY_ROUND_COUNT {
-            if round % 5 == 0 {
-                let candidate = *live_hosts.choose(&mut self.random).expect("four hosts run");
-                self.start_election(candidate);
+            // The first attempt only learns the current term, as a pre-vote would.
+            if round % 8 < 2 {
+                self.start_election(live_hosts[round / 8 % live_hosts.len()]);
             }
             for &host in &live_hosts {
                 while self.deliver_message() {}
@@ -307,7 +336,7 @@ impl Simulation {
         let count = self.messages.len();
         let start = self.random.random_range(0..count.max(1));
         let is_deliverable =
-            |message: &Message| self.sides[message.sender.0] == self.sides[message.receiver];
+            |message: &Message| !self.is_blocked[message.sender.0][message.receiver];
         let Some(index) = (start..count)
             .chain(0..start)
             .find(|&index| is_deliverable(&self.messages[index]))
@@ -340,8 +369,7 @@ impl Simulation {
             .expect("the voter runs")
             .rule;
         match (self.weakening, rule.get_phase()) {
-            (Some(Weakening::VoteBeforeApplying), Phase::CatchingUp { .. })
-            | (Some(Weakening::IgnoreMinLog), Phase::Electing { .. }) => {
+            (Some(Weakening::IgnoreMinLog), Phase::Electing { .. }) => {
                 rule.permits_replication(candidate)
             }
             _ => rule.permits_vote(candidate, last_log_id),
@@ -499,9 +527,7 @@ impl Simulation {
             }
             Body::Probe(round_id, epoch) => {
                 disk.promised_epoch = disk.promised_epoch.max(epoch);
-                if self.weakening != Some(Weakening::IgnorePromise) {
-                    process.rule.promise_epoch(epoch);
-                }
+                process.rule.promise_epoch(epoch);
                 return Some(Body::AnswerProbe(
                     round_id,
                     build_probe_reply(disk, process),

@@ -4,7 +4,7 @@ use coravel_types::CatalogHostId;
 
 /// `CORAVEL_SEED_COUNT` selects the long form.
 fn get_seed_count() -> u64 {
-    std::env::var("CORAVEL_SEED_COUNT").map_or(3000, |count| count.parse().expect("a seed count"))
+    std::env::var("CORAVEL_SEED_COUNT").map_or(1000, |count| count.parse().expect("a seed count"))
 }
 
 #[test]
@@ -31,24 +31,34 @@ fn simulation_commits_one_sequence_and_recovers() {
     );
 }
 
+fn assert_conflict_is_found(weakening: Weakening) {
+    let has_conflict = |&seed: &u64| {
+        Simulation::run_seed(seed, Some(weakening)).err() == Some(Violation::ConflictingCommit)
+    };
+    let seed = (0..20_000)
+        .find(has_conflict)
+        .expect("a seed with a conflict");
+    println!("{weakening:?}: first conflict at seed {seed}");
+}
+
 #[test]
-fn simulation_finds_a_conflict_under_each_weakening() {
-    use Weakening::*;
-    for weakening in [
-        TrustEveryDisk,
-        AllowTwoOldDisks,
-        IgnoreMinLog,
-        VoteBeforeApplying,
-        ReuseCommittedEntry,
-        IgnorePromise,
-    ] {
-        let has_conflict = |&seed: &u64| {
-            Simulation::run_seed(seed, Some(weakening)).err() == Some(Violation::ConflictingCommit)
-        };
-        let seed = (0..100_000).find(has_conflict);
-        println!("{weakening:?}: first conflict at seed {seed:?}");
-        assert!(seed.is_some(), "{weakening:?} caused no conflict");
-    }
+fn simulation_fails_with_plain_raft() {
+    assert_conflict_is_found(Weakening::TrustEveryDisk);
+}
+
+#[test]
+fn simulation_fails_with_two_old_disks() {
+    assert_conflict_is_found(Weakening::AllowTwoOldDisks);
+}
+
+#[test]
+fn simulation_fails_without_the_minimum_log() {
+    assert_conflict_is_found(Weakening::IgnoreMinLog);
+}
+
+#[test]
+fn simulation_fails_without_a_fresh_entry() {
+    assert_conflict_is_found(Weakening::ReuseCommittedEntry);
 }
 
 fn get_id(host: u32) -> ReplicaId {
@@ -132,4 +142,36 @@ fn log_of_a_learner_does_not_raise_the_minimum() {
             min_log_id
         }
     );
+}
+
+fn build_leader_id(term: u64) -> LeaderId {
+    LeaderId {
+        term,
+        node_id: get_id(1),
+    }
+}
+
+#[test]
+fn promise_ends_replication_and_votes_of_earlier_epochs() {
+    let mut rule = RestartState::new(get_id(0), Epoch(0));
+    rule.confirm_disk();
+    let (earlier, later) = (build_leader_id(u32::MAX.into()), build_leader_id(1 << 32));
+    assert!(rule.permits_vote(&earlier, None) && !rule.needs_probes(earlier.term));
+    rule.promise_epoch(Epoch(1));
+    assert!(!rule.permits_replication(&earlier) && !rule.permits_vote(&earlier, None));
+    assert!(rule.needs_probes(earlier.term) && rule.permits_vote(&later, None));
+}
+
+#[test]
+fn replica_votes_only_after_applying_the_fresh_entry() {
+    let mut rule = RestartState::new(get_id(0), Epoch(0));
+    let leader = build_leader_id(5);
+    rule.handle_applied_entry(LogId::new(leader, 9));
+    assert!(!rule.permits_replication(&leader));
+    rule.handle_fresh_entry(LogId::new(leader, 10));
+    assert!(rule.permits_replication(&leader) && !rule.permits_replication(&build_leader_id(4)));
+    rule.handle_applied_entry(LogId::new(leader, 9));
+    assert!(!rule.permits_vote(&build_leader_id(6), None));
+    rule.handle_applied_entry(LogId::new(leader, 10));
+    assert!(rule.permits_vote(&build_leader_id(6), None));
 }

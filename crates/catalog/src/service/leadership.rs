@@ -20,8 +20,6 @@ use tokio_util::sync::CancellationToken;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
-/// Nodes report every second.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Computing hints takes at most one part in this many of a core.
 const HINT_PAUSE_FACTOR: u32 = 10;
 
@@ -113,11 +111,15 @@ async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
         run_internal_commands(replica, commands).await??;
     }
     // A restored catalog starts with one voter, and must not acknowledge a command on one disk.
+    // It waits until a majority of the voters is a majority of the hosts.
     let host_count = replica.state.get_map().membership.catalog_addresses.len();
     let membership = replica.get_view().membership;
     let voter_sets = membership.membership().get_joint_config();
-    if voter_sets.iter().any(|voters| voters.len() < host_count) {
-        return Err(build_unavailable("some catalog hosts have not joined").into());
+    if voter_sets
+        .iter()
+        .any(|voters| voters.len() / 2 < host_count / 2)
+    {
+        return Err(build_unavailable("too few catalog hosts have joined").into());
     }
     Ok(())
 }
@@ -214,7 +216,11 @@ async fn receive_reports(
 ) -> Result<(), RequestError> {
     let mut disk_health = None;
     loop {
-        let report: NodeReport = timeout(REPORT_TIMEOUT, stream.receive_message()).await??;
+        let report: NodeReport = timeout(
+            replica.config.monitor.report_timeout,
+            stream.receive_message(),
+        )
+        .await??;
         let has_changed = disk_health.replace(report.disk_health) != Some(report.disk_health);
         leadership.monitor.lock().await.handle_report(
             &replica.state,

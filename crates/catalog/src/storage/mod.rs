@@ -5,6 +5,8 @@ mod log_files;
 mod log_store;
 mod record;
 mod state_store;
+#[cfg(test)]
+mod tests;
 
 pub use data_dir::{DataDir, ReplicaRecord, check_host_is_listed, initialize_data_dir};
 pub use log_files::LogFiles;

@@ -1,12 +1,13 @@
 //! `coravel catalog`.
 
+use super::admin::AdminArguments;
 use crate::{server::run_server, terminal::print_line};
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
-use coravel_catalog::CatalogConfig;
-use coravel_deployment::{ConfigFile, Role};
+use coravel_catalog::{CatalogAdmin, CatalogConfig, initialize_data_dir, restore_data_dir};
+use coravel_deployment::{AdminConfig, Administrator, ConfigFile, Role, ServiceConfig};
 use coravel_pki::Credentials;
-use coravel_types::Identity;
+use coravel_types::{CatalogHostId, Identity};
 use std::path::{Path, PathBuf};
 
 #[derive(Args)]
@@ -27,21 +28,97 @@ enum CatalogCommand {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
+    /// Show each replica's own state. This needs no quorum
+    Replicas {
+        #[command(flatten)]
+        admin: AdminArguments,
+    },
+    /// Give a catalog host's membership to a new host, which starts with an empty data directory
+    ReplaceHost {
+        /// The number of the host that leaves
+        old: u32,
+        /// The number in the new host's certificate
+        #[arg(long, value_name = "NEW")]
+        with: u32,
+        /// The new host's address
+        #[arg(long, value_name = "HOST:PORT")]
+        address: String,
+        #[command(flatten)]
+        admin: AdminArguments,
+    },
+    /// Assert that a restarted replica's disk is not an old copy, when only three replicas remain.
+    /// A false assertion can lose acknowledged writes
+    ConfirmDisk {
+        /// The host's number
+        host: u32,
+        #[command(flatten)]
+        admin: AdminArguments,
+    },
+    /// Write a backup that includes every acknowledged write
+    Backup {
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        #[command(flatten)]
+        admin: AdminArguments,
+    },
+    /// Start a new catalog incarnation from a backup, on one stopped replica with an empty data
+    /// directory. The other replicas then start with empty data directories
+    Restore {
+        /// A backup file, or a host-N directory of an archive, or one generation in it
+        #[arg(long, value_name = "PATH")]
+        from: PathBuf,
+        /// The replica's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
 }
 
 impl CatalogArguments {
     pub async fn run(self) -> Result<()> {
-        match self.command {
-            None => {
-                let path = self.config.context("--config is required")?;
-                run_server(&path, Role::Catalog, coravel_catalog::run_catalog).await
+        let Some(command) = self.command else {
+            let path = self.config.context("--config is required")?;
+            return run_server(&path, Role::Catalog, coravel_catalog::run_catalog).await;
+        };
+        let message = match command {
+            CatalogCommand::Init { config } => {
+                let (host, service, config) = load_replica_config(&config)?;
+                initialize_data_dir(&config.data_dir, host, &service.catalog_addresses.0)?;
+                format!("Initialized catalog {host}.")
             }
-            Some(CatalogCommand::Init { config }) => initialize_replica(&config),
-        }
+            CatalogCommand::Replicas { admin } => describe_replicas(&create_admin(&admin)?).await,
+            CatalogCommand::ReplaceHost {
+                old,
+                with,
+                address,
+                admin,
+            } => {
+                let (old, new) = (CatalogHostId(old), CatalogHostId(with));
+                create_admin(&admin)?
+                    .replace_host(old, new, address)
+                    .await?;
+                format!("Catalog {new} replaces catalog {old} once it has caught up.")
+            }
+            CatalogCommand::ConfirmDisk { host, admin } => {
+                create_admin(&admin)?
+                    .confirm_disk(CatalogHostId(host))
+                    .await?;
+                format!("Catalog {host} may vote.")
+            }
+            CatalogCommand::Backup { output, admin } => {
+                let position = create_admin(&admin)?.write_backup(&output).await?;
+                format!(
+                    "Wrote {} at commit index {}.",
+                    output.display(),
+                    position.index
+                )
+            }
+            CatalogCommand::Restore { from, config } => restore_replica(&from, &config)?,
+        };
+        Ok(print_line(message)?)
     }
 }
 
-fn initialize_replica(path: &Path) -> Result<()> {
+fn load_replica_config(path: &Path) -> Result<(CatalogHostId, ServiceConfig, CatalogConfig)> {
     let (service, config) =
         ConfigFile::read(path)?.parse_process::<CatalogConfig>(Role::Catalog)?;
     let identity = Credentials::load(&service.credentials_dir)?.get_identity();
@@ -51,6 +128,48 @@ fn initialize_replica(path: &Path) -> Result<()> {
             path.display()
         );
     };
-    coravel_catalog::initialize_data_dir(&config.data_dir, host, &service.catalog_addresses.0)?;
-    Ok(print_line(format_args!("Initialized {identity}."))?)
+    Ok((host, service, config))
+}
+
+fn create_admin(arguments: &AdminArguments) -> Result<CatalogAdmin> {
+    let config = AdminConfig::load(&arguments.config)?;
+    let addresses = config.catalog_addresses.0.clone();
+    let endpoint = Administrator::new(config)?
+        .get_catalog()
+        .get_endpoint()
+        .clone();
+    Ok(CatalogAdmin::new(endpoint, addresses))
+}
+
+async fn describe_replicas(admin: &CatalogAdmin) -> String {
+    let format_option = |value: Option<u64>| value.map_or("-".into(), |value| value.to_string());
+    let mut text = "HOST  PHASE        READY  VOTER  LEADER  LAST INDEX  APPLIED".to_owned();
+    for (host, result) in admin.describe_replicas().await {
+        let columns = match result {
+            Ok(replica) => format!(
+                "{:11}  {:5}  {:5}  {:6}  {:10}  {}",
+                replica.phase,
+                replica.is_ready,
+                replica.is_voter,
+                format_option(replica.leader.map(|host| host.0.into())),
+                format_option(replica.last_log_index),
+                format_option(replica.applied_log_index),
+            ),
+            Err(error) => error.to_string(),
+        };
+        text += &format!("\n{host:<4}  {columns}");
+    }
+    text
+}
+
+fn restore_replica(source: &Path, config_path: &Path) -> Result<String> {
+    let (host, service, config) = load_replica_config(config_path)?;
+    let summary = restore_data_dir(&config.data_dir, host, &service.catalog_addresses.0, source)?;
+    Ok(format!(
+        "Restored {} and {} log entries, through commit index {}.\n\
+         Start this replica, and every other one with an empty data directory.",
+        summary.snapshot_path.display(),
+        summary.replayed_entry_count,
+        summary.restored_position.index,
+    ))
 }

@@ -1,0 +1,186 @@
+//! Backup, the archive and restore.
+
+use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
+use crate::restarts::wait_for_voters;
+use coravel_catalog::{ReplicaError, RestoreSummary, restore_data_dir};
+use coravel_protocol::catalog::{CatalogFailure, CatalogRequest, CommandOutcome};
+use coravel_protocol::command::{Command, Refusal};
+use coravel_protocol::query::GetPosition;
+use coravel_types::{CatalogHostId, LeaseId};
+use std::{fs, path::Path, time::Duration};
+
+fn restore_host(
+    cluster: &Cluster,
+    host: u32,
+    source: &Path,
+) -> Result<RestoreSummary, ReplicaError> {
+    restore_data_dir(
+        &cluster.get_data_dir(host),
+        CatalogHostId(host),
+        &cluster.addresses,
+        source,
+    )
+}
+
+async fn destroy_catalog(cluster: &mut Cluster) {
+    cluster.crash_hosts(&HOSTS).await;
+    HOSTS.into_iter().for_each(|host| cluster.wipe_disk(host));
+}
+
+async fn start_with_archive(snapshot_interval: Duration) -> Cluster {
+    let mut cluster = Cluster::create();
+    let directory = cluster.get_path("archive");
+    cluster.adjust_config = Box::new(move |config| {
+        config.archive.directory = Some(directory.clone());
+        config.archive.log_interval = Duration::from_millis(10);
+        config.archive.snapshot_interval = snapshot_interval;
+    });
+    cluster.start_hosts(&HOSTS).await;
+    cluster
+}
+
+/// Waits until a restore from the archive of `host` includes every acknowledged command.
+async fn wait_for_archive(cluster: &Cluster, host: u32) -> RestoreSummary {
+    let expected = cluster
+        .create_client(GATEWAY)
+        .run_query(GetPosition {})
+        .await
+        .unwrap()
+        .position;
+    let source = cluster.get_path(&format!("archive/host-{host}"));
+    wait_until("the archive is current", async || {
+        let directory = tempfile::tempdir().unwrap();
+        let summary = restore_data_dir(
+            directory.path(),
+            CatalogHostId(0),
+            &cluster.addresses,
+            &source,
+        );
+        summary
+            .ok()
+            .filter(|summary| summary.restored_position.index >= expected.index)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn backup_restores_into_a_new_incarnation() {
+    let mut cluster = Cluster::start().await;
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    writer.create_bucket("first").await.unwrap();
+    let backup = cluster.get_path("backup");
+    let position = cluster.create_admin().write_backup(&backup).await.unwrap();
+    writer.create_bucket("lost").await.unwrap();
+    cluster.stop_host(4).await;
+    cluster.save_disk(4, "image");
+    assert!(matches!(
+        restore_host(&cluster, 4, &backup),
+        Err(ReplicaError::NotEmpty { .. })
+    ));
+    destroy_catalog(&mut cluster).await;
+
+    let summary = restore_host(&cluster, 2, &backup).unwrap();
+    assert_eq!(summary.restored_position, position);
+    assert_ne!(summary.new_incarnation, position.incarnation);
+    cluster.start_hosts(&[2]).await;
+    cluster.assert_buckets(&["first"]).await;
+    let request = CatalogRequest::Command(Command::RenewLease {
+        lease: LeaseId([1; 16]),
+        incarnation: summary.new_incarnation,
+    });
+    let (reply, _) = cluster
+        .call_host::<CommandOutcome>(&cluster.create_endpoint(GATEWAY), 2, &request)
+        .await;
+    assert!(
+        matches!(reply, Err(CatalogFailure::Unavailable { .. })),
+        "one disk acknowledged {reply:?}"
+    );
+
+    // Host 4 returns with a disk of the old incarnation, whose log is more recent.
+    cluster.start_hosts(&[0, 1, 3]).await;
+    fs::rename(cluster.get_path("image"), cluster.get_data_dir(4)).unwrap();
+    cluster.spawn_host(4);
+    assert_eq!(cluster.describe_host(4).await.phase, "probing");
+    cluster.create_bucket("second").await;
+    assert!(cluster.list_buckets_on_host(4).await.is_err());
+    cluster.crash_hosts(&[4]).await;
+    cluster.wipe_disk(4);
+    cluster.start_hosts(&[4]).await;
+    wait_for_voters(&cluster, &HOSTS).await;
+    cluster.assert_buckets(&["first", "second"]).await;
+    assert_eq!(
+        writer.create_bucket("third").await,
+        Err(Refusal::LeaseClosed.into())
+    );
+}
+
+#[tokio::test]
+async fn archive_continues_across_a_restart_and_restores_its_log() {
+    let mut cluster = start_with_archive(Duration::from_secs(3600)).await;
+    wait_for_archive(&cluster, 1).await;
+    cluster.create_bucket("first").await;
+    cluster.crash_hosts(&[1]).await;
+    cluster.create_bucket("second").await;
+    cluster.start_hosts(&[1]).await;
+    assert!(wait_for_archive(&cluster, 1).await.replayed_entry_count >= 4);
+    let archive = cluster.get_path("archive/host-1");
+    assert_eq!(fs::read_dir(&archive).unwrap().count(), 1);
+    destroy_catalog(&mut cluster).await;
+    restore_host(&cluster, 0, &archive).unwrap();
+    cluster.start_hosts(&HOSTS).await;
+    cluster.assert_buckets(&["first", "second"]).await;
+}
+
+#[tokio::test]
+async fn archive_of_a_wiped_replica_starts_a_new_generation() {
+    let mut cluster = start_with_archive(Duration::from_secs(3600)).await;
+    let before = wait_for_archive(&cluster, 1).await;
+    cluster.crash_hosts(&[1]).await;
+    cluster.wipe_disk(1);
+    cluster.create_bucket("first").await;
+    cluster.start_hosts(&[1]).await;
+    assert_ne!(
+        wait_for_archive(&cluster, 1).await.snapshot_path,
+        before.snapshot_path
+    );
+}
+
+#[tokio::test]
+async fn old_generations_are_removed() {
+    let cluster = start_with_archive(Duration::from_millis(300)).await;
+    let first = wait_for_archive(&cluster, 1).await.snapshot_path;
+    wait_until("the first generation is removed", async || {
+        (!first.exists()).then_some(())
+    })
+    .await;
+    assert!(
+        fs::read_dir(cluster.get_path("archive/host-1"))
+            .unwrap()
+            .count()
+            >= 2
+    );
+}
+
+#[tokio::test]
+async fn damaged_backup_is_refused_and_leaves_the_directory_empty() {
+    let mut cluster = Cluster::start().await;
+    cluster.create_bucket("first").await;
+    let (backup, damaged) = (cluster.get_path("backup"), cluster.get_path("damaged"));
+    cluster.create_admin().write_backup(&backup).await.unwrap();
+    destroy_catalog(&mut cluster).await;
+    let bytes = fs::read(&backup).unwrap();
+    let mut flipped = bytes.clone();
+    flipped[bytes.len() / 2] ^= 1;
+    for contents in [&flipped[..], &bytes[..bytes.len() - 1], b""] {
+        fs::write(&damaged, contents).unwrap();
+        assert!(matches!(
+            restore_host(&cluster, 0, &damaged),
+            Err(ReplicaError::State(_))
+        ));
+    }
+    assert!(matches!(
+        restore_host(&cluster, 0, &cluster.get_path("")),
+        Err(ReplicaError::NoBackup { .. })
+    ));
+    restore_host(&cluster, 0, &backup).unwrap();
+}

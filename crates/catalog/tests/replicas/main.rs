@@ -1,0 +1,7 @@
+//! Tests of five catalog replicas on real sockets and disks.
+
+mod backups;
+mod cluster;
+mod requests;
+mod restarts;
+mod storage_faults;

@@ -1,0 +1,94 @@
+//! Damaged and failing data directories.
+
+use crate::cluster::{Cluster, HOSTS};
+use coravel_catalog::{ReplicaError, initialize_data_dir};
+use coravel_types::CatalogHostId;
+use std::fs;
+
+async fn collect_start_error(cluster: &mut Cluster, host: u32) -> ReplicaError {
+    cluster.spawn_host(host);
+    cluster.wait_for_exit(host).await.unwrap_err()
+}
+
+#[tokio::test]
+async fn unusable_directory_is_refused_with_its_path() {
+    let mut cluster = Cluster::create();
+    let error = initialize_data_dir(
+        &cluster.get_data_dir(0),
+        CatalogHostId(0),
+        &cluster.addresses,
+    );
+    assert!(matches!(error, Err(ReplicaError::NotEmpty { .. })));
+
+    cluster.save_disk(0, "image");
+    cluster.roll_back_disk(1, "image");
+    let error = collect_start_error(&mut cluster, 1).await;
+    assert!(matches!(error, ReplicaError::WrongHost { .. }), "{error}");
+
+    let record_path = cluster.get_data_dir(2).join("replica");
+    let mut bytes = fs::read(&record_path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(&record_path, bytes).unwrap();
+    let error = collect_start_error(&mut cluster, 2).await.to_string();
+    assert!(
+        error.ends_with("data2/replica is corrupt: a record fails its checksum"),
+        "{error}"
+    );
+
+    fs::remove_file(cluster.get_data_dir(3).join("replica")).unwrap();
+    let error = collect_start_error(&mut cluster, 3).await.to_string();
+    assert!(error.contains("data3/replica: No such file"), "{error}");
+
+    cluster.adjust_config = Box::new(|config| config.archive.snapshot_count = 0);
+    let error = collect_start_error(&mut cluster, 4).await.to_string();
+    assert!(
+        error.ends_with("archive.snapshot_count is 0, expected at least 1"),
+        "{error}"
+    );
+}
+
+#[tokio::test]
+async fn write_error_stops_the_replica_and_loses_nothing() {
+    let mut cluster = Cluster::start().await;
+    cluster.create_bucket("first").await;
+    let leader = cluster.find_leader().await;
+    let host = (leader + 1) % 5;
+    // The next vote cannot be stored, because the directory is gone.
+    fs::rename(cluster.get_data_dir(host), cluster.get_path("moved")).unwrap();
+    cluster.crash_hosts(&[leader]).await;
+    let error = cluster.wait_for_exit(host).await.unwrap_err().to_string();
+    assert!(
+        error.contains(&format!("data{host}")) && error.contains("No such file"),
+        "{error}"
+    );
+    cluster.create_bucket("second").await;
+    fs::rename(cluster.get_path("moved"), cluster.get_data_dir(host)).unwrap();
+    cluster.start_hosts(&[host, leader]).await;
+    cluster.assert_buckets(&["first", "second"]).await;
+}
+
+#[tokio::test]
+async fn interrupted_log_write_is_discarded() {
+    let mut cluster = Cluster::start().await;
+    cluster.create_bucket("first").await;
+    cluster.assert_buckets(&["first"]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    for host in HOSTS {
+        let path = fs::read_dir(cluster.get_data_dir(host).join("log"))
+            .unwrap()
+            .next()
+            .unwrap()
+            .unwrap()
+            .path();
+        fs::write(
+            &path,
+            [fs::read(&path).unwrap(), vec![200, 0, 0, 0, 1, 2, 3, 4, 5]].concat(),
+        )
+        .unwrap();
+    }
+    cluster.start_hosts(&HOSTS).await;
+    cluster.create_bucket("second").await;
+    cluster.crash_hosts(&HOSTS).await;
+    cluster.start_hosts(&HOSTS).await;
+    cluster.assert_buckets(&["first", "second"]).await;
+}
