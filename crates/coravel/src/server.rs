@@ -29,9 +29,10 @@ where
     let (service, config) = ConfigFile::read(config_path)?.parse_process::<C>(role)?;
     let describe_file = || config_path.display().to_string();
     initialize_logging(&service.log).with_context(describe_file)?;
-    let executors = Executors::new(
+    let executors = Executors::with_thread_model(
         service.runtime.foreground_thread_count.get(),
         service.runtime.background_thread_count.get(),
+        service.runtime.thread_model,
     );
     let executors = executors.context("cannot start threads")?;
     let context = (service.create_context(role, executors.clone())).with_context(|| {

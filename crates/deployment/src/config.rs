@@ -3,7 +3,7 @@
 use crate::{ConfigFile, DeploymentError};
 use coravel_pki::{Credentials, PkiError, Subject};
 use coravel_service::{LogConfig, ServiceContext};
-use coravel_transport::{Endpoint, Executors};
+use coravel_transport::{Endpoint, Executors, ThreadModel};
 use coravel_types::{CatalogHostId, Identity};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -97,6 +97,7 @@ pub struct RuntimeConfig {
     pub foreground_thread_count: NonZeroUsize,
     /// Threads with low CPU priority, which run repair and scrub.
     pub background_thread_count: NonZeroUsize,
+    pub thread_model: ThreadModel,
 }
 
 impl Default for RuntimeConfig {
@@ -105,6 +106,7 @@ impl Default for RuntimeConfig {
         Self {
             foreground_thread_count: core_count,
             background_thread_count: core_count,
+            thread_model: ThreadModel::default(),
         }
     }
 }

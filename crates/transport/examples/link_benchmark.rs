@@ -5,7 +5,7 @@
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use coravel_pki::{Credentials, TestCluster};
-use coravel_transport::{Endpoint, Executors, Priority, Stream, StreamOptions};
+use coravel_transport::{Endpoint, Executors, Priority, Stream, StreamOptions, ThreadModel};
 use coravel_types::{Identity, NodeId, OperatorId};
 use serde::{Deserialize, Serialize};
 use std::io::{BufRead, BufReader};
@@ -31,6 +31,9 @@ struct Arguments {
     topology: Topology,
     #[arg(long, default_value_t = 4)]
     thread_count: usize,
+    /// Uses one runtime per thread.
+    #[arg(long)]
+    sharded: bool,
     /// Concurrent transfers.
     #[arg(long, default_value_t = 8)]
     concurrency: usize,
@@ -73,8 +76,14 @@ fn get_cpu_seconds() -> f64 {
 
 impl Benchmark {
     fn new(credentials: Credentials, arguments: Arguments) -> Result<Arc<Self>> {
+        let model = if arguments.sharded {
+            ThreadModel::Sharded
+        } else {
+            ThreadModel::WorkStealing
+        };
+        let executors = Executors::with_thread_model(arguments.thread_count, 1, model)?;
         Ok(Arc::new(Self {
-            endpoint: Endpoint::new(credentials, Executors::new(arguments.thread_count, 1)?)?,
+            endpoint: Endpoint::new(credentials, executors)?,
             message: vec![1; arguments.message_size],
             arguments,
         }))

@@ -1,7 +1,7 @@
 //! Pools of dialed connections, one for each identity, address and priority.
 //!
 //! A pool starts with one connection. While it carries bulk data it grows to one connection per
-//! shard, so that a stream's socket, decryption and consumer share a thread.
+//! thread, so that one peer is not limited by what one core can encrypt and decrypt.
 
 use crate::connection::{Connection, ConnectionOwner, MAX_TIMER_DELAY};
 use crate::endpoint::{EndpointContext, HANDSHAKE_TIMEOUT};
@@ -16,6 +16,8 @@ use tokio::time::Instant;
 
 /// A pool that transfers this much within one `LOAD_INTERVAL` may grow.
 const BUSY_TRANSFER_SIZE: u64 = 8 << 20;
+/// Counts each stream as this many bytes, so that a high rate of small calls is busy too.
+const STREAM_LOAD_SIZE: u64 = 16 << 10;
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// No pool grows while the endpoint has this many connections.
 const MAX_CONNECTION_COUNT_FOR_GROWTH: usize = 4096;
@@ -62,7 +64,7 @@ impl Dialer {
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
         let pool = self.get_pool(peer, address, options.priority);
-        let shard_index = self.context.executors.select_shard(options.priority);
+        let shard_index = self.context.executors.select_stream_shard(options.priority);
         if let Some(stream) = pool.try_open_stream(&self.context, shard_index, options) {
             return Ok(stream);
         }
@@ -148,9 +150,10 @@ impl Pool {
         let should_grow = state.record_load(transferred_size, now)
             && used_index != shard_index
             && context.registry.get_connection_count() < MAX_CONNECTION_COUNT_FOR_GROWTH;
+        let dial_count = state.finished_dial_count;
         drop(state);
         if should_grow {
-            self.start_dial(context, shard_index);
+            self.start_dial(context, shard_index, dial_count);
         }
         Some(stream)
     }
@@ -165,6 +168,7 @@ impl Pool {
         let initial_dial_count = self.state.lock().finished_dial_count;
         loop {
             let change = self.changes.notified();
+            let dial_count = self.state.lock().finished_dial_count;
             if let Some(stream) = self.try_open_stream(context, shard_index, options) {
                 return Ok(stream);
             }
@@ -186,16 +190,25 @@ impl Pool {
                     });
                 }
             }
-            self.start_dial(context, shard_index);
+            self.start_dial(context, shard_index, dial_count);
             change.await;
         }
     }
 
-    /// Dials in a task of its own, which outlives cancelled callers. One dial runs at a time.
-    fn start_dial(self: &Arc<Self>, context: &Arc<EndpointContext>, shard_index: usize) {
-        if std::mem::replace(&mut self.state.lock().is_dialing, true) {
+    /// Dials in a task of its own, which outlives cancelled callers. Does nothing if a dial is
+    /// running, or has finished since the caller saw `dial_count` and decided to dial.
+    fn start_dial(
+        self: &Arc<Self>,
+        context: &Arc<EndpointContext>,
+        shard_index: usize,
+        dial_count: u64,
+    ) {
+        let mut state = self.state.lock();
+        if state.is_dialing || state.finished_dial_count != dial_count {
             return;
         }
+        state.is_dialing = true;
+        drop(state);
         let (pool, task_context) = (self.clone(), context.clone());
         let shard = context.executors.get_shard(self.priority, shard_index);
         shard.spawn(async move {
@@ -240,7 +253,7 @@ impl PoolState {
         if now > self.load_interval_start + LOAD_INTERVAL {
             (self.load_interval_start, self.transferred_size) = (now, 0);
         }
-        self.transferred_size += transferred_size;
+        self.transferred_size += transferred_size + STREAM_LOAD_SIZE;
         self.transferred_size >= BUSY_TRANSFER_SIZE
     }
 

@@ -18,6 +18,22 @@ pub enum Priority {
     Background,
 }
 
+/// How the threads of one priority share their tasks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ThreadModel {
+    /// One runtime, whose idle threads take tasks from busy ones.
+    #[default]
+    WorkStealing,
+    /// One runtime per thread: a stream's socket, decryption and handler stay on one thread.
+    ///
+    /// A link costs 10 to 25% less CPU time. It is off by default because a busy thread gets no
+    /// help, which raised p99 by up to three times in the relay benchmark. Turn it on for a process
+    /// that is short of CPU and has many more transfers than threads. See "Thread model" in
+    /// journal/transport.md.
+    Sharded,
+}
+
 /// Runs tasks by priority. The threads stop when the last clone is dropped.
 #[derive(Clone, Debug)]
 pub struct Executors(Arc<[Executor; 2]>);
@@ -26,103 +42,115 @@ pub struct Executors(Arc<[Executor; 2]>);
 struct Executor {
     /// Empty if the runtime is the caller's.
     runtimes: Vec<Runtime>,
+    /// One entry per thread. With work stealing, all refer to the same runtime.
     shards: Vec<Handle>,
-    next_shard: AtomicUsize,
+    task_count: AtomicUsize,
     connection_count: AtomicUsize,
 }
 
 impl Executors {
     pub fn new(foreground_thread_count: usize, background_thread_count: usize) -> io::Result<Self> {
+        let model = ThreadModel::default();
+        Self::with_thread_model(foreground_thread_count, background_thread_count, model)
+    }
+
+    pub fn with_thread_model(
+        foreground_thread_count: usize,
+        background_thread_count: usize,
+        model: ThreadModel,
+    ) -> io::Result<Self> {
         Ok(Self(Arc::new([
-            Executor::start(Priority::Foreground, foreground_thread_count)?,
-            Executor::start(Priority::Background, background_thread_count)?,
+            Executor::start(Priority::Foreground, foreground_thread_count, model)?,
+            Executor::start(Priority::Background, background_thread_count, model)?,
         ])))
     }
 
     /// Runs both priorities on the caller's runtime. Panics outside a runtime.
     pub fn from_current_runtime() -> Self {
-        Self(Arc::new([(); 2].map(|()| Executor {
-            runtimes: Vec::new(),
-            shards: vec![Handle::current()],
-            next_shard: AtomicUsize::new(0),
-            connection_count: AtomicUsize::new(0),
-        })))
+        Self(Arc::new(
+            [(); 2].map(|()| Executor::new(vec![Handle::current()])),
+        ))
     }
 
     pub fn spawn<F>(&self, priority: Priority, future: F) -> JoinHandle<F::Output>
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        let shard_index = self.0[priority as usize].find_least_loaded_shard();
+        let shard_index = self.0[priority as usize].select_idle_shard();
         self.get_shard(priority, shard_index).spawn(future)
-    }
-
-    /// Returns each shard in turn, so that accepted connections are spread evenly.
-    pub(crate) fn select_connection_shard(&self, priority: Priority) -> &Handle {
-        let executor = &self.0[priority as usize];
-        let connection_index = executor.connection_count.fetch_add(1, Ordering::Relaxed);
-        &executor.shards[connection_index % executor.shards.len()]
     }
 
     pub(crate) fn get_shard(&self, priority: Priority, shard_index: usize) -> &Handle {
         &self.0[priority as usize].shards[shard_index]
     }
 
-    /// Returns the caller's shard if it has this priority, and otherwise the next one in turn.
-    pub(crate) fn select_shard(&self, priority: Priority) -> usize {
+    /// Returns each shard in turn, so that accepted connections are spread evenly.
+    pub(crate) fn select_connection_shard(&self, priority: Priority) -> &Handle {
         let executor = &self.0[priority as usize];
-        let current_id = Handle::try_current().ok().map(|handle| handle.id());
-        let find_current =
-            || (executor.shards.iter()).position(|shard| Some(shard.id()) == current_id);
-        if executor.runtimes.len() == 1 && executor.shards.len() > 1 {
-            return executor.take_next_shard();
-        }
-        find_current().unwrap_or_else(|| executor.take_next_shard())
+        &executor.shards[executor.take_turn(&executor.connection_count)]
+    }
+
+    /// Returns the shard that the caller is confined to, or else the next one in turn.
+    pub(crate) fn select_stream_shard(&self, priority: Priority) -> usize {
+        let executor = &self.0[priority as usize];
+        (executor.find_current_shard()).unwrap_or_else(|| executor.take_turn(&executor.task_count))
     }
 }
 
 impl Executor {
-    fn start(priority: Priority, thread_count: usize) -> io::Result<Self> {
+    fn new(shards: Vec<Handle>) -> Self {
+        Self {
+            runtimes: Vec::new(),
+            shards,
+            task_count: AtomicUsize::new(0),
+            connection_count: AtomicUsize::new(0),
+        }
+    }
+
+    fn start(priority: Priority, thread_count: usize, model: ThreadModel) -> io::Result<Self> {
         if thread_count == 0 {
             let message = format!("the {priority:?} thread count must be at least 1, got 0");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let mut executor = Self {
-            runtimes: Vec::new(),
-            shards: Vec::new(),
-            next_shard: AtomicUsize::new(0),
-            connection_count: AtomicUsize::new(0),
+        let worker_count = match model {
+            ThreadModel::WorkStealing => thread_count,
+            ThreadModel::Sharded => 1,
         };
-        // Under comparison: one runtime per thread against one work-stealing runtime.
-        let is_sharded = std::env::var_os("CORAVEL_SHARDED_EXECUTORS").is_some();
-        for index in 0..thread_count {
-            if is_sharded || index == 0 {
-                let worker_count = if is_sharded { 1 } else { thread_count };
-                executor
-                    .runtimes
-                    .push(build_runtime(priority, worker_count)?);
-            }
-            let runtime = &executor.runtimes[executor.runtimes.len() - 1];
-            executor.shards.push(runtime.handle().clone());
+        let mut executor = Self::new(Vec::new());
+        while executor.shards.len() < thread_count {
+            let runtime = build_runtime(priority, worker_count)?;
+            (executor.shards).extend(vec![runtime.handle().clone(); worker_count]);
+            executor.runtimes.push(runtime);
         }
         Ok(executor)
     }
 
-    fn take_next_shard(&self) -> usize {
-        self.next_shard.fetch_add(1, Ordering::Relaxed) % self.shards.len()
+    fn is_sharded(&self) -> bool {
+        self.runtimes.len() > 1
+    }
+
+    fn take_turn(&self, counter: &AtomicUsize) -> usize {
+        counter.fetch_add(1, Ordering::Relaxed) % self.shards.len()
+    }
+
+    fn find_current_shard(&self) -> Option<usize> {
+        if !self.is_sharded() {
+            return None;
+        }
+        let current_id = Handle::try_current().ok()?.id();
+        (self.shards.iter()).position(|shard| shard.id() == current_id)
     }
 
     /// Returns the next shard in turn whose thread is parked, or else the next shard in turn.
-    fn find_least_loaded_shard(&self) -> usize {
-        let first_index = self.take_next_shard();
-        if self.runtimes.len() < 2 {
-            return first_index;
+    fn select_idle_shard(&self) -> usize {
+        if !self.is_sharded() {
+            return 0;
         }
-        let is_parked =
-            |index: &usize| self.shards[*index].metrics().worker_park_unpark_count(0) % 2 == 1;
-        let mut candidates = std::iter::once(first_index)
-            .chain((1..self.shards.len()).map(|_| self.take_next_shard()));
-        candidates.find(is_parked).unwrap_or(first_index)
+        let is_parked = |shard: &Handle| shard.metrics().worker_park_unpark_count(0) % 2 == 1;
+        (0..self.shards.len())
+            .map(|_| self.take_turn(&self.task_count))
+            .find(|index| is_parked(&self.shards[*index]))
+            .unwrap_or_else(|| self.take_turn(&self.task_count))
     }
 }
 
@@ -147,7 +175,7 @@ fn build_runtime(priority: Priority, worker_count: usize) -> io::Result<Runtime>
     builder.build()
 }
 
-/// Gives the calling thread the lowest nice value's share of the CPU.
+/// The scheduler compares nice values only among the threads of one cgroup or autogroup.
 fn lower_thread_priority() {
     const BACKGROUND_NICE: i32 = 19;
     let thread_id = rustix::thread::gettid();

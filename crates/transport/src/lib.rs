@@ -20,6 +20,6 @@ mod tls;
 pub use buffer::Buffer;
 pub use endpoint::Endpoint;
 pub use error::{AbortReason, ConnectionError, ProtocolViolation, TransportError};
-pub use executors::{Executors, Priority};
+pub use executors::{Executors, Priority, ThreadModel};
 pub use frame::MAX_MESSAGE_SIZE;
 pub use stream::{Stream, StreamOptions};

@@ -2,7 +2,8 @@
 
 use crate::fixture::*;
 use coravel_transport::{
-    AbortReason, MAX_MESSAGE_SIZE, Priority, Stream, StreamOptions, TransportError,
+    AbortReason, Endpoint, Executors, MAX_MESSAGE_SIZE, Priority, Stream, StreamOptions,
+    ThreadModel, TransportError,
 };
 use futures::FutureExt;
 
@@ -141,7 +142,35 @@ async fn ten_thousand_concurrent_streams_keep_their_messages_apart() {
         tasks.spawn(echo_messages(fixture.accept_stream().await));
     }
     run_with_timeout(tasks.join_all()).await;
-    assert_eq!(fixture.server.get_connection_count(), 1);
+    assert!(fixture.server.get_connection_count() <= 2);
+}
+
+#[tokio::test]
+async fn concurrent_opens_share_one_dial() {
+    let fixture = Fixture::start();
+    let open_stream =
+        |_| (fixture.client).open_stream(SERVER, &fixture.address, StreamOptions::default());
+    futures::future::try_join_all((0..100).map(open_stream))
+        .await
+        .unwrap();
+    assert_eq!(fixture.client.get_connection_count(), 1);
+}
+
+#[tokio::test]
+async fn busy_pool_grows_to_one_connection_per_thread() {
+    for model in [ThreadModel::WorkStealing, ThreadModel::Sharded] {
+        let mut fixture = Fixture::start();
+        let executors = Executors::with_thread_model(3, 1, model).unwrap();
+        let credentials = fixture.cluster.issue_credentials(CLIENT);
+        fixture.client = Endpoint::new(credentials, executors.clone()).unwrap();
+        let transfers = executors.spawn(Priority::Background, async move {
+            while fixture.client.get_connection_count() < 3 {
+                let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
+                check_transfer(&mut server, &mut client, 8 << 20).await;
+            }
+        });
+        run_with_timeout(transfers).await.unwrap();
+    }
 }
 
 #[tokio::test]
