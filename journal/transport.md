@@ -121,6 +121,21 @@ After a partition heals, an old connection can sit in TCP's retransmission backo
 along with streams that meant to wait. So a silent connection stays open, and new streams race it against
 a new dial.
 
+SIGSTOP on the five processes of `link_benchmark chain`, with the 10 s timeout, one run each:
+
+| Paused | Result |
+|---|---|
+| One relay for 6 s | No error |
+| All five for 13 s | No error |
+| One relay for 13 s | Its two neighbours reported it silent; it reported no peer as silent |
+| The client for 13 s | Its server reported it silent; the client saw an abort, and not a regular end |
+
+## Planted faults
+
+Each of these made a test fail: no issuer check; the issuer taken from outside the verified path; no
+identity check by the dialer; no credit check; a doubled record limit; no unasked `Pong`; no allowance for a
+late timer; and an off-by-one in the bound for direct decryption.
+
 ## Not measured
 
 SCHED_IDLE against nice 19 (`lower_thread_priority` is the one place to change), links with a real round
