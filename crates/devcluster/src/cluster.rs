@@ -3,6 +3,7 @@
 use crate::description::DESCRIPTION_FILE_NAME;
 use crate::process::{ProcessHandle, kill_processes, scan_server_processes, terminate_processes};
 use crate::provisioning::{FIRST_HOSPITAL, SECOND_HOSPITAL};
+use crate::temporary::TemporaryDirectory;
 use crate::{ClusterDescription, DevClusterError, ProcessDescription, ResourceUsage};
 use coravel_deployment::{AdminConfig, Administrator, DeploymentError, Role, lock_file};
 use coravel_s3_client::{S3Client, S3Config};
@@ -11,7 +12,6 @@ use std::collections::HashMap;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tempfile::TempDir;
 
 /// How long a process may take to shut down before it is killed.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,7 +24,7 @@ pub struct DevCluster {
     pub(crate) administrator: Administrator,
     /// By process name.
     pub(crate) children: HashMap<String, ProcessHandle>,
-    pub(crate) temporary_directory: Option<TempDir>,
+    pub(crate) temporary_directory: Option<TemporaryDirectory>,
 }
 
 impl Drop for DevCluster {
@@ -61,7 +61,7 @@ impl DevCluster {
     pub fn detach(mut self) {
         self.children.clear();
         if let Some(directory) = &mut self.temporary_directory {
-            directory.disable_cleanup(true);
+            directory.disable_cleanup();
         }
     }
 
@@ -165,6 +165,13 @@ impl DevCluster {
         Ok(())
     }
 
+    /// Kills every process of the cluster, whoever started it, and removes its directory.
+    pub fn destroy_cluster(self) -> Result<(), DevClusterError> {
+        self.kill_processes(&collect_names(self.description.processes.iter()))?;
+        let path = self.get_directory();
+        Ok(fs::remove_dir_all(path).map_err(DeploymentError::with_path(path))?)
+    }
+
     pub fn is_any_running(&self, names: &[impl AsRef<str>]) -> Result<bool, DevClusterError> {
         Ok(!self.find_handles(names)?.is_empty())
     }
@@ -173,6 +180,13 @@ impl DevCluster {
     pub fn list_usage(&self) -> Vec<(&ProcessDescription, ResourceUsage)> {
         let processes = self.description.processes.iter();
         (processes.filter_map(|it| Some((it, self.children.get(&it.name)?.get_usage()?)))).collect()
+    }
+
+    /// Returns those of `names` that are not paused.
+    pub(crate) fn exclude_paused(&self, names: &[String]) -> Result<Vec<String>, DevClusterError> {
+        let processes = names.iter().zip(self.find_processes(names)?);
+        let unpaused = processes.filter(|(_, handles)| !handles.iter().any(|it| it.is_paused()));
+        Ok(unpaused.map(|(name, _)| name.clone()).collect())
     }
 
     /// Excludes other commands on this cluster, and loads the changes that they made.

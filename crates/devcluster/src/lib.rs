@@ -12,6 +12,7 @@ mod process;
 mod process_config;
 mod provisioning;
 mod startup;
+mod temporary;
 
 pub use cluster::DevCluster;
 pub use coravel_deployment::Role;

@@ -78,6 +78,10 @@ impl ProcessHandle {
         !has_exited
     }
 
+    pub fn is_paused(self) -> bool {
+        self.read_stat().is_some_and(|stat| stat.state == 'T')
+    }
+
     /// Does nothing if the process has exited.
     pub fn send_signal(self, signal: Signal) -> Result<(), DevClusterError> {
         let Some(pid) = Pid::from_raw(self.pid).filter(|_| self.is_running()) else {

@@ -4,8 +4,9 @@ use crate::cluster::{canonicalize_path, collect_names, lock_directory};
 use crate::description::DESCRIPTION_FILE_NAME;
 use crate::process_config::{check_overrides, update_config};
 use crate::provisioning::{FIRST_HOSPITAL, SECOND_HOSPITAL};
+use crate::temporary::TemporaryDirectory;
 use crate::{ClusterDescription, ClusterOptions, DevCluster, DevClusterError, S3Access};
-use coravel_deployment::{ConfigFile, DeploymentError, Role};
+use coravel_deployment::{ConfigFile, Role};
 use coravel_deployment::{check_party_name, choose_group_count, create_private_directory};
 use coravel_gateway::{GatewayConfig, Grants};
 use coravel_protocol::command::AdminCommand;
@@ -69,15 +70,14 @@ impl DevCluster {
         Ok(cluster)
     }
 
-    /// Starts a cluster in a new directory under `parent`, which is removed on drop.
+    /// Starts a cluster in a new directory under `parent`, which is removed with its processes on
+    /// drop, or when this process dies.
     pub async fn start_temporary(
         parent: &Path,
         options: &ClusterOptions,
     ) -> Result<Self, DevClusterError> {
-        create_private_directory(parent)?;
-        let directory = tempfile::TempDir::with_prefix_in("coravel-", parent)
-            .map_err(DeploymentError::with_path(parent))?;
-        let mut cluster = Self::start(directory.path(), options).await?;
+        let directory = TemporaryDirectory::create(parent, &options.binary)?;
+        let mut cluster = Self::start(directory.get_path(), options).await?;
         cluster.temporary_directory = Some(directory);
         Ok(cluster)
     }
@@ -197,7 +197,7 @@ impl DevCluster {
     async fn start_gateways(&mut self) -> Result<(), DevClusterError> {
         let names = self.list_unrevoked_names(Role::Gateway).await?;
         self.spawn_processes(&names)?;
-        self.wait_until_ready(&names).await?;
+        self.wait_until_ready(&self.exclude_paused(&names)?).await?;
         self.wait_for_status("writable", STARTUP_TIMEOUT, |status| status.writable)
             .await?;
         if self.description.s3.access_key.is_empty() {
@@ -226,7 +226,10 @@ impl DevCluster {
     }
 
     async fn start_nodes(&mut self, names: &[String]) -> Result<(), DevClusterError> {
+        // If this process dies while it spawns, `dev down` must know the new nodes.
+        self.description.save()?;
         self.spawn_processes(names)?;
+        let names = &self.exclude_paused(names)?;
         let get_id = |name: &String| Some(self.description.get_process(name).ok()?.identity);
         let expected: BTreeSet<Identity> = names.iter().filter_map(get_id).collect();
         let waiting = self.wait_for_status("the nodes", STARTUP_TIMEOUT, |status| {

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use coravel_devcluster::{ClusterOptions, ConfigOverride, DevCluster, Role};
 use coravel_service::TerminationSignals;
+use std::io;
 use std::num::NonZeroU16;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -35,6 +36,9 @@ pub enum DevCommand {
     },
     /// End the cluster's processes and keep its data
     Down(ClusterDirectory),
+    /// When standard input closes, kill a temporary cluster's processes and remove its directory
+    #[command(hide = true)]
+    Watchdog(ClusterDirectory),
 }
 
 #[derive(Args)]
@@ -98,6 +102,10 @@ impl DevCommand {
                     run_until_interrupted(async { Ok(cluster.add_node(&operator).await?) }).await?;
                 cluster.detach();
                 format!("Node {name} is up.")
+            }
+            Self::Watchdog(cluster) => {
+                io::copy(&mut io::stdin(), &mut io::sink())?;
+                return Ok(DevCluster::open(&cluster.dir)?.destroy_cluster()?);
             }
             Self::Down(cluster) => {
                 DevCluster::open(&cluster.dir)?.stop_cluster()?;

@@ -2,16 +2,16 @@
 
 use super::admin::{AdminArguments, ProcessReference};
 use crate::terminal::print_line;
-use anyhow::{Error, Result};
+use anyhow::{Context, Error, Result};
 use clap::{Args, ValueEnum};
 use coravel_deployment::Administrator;
 use coravel_protocol::command::AdminCommand;
-use coravel_types::{GatewayId, HospitalId, Identity, Revocation};
+use coravel_types::{CatalogHostId, GatewayId, HospitalId, Identity, Revocation};
 
 #[derive(Args)]
 pub struct RevokeArguments {
     kind: RevokedKind,
-    /// An operator's or hospital's name; for a node or gateway, OWNER.INDEX
+    /// An operator's or hospital's name; for a node or gateway, OWNER.INDEX; a catalog host's number
     name: String,
     #[command(flatten)]
     admin: AdminArguments,
@@ -23,6 +23,7 @@ enum RevokedKind {
     Gateway,
     Operator,
     Hospital,
+    Catalog,
 }
 
 impl RevokeArguments {
@@ -38,6 +39,11 @@ impl RevokeArguments {
                 let ProcessReference { owner, index } = parse_reference()?;
                 let hospital = resolve_hospital(&administrator, &owner)?;
                 Revocation::Identity(Identity::Gateway(GatewayId { hospital, index }))
+            }
+            RevokedKind::Catalog => {
+                let host = (name.parse())
+                    .with_context(|| format!("expected a host number, got {name:?}"))?;
+                Revocation::Identity(Identity::Catalog(CatalogHostId(host)))
             }
             RevokedKind::Operator => Revocation::Operator(administrator.find_operator(name).await?),
             RevokedKind::Hospital => Revocation::Hospital(resolve_hospital(&administrator, name)?),

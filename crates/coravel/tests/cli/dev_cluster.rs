@@ -71,6 +71,7 @@ async fn down_ends_paused_and_restarted_processes_only() {
     let mut command = workspace.build_command("node --config cluster/op0-node0/config.toml");
     let mut restarted = command.stderr(Stdio::null()).spawn().unwrap();
     cluster.wait_until_ready(&["op0-node0"]).await.unwrap();
+    workspace.run_command("dev up --dir cluster --detach");
     let mut foreign = Command::new("sleep").arg("600").spawn().unwrap();
     let mut description = workspace.read_json("cluster/cluster.json");
     description["processes"][0]["pid"] = foreign.id().into();

@@ -4,7 +4,7 @@ use crate::support::{Workspace, count_processes, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{ExitStatus, Stdio};
 use std::{fs, path::Path};
 
 #[track_caller]
@@ -31,18 +31,32 @@ fn demo_passes_and_cleans_up() {
     assert_cleaned_up(&directory);
 }
 
-#[test]
-fn interrupted_benchmark_cleans_up() {
-    let workspace = Workspace::new();
+/// Starts a benchmark under `tmp` and sends it `signal` once its cluster is up.
+fn signal_benchmark(workspace: &Workspace, signal: Signal) -> ExitStatus {
     let mut command = workspace
         .build_command("bench rebuild --dir tmp --data-size 1MB --object-size 1MB --rounds 999");
     let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
     assert!(lines.next().unwrap().unwrap().starts_with("Preloading"));
-    kill_process(Pid::from_child(&child), Signal::INT).unwrap();
+    kill_process(Pid::from_child(&child), signal).unwrap();
     wait_until("the exit", || child.try_wait().unwrap().is_some());
-    assert_eq!(child.wait().unwrap().code(), Some(1));
+    child.wait().unwrap()
+}
+
+#[test]
+fn interrupted_benchmark_cleans_up_before_it_exits() {
+    let workspace = Workspace::new();
+    assert_eq!(signal_benchmark(&workspace, Signal::INT).code(), Some(1));
     assert_cleaned_up(&workspace.get_path("tmp"));
+}
+
+#[test]
+fn killed_benchmark_is_cleaned_up() {
+    let workspace = Workspace::new();
+    assert_eq!(signal_benchmark(&workspace, Signal::KILL).code(), None);
+    let directory = workspace.get_path("tmp");
+    wait_until("the cleanup", || count_processes(&directory) == 0);
+    assert_cleaned_up(&directory);
 }
 
 #[test]
