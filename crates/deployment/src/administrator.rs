@@ -68,10 +68,20 @@ impl Administrator {
     ) -> Result<CertificateBundle, DeploymentError> {
         let (trust, name) = (self.open_trust()?, enrolment.name);
         let bundle = trust.enrol_operator(enrolment, slot)?;
-        let (operator, _) = trust.find_operator(name)?;
+        let (operator, recorded_slot) = trust.find_operator(name)?;
         let view = self.open_view().await?;
         let map = view.get_map();
         let record = map.membership.operators.get(&operator);
+        if let Some(record) = record
+            && (record.name != name
+                || record
+                    .grant
+                    .as_ref()
+                    .is_some_and(|it| Some(it.slot) != recorded_slot))
+        {
+            let name = record.name.clone();
+            return Err(DeploymentError::OutdatedRecords { name });
+        }
         if record.is_none_or(|record| record.grant.is_none() && slot.is_some()) {
             let grant = slot.map(|slot| trust.grant_slot(name, slot)).transpose()?;
             let command = AdminCommand::EnrolOperator {
@@ -126,9 +136,10 @@ fn check_replacement(status: &ClusterStatus, old: &str, new: &str) -> Result<(),
         let name = old.to_owned();
         return Err(DeploymentError::NoSlot { name });
     }
-    if find_operator(new).is_none_or(|operator| operator.up_node_count == 0) {
-        let name = new.to_owned();
-        return Err(DeploymentError::NoUpNodes { name });
+    let name = new.to_owned();
+    match find_operator(new) {
+        Some(operator) if operator.slot.is_some() => Err(DeploymentError::OutdatedRecords { name }),
+        Some(operator) if operator.up_node_count > 0 => Ok(()),
+        _ => Err(DeploymentError::NoUpNodes { name }),
     }
-    Ok(())
 }

@@ -36,6 +36,8 @@ pub enum DeploymentError {
     SecondSlot { name: String, slot: Slot },
     #[error("slot {slot} belongs to operator {holder:?}; use `coravel operator replace`")]
     SlotTaken { slot: Slot, holder: String },
+    #[error("the catalog knows operator {name:?} differently; root_dir may be an outdated copy")]
+    OutdatedRecords { name: String },
     #[error("operator {name:?} does not hold a slot")]
     NoSlot { name: String },
     #[error("operator {name:?} has no node that is up")]

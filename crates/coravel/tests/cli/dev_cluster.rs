@@ -176,3 +176,22 @@ async fn access_key_has_its_rights_until_it_is_revoked() {
     run_key_command(&format!("revoke {}", config.access_key));
     assert!(!run_key_command("list").contains(&config.access_key));
 }
+
+#[test]
+fn outdated_records_reuse_no_operator_id_and_grant_no_second_slot() {
+    let workspace = Workspace::new();
+    workspace.run_command("dev up --dir cluster --detach");
+    workspace.run_command("dev add-operator --dir cluster --name first");
+    let records_path = workspace.get_path("cluster/root/records.toml");
+    let backup = fs::read(&records_path).unwrap();
+    run_admin_command(&workspace, "operator replace op0 --with first");
+    workspace.run_command("dev add-operator --dir cluster --name second");
+    fs::write(&records_path, backup).unwrap();
+
+    let command = format!("operator replace op1 --with first --config {ADMIN_CONFIG}");
+    workspace.assert_failure(&command, "outdated copy");
+    workspace.assert_failure(
+        "dev add-operator --dir cluster --name third",
+        "outdated copy",
+    );
+}
