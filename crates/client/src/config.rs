@@ -56,7 +56,8 @@ pub struct HedgeConfig {
     /// The lag that starts a hedge while the budget lasts.
     #[serde(with = "humantime_serde")]
     pub min_delay: Duration,
-    /// The lag that starts a hedge when the budget is spent.
+    /// The lag that starts a hedge when the budget is spent. Further hedges lengthen it, up to
+    /// five times.
     #[serde(with = "humantime_serde")]
     pub max_delay: Duration,
     /// The budget: early hedges per 100 segment reads.

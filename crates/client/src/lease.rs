@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Abandoned segments are collected only after their lease closes.
 const MAX_LEASE_AGE: Duration = Duration::from_secs(300);
 /// The catalog keeps each request's outcome until its lease closes.

@@ -1,6 +1,7 @@
 //! Reads consecutive stripes of one segment from four sources, and replaces those that fail, lag
 //! or send wrong data.
 
+use super::hedge::Lag;
 use super::selection::{Tier, rank_candidates};
 use super::source::Source;
 use super::subset_decoder::SubsetDecoder;
@@ -176,26 +177,23 @@ impl SegmentReader {
         Ok(())
     }
 
+    /// Returns `None` if every missing source already has a hedge.
     fn get_lag_limit(&self) -> Option<Duration> {
-        let (policy, stripe_index) = (&self.client.0.hedge_policy, self.stripes.start);
-        let limit =
-            policy.get_lag_limit(self.count_slots(|source| source.has_block(stripe_index)))?;
+        let ready_count = self.count_slots(|source| source.has_block(self.stripes.start));
         let total_lag: Duration = self.sources.iter().map(|source| source.sole_lag).sum();
-        let (table, now) = (self.client.0.monitor.get_table().lock(), Instant::now());
-        let is_known_slow = |source: &Source| {
-            table.get_condition(source.target.node, now).reachability >= Reachability::Suspect
-                || policy.is_persistently_slow(source.sole_lag, total_lag - source.sole_lag)
+        let (state, now) = (&self.client.0, Instant::now());
+        let table = state.monitor.get_table().lock();
+        let get_limit = |source: &Source| {
+            let reachability = table.get_condition(source.target.node, now).reachability;
+            state.hedge_policy.get_lag_limit(Lag {
+                ready_count,
+                is_suspect: reachability >= Reachability::Suspect,
+                own_total: source.sole_lag,
+                other_total: total_lag - source.sole_lag,
+            })
         };
-        let mut unhedged = self
-            .list_missing()
-            .filter(|source| !source.is_hedged)
-            .peekable();
-        unhedged.peek()?;
-        Some(if unhedged.all(is_known_slow) {
-            Duration::ZERO
-        } else {
-            limit
-        })
+        let unhedged = self.list_missing().filter(|source| !source.is_hedged);
+        unhedged.map(get_limit).max().flatten()
     }
 
     fn list_missing(&self) -> impl Iterator<Item = &Source> {

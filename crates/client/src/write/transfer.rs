@@ -159,13 +159,29 @@ impl TransferSet {
                 Some(true) => return Ok(()),
                 Some(false) => break,
                 None if matches!(timeout(stall_timeout, receiver.changed()).await, Ok(Ok(()))) => {}
-                None => break,
+                None => {
+                    self.record_stalled_targets(min_sent_count);
+                    break;
+                }
             }
         }
         Err(ClientError::NoWriteQuorum {
             segment: self.segment,
             reason: self.describe_failures(),
         })
+    }
+
+    /// Makes the next attempt avoid the nodes that stay connected but accept or sync nothing.
+    fn record_stalled_targets(&self, min_sent_count: usize) {
+        for (state, transfer) in self.progress.0.borrow().iter().zip(&self.transfers) {
+            if matches!(state, TransferState::Sending { sent_count } if *sent_count < min_sent_count)
+            {
+                self.client
+                    .0
+                    .monitor
+                    .record_observation(transfer.target, Observation::RefusedWrite);
+            }
+        }
     }
 
     fn describe_failures(&self) -> String {
