@@ -84,7 +84,7 @@ impl Default for ClientConfig {
             write_memory_bytes: 2048 * MIB,
             memory_timeout: Duration::from_secs(10),
             manifest_cache_bytes: 64 * MIB,
-            min_read_window_bytes: 512 * KIB,
+            min_read_window_bytes: MIB,
             max_read_window_bytes: 4 * MIB,
             silence_timeout: Duration::from_secs(3),
             stall_timeout: Duration::from_secs(20),

@@ -49,6 +49,10 @@ impl MemoryBudget {
             .ok()
     }
 
+    pub fn is_half_reserved(&self) -> bool {
+        self.units.available_permits() * UNIT_SIZE <= self.capacity / 2
+    }
+
     fn count_units(&self, size: usize) -> u32 {
         size.min(self.capacity).div_ceil(UNIT_SIZE) as u32
     }
@@ -68,7 +72,9 @@ mod tests {
             result,
             Err(ClientError::MemoryExhausted { size: 1, .. })
         ));
+        assert!(budget.is_half_reserved());
         drop(reservation);
+        assert!(!budget.is_half_reserved());
         assert!(budget.try_reserve_bytes(1 << 20).is_some());
     }
 }

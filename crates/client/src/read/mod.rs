@@ -31,6 +31,10 @@ const MAX_OPEN_SEGMENT_COUNT: usize = 6;
 /// Windows reserved per read: the lookahead, one more segment, and two hedges.
 const RESERVED_WINDOW_COUNT: usize = LOOKAHEAD_WINDOW_COUNT + ROW_COUNT + 2;
 
+/// Reads that start while half of the budget is reserved get smaller windows, so that many slow
+/// consumers make other reads slower instead of making them fail.
+const PRESSURE_WINDOW_DIVISOR: usize = 8;
+
 /// Yields a byte range of one version of an object. Every byte is authenticated, and a read that
 /// cannot finish ends with an error.
 pub struct ObjectReader {
@@ -76,7 +80,7 @@ impl SegmentCursor {
     }
 }
 
-/// Small windows keep received blocks in the CPU's cache; a long round trip needs large ones.
+/// A long round trip needs a large window. journal/reads.md compares sizes on loopback.
 fn compute_window_size(config: &ClientConfig, round_trip: Duration) -> usize {
     ((round_trip.as_secs_f64() * SOURCE_RATE) as usize)
         .clamp(config.min_read_window_bytes, config.max_read_window_bytes)
@@ -142,6 +146,9 @@ impl ObjectReader {
 
     async fn read_next_stripe(&mut self) -> Result<Option<Bytes>> {
         if self.reservation.is_none() && !self.cursor.bytes.is_empty() {
+            if self.client.0.read_memory.is_half_reserved() {
+                self.window_size = self.window_size.div_ceil(PRESSURE_WINDOW_DIVISOR);
+            }
             let range_size = (self.cursor.bytes.end - self.cursor.bytes.start) as usize;
             let size = range_size
                 .saturating_mul(2)
