@@ -22,6 +22,9 @@ operators. The node reported all 6,187 as unrecoverable after about 5 s, and its
 at 14 to 16 MB. After SIGCONT the first file appeared in 0.05 s and the last 2.1 s later. The reported count
 fell as low as 1,502 at the start of each pass; a group now keeps its previous count until its pass ends.
 
+With `max_in_flight = 5000`, the same wiped node reached 5,004 attempts in flight by its own gauge, restored
+6,188 projections within 0.83 s of its start, and peaked at 87 MB resident (load average 150).
+
 ## A restored copy is not a snapshot
 
 "An old disk has an old watermark" holds for a block snapshot. A recursive copy of a running node can take

@@ -97,3 +97,32 @@ async fn restored_catalog_releases_nothing() {
     node.run_scrub().await;
     node.assert_stored(&projection).await;
 }
+
+#[tokio::test]
+async fn assignment_that_races_with_a_release_loses_nothing() {
+    let cluster = Cluster::start();
+    let nodes = [
+        cluster.start_node(0, |_| {}).await,
+        cluster.start_node(1, |_| {}).await,
+    ];
+    let mut projections = Vec::new();
+    for counter in 0..8 {
+        projections.push(nodes[0].store_segment(counter).await);
+    }
+    for round in 1..=30 {
+        let (owner, previous) = (&nodes[round % 2], &nodes[(round + 1) % 2]);
+        cluster.assign_group(owner.id, &[previous.id]);
+        owner.wait_until_complete().await;
+        assert!(
+            projections
+                .iter()
+                .all(|projection| owner.get_path(projection).exists())
+        );
+        cluster.catalog.update_state(|state| {
+            state.map.previous_owners.clear();
+            state.advance_map_version();
+        });
+        // Varies how far the deletion has progressed at the next assignment.
+        tokio::time::sleep(Duration::from_millis(round as u64 % 5)).await;
+    }
+}
