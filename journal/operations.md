@@ -82,6 +82,11 @@ threads, the busiest catalog replica used 43% of a core, and `status --json` too
 four threads per core and priority in total, with at least one per process. That factor is a guess and
 has not been compared with others.
 
+`bench rebuild --nodes-per-operator 166 --data-size 600MB --object-size 1MB --rounds 1 --read-rate 50
+--write-rate 10` rebuilt an operator in 1.6 s with no failed request. Its reads were slow (median 370 ms,
+p99 717 ms) at a load average above 80. New connections between a thousand processes are the suspected
+cause; that was not profiled.
+
 ## Benchmark
 
 - Content is windows of one 768 KiB random buffer at seeded offsets, so an upload copies nothing and a

@@ -3,7 +3,7 @@
 use crate::ServiceError;
 use serde::{Deserialize, Serialize};
 use std::io::{self, IsTerminal};
-use tracing_subscriber::EnvFilter;
+use tracing_subscriber::{EnvFilter, filter::LevelFilter};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -31,11 +31,9 @@ pub enum LogFormat {
 
 /// Installs the global subscriber. Call it once per process.
 pub fn initialize_logging(config: &LogConfig) -> Result<(), ServiceError> {
-    // s3s logs object keys at error level, and signatures at debug level.
-    let directives = format!("{},s3s=off", config.level);
-    let filter = EnvFilter::try_new(directives).map_err(|error| ServiceError::InvalidLogLevel {
+    let filter = build_filter(&config.level).map_err(|reason| ServiceError::InvalidLogLevel {
         level: config.level.clone(),
-        reason: error.to_string(),
+        reason,
     })?;
     let builder = tracing_subscriber::fmt()
         .with_env_filter(filter)
@@ -48,4 +46,25 @@ pub fn initialize_logging(config: &LogConfig) -> Result<(), ServiceError> {
         LogFormat::Json => builder.json().init(),
     }
     Ok(())
+}
+
+fn build_filter(directives: &str) -> Result<EnvFilter, String> {
+    // `EnvFilter` reads a misspelled level as a target, which turns every other log off.
+    for level in directives.split(',').filter_map(|it| it.rsplit('=').next()) {
+        if level.is_empty() || level.parse::<LevelFilter>().is_err() {
+            return Err(format!(
+                "expected off, error, warn, info, debug or trace, got {level:?}"
+            ));
+        }
+    }
+    // s3s logs object keys at error level, and signatures at debug level.
+    EnvFilter::try_new(format!("{directives},s3s=off")).map_err(|error| error.to_string())
+}
+
+#[test]
+fn misspelled_level_is_refused() {
+    assert!(build_filter("info,coravel_repair=debug").is_ok());
+    for directives in ["inof", "info,coravel_repair=", "coravel_repair=verbose", ""] {
+        assert!(build_filter(directives).is_err(), "{directives}");
+    }
 }

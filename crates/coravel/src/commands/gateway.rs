@@ -1,7 +1,7 @@
 //! `coravel gateway`, and the argument of commands that act as one of a hospital's gateways.
 
 use crate::server::run_server;
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use clap::Args;
 use coravel_client::Client;
 use coravel_deployment::{ConfigFile, Role};
@@ -36,9 +36,13 @@ impl GatewayArguments {
     pub async fn start_client(&self) -> Result<Client> {
         let (context, config) = self.create_context()?;
         let client = coravel_gateway::start_client(&context, &config).await?;
-        (tokio::time::timeout(READY_TIMEOUT, client.wait_until_ready()).await).with_context(
-            || format!("no catalog with placed groups answered within {READY_TIMEOUT:?}"),
-        )?;
+        ensure!(
+            tokio::time::timeout(READY_TIMEOUT, client.wait_until_ready())
+                .await
+                .is_ok(),
+            "no upload lease within {READY_TIMEOUT:?}: the catalog is unreachable, has no \
+             placement groups yet, or has revoked this gateway"
+        );
         Ok(client)
     }
 }
