@@ -24,7 +24,7 @@ os.environ |= {
 
 @pytest.fixture(scope="session")
 def cluster() -> Iterator[Cluster]:
-    with start_cluster("--gateways", 2) as started:
+    with start_cluster("--gateways", 2, "--second-hospital") as started:
         yield started
 
 

@@ -47,6 +47,22 @@ def test_rights_are_per_bucket(cluster, s3):
     assert list_keys(s3, writable) == ["copy", "k"]
 
 
+def test_hospitals_are_isolated(cluster, s3, bucket):
+    s3.put_object(Bucket=bucket, Key="k", Body=b"first")
+    other_key = cluster.description["second_hospital_s3"]
+    assert is_key_refused(cluster.create_client(0, other_key))
+    other = cluster.create_client(2, other_key)
+    assert other.list_buckets()["Buckets"] == []
+    for request in [other.get_object, other.delete_object]:
+        with expect_error("NoSuchBucket"):
+            request(Bucket=bucket, Key="k")
+    other.create_bucket(Bucket=bucket)
+    assert list_keys(other, bucket) == []
+    other.put_object(Bucket=bucket, Key="k", Body=b"second")
+    check_object(s3, bucket, "k", b"first")
+    check_object(other, bucket, "k", b"second")
+
+
 def is_key_refused(client):
     try:
         client.list_buckets()

@@ -3,8 +3,10 @@
 import contextlib
 import json
 import os
+import re
 import signal
 import ssl
+from pathlib import Path
 
 import pytest
 
@@ -97,6 +99,21 @@ def test_audit_log_is_rotated_and_its_failure_stops_service(cluster, s3, raw, bu
     wait_until(lambda: not is_refused(), "recovery")
     wait_until(lambda: {record["key"] for record in cluster.read_audit_records()} >= set(served_keys), "records")
     assert path.stat().st_mode & 0o777 == 0o600
+
+
+def test_memory_does_not_grow_with_object_size(cluster, bucket):
+    raw, gateway, block, block_count = RawClient(cluster, 1), cluster.get_gateway(1), generate_bytes(1 << 20), 400
+    path = f"/{bucket}/k"
+    cluster.stop_process(gateway, signal.SIGTERM)
+    cluster.start_process(gateway)
+    with start_put(raw, path, len(block) * block_count) as connection:
+        for _ in range(block_count):
+            connection.sendall(block)
+        assert read_response(connection).status == 200
+    body = cluster.create_client(1).get_object(Bucket=bucket, Key="k")["Body"]
+    assert sum(chunk == block for chunk in body.iter_chunks(len(block))) == block_count
+    peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{cluster.get_pid(gateway)}/status").read_text())[1]
+    assert int(peak_kib) < 300 << 10
 
 
 def test_keyring_is_reloaded(cluster, s3, bucket):

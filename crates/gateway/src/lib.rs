@@ -4,6 +4,7 @@
 //! `access` (rights and supported operations) and `operations`, which calls `coravel_client`.
 
 mod access;
+mod allocator;
 mod audit;
 mod checksum;
 mod config;

@@ -16,7 +16,7 @@ pub(crate) type Md5Digest = [u8; 16];
 
 const LANE_COUNT: usize = 16;
 /// With fewer streams than this, each is hashed by itself.
-const MIN_STREAMS_FOR_LANES: usize = 8;
+const MIN_STREAMS_FOR_LANES: usize = 4;
 /// With fewer busy lanes than this, the scalar code is faster.
 const MIN_BUSY_LANE_COUNT: usize = 3;
 const BLOCK_SIZE: usize = 64;
@@ -253,7 +253,7 @@ mod tests {
 
     #[tokio::test]
     async fn digests_equal_those_of_an_independent_implementation() {
-        for (thread_count, stream_count) in [(1, 1), (4, 5), (1, 20), (4, 70)] {
+        for (thread_count, stream_count) in [(1, 1), (4, 3), (4, 5), (1, 20), (4, 70)] {
             let pool = Md5Pool::start(thread_count).unwrap();
             let checks = (0..stream_count).map(|seed| check_random_stream(&pool, seed));
             futures::future::join_all(checks).await;

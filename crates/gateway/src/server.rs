@@ -1,6 +1,7 @@
 //! Startup and shutdown of the gateway.
 
 use crate::access::{AccessKeyCache, AccessPolicy};
+use crate::allocator::retain_freed_buffers;
 use crate::audit::AuditLog;
 use crate::http::{HostParser, HttpServer, RequestHandler, bind_listener};
 use crate::md5_pool::Md5Pool;
@@ -30,6 +31,7 @@ pub async fn run_gateway(
     config: GatewayConfig,
 ) -> Result<(), GatewayError> {
     config.check_transport_security()?;
+    retain_freed_buffers();
     let mut background_tasks = JoinSet::new();
     let mut tls_config = None;
     if let Some(files) = &config.tls {

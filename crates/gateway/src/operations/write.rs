@@ -20,8 +20,8 @@ use s3s::dto::{PutObjectInput, PutObjectOutput, StreamingBlob};
 use s3s::{S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
 
 const MAX_BODY_SIZE: u64 = 5 << 30;
-/// Smaller bodies are hashed on the request's task, which saves two thread wakeups.
-const MIN_POOLED_MD5_SIZE: u64 = 64 * 1024;
+/// Smaller bodies are hashed on the request's task, because they seldom share a vector.
+const MIN_POOLED_MD5_SIZE: u64 = 1 << 20;
 /// For a larger body, a catalog query costs less than sending the body to a missing bucket.
 const MIN_BUCKET_CHECK_SIZE: u64 = 4 << 20;
 
