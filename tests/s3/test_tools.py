@@ -10,6 +10,8 @@ import pytest
 from cluster import run_command
 from samples import generate_bytes, list_keys, load_dicom_files
 
+TOOL_BUCKETS = ["aws-cli", "rclone", "restic"]
+
 
 def hash_files(directory: Path) -> dict[Path, str]:
     files = [path for path in directory.rglob("*") if path.is_file()]
@@ -25,6 +27,15 @@ def source_directory(tmp_path_factory):
     (directory / "large").write_bytes(generate_bytes(60_000_000))
     (directory / "empty").touch()
     return directory
+
+
+@pytest.fixture(autouse=True)
+def check_audit_log(each_cluster):
+    """The tools retry or work around errors, which only the gateway's log then shows."""
+    yield
+    records = [record for record in each_cluster.read_audit_records() if record["bucket"] in TOOL_BUCKETS]
+    assert records
+    assert [record for record in records if record["status"] not in [200, 204, 206, 404, None]] == []
 
 
 def create_environment(cluster, **variables):
