@@ -175,8 +175,18 @@ impl NodeMonitor {
         loop {
             // `call_node` records the result.
             let _ = self.probe_node(target).await;
-            let is_in_map = self.get_view().get_map().nodes.contains_key(&target.node);
-            if !self.0.table.lock().continue_probing(target.node, is_in_map) {
+            let map = self.get_view().get_map();
+            // The nodes of a replaced operator stay in the map after their release.
+            let is_in_use = map
+                .membership
+                .slot_operators
+                .contains(&Some(target.node.operator))
+                || map
+                    .previous_owners
+                    .values()
+                    .any(|owners| owners.contains(&target.node));
+            drop(map);
+            if !self.0.table.lock().continue_probing(target.node, is_in_use) {
                 return;
             }
             sleep(interval).await;

@@ -111,11 +111,11 @@ impl HealthTable {
         reachability != Reachability::Reachable && !std::mem::replace(&mut history.has_prober, true)
     }
 
-    /// Returns whether the prober of `node` must probe again. A node that is not in the cluster
-    /// map is forgotten.
-    pub fn continue_probing(&mut self, node: NodeId, is_in_map: bool) -> bool {
+    /// Returns whether the prober of `node` must probe again. The failure of a node that no
+    /// request would choose is forgotten.
+    pub fn continue_probing(&mut self, node: NodeId, is_in_use: bool) -> bool {
         let history = self.nodes.entry(node).or_default();
-        if !is_in_map {
+        if !is_in_use {
             history.reachability = Reachability::Reachable;
         }
         history.has_prober = history.reachability != Reachability::Reachable;

@@ -17,8 +17,8 @@ use std::sync::Arc;
 use tokio::time::Instant;
 
 /// The most bytes in one data message, unless a single block is larger. With the default stripe
-/// size it holds two data blocks, the key block and a record block.
-pub(super) const MAX_BATCH_SIZE: usize = 136 << 10;
+/// size it holds four data blocks, the key block and a record block (journal/writes.md).
+pub(super) const MAX_BATCH_SIZE: usize = 272 << 10;
 const MAX_ATTEMPT_COUNT: u32 = 4;
 
 /// A segment that is durable on five or six nodes.
