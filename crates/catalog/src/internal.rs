@@ -65,6 +65,8 @@ pub enum RaftMessage {
     PreVote(VoteRequest<TypeConfig>),
     /// Reply: `TransferLeaderResponse`.
     TransferLeader(TransferLeaderRequest<TypeConfig>),
+    /// Reply: `()`, if the receiver has granted no vote after this leader's.
+    ConfirmLeader(Vote),
     /// Reply: `()`. The sender then transfers the export, and receives a `SnapshotResponse`.
     Snapshot { vote: Vote, meta: SnapshotMeta },
 }

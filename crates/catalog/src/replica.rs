@@ -41,6 +41,8 @@ pub struct Replica {
     pub view: watch::Sender<RaftView>,
     /// The last entry that queries can see.
     pub applied: watch::Receiver<Option<LogId>>,
+    /// The highest log index that a read waits for.
+    pub awaited_index: watch::Sender<u64>,
     /// When a leader was last heard from or, on the leader, a quorum.
     pub last_contact: Mutex<Instant>,
     /// Whether the replica is active and in recent contact with a leader.
@@ -48,7 +50,6 @@ pub struct Replica {
     pub leadership: watch::Sender<Option<Arc<Leadership>>>,
     pub proposals: ProposalQueue,
     pub reads: ReadQueue,
-    pub query_permits: Semaphore,
     /// Serializes membership changes.
     pub membership_lock: tokio::sync::Mutex<()>,
     /// One permit: a snapshot or backup transfer that uses this replica's disk.

@@ -22,8 +22,6 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
-/// Queries that read the state machine at the same time.
-const MAX_RUNNING_QUERY_COUNT: usize = 64;
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Tasks = JoinSet<Result<(), ReplicaError>>;
@@ -163,6 +161,7 @@ async fn start_replica(
     let restart = watch::Sender::new(RestartState::new(record.id, record.promised_epoch));
     let dialer = Dialer::new(context.endpoint.clone(), context.catalog_addresses.clone());
     let applied = state_store.subscribe_applied();
+    let awaited_index = state_store.get_awaited_index();
     let network = NetworkFactory::new(dialer.clone(), log.clone(), restart.subscribe());
     let snapshot_count = network.get_snapshot_counter();
     let raft_config = Arc::new(build_raft_config(config.replication.election_timeout)?);
@@ -189,7 +188,7 @@ async fn start_replica(
         leadership: watch::Sender::new(None),
         proposals,
         reads,
-        query_permits: Semaphore::new(MAX_RUNNING_QUERY_COUNT),
+        awaited_index,
         membership_lock: Default::default(),
         transfer_permits: Semaphore::new(1),
         archive_next_index: AtomicU64::new(if config.archive.directory.is_some() {

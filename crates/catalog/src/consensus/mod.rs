@@ -6,6 +6,7 @@ mod membership;
 mod network;
 mod observer;
 mod raft_server;
+mod read_index;
 mod rejoin;
 mod transfer;
 
@@ -15,5 +16,6 @@ pub use membership::{admit_replica, list_replicas, reconcile_membership};
 pub use network::NetworkFactory;
 pub use observer::{follow_raft_state, read_view, track_readiness};
 pub use raft_server::serve_raft_message;
+pub use read_index::ReadIndexSource;
 pub use rejoin::{answer_probe, run_activation, run_rejoin};
 pub use transfer::{receive_export, send_export};

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 /// Covers a slow disk. The transport detects a silent host sooner.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// Every read round sends heartbeats, which must not each dial a host that is down.
+/// The least time between attempts to reach a host that is down.
 const RECONNECT_DELAY: Duration = Duration::from_millis(25);
 
 /// What the restart rule must permit for a message to be sent or answered.
@@ -39,7 +39,9 @@ impl Permission {
     pub fn from_message(message: &RaftMessage) -> Self {
         match message {
             RaftMessage::Append(request) => Self::Replication(request.vote.leader_id),
-            RaftMessage::Snapshot { vote, .. } => Self::Replication(vote.leader_id),
+            RaftMessage::ConfirmLeader(vote) | RaftMessage::Snapshot { vote, .. } => {
+                Self::Replication(vote.leader_id)
+            }
             RaftMessage::Vote(request) | RaftMessage::PreVote(request) => {
                 Self::Vote(request.vote.leader_id, request.last_log_id)
             }

@@ -1,6 +1,7 @@
 //! Incoming Raft messages. The restart rule is checked before each request and before its reply.
 
 use super::network::Permission;
+use super::read_index::check_vote;
 use super::transfer::receive_export;
 use crate::error::{PathContext, RequestError, build_unavailable};
 use crate::internal::{AppendReply, RaftMessage};
@@ -56,6 +57,7 @@ pub async fn serve_raft_message(
                 .send_result(raft.handle_transfer_leader(request).await)
                 .await
         }
+        RaftMessage::ConfirmLeader(vote) => exchange.send_result(check_vote(replica, &vote)).await,
         RaftMessage::Snapshot { vote, meta } => exchange.install_snapshot(vote, meta).await,
     }
 }

@@ -1,40 +1,57 @@
 //! Linearizable reads on any replica.
 //!
 //! One round at a time obtains a read index for every reader that was waiting before the round
-//! started. On the leader a round is a quorum of heartbeats; elsewhere, a request to the leader.
+//! started. On the leader a round is a confirmation by a quorum; elsewhere, a request to the leader.
 
-use crate::error::{ReplicaError, RequestError, build_unavailable};
-use crate::internal::{Connection, PeerRequest};
-use crate::replica::{RaftView, Replica};
+use crate::consensus::ReadIndexSource;
+use crate::error::{ReplicaError, build_unavailable};
+use crate::replica::Replica;
 use crate::storage::run_blocking;
 use coravel_protocol::catalog::{CatalogFailure, QueryOutcome};
 use coravel_protocol::query::Query;
 use coravel_types::Identity;
-use openraft::{LogIdOptionExt, ReadPolicy};
+use openraft::LogIdOptionExt;
 use std::sync::Arc;
-use std::time::Duration;
-use tokio::sync::{mpsc, oneshot};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 const MAX_WAITING_COUNT: usize = 65_536;
 /// Covers an election, so that a read resumes as soon as there is a leader.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Queries on the blocking threads at the same time.
+const MAX_RUNNING_QUERY_COUNT: usize = 64;
+/// Point queries run on the caller's thread while they are this fast, which shows that they do
+/// not wait for the disk. Moving one to another thread costs more than answering it.
+const MAX_INLINE_TIME_US: u64 = 200;
+const AVERAGE_WINDOW: u64 = 16;
 
 type Waiter = oneshot::Sender<u64>;
 
-pub struct ReadQueue(mpsc::Sender<Waiter>);
+pub struct ReadQueue {
+    waiters: mpsc::Sender<Waiter>,
+    query_permits: Semaphore,
+    /// A moving average of the time that a point query occupies its thread.
+    blocking_time_us: AtomicU64,
+}
 
 impl ReadQueue {
     pub fn new() -> (Self, mpsc::Receiver<Waiter>) {
         let (sender, receiver) = mpsc::channel(MAX_WAITING_COUNT);
-        (Self(sender), receiver)
+        let queue = Self {
+            waiters: sender,
+            query_permits: Semaphore::new(MAX_RUNNING_QUERY_COUNT),
+            blocking_time_us: AtomicU64::new(0),
+        };
+        (queue, receiver)
     }
 
     /// Returns a log index that covers every entry committed before the call.
     pub async fn get_read_index(&self) -> Result<u64, CatalogFailure> {
         let (sender, receiver) = oneshot::channel();
-        self.0
+        self.waiters
             .try_send(sender)
             .map_err(|_| build_unavailable("too many reads are waiting"))?;
         let index = timeout(READ_TIMEOUT, receiver)
@@ -54,7 +71,7 @@ pub async fn run_read_rounds(
     mut queue: mpsc::Receiver<Waiter>,
 ) -> Result<(), ReplicaError> {
     let mut views = replica.view.subscribe();
-    let mut connection = None;
+    let mut source = ReadIndexSource::default();
     let mut waiters = Vec::new();
     loop {
         if waiters.is_empty() {
@@ -67,11 +84,7 @@ pub async fn run_read_rounds(
         }
         let view = views.borrow_and_update().clone();
         let round = async {
-            let result = timeout(
-                READ_TIMEOUT,
-                fetch_read_index(&replica, &view, &mut connection),
-            )
-            .await;
+            let result = timeout(READ_TIMEOUT, source.fetch_read_index(&replica, &view)).await;
             let index = result.ok().and_then(Result::ok);
             if index.is_none() {
                 sleep(RETRY_DELAY).await;
@@ -91,29 +104,6 @@ pub async fn run_read_rounds(
     }
 }
 
-async fn fetch_read_index(
-    replica: &Replica,
-    view: &RaftView,
-    connection: &mut Option<Connection>,
-) -> Result<u64, RequestError> {
-    if view.is_leader {
-        let linearizer = replica
-            .raft
-            .get_read_linearizer(ReadPolicy::ReadIndex)
-            .await;
-        return Ok(linearizer.map_err(build_unavailable)?.read_log_id().index());
-    }
-    let leader = view
-        .leader
-        .ok_or(CatalogFailure::NotLeader { leader: None })?;
-    connection.take_if(|connection| connection.host != leader.host);
-    let connection =
-        connection.get_or_insert_with(|| Connection::new(replica.dialer.clone(), leader.host));
-    connection
-        .send_request(&replica.wrap_request(PeerRequest::GetReadIndex))
-        .await
-}
-
 /// Returns once the state machine includes every command that committed before the call.
 pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
     replica.check_active()?;
@@ -121,6 +111,9 @@ pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
     if replica.applied.borrow().index() >= Some(index) {
         return Ok(());
     }
+    replica
+        .awaited_index
+        .send_modify(|awaited| *awaited = index.max(*awaited));
     let mut applied = replica.applied.clone();
     let wait = timeout(
         READ_TIMEOUT,
@@ -149,17 +142,30 @@ pub async fn run_query(
     query: Query,
 ) -> Result<QueryOutcome, CatalogFailure> {
     prepare_read(replica).await?;
-    let result = if let Query::GetPosition(_) = query {
-        // Its only record is in the root pages, which every commit has just written.
-        replica
-            .state
+    let is_point_query = matches!(
+        query,
+        Query::GetPosition(_) | Query::GetBucket(_) | Query::LookupObject(_) | Query::GetSetting(_)
+    );
+    let state = replica.state.clone();
+    let run = move || {
+        let start = Instant::now();
+        state
             .run_query(caller, &query)
-            .map_err(ReplicaError::from)
-    } else {
-        let permit = timeout(READ_TIMEOUT, replica.query_permits.acquire()).await;
-        let _permit = permit.map_err(|_| build_unavailable("too many queries are running"))?;
-        let state = replica.state.clone();
-        run_blocking(move || state.run_query(caller, &query)).await
+            .map(|outcome| (outcome, start.elapsed()))
     };
-    result.map_err(|error| replica.stop_with_error(error))
+    let blocking_time_us = &replica.reads.blocking_time_us;
+    let result = if is_point_query && blocking_time_us.load(Relaxed) < MAX_INLINE_TIME_US {
+        run().map_err(ReplicaError::from)
+    } else {
+        let permit = timeout(READ_TIMEOUT, replica.reads.query_permits.acquire()).await;
+        let _permit = permit.map_err(|_| build_unavailable("too many queries are running"))?;
+        run_blocking(run).await
+    };
+    let (outcome, duration) = result.map_err(|error| replica.stop_with_error(error))?;
+    if is_point_query {
+        let sum_us =
+            blocking_time_us.load(Relaxed) * (AVERAGE_WINDOW - 1) + duration.as_micros() as u64;
+        blocking_time_us.store(sum_us / AVERAGE_WINDOW, Relaxed);
+    }
+    Ok(outcome)
 }

@@ -19,7 +19,11 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader};
+use std::time::Duration;
 use tokio::sync::watch;
+
+/// A transaction has a fixed cost, and on a follower no writer waits for it.
+const FOLLOWER_APPLY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The Raft metadata that the state machine stores with every batch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -102,6 +106,8 @@ pub struct StateStore {
     applied: AppliedState,
     /// The last entry that queries can see.
     applied_sender: watch::Sender<Option<LogId>>,
+    /// The highest log index that a read waits for.
+    awaited_index: watch::Sender<u64>,
 }
 
 impl StateStore {
@@ -112,11 +118,24 @@ impl StateStore {
             state,
             applied,
             applied_sender,
+            awaited_index: watch::Sender::new(0),
         })
     }
 
     pub fn subscribe_applied(&self) -> watch::Receiver<Option<LogId>> {
         self.applied_sender.subscribe()
+    }
+
+    pub fn get_awaited_index(&self) -> watch::Sender<u64> {
+        self.awaited_index.clone()
+    }
+
+    /// Lets entries accumulate for the next transaction, unless a read needs them.
+    async fn pause_applying(&self) {
+        let applied_index = self.applied.last_applied.map(|log_id| log_id.index);
+        let mut awaited_index = self.awaited_index.subscribe();
+        let is_awaited = awaited_index.wait_for(|&index| Some(index) > applied_index);
+        let _ = tokio::time::timeout(FOLLOWER_APPLY_INTERVAL, is_awaited).await;
     }
 
     fn publish_applied(&mut self, applied: AppliedState) {
@@ -144,6 +163,9 @@ impl RaftStateMachine<TypeConfig> for StateStore {
         };
         let (applied, outcomes) = run_blocking(apply).await.map_err(io::Error::other)?;
         self.publish_applied(applied);
+        if responders.iter().all(Option::is_none) {
+            self.pause_applying().await;
+        }
         for (responder, outcomes) in responders.into_iter().zip(outcomes) {
             if let Some(responder) = responder {
                 responder.send(outcomes);

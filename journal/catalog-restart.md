@@ -1,0 +1,77 @@
+# The catalog's restart rule
+
+## Problem
+
+A replica must come back by itself with an empty or rolled-back directory, and it cannot tell an old
+disk from a current one. With plain Raft, three restarted replicas of which one is rolled back elect
+a leader that lacks a commit. `false_disk_confirmation_loses_a_commit` shows that on real replicas,
+and the simulation finds it at seed 2.
+
+## With an active quorum
+
+The obvious design lets the restarted replica replicate at once and only withholds its vote. It is
+wrong: the replica's acknowledgements count for a deposed leader that it has forgotten voting
+against. So it refuses every Raft message until the leader has committed a fresh entry. That also
+disposes of the leader's stale match index, which is below the fresh entry. openraft's
+`allow_log_reversion` then only restarts the search for the match.
+
+## Without an active quorum
+
+Options, in the order considered. The first three were rejected on paper and never built.
+
+1. **An election with a quorum of four.** It covers forgotten entries but not forgotten votes.
+   Candidate C holds its own vote and R's forgotten one in term T+9. D wins T+1 with four votes. A
+   then votes for C, while D commits with R and B: two leaders.
+2. **Probe, then add a margin to the highest term.** No margin is enough. Pre-vote does not bound a
+   candidate's term, since it can pass pre-votes and lose elections indefinitely.
+3. **Epochs stored as votes.** A vote spreads through rejections, so one replica that received it
+   can start an election in an epoch that no quorum knows, and a later recovery reuses the epoch.
+4. **Epochs with a separate durable promise** (chosen). No vote is cast in an epoch until enough
+   replicas have promised it. There is no coordinator: each replica raises the epoch at most once
+   per start, and computes its own minimum log.
+
+A single round of replies was the first version of option 4. It fails if two replicas roll back one
+after the other during the round: each reply is from "the one old disk", at different times. Hence
+two consecutive rounds with equal boot IDs, as in the crash vectors of diskless recovery protocols.
+
+openraft has no call that raises a term. The replica grants a vote to a candidate that does not
+exist (disk 0), marked as a leadership transfer so that the old leader's lease does not delay it.
+
+## Cost
+
+With two replicas dead, plain Raft survives the restart of a third. This rule waits, because that
+case cannot be told from two dead and one rolled back. `catalog confirm-disk` is the way out.
+
+## Simulation
+
+A seeded simulation was chosen over stateright: a violation needs dozens of steps on five replicas.
+I did not try an exhaustive search.
+
+The first version passed 3,000 seeds and proved little. Its coverage assertion failed: 22,442
+rollbacks, but 23 fresh entries and 3.5 commits per run, because probe rounds timed out before
+their replies arrived. With deliveries interleaved between timer steps, 3,000 seeds gave 309,903
+commits, 12,439 rollbacks, 5,667 fresh entries and 43,289 entries into an epoch.
+
+| Weakening | First seed with a conflict |
+|---|---|
+| Plain Raft | 2 |
+| No minimum log | 17 |
+| An earlier commit instead of a fresh entry | 111; none in 20,000 until a fault moved one host between partitions while rolling it back |
+| Two old disks | 130 |
+| Voting while catching up | none in 20,000. With one old disk it is safe: any two other voters include a holder of the fresh entry |
+| Promises reported but not enforced | none in 20,000. The window closes when the replicas enter the epoch. Only a unit test covers this part |
+
+One run reported no recovery (seed 17 of the second version). The rule was not the cause: three
+replicas were active, and the model, which has no pre-vote, let the two with shorter logs raise the
+term faster than the third caught up. The recovery phase now lets each candidate try twice in a row.
+
+The simulation has a fixed membership. The rule's handling of joint configurations has unit tests
+only, and follows Raft's argument: the witnesses are counted in the configuration of their most
+up-to-date log.
+
+## Bootstrap and restore
+
+`catalog init` writes the same first entry on every host, and the first start is an ordinary
+restart of all replicas. Running it by mistake on one emptied host is one rollback. A restore runs
+on one host and has a new Raft group ID, so two hosts can never restore different states into one
+group, and a disk of the old group cannot win with its longer log.
