@@ -1,19 +1,23 @@
-//! Measures five replica processes on loopback: commits, lookups and failover.
+//! Measures five replica processes on loopback: commits, lookups and failover, or with the
+//! argument `nodes`, the reports and map streams of 996 nodes.
 //!
 //! `TMPDIR=/dev/shm cargo bench -p coravel-catalog --bench replication` puts their data on tmpfs.
 //! Arrivals are open-loop, and latency counts from the scheduled time.
 
 use coravel_catalog::{CatalogConfig, initialize_data_dir, run_catalog};
 use coravel_pki::{Credentials, TestCluster};
+use coravel_protocol::catalog::CatalogRequest;
 use coravel_protocol::command::{
     Acknowledgement, AdminCommand, Command, Mutation, ObjectName, Operation, Precondition,
     RequestId, StoredManifest,
 };
-use coravel_protocol::query::{GetPosition, LookupObject};
-use coravel_rpc::CatalogClient;
+use coravel_protocol::query::{GetPosition, IndexCursor, ListGroupChanges, LookupObject};
+use coravel_protocol::status::{DiskHealth, GroupProgress, NodeReport};
+use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_service::ServiceContext;
 use coravel_transport::{Endpoint, Executors, Priority};
 use coravel_types::*;
+use futures::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -96,17 +100,23 @@ fn start_replicas(pki: &TestCluster, directory: &Path) -> (Addresses, Vec<Replic
     (addresses, processes)
 }
 
-fn get_node(slot: Slot) -> NodeId {
+fn get_node(slot: Slot, index: u32) -> NodeId {
     NodeId {
         operator: OperatorId(slot.to_index() as u32),
-        index: 0,
+        index,
     }
 }
 
-async fn place_groups(pki: &TestCluster, create_client: &impl Fn(Identity) -> CatalogClient) {
+async fn place_groups(
+    pki: &TestCluster,
+    create_client: &impl Fn(Identity) -> CatalogClient,
+    nodes_per_operator: u32,
+    group_count: u32,
+) -> Vec<(NodeId, CatalogClient)> {
     let admin = create_client(Identity::Admin);
+    let mut nodes = Vec::new();
     for slot in Slot::ALL {
-        let (node, operator) = (Identity::Node(get_node(slot)), get_node(slot).operator);
+        let operator = get_node(slot, 0).operator;
         let grant = Some(pki.sign_slot_grant(operator, slot));
         let enrolment = AdminCommand::EnrolOperator {
             operator,
@@ -117,26 +127,136 @@ async fn place_groups(pki: &TestCluster, create_client: &impl Fn(Identity) -> Ca
             .run_command(Command::Administer(enrolment))
             .await
             .unwrap();
+        let ids = (0..nodes_per_operator).map(|index| get_node(slot, index));
+        nodes.extend(ids.map(|node| (node, create_client(Identity::Node(node)))));
+    }
+    let register_node = async |(node, client): &(NodeId, CatalogClient)| {
         let registration = NodeRegistration {
             address: "127.0.0.1:1".into(),
-            host: format!("host{operator}"),
+            host: format!("host{node}"),
             capacity_bytes: 1 << 40,
             disk_incarnation: DiskIncarnation(1),
-            certificate_chain: pki.issue_credentials(node).get_chain(),
+            certificate_chain: client.get_endpoint().get_credentials().get_chain(),
         };
-        create_client(node)
+        client
             .run_command(Command::RegisterNode(Box::new(registration)))
             .await
             .unwrap();
-    }
+    };
+    join_all(nodes.iter().map(register_node)).await;
     let placement = AdminCommand::PlaceGroups {
-        group_count: GROUP_COUNT,
+        group_count,
         allow_shared_hosts: false,
     };
     admin
         .run_command(Command::Administer(placement))
         .await
         .unwrap();
+    nodes
+}
+
+/// Watches the map, and reports and lists its groups once per second, as an idle node does.
+async fn simulate_node(node: NodeId, client: CatalogClient, map: Arc<ClusterMap>) {
+    let host = CatalogHostId(node.index % 5);
+    let address = &map.membership.catalog_addresses[&host];
+    let watch =
+        client
+            .get_endpoint()
+            .open_stream(Identity::Catalog(host), address, Default::default());
+    let mut watch = watch.await.unwrap();
+    watch
+        .send_message(&CatalogRequest::WatchCluster {
+            known_version: None,
+        })
+        .await
+        .unwrap();
+    tokio::spawn(async move { while let Ok(Some(_)) = watch.receive_bytes().await {} });
+    let owned = map
+        .list_groups()
+        .map(|(group, owners)| (group, owners[node.operator.0 as usize]));
+    let owned: Vec<_> = owned
+        .filter(|(_, assignment)| assignment.owner == node)
+        .collect();
+    let mut stream = client.open_report_stream().await.unwrap();
+    tokio::time::sleep(Duration::from_secs(1).mul_f32(rand::random())).await;
+    let mut complete_through = CommitIndex(0);
+    loop {
+        let cursor = IndexCursor {
+            complete_through,
+            partial: None,
+        };
+        let cursors = owned.iter().map(|(group, _)| (*group, cursor)).collect();
+        let query = ListGroupChanges {
+            incarnation: map.version.incarnation,
+            cursors,
+            max_count: 1000,
+        };
+        let Ok(changes) = client.run_query(query).await else {
+            return;
+        };
+        complete_through = changes.position.index;
+        let groups = owned
+            .iter()
+            .map(|&(group, Assignment { epoch, .. })| GroupProgress {
+                group,
+                epoch,
+                complete_through,
+            });
+        let report = NodeReport {
+            map_version: map.version,
+            disk_incarnation: DiskIncarnation(1),
+            disk_health: DiskHealth::Healthy,
+            used_bytes: 0,
+            free_bytes: 1 << 40,
+            groups: groups.collect(),
+            repair: Default::default(),
+            unrecoverable_segments: Vec::new(),
+        };
+        if stream.send_message(&report).await.is_err() {
+            return;
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+}
+
+async fn measure_nodes(
+    admin: CatalogClient,
+    nodes: Vec<(NodeId, CatalogClient)>,
+    replicas: &[ReplicaProcess],
+) {
+    let version = admin.run_query(GetPosition {}).await.unwrap().map_version;
+    let map = ClusterView::start(admin.clone())
+        .wait_for_version(version)
+        .await
+        .unwrap();
+    for (node, client) in nodes {
+        tokio::spawn(simulate_node(node, client, map.clone()));
+    }
+    for _ in 0..4 {
+        let cpu_before: Vec<_> = replicas
+            .iter()
+            .map(ReplicaProcess::read_cpu_seconds)
+            .collect();
+        tokio::time::sleep(PHASE_DURATION).await;
+        let cpu = replicas
+            .iter()
+            .zip(cpu_before)
+            .map(|(replica, before)| replica.read_cpu_seconds() - before);
+        let cores: Vec<_> = cpu
+            .map(|seconds| seconds / PHASE_DURATION.as_secs_f64())
+            .collect();
+        let start = Instant::now();
+        let status = admin.get_status().await.unwrap();
+        let up_count: u32 = status
+            .operators
+            .iter()
+            .map(|operator| operator.up_node_count)
+            .sum();
+        let (leader, duration) = (status.catalog.leader, start.elapsed());
+        println!(
+            "{up_count} nodes up, leader {leader}, cores {cores:.2?}, status in {duration:.1?}"
+        );
+    }
 }
 
 struct Gateway {
@@ -196,7 +316,7 @@ impl Gateway {
             sealed_attributes: vec![7; 120].into(),
         };
         let acknowledge = |slot| Acknowledgement {
-            node: get_node(slot),
+            node: get_node(slot, 0),
             disk_incarnation: DiskIncarnation(1),
         };
         let object = StoredManifest {
@@ -282,7 +402,7 @@ async fn measure_phase(
     );
 }
 
-async fn run_benchmark() {
+async fn run_benchmark(has_many_nodes: bool) {
     let (pki, directory) = (TestCluster::new(), tempfile::tempdir().unwrap());
     let (addresses, replicas) = start_replicas(&pki, directory.path());
     let create_client = |identity| {
@@ -292,7 +412,11 @@ async fn run_benchmark() {
         );
         CatalogClient::new(endpoint.unwrap(), addresses.clone())
     };
-    place_groups(&pki, &create_client).await;
+    if has_many_nodes {
+        let nodes = place_groups(&pki, &create_client, 166, 16_384).await;
+        return measure_nodes(create_client(Identity::Admin), nodes, &replicas).await;
+    }
+    place_groups(&pki, &create_client, 1, GROUP_COUNT).await;
     let client = create_client(Identity::Gateway(GatewayId {
         hospital: HOSPITAL,
         index: 0,
@@ -354,6 +478,7 @@ async fn run_benchmark() {
 
 #[tokio::main(worker_threads = 4)]
 async fn main() {
+    coravel_service::raise_open_file_limit().unwrap();
     match env::args().skip(1).collect::<Vec<_>>().as_slice() {
         [role, directory, addresses @ ..] if role == "replica" => {
             let addresses = (0..)
@@ -362,6 +487,6 @@ async fn main() {
                 .collect();
             run_replica(Path::new(directory), addresses).await;
         }
-        _ => run_benchmark().await,
+        arguments => run_benchmark(arguments.contains(&"nodes".into())).await,
     }
 }

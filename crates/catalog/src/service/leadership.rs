@@ -103,6 +103,14 @@ async fn maintain_membership(replica: &Replica) {
 /// Applies every earlier commit, and starts the first incarnation of a new catalog.
 async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
     wait_for_commits(replica).await?;
+    // Report streams end while this is false, which it briefly is after a long election.
+    drop(
+        replica
+            .is_connected
+            .subscribe()
+            .wait_for(|is_connected| *is_connected)
+            .await,
+    );
     if !replica.is_started() {
         let commands = vec![
             InternalCommand::StartIncarnation(CatalogIncarnation(rand::random_range(1..=u64::MAX))),
