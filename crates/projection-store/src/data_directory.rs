@@ -1,6 +1,7 @@
 //! The data directory: its lock, identity file, checkpoint and write probe.
 
 use crate::StoreError;
+use crate::format::compute_checksum;
 use crate::record::{decode_record, encode_record};
 use coravel_types::{ClusterId, DiskIncarnation, GroupId, NodeId, Slot};
 use parking_lot::Mutex;
@@ -68,6 +69,7 @@ pub struct DataDirectory {
     directory: File,
     projections: File,
     identity: DiskIdentity,
+    incarnation: DiskIncarnation,
     slot: OnceLock<Slot>,
     /// Serializes the use of temporary file names.
     write_lock: Mutex<()>,
@@ -98,10 +100,12 @@ impl DataDirectory {
         }
         create_directory(&path.join(PROJECTIONS_DIRECTORY))?;
         directory.sync_all()?;
+        let projections = File::open(path.join(PROJECTIONS_DIRECTORY))?;
         Ok(Self {
             path: path.to_owned(),
             directory,
-            projections: File::open(path.join(PROJECTIONS_DIRECTORY))?,
+            incarnation: derive_incarnation(identity, projections.metadata()?.into()),
+            projections,
             identity,
             slot: identity.slot.map(OnceLock::from).unwrap_or_default(),
             write_lock: Mutex::new(()),
@@ -113,7 +117,7 @@ impl DataDirectory {
     }
 
     pub fn get_incarnation(&self) -> DiskIncarnation {
-        self.identity.incarnation
+        self.incarnation
     }
 
     pub fn get_slot(&self) -> Option<Slot> {
@@ -224,6 +228,13 @@ fn load_identity(path: &Path, cluster: ClusterId, node: NodeId) -> io::Result<Di
             Ok(identity)
         }
     }
+}
+
+/// A copy of the directory may lack projections that the original acknowledged. It has another
+/// incarnation, so that the catalog does not count those acknowledgements (I10).
+fn derive_incarnation(identity: DiskIdentity, projections: InodeIdentity) -> DiskIncarnation {
+    let inode = postcard::to_stdvec(&projections).unwrap_or_default();
+    DiskIncarnation(identity.incarnation.0 ^ compute_checksum(&inode))
 }
 
 fn has_entries(path: &Path) -> io::Result<bool> {
