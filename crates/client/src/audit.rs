@@ -58,7 +58,7 @@ impl Auditor {
             let result = tokio::select! {
                 Some(suspicion) = suspicions.recv() => self.handle_suspicion(suspicion).await,
                 () = sleep_until(audit_at) => {
-                    let result = self.audit_sample().await;
+                    let result = self.adopt_findings().await.and(self.audit_sample().await);
                     audit_at = Instant::now() + self.config.audit.interval;
                     result
                 }
@@ -96,6 +96,37 @@ impl Auditor {
         let map = self.monitor.get_view().get_map();
         map.list_sources(descriptor.id.group, target.slot)
             .eq([target.node])
+    }
+
+    /// A finding keeps the status from showing full redundancy until a gateway verifies the
+    /// projection, and the gateway that reported it may have stopped.
+    async fn adopt_findings(&mut self) -> Result<(), CatalogError> {
+        let view = self.monitor.get_view().clone();
+        let findings = view.get_catalog().list_findings().await?;
+        if findings.is_empty() {
+            return Ok(());
+        }
+        let segments = findings.iter().map(|&(_, segment)| segment).collect();
+        let verdicts = view
+            .get_catalog()
+            .run_query(GetVerdicts { segments })
+            .await?;
+        let map = view.get_map();
+        for ((node, segment), verdict) in findings.into_iter().zip(verdicts) {
+            let owner = list_owners(&map, segment.group).find(|owner| owner.node == node);
+            if let (Some(owner), Verdict::Live(live)) = (owner, verdict) {
+                self.add_open_fault(owner, live.descriptor);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_open_fault(&mut self, target: SlotNode, descriptor: SegmentDescriptor) {
+        if self.open_faults.len() < MAX_OPEN_FAULT_COUNT
+            && !self.open_faults.contains(&(target, descriptor))
+        {
+            self.open_faults.push_back((target, descriptor));
+        }
     }
 
     async fn audit_sample(&mut self) -> Result<(), CatalogError> {
@@ -138,16 +169,23 @@ impl Auditor {
             let is_needed = matches!(verdicts[..], [Verdict::Live(_)])
                 && view.get_map().get_owner(segment.group, target.slot) == Some(target.node);
             if is_needed {
-                if self.audit_projection(target, descriptor).await != Some(Finding::Verified) {
+                let finding = self.audit_projection(target, descriptor).await;
+                // A fault is reported again, because a new leader starts without findings.
+                if let Some(finding) = finding {
+                    let node = target.node;
+                    catalog
+                        .report_fault(FaultReport {
+                            node,
+                            segment,
+                            finding,
+                        })
+                        .await?;
+                }
+                if finding != Some(Finding::Verified) {
+                    self.request_check(target, descriptor).await;
                     self.open_faults.rotate_left(1);
                     continue;
                 }
-                let report = FaultReport {
-                    node: target.node,
-                    segment,
-                    finding: Finding::Verified,
-                };
-                catalog.report_fault(report).await?;
             }
             self.open_faults.pop_front();
         }
@@ -164,11 +202,7 @@ impl Auditor {
         let (node, segment) = (target.node, descriptor.id);
         tracing::warn!(%node, %segment, ?finding, "a stored projection failed verification");
         self.metrics.audit_failures.inc();
-        if self.open_faults.len() < MAX_OPEN_FAULT_COUNT
-            && !self.open_faults.contains(&(target, descriptor))
-        {
-            self.open_faults.push_back((target, descriptor));
-        }
+        self.add_open_fault(target, descriptor);
         let catalog = self.monitor.get_view().get_catalog();
         let result = catalog
             .report_fault(FaultReport {

@@ -26,6 +26,9 @@ pub enum CatalogRequest {
     ReportFault(FaultReport),
     /// Replicas and administrators only. The catalog crate defines the rest of the stream.
     Internal,
+    /// Leader; gateways only. Reply: `Vec<(NodeId, SegmentId)>`, some of the unresolved findings
+    /// about the caller's hospital.
+    ListFindings,
 }
 
 pub type CatalogReply<T> = Result<T, CatalogFailure>;

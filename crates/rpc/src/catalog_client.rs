@@ -8,7 +8,7 @@ use coravel_protocol::command::{Command, Refusal};
 use coravel_protocol::query::TypedQuery;
 use coravel_protocol::status::{ClusterStatus, FaultReport};
 use coravel_transport::{Endpoint, Stream, StreamOptions, TransportError};
-use coravel_types::{CatalogHostId, Identity, MapVersion};
+use coravel_types::{CatalogHostId, Identity, MapVersion, NodeId, SegmentId};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -122,6 +122,11 @@ impl CatalogClient {
         let request = CatalogRequest::ReportFault(report);
         self.send_idempotent::<()>(Route::Leader, &request).await?;
         Ok(())
+    }
+
+    pub async fn list_findings(&self) -> Result<Vec<(NodeId, SegmentId)>, CatalogError> {
+        let request = CatalogRequest::ListFindings;
+        Ok(self.send_idempotent(Route::Leader, &request).await?.0)
     }
 
     /// Returns a stream to the leader on which the node sends `NodeReport`s.

@@ -13,7 +13,8 @@ use crate::validation::{build_denial, check_not_revoked};
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_protocol::status::{DiskHealth, FaultReport, Finding, NodeReport};
 use coravel_types::{
-    ClusterMap, CommitIndex, GatewayId, Identity, LeaseId, MapVersion, NodeId, OperatorId,
+    ClusterMap, CommitIndex, GatewayId, HospitalId, Identity, LeaseId, MapVersion, NodeId,
+    OperatorId, SegmentId,
 };
 use node_state::{NodeObservation, OwnedGroup};
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 const MAX_FINDINGS_PER_NODE: usize = 256;
+const MAX_LISTED_FINDING_COUNT: usize = 256;
 const MAX_UNRECOVERABLE_SEGMENTS_PER_NODE: usize = 16;
 
 /// Tells a node's current report stream from an earlier one whose end is noticed late.
@@ -129,6 +131,14 @@ impl Monitor {
         let view = machine.get_view();
         self.update_assignments(&view.state.map, self.get_last_activity());
         extract_outcome(self.record_finding(&view, gateway, report))
+    }
+
+    /// Returns unresolved findings, so that any of the hospital's gateways can verify them again.
+    pub fn list_findings(&self, hospital: HospitalId) -> Vec<(NodeId, SegmentId)> {
+        let findings = (self.nodes.iter())
+            .flat_map(|(&id, node)| node.findings.iter().map(move |&segment| (id, segment)));
+        let findings = findings.filter(|(_, segment)| segment.hospital == hospital);
+        findings.take(MAX_LISTED_FINDING_COUNT).collect()
     }
 
     fn record_finding(

@@ -98,6 +98,10 @@ async fn route_request(replica: &Replica, stream: &mut Stream) -> Result<(), Req
             Box::pin(leadership::record_fault(replica, gateway, report)).await?;
             send_reply(stream, ()).await
         }
+        (CatalogRequest::ListFindings, Identity::Gateway(gateway)) => {
+            let findings = Box::pin(leadership::list_findings(replica, gateway)).await?;
+            send_reply(stream, findings).await
+        }
         (CatalogRequest::Internal, Identity::Catalog(_) | Identity::Admin) => {
             Box::pin(internal_server::serve_internal_stream(replica, stream)).await
         }

@@ -10,7 +10,7 @@ use coravel_catalog_state::{InternalCommand, Monitor, ReportStreamId, StateError
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_protocol::status::{CatalogStatus, ClusterStatus, FaultReport, NodeReport};
 use coravel_transport::Stream;
-use coravel_types::{CatalogIncarnation, GatewayId, NodeId};
+use coravel_types::{CatalogIncarnation, GatewayId, NodeId, SegmentId};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -256,6 +256,14 @@ pub async fn record_fault(
         tracing::debug!(%gateway, %refusal, "a fault report was refused");
     }
     Ok(())
+}
+
+pub async fn list_findings(
+    replica: &Replica,
+    gateway: GatewayId,
+) -> Result<Vec<(NodeId, SegmentId)>, CatalogFailure> {
+    let list = move |monitor: &mut Monitor, _: &_| Ok(monitor.list_findings(gateway.hospital));
+    get_leadership(replica)?.run_on_monitor(replica, list).await
 }
 
 pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogFailure> {
