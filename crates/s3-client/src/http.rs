@@ -3,7 +3,7 @@
 use crate::S3Error;
 use crate::error::describe_error;
 use bytes::Bytes;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, Stream, StreamExt};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::header::CONTENT_LENGTH;
@@ -28,7 +28,12 @@ pub struct RequestBody {
 impl RequestBody {
     /// Declares `size` as the content length and pulls `chunks` while the request is sent.
     pub fn from_chunks(size: u64, chunks: impl Iterator<Item = Bytes> + Send + 'static) -> Self {
-        let frames = stream::iter(chunks.map(|chunk| Ok(Frame::data(chunk)))).boxed();
+        Self::from_stream(size, stream::iter(chunks))
+    }
+
+    /// Like `from_chunks`, for a caller that decides when each chunk is sent.
+    pub fn from_stream(size: u64, chunks: impl Stream<Item = Bytes> + Send + 'static) -> Self {
+        let frames = chunks.map(|chunk| Ok(Frame::data(chunk))).boxed();
         Self { size, frames }
     }
 }

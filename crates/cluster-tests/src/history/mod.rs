@@ -74,6 +74,20 @@ pub enum Outcome {
     Unknown,
 }
 
+impl Event {
+    /// Returns whether a fault made the request fail. A conflict with another request is no fault.
+    pub fn is_unavailable(&self) -> bool {
+        match self.action {
+            Action::Failure => true,
+            Action::Write {
+                outcome: Outcome::Refused | Outcome::Unknown,
+                ..
+            } => !self.detail.contains("HTTP 409"),
+            _ => false,
+        }
+    }
+}
+
 /// Writes one JSON line per event.
 pub fn write_history(path: &Path, events: &[Event]) -> Result<()> {
     let file = File::create(path).with_context(|| format!("cannot create {path:?}"))?;

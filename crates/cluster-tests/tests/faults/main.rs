@@ -1,3 +1,10 @@
 //! The promises and the recovery procedures, on clusters of real processes.
 
+mod catalog;
+mod damage;
+mod garbage;
 mod histories;
+mod membership;
+mod resources;
+mod support;
+mod writes;

@@ -1,0 +1,178 @@
+//! Catalog replicas with empty or old disks, a new host, and a restored backup (I13, I14).
+
+use crate::support::*;
+use anyhow::Result;
+use coravel_cluster_tests::{Objects, TestCluster, TestOptions, retry_until_ok, wait_until};
+use coravel_devcluster::Role;
+use coravel_types::CatalogHostId;
+use std::path::Path;
+
+fn format_path(path: &Path) -> String {
+    path.display().to_string()
+}
+
+/// Three replicas commit a write and one of them forgets it. With the two that never saw the
+/// write it is a majority, which must not serve.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replica_with_an_old_or_empty_disk_cannot_outvote_a_commit() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let replicas = cluster.list_names(Role::Catalog);
+    let (informed, forgetful, uninformed) = (&replicas[..2], &replicas[2], &replicas[3..]);
+    let mut objects = Objects::new();
+    for (prefix, is_wiped) in [("rolled-back", false), ("wiped", true)] {
+        cluster.save_disk(forgetful).await?;
+        cluster.kill_processes(uninformed)?;
+        objects.extend(cluster.put_objects(prefix, [1000]).await?);
+        cluster.kill_processes(informed)?;
+        match is_wiped {
+            true => cluster.wipe_processes(&[forgetful])?,
+            false => cluster.roll_back_disk(forgetful)?,
+        }
+        cluster.start_processes(&replicas[2..])?;
+        check_refusal(cluster.s3[0].get_object(&format!("{prefix}0")).await)?;
+
+        cluster.start_processes(informed)?;
+        cluster.wait_for_catalog_voters().await?;
+        cluster.check_objects(&objects).await?;
+    }
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn dead_host_is_replaced_and_the_new_one_votes() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let mut objects = preload_objects(&cluster, "before", 8).await?;
+    // The process entry of host 4 is reused for host 5, with new credentials and an empty disk.
+    let name = "catalog4";
+    cluster.wipe_processes(&[name])?;
+    let [root, credentials] =
+        ["root", "host5"].map(|it| format_path(&cluster.get_directory().join(it)));
+    let address = cluster.get_process(name)?.listen_address.to_string();
+    cluster
+        .run_command(&[
+            "certificate",
+            "issue",
+            "catalog",
+            "5",
+            "--authority",
+            &root,
+            "--dir",
+            &credentials,
+        ])
+        .await?;
+    cluster.set_config_value(name, "credentials_dir", credentials)?;
+    cluster.set_config_value(name, "catalog_addresses.5", address.clone())?;
+    cluster
+        .run_command(&[
+            "catalog",
+            "replace-host",
+            "4",
+            "--with",
+            "5",
+            "--address",
+            &address,
+        ])
+        .await?;
+    cluster.start_processes(&[name])?;
+    let status = cluster.wait_for_catalog_voters().await?;
+    assert!(
+        status
+            .catalog
+            .replicas
+            .iter()
+            .any(|it| it.host == CatalogHostId(5))
+    );
+
+    // The remaining majority includes the new host.
+    cluster.kill_processes(&["catalog0", "catalog1"])?;
+    objects.extend(cluster.put_objects("after", [1000; 4]).await?);
+    cluster.start_and_wait(&["catalog0", "catalog1"]).await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_backup_serves_its_objects_and_keeps_later_data_for_salvage() -> Result<()> {
+    let settings = [
+        "catalog.monitor.grace_period=200ms",
+        "node.sweep_interval=300ms",
+    ];
+    let mut cluster = TestCluster::start(&TestOptions::default().with_settings(&settings)).await?;
+    let mut objects = preload_objects(&cluster, "backed-up", 8).await?;
+    let backup_file = format_path(&cluster.get_directory().join("backup"));
+    cluster
+        .run_command(&["catalog", "backup", "--output", &backup_file])
+        .await?;
+    let later_objects = preload_objects(&cluster, "later", 8).await?;
+    let later_files = cluster.find_projection_files("op0-node0", "later3").await?;
+
+    let replicas = cluster.list_names(Role::Catalog);
+    cluster.wipe_processes(&replicas)?;
+    let config_file = format_path(&cluster.get_process(&replicas[2])?.config_file);
+    cluster
+        .run_command(&[
+            "catalog",
+            "restore",
+            "--from",
+            &backup_file,
+            "--config",
+            &config_file,
+        ])
+        .await?;
+    cluster.start_processes(&replicas)?;
+    cluster.wait_for_catalog_voters().await?;
+    retry_until_ok("reads", async || cluster.check_objects(&objects).await).await?;
+    assert_eq!(
+        cluster.s3[0]
+            .get_object("later0")
+            .await
+            .unwrap_err()
+            .get_status(),
+        Some(404)
+    );
+
+    // Repair and garbage collection work in the new incarnation, and spare unknown segments.
+    cluster.wipe_processes(&["op1-node0"])?;
+    cluster.start_processes(&["op1-node0"])?;
+    objects.extend(preload_objects(&cluster, "restored", 4).await?);
+    let dead_files = cluster
+        .find_projection_files("op0-node0", "restored0")
+        .await?;
+    cluster.s3[0].delete_object("restored0").await?;
+    objects.remove("restored0");
+    wait_until("the collection", async || Ok(!dead_files[0].exists())).await?;
+    cluster.run_command(&["scrub", "start", "--wait"]).await?;
+    assert!(later_files.iter().all(|path| path.exists()));
+
+    cluster.verify_objects(objects.keys()).await?;
+    cluster.stop_cluster()?;
+    objects.extend(later_objects);
+    check_salvage(&cluster, &objects).await?;
+    cluster.finish()
+}
+
+/// Salvages from four operators, and looks for each body among the restored files.
+async fn check_salvage(cluster: &TestCluster, objects: &Objects) -> Result<()> {
+    let output_directory = cluster.get_directory().join("salvaged");
+    let keyring_file = cluster.get_directory().join("hospitals/hospital0/keyring");
+    let mut arguments = [
+        "salvage",
+        "--keyring",
+        &format_path(&keyring_file),
+        "--output",
+        &format_path(&output_directory),
+    ]
+    .map(String::from)
+    .to_vec();
+    for name in cluster.list_operator_nodes(&["op0", "op2", "op3", "op5"])? {
+        arguments.push(format_path(&cluster.get_process(&name)?.data_dir));
+    }
+    cluster
+        .run_command(&Vec::from_iter(arguments.iter().map(String::as_str)))
+        .await?;
+    let paths = coravel_cluster_tests::disk::list_files(&output_directory);
+    for (key, content) in objects {
+        let path = paths.iter().find(|path| path.ends_with(key));
+        assert!(std::fs::read(path.expect(key))? == *content, "{key}");
+    }
+    Ok(())
+}

@@ -1,0 +1,213 @@
+//! Damaged and lost projections: scrub, audit, repair, and what the status says meanwhile.
+
+use crate::support::*;
+use anyhow::Result;
+use coravel_cluster_tests::disk::{Damage, list_projection_files};
+use coravel_cluster_tests::{SEGMENT_SIZE, STRIPE_SIZE, TestCluster, TestOptions, wait_until};
+use coravel_devcluster::Role;
+use std::fs;
+
+const NO_AUDIT: &str = "gateway.client.audit.segment_count=0";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_stay_right_and_scrub_restores_the_bytes_of_damaged_files() -> Result<()> {
+    let cluster = TestCluster::start(&TestOptions::default().with_settings(&[NO_AUDIT])).await?;
+    let objects = preload_objects(&cluster, "object", 20).await?;
+    for (names, is_read) in [
+        (["op0-node0", "op3-node0"], false),
+        (["op1-node0", "op2-node0"], true),
+    ] {
+        let mut originals = Vec::new();
+        for name in names {
+            let paths = list_projection_files(&cluster.get_process(name)?.data_dir);
+            for (path, damage) in paths.into_iter().zip(Damage::ALL.into_iter().cycle()) {
+                let original = fs::read(&path)?;
+                damage.apply_to_file(&path, 997 * originals.len() as u64)?;
+                originals.push((path, original));
+            }
+        }
+        if is_read {
+            cluster.check_objects(&objects).await?;
+        }
+        cluster.run_command(&["scrub", "start", "--wait"]).await?;
+        for (path, original) in originals {
+            assert!(fs::read(&path)? == original, "{path:?} differs");
+        }
+    }
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn audit_names_an_operator_that_discards_data_while_it_reports_complete() -> Result<()> {
+    let options = TestOptions::default().with_settings(&["gateway.client.audit.interval=100ms"]);
+    let cluster = TestCluster::start(&options).await?;
+    let objects = preload_objects(&cluster, "object", 8).await?;
+    let paths = list_projection_files(&cluster.get_process("op4-node0")?.data_dir);
+    paths.iter().try_for_each(fs::remove_file)?;
+
+    let status = cluster
+        .wait_for("an audit failure", |it| {
+            find_operator(it, "op4").audit_failure_count > 0
+        })
+        .await?;
+    for operator in status.operators.iter().filter(|it| it.name != "op4") {
+        assert_eq!(operator.audit_failure_count, 0, "{}", operator.name);
+    }
+    wait_until("the restored files", async || {
+        Ok(paths.iter().all(|it| it.exists()))
+    })
+    .await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn audit_finding_ends_although_the_reporting_gateway_restarted() -> Result<()> {
+    let options = TestOptions::default().with_settings(&["gateway.client.audit.interval=100ms"]);
+    let mut cluster = TestCluster::start(&options).await?;
+    let objects = preload_objects(&cluster, "object", 1).await?;
+    // With three helpers, the projection stays absent until the gateway has been killed.
+    let helpers = ["op0-node0", "op1-node0"];
+    cluster.kill_processes(&helpers)?;
+    fs::remove_file(&list_projection_files(&cluster.get_process("op4-node0")?.data_dir)[0])?;
+    cluster
+        .wait_for("an audit failure", |it| {
+            find_operator(it, "op4").audit_failure_count > 0
+        })
+        .await?;
+
+    // A sample is unlikely to contain a given segment of a large cluster.
+    cluster.kill_processes(&["gateway0"])?;
+    cluster.set_config_value("gateway0", "gateway.client.audit.segment_count", 0)?;
+    cluster
+        .start_and_wait(&[helpers[0], helpers[1], "gateway0"])
+        .await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn irreparable_object_is_named_stops_no_other_and_ends_with_its_deletion() -> Result<()> {
+    let mut cluster =
+        TestCluster::start(&TestOptions::default().with_settings(&[NO_AUDIT])).await?;
+    let mut objects = preload_objects(&cluster, "object", 40).await?;
+    let lost_key = "object4";
+    objects.remove(lost_key);
+    for name in ["op1-node0", "op2-node0"] {
+        (cluster.find_projection_files(name, lost_key).await?.iter())
+            .try_for_each(fs::remove_file)?;
+    }
+    cluster.wipe_processes(&["op0-node0"])?;
+    cluster.replace_operator("op0", "successor").await?;
+
+    let status = cluster
+        .wait_for("the object's name", |it| {
+            !it.unrecoverable_objects.is_empty()
+        })
+        .await?;
+    assert!(!status.full_redundancy && find_operator(&status, "successor").rebuilding);
+    wait_until("all other repairs", async || {
+        Ok(count_projections(&cluster, &["successor-node0"])? as u64 == status.segment_count - 1)
+    })
+    .await?;
+    let status = cluster
+        .wait_for("one name", |it| it.unrecoverable_objects.len() == 1)
+        .await?;
+    assert_eq!(status.unrecoverable_objects[0].key, lost_key);
+    assert!(cluster.run_command(&["status"]).await?.contains(lost_key));
+    let error = cluster.s3[0].get_object(lost_key).await.unwrap_err();
+    assert_ne!(
+        error.get_status(),
+        Some(404),
+        "only the catalog decides that a key is absent"
+    );
+
+    cluster.s3[0].delete_object(lost_key).await?;
+    assert_eq!(
+        cluster.wait_until_repaired().await?.unrecoverable_objects,
+        []
+    );
+    assert_eq!(
+        cluster.s3[0]
+            .get_object(lost_key)
+            .await
+            .unwrap_err()
+            .get_status(),
+        Some(404)
+    );
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_is_not_full_while_a_wiped_or_rolled_back_node_lacks_data() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let mut objects = preload_objects(&cluster, "old", 20).await?;
+    let name = "op5-node0";
+    cluster.save_disk(name).await?;
+    objects.extend(preload_objects(&cluster, "new", 100).await?);
+    for is_wiped in [false, true] {
+        match is_wiped {
+            true => cluster.wipe_processes(&[name])?,
+            false => cluster.roll_back_disk(name)?,
+        }
+        let status = wait_for_node(&cluster, name, "the node to be down", |it| {
+            it.disk_health.is_none()
+        })
+        .await?;
+        assert!(!status.full_redundancy);
+        // A new leader must not assume anything about a node that has not reported to it.
+        let leader = cluster.find_leader().await?;
+        cluster.restart_process(&leader)?;
+        assert!(!cluster.wait_for_catalog_voters().await?.full_redundancy);
+        cluster.start_processes(&[name])?;
+        let status = cluster
+            .wait_for("full redundancy", |it| it.full_redundancy)
+            .await?;
+        cluster.pause_processes(&[name])?;
+        assert_eq!(
+            count_projections(&cluster, &[name])? as u64,
+            status.segment_count
+        );
+        cluster.resume_processes(&[name])?;
+    }
+    finish_with_objects(cluster, &objects).await
+}
+
+/// Large objects are stored first, so that padding from a reused buffer would not be zero.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn boundary_sizes_repair_to_the_same_bytes_and_decode_from_all_subsets() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let mut objects = preload_objects(&cluster, "large", 8).await?;
+    let boundaries = [
+        1,
+        64,
+        256,
+        2048,
+        STRIPE_SIZE,
+        2 * STRIPE_SIZE,
+        SEGMENT_SIZE,
+        2 * SEGMENT_SIZE,
+    ];
+    objects.extend(
+        cluster
+            .put_objects(
+                "boundary",
+                boundaries.into_iter().flat_map(|it| it - 1..=it + 1),
+            )
+            .await?,
+    );
+    cluster.wait_until_repaired().await?;
+    let nodes = cluster.list_names(Role::Node);
+    for name in &nodes {
+        cluster.wipe_processes(&[name])?;
+        cluster.start_and_wait(&[name]).await?;
+        cluster.wait_until_repaired().await?;
+        cluster.verify_objects(objects.keys()).await?;
+    }
+    for (index, first) in nodes.iter().enumerate() {
+        for second in &nodes[..index] {
+            cluster.kill_processes(&[first, second])?;
+            cluster.check_objects(&objects).await?;
+            cluster.start_and_wait(&[first, second]).await?;
+        }
+    }
+    finish_with_objects(cluster, &objects).await
+}

@@ -1,0 +1,108 @@
+//! Helpers that several test modules share.
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use coravel_cluster_tests::disk::list_projection_files;
+use coravel_cluster_tests::history::{Recorder, Workload, WorkloadOptions, check_history};
+use coravel_cluster_tests::{Objects, SEGMENT_SIZE, STRIPE_SIZE, TestCluster};
+use coravel_protocol::status::{ClusterStatus, NodeStatus, OperatorStatus};
+use coravel_s3_client::{RequestBody, S3Client, S3Error};
+use coravel_types::Identity;
+use futures::{FutureExt, StreamExt, stream};
+use std::fmt::Debug;
+use std::sync::Arc;
+use tokio::{sync::oneshot, task::JoinHandle};
+
+/// Stores objects of up to three segments, and waits until all have six projections.
+pub async fn preload_objects(cluster: &TestCluster, prefix: &str, count: usize) -> Result<Objects> {
+    let sizes = [1000, STRIPE_SIZE + 1, SEGMENT_SIZE, 2 * SEGMENT_SIZE + 1];
+    let objects = cluster
+        .put_objects(prefix, sizes.into_iter().cycle().take(count))
+        .await?;
+    cluster.wait_until_repaired().await?;
+    Ok(objects)
+}
+
+/// Checks that the objects return to six correct projections, and removes the cluster.
+pub async fn finish_with_objects(cluster: TestCluster, objects: &Objects) -> Result<()> {
+    cluster.wait_until_repaired().await?;
+    cluster.verify_objects(objects.keys()).await?;
+    cluster.check_objects(objects).await?;
+    cluster.finish()
+}
+
+pub fn count_projections(cluster: &TestCluster, names: &[impl AsRef<str>]) -> Result<usize> {
+    let count_files =
+        |name: &str| Ok(list_projection_files(&cluster.get_process(name)?.data_dir).len());
+    names.iter().map(|name| count_files(name.as_ref())).sum()
+}
+
+pub fn find_operator<'a>(status: &'a ClusterStatus, name: &str) -> &'a OperatorStatus {
+    let operator = status.operators.iter().find(|it| it.name == name);
+    operator.expect("the operator is enrolled")
+}
+
+pub async fn wait_for_node(
+    cluster: &TestCluster,
+    name: &str,
+    condition: &str,
+    is_satisfied: impl Fn(&NodeStatus) -> bool,
+) -> Result<ClusterStatus> {
+    let identity = cluster.get_process(name)?.identity;
+    let waiting = cluster.wait_for(condition, |status| {
+        (status.nodes.iter()).any(|node| Identity::Node(node.id) == identity && is_satisfied(node))
+    });
+    waiting.await.with_context(|| name.to_owned())
+}
+
+pub fn check_refusal(result: Result<impl Debug, S3Error>) -> Result<()> {
+    let is_refused = result
+        .as_ref()
+        .is_err_and(|it| it.get_status() == Some(503));
+    ensure!(is_refused, "expected 503, got {result:?}");
+    Ok(())
+}
+
+/// The history workload, for a change that must not fail any request.
+pub struct Load {
+    recorder: Arc<Recorder>,
+    workload: Workload,
+}
+
+impl Load {
+    pub fn start(cluster: &TestCluster) -> Self {
+        let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
+        let workload = Workload::start(recorder.clone(), &WorkloadOptions::new(1));
+        Self { recorder, workload }
+    }
+
+    pub async fn stop_and_check(mut self, cluster: &TestCluster) -> Result<()> {
+        self.workload.stop_clients().await;
+        let keys = self.workload.read_all_keys().await?;
+        let events = self.recorder.list_events();
+        assert_eq!(check_history(&events), []);
+        let failure = events.iter().find(|event| event.is_unavailable());
+        ensure!(failure.is_none(), "a request failed: {failure:?}");
+        cluster.wait_until_repaired().await?;
+        cluster.verify_objects(&keys).await
+    }
+}
+
+/// Starts a PUT that sends the last byte of `content` only once the returned sender is dropped.
+pub fn start_partial_put(
+    client: &S3Client,
+    key: &str,
+    content: Bytes,
+) -> (oneshot::Sender<()>, JoinHandle<Result<String, S3Error>>) {
+    let (sender, receiver) = oneshot::channel::<()>();
+    let (size, mut head) = (content.len() as u64, content);
+    let tail = head.split_off(head.len() - 1);
+    let chunks = stream::iter([head]).chain(stream::once(receiver.map(|_| tail)));
+    let (client, key) = (client.clone(), key.to_owned());
+    let put = async move {
+        client
+            .put_object(&key, RequestBody::from_stream(size, chunks))
+            .await
+    };
+    (sender, tokio::spawn(put))
+}

@@ -1,0 +1,102 @@
+//! Writes that meet a fault between their start and their commit (I10, I11).
+
+use crate::support::*;
+use anyhow::Result;
+use coravel_cluster_tests::{
+    Objects, SEGMENT_SIZE, TestCluster, TestOptions, generate_content, wait_until,
+};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn object_written_during_an_outage_reaches_six_projections_without_a_read() -> Result<()> {
+    let options = TestOptions::default().with_settings(&["gateway.client.audit.segment_count=0"]);
+    let mut cluster = TestCluster::start(&options).await?;
+    cluster.kill_processes(&["op2-node0"])?;
+    let objects = cluster.put_objects("object", [1000; 20]).await?;
+    assert!(
+        !cluster
+            .wait_for("a status", |_| true)
+            .await?
+            .full_redundancy
+    );
+    cluster.kill_processes(&["gateway0"])?;
+    cluster.start_processes(&["op2-node0"])?;
+    cluster.wait_until_repaired().await?;
+    assert_eq!(count_projections(&cluster, &["op2-node0"])?, objects.len());
+    cluster.start_and_wait(&["gateway0"]).await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_write_does_not_undo_one_that_started_later() -> Result<()> {
+    let cluster = TestCluster::start(&TestOptions::default().with_gateways(2)).await?;
+    let mut objects = Objects::new();
+    for key in ["overwritten", "deleted"] {
+        cluster.s3[0].put_object(key, "first").await?;
+        cluster.wait_until_repaired().await?;
+        let projection_count = count_projections(&cluster, &["op0-node0"])?;
+        let (sender, stalled_put) =
+            start_partial_put(&cluster.s3[1], key, generate_content(1, 4 * SEGMENT_SIZE));
+        wait_until("stored segments", async || {
+            Ok(count_projections(&cluster, &["op0-node0"])? > projection_count + 1)
+        })
+        .await?;
+        // A mutation's start is the commit index, so one commit must lie between the two starts.
+        objects.extend(cluster.put_objects(&format!("{key}-other"), [10]).await?);
+        if key == "deleted" {
+            cluster.s3[0].delete_object(key).await?;
+        } else {
+            cluster.s3[0].put_object(key, "newer").await?;
+            objects.insert(key.to_owned(), "newer".into());
+        }
+        drop(sender);
+        stalled_put.await??;
+    }
+    assert_eq!(
+        cluster.s3[0]
+            .get_object("deleted")
+            .await
+            .unwrap_err()
+            .get_status(),
+        Some(404)
+    );
+    finish_with_objects(cluster, &objects).await
+}
+
+/// The write has five acknowledgements, and one of the five disks is lost before its commit.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn acknowledgement_of_a_lost_disk_does_not_count() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let name = "op0-node0";
+    cluster.kill_processes(&["op5-node0"])?;
+    for (key, is_wiped) in [("wiped", true), ("rolled-back", false)] {
+        let content = generate_content(1, 4 * SEGMENT_SIZE + 1);
+        cluster.put_objects(key, [10]).await?;
+        cluster.save_disk(name).await?;
+        let projection_count = count_projections(&cluster, &[name])?;
+        let (sender, put) = start_partial_put(&cluster.s3[0], key, content.clone());
+        wait_until("stored segments", async || {
+            Ok(count_projections(&cluster, &[name])? > projection_count + 1)
+        })
+        .await?;
+        match is_wiped {
+            true => cluster.wipe_processes(&[name])?,
+            false => cluster.roll_back_disk(name)?,
+        }
+        cluster.start_and_wait(&[name]).await?;
+        cluster.put_objects(key, [10]).await?;
+        let retry_count = cluster
+            .read_metric("gateway0", "client_segment_retries")
+            .await?;
+        drop(sender);
+        put.await??;
+        let new_retry_count = cluster
+            .read_metric("gateway0", "client_segment_retries")
+            .await?;
+        assert!(
+            new_retry_count > retry_count,
+            "{key}: no segment was written again"
+        );
+        assert!(cluster.s3[0].get_object(key).await? == content);
+    }
+    cluster.finish()
+}
