@@ -132,6 +132,11 @@ impl Client {
         {
             tracing::info!("waiting for the catalog and its placement groups");
         }
+        // The probes measure the round trip, from which the first read takes its window.
+        let monitor = self.0.monitor.clone();
+        self.0
+            .monitor
+            .spawn_task(async move { drop(monitor.confirm_operator_quorum().await) });
     }
 
     /// Waits briefly for sixth transfers, then closes the leases. Later writes fail.
