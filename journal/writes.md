@@ -1,0 +1,67 @@
+# Writes: quorum, retries and message size
+
+The setup and its noise are those of [reads.md](reads.md). Each run writes twenty 60 MB objects, four at a
+time, to a new cluster, so it includes the first touch of every pooled buffer.
+
+## Data message size
+
+One message per block (64 KiB) keeps a stripe's six outputs in L2; a larger one saves system calls and
+wakeups on both ends. The size was made a variable for this run. Gateway + node CPU-s per GB, three
+alternating runs:
+
+| Stripes per message | CPU-s per GB |
+|---|---|
+| 1 | 7.80, 8.18, 8.07 |
+| 2 (first default) | 7.77, 7.37, 7.57 |
+| **4** | 6.71, 6.91, 7.15 |
+| 8 | 7.06, 7.57, 7.04 |
+
+That is far above the goal of 4.5. In a profile of the gateway (5.3 CPU-s per GB), MD5 had 35% of the
+samples, system calls 27%, AES-GCM 10%, BLAKE3 6%, the encoder 3% and all user-space copies 2%. The nodes
+took 2.4 CPU-s per GB.
+
+## Segment size and placement
+
+Three alternating runs; reads are a closed loop of 8.
+
+| | Write CPU-s per GB | Read CPU-s per GB | Gateway peak RSS, MB |
+|---|---|---|---|
+| 8 MiB | 7.66, 7.41, 7.01 | 1.85, 1.94, 1.73 | 235 to 248 |
+| **16 MiB, a group per segment** | 7.35, 7.13, 6.80 | 1.87, 1.86, 1.82 | 206 to 249 |
+| 64 MiB | 6.83, 6.52, 6.63 | 1.86, 1.84, 1.75 | 261 to 293 |
+| 16 MiB, a group per object | 7.38, 6.57, 7.07 | 1.83, 1.93, 1.86 | 183 to 234 |
+
+64 MiB saves 6% of write CPU, but a large write would reserve 166 MiB in place of 46. Placement made no
+measurable difference with 12 nodes on tmpfs. A group per segment stays the default because it spreads a
+large object over more disks; that benefit is unmeasured. Both remain settings.
+
+## The sixth projection
+
+Each projection has its own task and queue, and the encoder waits only for the fifth fastest. The sixth
+queue can grow to one projection, which the write has reserved. At the quorum the sixth transfer moves to a
+separate budget, or is cancelled if that is full. Cancelling it always would be simpler, but would turn
+nearly every write into a repair, since some node is always last.
+
+With one operator paused for 4.5 s of a 6 s run at 40 writes of 2 MB per second, no write failed, p50 was
+14 ms, the slowest took 39 ms, and 117 of 240 sixth projections were left to repair.
+
+## Retrying a segment
+
+A segment that loses its quorum needs a new ID and key stripe (I3), so its plaintext is kept until five
+nodes have it: two segments per write. It is copied into pooled buffers. Keeping the HTTP layer's chunks
+would save that copy, but a small chunk can pin a large buffer, which no budget could account for.
+
+A commit can also be refused much later, when an operator is replaced or the lease closes during a long
+upload. Keeping the plaintext until the commit would make memory grow with the object. The segment is read
+back from the nodes that acknowledged it and stored again, which needs no extra memory.
+
+## Hints and stale observations
+
+The catalog's hints and the client's own failures can both be out of date. Hints only order the groups. The
+client's own failure excludes a node, but before a write is refused the excluded owners are probed, so the
+first write after a restart succeeds.
+
+## Not done
+
+Over a 20 ms round trip a 60 MB write took 350 to 450 ms. The likely limit is the node's 1 MiB receive
+window, which does not adapt as the read window does: 15 MB per node is 15 round trips.
