@@ -3,8 +3,7 @@
 All figures: 60 MB objects on tmpfs, 2 nodes per operator, 2 gateways, plain HTTP from `s3load`, which
 checks every byte. The 32-core machine was shared with compilers and other clusters, at a **load average
 of 45 to 180**. Latencies therefore vary by a factor of three between identical runs. CPU per byte and
-event counts are steadier, and decided most choices. The target of a 100 ms p99 at 83 GET/s could not be
-measured: at that load the cluster got too little CPU to serve 83 GET/s.
+event counts are steadier, and decided most choices.
 
 ## One task per read
 
@@ -71,6 +70,18 @@ debt that lengthens the delay to at most 200 ms. 48 readers in a closed loop for
 
 The change removes three quarters of the hedges. Its effect on throughput and latency is below the noise. Its
 cost is that a pause during an overload is hedged after up to 200 ms.
+
+## At the target rate
+
+The target is a p99 of 100 ms at 83 GET/s. It was missed on this machine, and has not been measured on an
+idle one. Open loop, 485 reads per run, alternating, load average 78 to 113, no errors:
+
+| | p50, ms | p99, ms | Gateway + node CPU-s per GB |
+|---|---|---|---|
+| no fault | 256, 215, 166 | 1097, 553, 504 | 1.72, 1.62, 1.71 |
+| one operator paused for 4.5 of 6 s | 197, 108, 317 | 453, 268, 691 | 1.63, 1.72, 1.70 |
+
+At a load average of 149 to 179, p99 was 1 to 3.3 s. A single reader's p50 was 53 ms.
 
 ## Not done
 
