@@ -233,16 +233,22 @@ impl CatalogClient {
                 Err(error) => error,
             };
             hosts_in_flight.retain(|other| *other != host);
+            failure_count += 1;
+            let mut retry_delay = self.compute_retry_delay(failure_count);
             if let AttemptError::Failure(CatalogFailure::NotLeader {
                 leader: Some(leader),
             }) = error
-                && !hosts_in_flight.contains(&leader)
             {
-                next_host = leader;
+                if hosts_in_flight.contains(&leader) {
+                    // The leader is slow or about to be replaced. If it is overloaded, frequent
+                    // attempts by every waiting request would keep it so.
+                    retry_delay = (Instant::now() - (deadline - REQUEST_TIMEOUT)) / 4;
+                } else {
+                    next_host = leader;
+                }
             }
             last_error = format!("catalog {host}: {error}");
-            failure_count += 1;
-            next_attempt_at = Instant::now() + self.compute_retry_delay(failure_count);
+            next_attempt_at = Instant::now() + retry_delay;
         }
     }
 
