@@ -27,6 +27,12 @@ def test_sizes_around_every_boundary(each_cluster):
         check_object(s3, bucket, str(size), content)
 
 
+def test_upload_after_an_empty_upload(cluster, bucket):
+    s3 = cluster.create_client(read_timeout=10, retries={"total_max_attempts": 1})
+    for content in [b"", b"1"]:
+        assert s3.put_object(Bucket=bucket, Key="k", Body=content)["ETag"] == f'"{hashlib.md5(content).hexdigest()}"'
+
+
 def test_concurrent_uploads_have_their_own_md5(cluster, bucket):
     s3 = cluster.create_client(max_pool_connections=24)
 
