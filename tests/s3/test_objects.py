@@ -68,11 +68,15 @@ def test_headers_and_metadata_come_back_as_stored(each_cluster):
         "CacheControl": "no-cache",
         "ContentDisposition": 'attachment; filename="a b"',
         "ContentLanguage": "cy",
+        "StorageClass": "STANDARD_IA",
         "Metadata": {"patient": "Doe^Jane", "mtime": "1.5"},
     }
-    s3.put_object(Bucket=bucket, Key="k", Body=gzip.compress(b"{}"), StorageClass="STANDARD", ACL="private", **stored)
+    s3.put_object(Bucket=bucket, Key="k", Body=gzip.compress(b"{}"), ACL="private", **stored)
     for response in [s3.head_object(Bucket=bucket, Key="k"), s3.get_object(Bucket=bucket, Key="k")]:
         assert {name: response[name] for name in stored} == stored
+    s3.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/k")
+    listing = s3.list_objects(Bucket=bucket)["Contents"]
+    assert [entry["StorageClass"] for entry in listing] == ["STANDARD", "STANDARD_IA"]
     for read in [s3.head_object, s3.get_object]:
         assert read(Bucket=bucket, Key="k", ResponseContentType="a/b")["ContentType"] == "a/b"
     with expect_error("MetadataTooLarge"):

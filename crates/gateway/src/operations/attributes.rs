@@ -19,7 +19,16 @@ pub(super) const STORED_HEADERS: [&str; 6] = [
     "content-type",
     "expires",
 ];
-pub(super) const STORAGE_CLASS: &str = "STANDARD";
+pub(super) const STORAGE_CLASS_HEADER: &str = "x-amz-storage-class";
+const DEFAULT_STORAGE_CLASS: &str = "STANDARD";
+/// Classes whose API behaviour is that of the default. They are stored as labels.
+const ONLINE_STORAGE_CLASSES: [&str; 5] = [
+    "GLACIER_IR",
+    "INTELLIGENT_TIERING",
+    "ONEZONE_IA",
+    "REDUCED_REDUNDANCY",
+    "STANDARD_IA",
+];
 const MAX_USER_METADATA_SIZE: usize = 2048;
 const MAX_STORED_HEADERS_SIZE: usize = 4096;
 
@@ -30,23 +39,34 @@ pub(super) fn create_name(bucket: &str, key: &str) -> ObjectName {
     }
 }
 
-pub(super) fn check_storage_class(headers: &HeaderMap) -> S3Result {
-    match get_header_text(headers, "x-amz-storage-class") {
-        None | Some("" | STORAGE_CLASS) => Ok(()),
+/// Returns the entry to add to the stored headers, unless the class is the default.
+pub(super) fn parse_storage_class(headers: &HeaderMap) -> S3Result<Option<(String, String)>> {
+    match get_header_text(headers, STORAGE_CLASS_HEADER) {
+        None | Some("" | DEFAULT_STORAGE_CLASS) => Ok(None),
+        Some(name) if ONLINE_STORAGE_CLASSES.contains(&name) => {
+            Ok(Some((STORAGE_CLASS_HEADER.to_owned(), name.to_owned())))
+        }
         Some(name) => Err(s3_error!(
             NotImplemented,
-            "storage class {name:?} is not supported; the only one is {STORAGE_CLASS}"
+            "storage class {name:?} is not supported"
         )),
     }
+}
+
+pub(super) fn get_storage_class(attributes: &ObjectAttributes) -> String {
+    let mut headers = attributes.metadata.headers.iter();
+    let entry = headers.find(|(name, _)| name == STORAGE_CLASS_HEADER);
+    entry
+        .map_or(DEFAULT_STORAGE_CLASS, |(_, value)| value)
+        .to_owned()
 }
 
 pub(super) fn parse_metadata(
     headers: &HeaderMap,
     user_metadata: Option<Metadata>,
 ) -> S3Result<ObjectMetadata> {
-    check_storage_class(headers)?;
     let mut metadata = ObjectMetadata {
-        headers: Vec::new(),
+        headers: Vec::from_iter(parse_storage_class(headers)?),
         user_metadata: user_metadata.into_iter().flatten().collect(),
     };
     metadata.user_metadata.sort();

@@ -1,8 +1,8 @@
 //! CopyObject and UploadPartCopy. A copy is read and written again, under new segment IDs (I3).
 
 use super::attributes::{
-    STORED_HEADERS, check_storage_class, convert_checksum_type, convert_time, create_name,
-    create_with_checksums, parse_metadata,
+    STORED_HEADERS, convert_checksum_type, convert_time, create_name, create_with_checksums,
+    parse_metadata, parse_storage_class,
 };
 use super::conditions::{check_read_conditions, resolve_precondition};
 use super::multipart::store_part;
@@ -101,11 +101,11 @@ pub(super) async fn copy_object(
     let metadata = if replaces_metadata {
         parse_metadata(&headers, input.metadata)?
     } else {
-        check_storage_class(&headers)?;
         let mut metadata = source_info.attributes.metadata.clone();
         metadata
             .headers
             .retain(|(name, _)| STORED_HEADERS.contains(&name.as_str()));
+        metadata.headers.extend(parse_storage_class(&headers)?);
         metadata
     };
     let tags = match parse_directive(input.tagging_directive.as_ref().map(|name| name.as_str()))? {

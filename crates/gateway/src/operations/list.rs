@@ -1,8 +1,8 @@
 //! Listings of objects and of multipart uploads.
 
 use super::attributes::{
-    STORAGE_CLASS, convert_algorithm, convert_checksum_type, convert_etag, convert_time,
-    create_owner,
+    convert_algorithm, convert_checksum_type, convert_etag, convert_time, create_owner,
+    get_storage_class,
 };
 use super::{Operations, Reply};
 use crate::error::IntoS3Result;
@@ -87,7 +87,7 @@ impl NameEncoder {
                 last_modified: Some(convert_time(info.modified_unix_ms)),
                 checksum_algorithm: convert_algorithm(&info.attributes).map(|name| vec![name]),
                 checksum_type: convert_checksum_type(&info.attributes),
-                storage_class: Some(ObjectStorageClass::from_static(STORAGE_CLASS)),
+                storage_class: Some(get_storage_class(&info.attributes).into()),
                 owner: owner.clone(),
                 restore_status: None,
             });
@@ -215,7 +215,7 @@ pub(super) async fn list_multipart_uploads(
         initiator: None,
         key: encoder.encode_name(upload.key),
         owner: create_owner(),
-        storage_class: Some(StorageClass::from_static(STORAGE_CLASS)),
+        storage_class: Some(get_storage_class(&upload.attributes).into()),
         upload_id: Some(upload.upload.to_string()),
     });
     Ok(S3Response::new(ListMultipartUploadsOutput {

@@ -1,8 +1,8 @@
 //! Multipart uploads, up to their completion.
 
 use super::attributes::{
-    STORAGE_CLASS, convert_algorithm, convert_checksum_type, convert_time, create_name,
-    create_owner, create_with_checksums, parse_metadata,
+    convert_algorithm, convert_checksum_type, convert_time, create_name, create_owner,
+    create_with_checksums, get_storage_class, parse_metadata,
 };
 use super::list::parse_page_size;
 use super::tagging::parse_tag_header;
@@ -16,7 +16,7 @@ use coravel_types::UploadId;
 use s3s::dto::{
     AbortMultipartUploadInput, AbortMultipartUploadOutput, ChecksumType,
     CreateMultipartUploadInput, CreateMultipartUploadOutput, ListPartsInput, ListPartsOutput, Part,
-    StorageClass, UploadPartInput, UploadPartOutput,
+    UploadPartInput, UploadPartOutput,
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
@@ -165,7 +165,7 @@ pub(super) async fn list_parts(
         is_truncated: Some(listing.is_truncated && !listing.parts.is_empty()),
         parts: Some(parts.collect()),
         owner: create_owner(),
-        storage_class: Some(StorageClass::from_static(STORAGE_CLASS)),
+        storage_class: Some(get_storage_class(&listing.upload.attributes).into()),
         ..Default::default()
     }))
 }

@@ -1,7 +1,8 @@
 //! GetObject and HeadObject.
 
 use super::attributes::{
-    STORED_HEADERS, convert_etag, convert_time, create_checksum_headers, create_name, insert_header,
+    STORAGE_CLASS_HEADER, STORED_HEADERS, convert_etag, convert_time, create_checksum_headers,
+    create_name, insert_header,
 };
 use super::conditions::{allow_range, check_read_conditions};
 use super::{Operations, Reply};
@@ -124,8 +125,10 @@ fn create_object_headers<T>(request: &S3Request<T>, info: &ObjectInfo) -> S3Resu
     let overrides = state.query.iter();
     let overrides =
         overrides.filter_map(|(name, value)| Some((name.strip_prefix("response-")?, value)));
+    let overrides = overrides.filter(|(name, _)| STORED_HEADERS.contains(name));
     for (name, value) in stored.chain(overrides) {
-        if let Some(name) = STORED_HEADERS.into_iter().find(|known| *known == name) {
+        let mut known_names = STORED_HEADERS.into_iter().chain([STORAGE_CLASS_HEADER]);
+        if let Some(name) = known_names.find(|known| *known == name) {
             insert_header(&mut headers, name, value)?;
         }
     }
