@@ -22,6 +22,9 @@ impl Nemesis<'_> {
                     self.cluster.save_disk(name).await?;
                 }
             }
+            if fault.kind == FaultKind::Drain {
+                self.administer_node("drain", &names[0]).await?;
+            }
             resolved_faults.push((fault, names));
         }
         for (fault, names) in &resolved_faults {
@@ -64,6 +67,10 @@ impl Nemesis<'_> {
             Target::Leader => return Ok(replicas[..1].to_vec()),
             Target::Follower => return Ok(replicas[1..2].to_vec()),
             Target::LeaderAndFollower => return Ok(replicas[..2].to_vec()),
+            Target::LeaderAndGateway => {
+                let gateways = self.resolve_target(Target::Gateway, leader)?;
+                return Ok([&replicas[..1], &gateways].concat());
+            }
             Target::CatalogMajority => return Ok(replicas[1..4].to_vec()),
             Target::AllReplicas => return Ok(replicas),
             Target::Operator(slot) => return self.list_slot_nodes(slot),
@@ -85,6 +92,7 @@ impl Nemesis<'_> {
             FaultKind::Interrupt(Interruption::Partition(direction)) => {
                 cluster.network.isolate_processes(names, direction)
             }
+            FaultKind::Drain => {}
             FaultKind::Stop => cluster.stop_processes(names)?,
             FaultKind::Wipe | FaultKind::Replace { does_return: false } => {
                 cluster.wipe_processes(names)?
@@ -101,7 +109,7 @@ impl Nemesis<'_> {
             FaultKind::Interrupt(Interruption::Partition(_)) => {
                 self.cluster.network.heal_processes(names)
             }
-            FaultKind::Replace { .. } => {}
+            FaultKind::Drain | FaultKind::Replace { .. } => {}
             _ => self.cluster.start_processes(names)?,
         }
         Ok(())
@@ -134,6 +142,7 @@ impl Nemesis<'_> {
     /// Performs the steps that the fault requires of an administrator.
     async fn administer_recovery(&mut self, fault: &Fault, names: &[String]) -> Result<()> {
         match (fault.kind, fault.target) {
+            (FaultKind::Drain, _) => self.administer_node("mark-in", &names[0]).await?,
             (FaultKind::Corrupt, Target::Leader | Target::Follower) => {
                 let is_ready = self.cluster.wait_until_ready(names).await.is_ok();
                 if !is_ready && !self.cluster.is_any_running(names)? {
@@ -155,6 +164,20 @@ impl Nemesis<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Runs `coravel node VERB`, unless the node is its operator's only one.
+    async fn administer_node(&self, verb: &str, name: &str) -> Result<()> {
+        let (operator, index) = name.split_once("-node").context("not a node's name")?;
+        if self.cluster.list_node_names(operator)?.len() == 1 {
+            return Ok(());
+        }
+        let arguments = ["node", verb, &format!("{operator}.{index}")];
+        self.log_step(arguments.join(" "));
+        retry_until_ok(verb, async || {
+            self.cluster.run_command(&arguments).await.map(drop)
+        })
+        .await
     }
 
     /// Waits for full redundancy, then checks that the status told the truth.

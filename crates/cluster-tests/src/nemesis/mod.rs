@@ -55,6 +55,10 @@ pub async fn run_seed(seed: u64) -> Result<Summary> {
     if random.random() {
         options = options.with_settings(&["catalog.storage.retained_log_bytes=0"]);
     }
+    if random.random_bool(0.3) {
+        // Shorter than the renewal interval, so leases expire under writes in flight.
+        options = options.with_settings(&["catalog.monitor.lease_timeout=1500ms"]);
+    }
     let mut cluster = TestCluster::start(&options).await?;
     let directory = cluster.get_directory().to_owned();
     let clients = cluster.s3.iter().map(|it| it.with_timeout(REQUEST_TIMEOUT));

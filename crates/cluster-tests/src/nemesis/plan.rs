@@ -17,6 +17,8 @@ pub enum Target {
     Leader,
     Follower,
     LeaderAndFollower,
+    /// In a partition, the gateway still reaches the deposed leader.
+    LeaderAndGateway,
     /// Three followers.
     CatalogMajority,
     AllReplicas,
@@ -35,6 +37,8 @@ pub enum FaultKind {
     Interrupt(Interruption),
     /// SIGTERM, then a restart.
     Stop,
+    /// The node's groups move away during the round, and back after it.
+    Drain,
     Wipe,
     /// The data directory reverts to its content at the start of the round.
     RollBack,
@@ -66,7 +70,7 @@ pub enum Round {
 
 impl FaultKind {
     pub fn destroys_data(self) -> bool {
-        !matches!(self, Self::Interrupt(_) | Self::Stop)
+        !matches!(self, Self::Interrupt(_) | Self::Stop | Self::Drain)
     }
 }
 
@@ -96,6 +100,12 @@ fn generate_round(random: &mut SmallRng) -> Round {
                     choose_storage_target(random, slot),
                 ));
             }
+        }
+        if random.random_bool(0.2) {
+            choices.push((
+                FaultKind::Drain,
+                Target::Node(slots[random.random_range(1..4)]),
+            ));
         }
         if random.random_bool(0.65) {
             choices.extend(choose_catalog_faults(random));
@@ -187,7 +197,11 @@ fn choose_catalog_faults(random: &mut SmallRng) -> Vec<(FaultKind, Target)> {
     use Target::*;
     let one_replica = choose_one(random, &[Leader, Follower]);
     match random.random_range(0..10) {
-        0..6 => {
+        0..2 => vec![(
+            FaultKind::Interrupt(Interruption::Partition(Direction::Both)),
+            LeaderAndGateway,
+        )],
+        2..7 => {
             let target = choose_one(
                 random,
                 &[
@@ -200,7 +214,7 @@ fn choose_catalog_faults(random: &mut SmallRng) -> Vec<(FaultKind, Target)> {
             );
             vec![(choose_lossless_kind(random), target)]
         }
-        6..8 => vec![(choose_disk_fault(random), one_replica)],
+        7 => vec![(choose_disk_fault(random), one_replica)],
         _ => vec![
             (choose_disk_fault(random), one_replica),
             (FaultKind::Interrupt(Interruption::Kill), AllReplicas),
