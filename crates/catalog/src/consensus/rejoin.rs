@@ -252,7 +252,7 @@ async fn enter_epoch(replica: &Replica, epoch: Epoch) {
     if Epoch::from_term(current_vote.leader_id.term) >= epoch {
         return;
     }
-    tracing::info!(epoch = epoch.0, "no quorum is active: entering a new epoch");
+    tracing::info!(epoch = epoch.0, "entering a new epoch");
     let first = epoch.get_first_leader_id();
     let request = VoteRequest {
         vote: Vote::new(first.term, first.node_id),

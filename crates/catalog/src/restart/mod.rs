@@ -117,7 +117,8 @@ impl RestartState {
         self.phase == Phase::Active
     }
 
-    /// Returns whether a replica whose vote has `term` must run probe rounds.
+    /// Returns whether a replica whose vote has `term` must run probe rounds. One that hears no
+    /// leader, or no quorum, runs them too.
     pub fn needs_probes(&self, term: u64) -> bool {
         !self.is_active() || Epoch::from_term(term) < self.promised_epoch
     }
@@ -198,6 +199,12 @@ impl RestartState {
             let min_epoch = self.first_unused_epoch.filter(|_| !self.is_active());
             let epoch = max_promise.max(min_epoch.unwrap_or_default());
             return self.advance_to_epoch(epoch, &Witnesses::from_rounds(previous, current, epoch));
+        }
+        // Replicas of a later epoch ignore this one, so no Raft reply would tell it of that epoch.
+        let vote_epochs = current.values().map(|reply| reply.vote_epoch);
+        let latest_epoch = vote_epochs.max().unwrap_or_default();
+        if self.is_active() && latest_epoch > own_reply.vote_epoch {
+            return Step::EnterEpoch(latest_epoch);
         }
         match find_leader(current, own_reply.promised_epoch) {
             Some(leader) if self.phase == Phase::Probing => Step::RequestFreshEntry(leader),

@@ -175,3 +175,18 @@ fn replica_votes_only_after_applying_the_fresh_entry() {
     rule.handle_applied_entry(LogId::new(leader, 10));
     assert!(rule.permits_vote(&build_leader_id(6), None));
 }
+
+#[test]
+fn leader_that_missed_an_epoch_enters_it() {
+    let mut round = build_round(&[0, 1, 2], &[&[0, 1, 2, 3, 4]], Epoch(2));
+    for (id, reply) in &mut round {
+        let epoch = Epoch(if *id == get_id(0) { 1 } else { 2 });
+        (reply.is_active, reply.vote_epoch, reply.promised_epoch) = (true, epoch, epoch);
+    }
+    let mut rule = RestartState::new(get_id(0), Epoch(1));
+    rule.confirm_disk();
+    assert_eq!(
+        rule.handle_probe_rounds(&round, &round),
+        Step::EnterEpoch(Epoch(2))
+    );
+}

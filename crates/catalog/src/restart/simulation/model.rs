@@ -96,6 +96,7 @@ impl Simulation {
         }
     }
 
+    /// Every replica probes, since any of them may have lost contact with its leader.
     pub(super) fn finish_probe_round(&mut self, index: usize) {
         let Host {
             disk,
@@ -107,11 +108,6 @@ impl Simulation {
         };
         let [previous, current] = std::mem::take(&mut process.rounds);
         process.round_id += 1;
-        if !process.rule.needs_probes(disk.vote.term)
-            && disk.promised_epoch <= Epoch::from_term(disk.vote.term)
-        {
-            return;
-        }
         let step = process.rule.handle_probe_rounds(&previous, &current);
         process.rounds[0] = current;
         match step {
