@@ -5,7 +5,7 @@
 A replica must come back by itself with an empty or rolled-back directory, and it cannot tell an old
 disk from a current one. With plain Raft, three restarted replicas of which one is rolled back elect
 a leader that lacks a commit. `false_disk_confirmation_loses_a_commit` shows that on real replicas,
-and the simulation finds it at seed 2.
+and the simulation finds it within three seeds.
 
 ## With an active quorum
 
@@ -64,6 +64,14 @@ commits, 12,439 rollbacks, 5,667 fresh entries and 43,289 entries into an epoch.
 One run reported no recovery (seed 17 of the second version). The rule was not the cause: three
 replicas were active, and the model, which has no pre-vote, let the two with shorter logs raise the
 term faster than the third caught up. The recovery phase now lets each candidate try twice in a row.
+
+A long run then found a real deadlock, at seed 62,061. A leader missed a change of epoch. The two
+other active replicas ignored its messages, so it never saw a higher vote, and its longer log made
+it refuse their elections; the fourth replica waited for this "active quorum". An active replica now
+enters any later epoch in which a probe shows a vote. Letting the old leader's messages through to
+be rejected by Raft would be simpler, but the check on the reply could then pass an acknowledgement
+made after the promise. With the fix, and with every simulated replica probing, 400,000 seeds pass,
+and the four weakenings that conflict do so at seeds 0, 19, 85 and 85.
 
 The simulation has a fixed membership. The rule's handling of joint configurations has unit tests
 only, and follows Raft's argument: the witnesses are counted in the configuration of their most
