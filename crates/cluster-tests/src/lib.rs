@@ -15,6 +15,6 @@ mod waiting;
 
 pub use cluster::{BUCKET, SEGMENT_SIZE, STRIPE_SIZE, TestCluster, TestOptions};
 pub use content::generate_content;
-pub use network::{Direction, Network};
+pub use network::{BlockedTraffic, Network};
 pub use objects::Objects;
 pub use waiting::{WAIT_TIMEOUT, retry_until_ok, wait_until};

@@ -17,15 +17,19 @@ const BUFFER_SIZE: usize = 32 << 10;
 
 /// The traffic that a partition blocks, as seen from the isolated processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Direction {
+pub enum BlockedTraffic {
     Inbound,
     Outbound,
     Both,
+    /// Both directions between a node and its callers. It keeps reporting to the catalog.
+    NodeCallers,
+    /// Both directions of links to catalog replicas. A node keeps serving its callers.
+    CatalogLinks,
 }
 
 struct Partition {
     names: Vec<String>,
-    direction: Direction,
+    traffic: BlockedTraffic,
 }
 
 /// A process name. `None` is the unknown caller of a node, which is outside every partition.
@@ -34,11 +38,15 @@ type LinkEnd = Option<String>;
 impl Partition {
     fn blocks_traffic(&self, sender: &LinkEnd, receiver: &LinkEnd) -> bool {
         let is_inside = |end: &LinkEnd| end.as_ref().is_some_and(|it| self.names.contains(it));
-        match (is_inside(sender), is_inside(receiver)) {
-            (true, false) => self.direction != Direction::Inbound,
-            (false, true) => self.direction != Direction::Outbound,
-            _ => false,
-        }
+        let is_node_link = sender.is_none() || receiver.is_none();
+        is_inside(sender) != is_inside(receiver)
+            && match self.traffic {
+                BlockedTraffic::Inbound => is_inside(receiver),
+                BlockedTraffic::Outbound => is_inside(sender),
+                BlockedTraffic::Both => true,
+                BlockedTraffic::NodeCallers => is_node_link,
+                BlockedTraffic::CatalogLinks => !is_node_link,
+            }
     }
 }
 
@@ -54,9 +62,9 @@ impl Network {
     ///
     /// A node has one address for all its callers, so its proxy cannot tell them apart: an isolated
     /// process loses the catalog and its own callers, but still reaches nodes that are not isolated.
-    pub fn isolate_processes(&self, names: &[impl AsRef<str>], direction: Direction) {
+    pub fn isolate_processes(&self, names: &[impl AsRef<str>], traffic: BlockedTraffic) {
         let names = names.iter().map(|it| it.as_ref().to_owned()).collect();
-        (self.partitions).send_modify(|partitions| partitions.push(Partition { names, direction }));
+        (self.partitions).send_modify(|partitions| partitions.push(Partition { names, traffic }));
     }
 
     /// Ends the partitions that isolate any of `names`.
@@ -154,7 +162,7 @@ mod tests {
         let mut caller = TcpStream::connect(address).await?;
         let (mut callee, _) = listener.accept().await?;
 
-        network.isolate_processes(&["a"], Direction::Outbound);
+        network.isolate_processes(&["a"], BlockedTraffic::Outbound);
         caller.write_u8(1).await?;
         callee.write_u8(2).await?;
         assert_eq!(caller.read_u8().await?, 2);

@@ -3,7 +3,7 @@
 //! It stays within the promises. A round destroys data of at most one operator and one catalog
 //! replica, and the next round starts only after they have been restored (P1, I14).
 
-use crate::Direction;
+use crate::BlockedTraffic;
 use coravel_types::{SLOT_COUNT, Slot};
 use rand::{Rng, rngs::SmallRng, seq::IndexedRandom, seq::SliceRandom};
 use std::time::Duration;
@@ -29,7 +29,7 @@ pub enum Target {
 pub enum Interruption {
     Kill,
     Pause,
-    Partition(Direction),
+    Partition(BlockedTraffic),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -78,7 +78,10 @@ impl FaultKind {
 pub fn generate_plan(random: &mut SmallRng, round_count: usize) -> Vec<Round> {
     let mut rounds: Vec<Round> = (0..round_count).map(|_| generate_round(random)).collect();
     let [first, second, third, ..] = shuffle_slots(random);
-    let steps = [first, second, third].map(|slot| (slot, choose_interruption(random)));
+    let steps = [first, second, third].map(|slot| match random.random_bool(0.2) {
+        true => (slot, Interruption::Partition(BlockedTraffic::NodeCallers)),
+        false => (slot, choose_interruption(random)),
+    });
     rounds.insert(
         random.random_range(0..=round_count),
         Round::QuorumSequence(steps),
@@ -96,7 +99,7 @@ fn generate_round(random: &mut SmallRng) -> Round {
         for (slot, probability) in [(slots[1], 0.45), (slots[2], 0.1)] {
             if random.random_bool(probability) {
                 choices.push((
-                    choose_lossless_kind(random),
+                    choose_storage_fault(random),
                     choose_storage_target(random, slot),
                 ));
             }
@@ -146,16 +149,20 @@ fn choose_one<T: Copy>(random: &mut SmallRng, choices: &[T]) -> T {
 }
 
 fn choose_interruption(random: &mut SmallRng) -> Interruption {
-    let direction = choose_one(
+    let traffic = choose_one(
         random,
-        &[Direction::Inbound, Direction::Outbound, Direction::Both],
+        &[
+            BlockedTraffic::Inbound,
+            BlockedTraffic::Outbound,
+            BlockedTraffic::Both,
+        ],
     );
     choose_one(
         random,
         &[
             Interruption::Kill,
             Interruption::Pause,
-            Interruption::Partition(direction),
+            Interruption::Partition(traffic),
         ],
     )
 }
@@ -164,6 +171,18 @@ fn choose_lossless_kind(random: &mut SmallRng) -> FaultKind {
     match random.random_bool(0.1) {
         true => FaultKind::Stop,
         false => FaultKind::Interrupt(choose_interruption(random)),
+    }
+}
+
+/// Adds the partitions under which the catalog and the gateways disagree about a node.
+fn choose_storage_fault(random: &mut SmallRng) -> FaultKind {
+    let traffic = choose_one(
+        random,
+        &[BlockedTraffic::NodeCallers, BlockedTraffic::CatalogLinks],
+    );
+    match random.random_bool(0.3) {
+        true => FaultKind::Interrupt(Interruption::Partition(traffic)),
+        false => choose_lossless_kind(random),
     }
 }
 
@@ -198,7 +217,7 @@ fn choose_catalog_faults(random: &mut SmallRng) -> Vec<(FaultKind, Target)> {
     let one_replica = choose_one(random, &[Leader, Follower]);
     match random.random_range(0..10) {
         0..2 => vec![(
-            FaultKind::Interrupt(Interruption::Partition(Direction::Both)),
+            FaultKind::Interrupt(Interruption::Partition(BlockedTraffic::Both)),
             LeaderAndGateway,
         )],
         2..7 => {

@@ -3,7 +3,7 @@
 use crate::support::*;
 use anyhow::Result;
 use coravel_cluster_tests::{
-    Direction, SEGMENT_SIZE, TestCluster, TestOptions, generate_content, wait_until,
+    BlockedTraffic, SEGMENT_SIZE, TestCluster, TestOptions, generate_content, wait_until,
 };
 use coravel_devcluster::Role;
 use std::fs;
@@ -111,7 +111,7 @@ async fn catalog_outage_and_failed_scan_delete_nothing() -> Result<()> {
 
     cluster
         .network
-        .isolate_processes(&nodes[1..2], Direction::Inbound);
+        .isolate_processes(&nodes[1..2], BlockedTraffic::Inbound);
     let replicas = cluster.list_names(Role::Catalog);
     cluster.kill_processes(&replicas)?;
     for name in &nodes[1..] {
