@@ -18,7 +18,12 @@ const PART_PAGE_SIZE: u16 = 1000;
 /// Segments per `StatProjections` request.
 const STAT_BATCH_SIZE: usize = 1000;
 /// A sixth transfer or a repair may supply a missing projection between rounds.
-const CONFIRMATION_DELAYS: [Duration; 2] = [Duration::ZERO, Duration::from_millis(300)];
+const CONFIRMATION_DELAYS: [Duration; 4] = [
+    Duration::ZERO,
+    Duration::from_millis(100),
+    Duration::from_millis(400),
+    Duration::from_millis(1500),
+];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UploadInfo {
@@ -207,10 +212,10 @@ impl Client {
             sealed_tags: sealed_tags.clone(),
             precondition,
         };
-        writer.commit(attributes, &confirmed, build_operation).await
+        writer.commit(attributes, confirmed, build_operation).await
     }
 
-    async fn confirm_segments(
+    pub(crate) async fn confirm_segments(
         &self,
         segments: &[ManifestSegment],
     ) -> Result<Vec<ConfirmedSegment>> {

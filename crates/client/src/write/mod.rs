@@ -100,7 +100,7 @@ impl ObjectWriter {
             sealed_tags: sealed_tags.clone(),
             precondition,
         };
-        writer.commit(attributes, &[], build_operation).await
+        writer.commit(attributes, Vec::new(), build_operation).await
     }
 }
 
@@ -124,6 +124,6 @@ impl PartWriter {
             part_number,
             part,
         };
-        writer.commit(attributes, &[], build_operation).await
+        writer.commit(attributes, Vec::new(), build_operation).await
     }
 }

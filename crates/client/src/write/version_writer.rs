@@ -163,7 +163,7 @@ impl VersionWriter {
     pub async fn commit(
         self,
         attributes: &ObjectAttributes,
-        part_segments: &[ConfirmedSegment],
+        mut part_segments: Vec<ConfirmedSegment>,
         build_operation: impl Fn(StoredManifest) -> Operation,
     ) -> Result<ObjectInfo> {
         let mut draft = self.draft;
@@ -193,7 +193,7 @@ impl VersionWriter {
         }
         draft.stored.push(last);
         for commit_count in 1.. {
-            let operation = build_operation(draft.seal_version(attributes, part_segments));
+            let operation = build_operation(draft.seal_version(attributes, &part_segments));
             match draft
                 .client
                 .commit_mutation(&draft.lease, start, operation)
@@ -201,7 +201,7 @@ impl VersionWriter {
             {
                 Ok(()) => break,
                 Err(CatalogError::Refused(refusal)) if commit_count < MAX_COMMIT_COUNT => {
-                    Box::pin(draft.recover_from_refusal(refusal)).await?;
+                    Box::pin(draft.recover_from_refusal(refusal, &mut part_segments)).await?;
                 }
                 Err(error) => return Err(error.into()),
             }
@@ -287,9 +287,13 @@ impl Draft {
         }
     }
 
-    /// Stores the affected segments again if their owners changed or their lease closed, and
-    /// otherwise returns `refusal`. The mutation keeps its start (I11).
-    async fn recover_from_refusal(&mut self, refusal: Refusal) -> Result<()> {
+    /// Stores or confirms the affected segments again if their owners changed or their lease
+    /// closed, and otherwise returns `refusal`. The mutation keeps its start (I11).
+    async fn recover_from_refusal(
+        &mut self,
+        refusal: Refusal,
+        part_segments: &mut Vec<ConfirmedSegment>,
+    ) -> Result<()> {
         let is_new = |id| {
             self.stored
                 .iter()
@@ -297,6 +301,11 @@ impl Draft {
         };
         let refused_segment = match refusal {
             Refusal::TooFewAcknowledgements { segment, .. } if is_new(segment) => Some(segment),
+            Refusal::TooFewAcknowledgements { .. } => {
+                let segments: Vec<_> = part_segments.iter().map(|(segment, _)| *segment).collect();
+                *part_segments = self.client.confirm_segments(&segments).await?;
+                None
+            }
             Refusal::LeaseClosed => None,
             refusal => return Err(refusal.into()),
         };
