@@ -72,10 +72,15 @@ async fn acknowledgement_of_a_lost_disk_does_not_count() -> Result<()> {
         let content = generate_content(1, 4 * SEGMENT_SIZE + 1);
         cluster.put_objects(key, [10]).await?;
         cluster.save_disk(name).await?;
-        let projection_count = count_projections(&cluster, &[name])?;
+        let count_writes = async || {
+            cluster
+                .read_metric("gateway0", "client_segment_writes")
+                .await
+        };
+        let write_count = count_writes().await?;
         let (sender, put) = start_partial_put(&cluster.s3[0], key, content.clone());
-        wait_until("stored segments", async || {
-            Ok(count_projections(&cluster, &[name])? > projection_count + 1)
+        wait_until("four acknowledged segments", async || {
+            Ok(count_writes().await? == write_count + 4.0)
         })
         .await?;
         match is_wiped {
