@@ -2,15 +2,16 @@
 
 use anyhow::Result;
 use coravel_cluster_tests::nemesis::run_seed;
-use futures::future::try_join_all;
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn histories_under_seeded_faults_keep_every_promise() -> Result<()> {
-    for summary in try_join_all((1..=4).map(run_seed)).await? {
-        assert!(
-            summary.acknowledged_count > 0 && summary.read_count > 0,
-            "{summary:?}"
-        );
-    }
-    Ok(())
+macro_rules! define_seed_tests {
+    ($($name:ident: $seed:literal),*) => {$(
+        #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+        async fn $name() -> Result<()> {
+            let summary = run_seed($seed).await?;
+            assert!(summary.acknowledged_count > 0 && summary.read_count > 0, "{summary:?}");
+            Ok(())
+        }
+    )*};
 }
+
+define_seed_tests!(seed_1: 1, seed_2: 2, seed_3: 3, seed_4: 4, seed_5: 5, seed_6: 6);
