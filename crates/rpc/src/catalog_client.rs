@@ -2,7 +2,7 @@
 
 use crate::replica_router::{ReplicaRouter, Route};
 use coravel_protocol::catalog::{
-    CatalogFailure, CatalogReply, CatalogRequest, CommandOutcome, QueryOutcome,
+    CatalogFailure, CatalogReply, CatalogRequest, ClusterUpdate, CommandOutcome, QueryOutcome,
 };
 use coravel_protocol::command::{Command, Refusal};
 use coravel_protocol::query::TypedQuery;
@@ -280,7 +280,33 @@ impl CatalogClient {
         if !matches!(reply, Err(CatalogFailure::OutcomeUnknown { .. })) {
             undecided_count.fetch_sub(1, Relaxed);
         }
+        if let Err(CatalogFailure::NotLeader {
+            leader: Some(leader),
+        }) = reply
+            && self.router.lock().get_address(leader).is_none()
+        {
+            Box::pin(self.learn_addresses(host, address)).await?;
+        }
         Ok((reply?, stream))
+    }
+
+    /// Reads the catalog's hosts from the map of `host`. A client without a `ClusterView` has no
+    /// other way to reach a leader that joined after its configuration was written.
+    async fn learn_addresses(
+        &self,
+        host: CatalogHostId,
+        address: &str,
+    ) -> Result<(), AttemptError> {
+        let mut stream = self.open_stream(host, address).await?;
+        let request = CatalogRequest::WatchCluster {
+            known_version: None,
+        };
+        stream.send_message(&request).await?;
+        stream.receive_message::<CatalogReply<()>>().await??;
+        if let ClusterUpdate::Map(map) = stream.receive_message().await? {
+            (self.router.lock()).add_addresses(&map.membership.catalog_addresses);
+        }
+        Ok(())
     }
 
     async fn open_stream(

@@ -83,6 +83,26 @@ async fn dead_host_is_replaced_and_the_new_one_votes() -> Result<()> {
             .any(|it| it.host == CatalogHostId(5))
     );
 
+    // The administrator's configuration does not name the new host, and must still find it as leader.
+    wait_until("the new host to lead", async || {
+        let leader = cluster
+            .get_administrator()
+            .get_status()
+            .await?
+            .catalog
+            .leader;
+        if leader != CatalogHostId(5) {
+            let paused = [leader.0, (leader.0 + 1) % 4].map(|host| format!("catalog{host}"));
+            cluster.pause_processes(&paused)?;
+            let election = cluster.get_administrator().get_status().await;
+            cluster.resume_processes(&paused)?;
+            election?;
+        }
+        Ok(leader == CatalogHostId(5))
+    })
+    .await?;
+    cluster.run_command(&["status"]).await?;
+
     // The remaining majority includes the new host.
     cluster.kill_processes(&["catalog0", "catalog1"])?;
     objects.extend(cluster.put_objects("after", [1000; 4]).await?);
