@@ -67,6 +67,8 @@ async fn hedges_replace_any_two_operators_that_pause_during_a_read() {
             actual.extend_from_slice(&chunk);
         }
         assert!(actual == content, "paused={pair:?}");
+        // The first read may have been buffered before the nodes stopped.
+        fixture.assert_content("key", &content).await;
         fixture
             .cluster
             .resume_processes(&fixture.list_nodes(&pair))
