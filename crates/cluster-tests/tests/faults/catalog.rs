@@ -141,14 +141,7 @@ async fn restored_backup_serves_its_objects_and_keeps_later_data_for_salvage() -
     cluster.start_processes(&replicas)?;
     cluster.wait_for_catalog_voters().await?;
     retry_until_ok("reads", async || cluster.check_objects(&objects).await).await?;
-    assert_eq!(
-        cluster.s3[0]
-            .get_object("later0")
-            .await
-            .unwrap_err()
-            .get_status(),
-        Some(404)
-    );
+    check_absence(&cluster, "later0").await?;
 
     // Repair and garbage collection work in the new incarnation, and spare unknown segments.
     cluster.wipe_processes(&["op1-node0"])?;

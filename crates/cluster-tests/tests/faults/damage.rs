@@ -125,14 +125,7 @@ async fn irreparable_object_is_named_stops_no_other_and_ends_with_its_deletion()
         cluster.wait_until_repaired().await?.unrecoverable_objects,
         []
     );
-    assert_eq!(
-        cluster.s3[0]
-            .get_object(lost_key)
-            .await
-            .unwrap_err()
-            .get_status(),
-        Some(404)
-    );
+    check_absence(&cluster, lost_key).await?;
     finish_with_objects(cluster, &objects).await
 }
 

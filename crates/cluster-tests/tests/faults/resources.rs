@@ -110,14 +110,7 @@ async fn failed_disks_are_reported_and_acknowledge_nothing() -> Result<()> {
         fs::create_dir(&cluster.get_process(name)?.data_dir)?;
     }
     cluster.start_and_wait(&TWO_NODES).await?;
-    assert_eq!(
-        cluster.s3[0]
-            .get_object("refused")
-            .await
-            .unwrap_err()
-            .get_status(),
-        Some(404)
-    );
+    check_absence(&cluster, "refused").await?;
     finish_with_objects(cluster, &objects).await
 }
 
@@ -162,14 +155,7 @@ async fn nodes_without_descriptors_refuse_writes_and_recover_without_a_restart()
 
     limit_descriptors(&cluster, &TWO_NODES, None)?;
     objects.extend(cluster.put_objects("after", [1000; 4]).await?);
-    assert_eq!(
-        cluster.s3[0]
-            .get_object("refused")
-            .await
-            .unwrap_err()
-            .get_status(),
-        Some(404)
-    );
+    check_absence(&cluster, "refused").await?;
     finish_with_objects(cluster, &objects).await
 }
 

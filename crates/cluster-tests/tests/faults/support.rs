@@ -63,6 +63,15 @@ pub fn check_refusal(result: Result<impl Debug, S3Error>) -> Result<()> {
     Ok(())
 }
 
+pub async fn check_absence(cluster: &TestCluster, key: &str) -> Result<()> {
+    let result = cluster.s3[0].get_object(key).await.map(|body| body.len());
+    let is_absent = result
+        .as_ref()
+        .is_err_and(|it| it.get_status() == Some(404));
+    ensure!(is_absent, "expected 404 for {key}, got {result:?}");
+    Ok(())
+}
+
 /// The history workload, for a change that must not fail any request.
 pub struct Load {
     recorder: Arc<Recorder>,

@@ -51,14 +51,7 @@ async fn stalled_write_does_not_undo_one_that_started_later() -> Result<()> {
         drop(sender);
         stalled_put.await??;
     }
-    assert_eq!(
-        cluster.s3[0]
-            .get_object("deleted")
-            .await
-            .unwrap_err()
-            .get_status(),
-        Some(404)
-    );
+    check_absence(&cluster, "deleted").await?;
     finish_with_objects(cluster, &objects).await
 }
 
