@@ -8,7 +8,7 @@ use coravel_types::{
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// One input of the state machine. `unix_ms` is the leader's clock, which only schedules cleanup.
+/// One input of the state machine. `unix_ms` is the catalog's time, which schedules cleanup.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LogCommand {
     Client {

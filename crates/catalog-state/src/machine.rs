@@ -30,6 +30,7 @@ const MAX_VERIFIED_FILE_SIZE: u64 = 1 << 30;
 const VERSION_ROW: (Table<u32>, u8) = (META.with_value_type(), 0);
 const HEADER_ROW: (Table<Header>, u8) = (META.with_value_type(), 1);
 const RAFT_METADATA_ROW: (Table<Vec<u8>>, u8) = (META.with_value_type(), 2);
+const TIME_ROW: (Table<u64>, u8) = (META.with_value_type(), 3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Durability {
@@ -46,6 +47,8 @@ pub(crate) struct CachedState {
     pub header: Header,
     pub map: Arc<ClusterMap>,
     pub groups: GroupSummaries,
+    /// The greatest `unix_ms` of any command.
+    pub unix_ms: Option<u64>,
 }
 
 /// The immutable state after one batch.
@@ -64,6 +67,7 @@ impl View {
             header: header.unwrap_or_default(),
             map: Arc::new(load_map(&tables)?),
             groups: GroupSummaries::load(&tables)?,
+            unix_ms: tables.get(TIME_ROW.0, &Key::from_integer(TIME_ROW.1))?,
         };
         Ok(Self {
             tables,
@@ -130,6 +134,9 @@ impl StateMachine {
         let (mut tables, state) = batch.finish_batch()?;
         let (table, key) = HEADER_ROW;
         tables.insert(table, &Key::from_integer(key), &state.header)?;
+        if let Some(unix_ms) = state.unix_ms {
+            tables.insert(TIME_ROW.0, &Key::from_integer(TIME_ROW.1), &unix_ms)?;
+        }
         let (table, key) = RAFT_METADATA_ROW;
         tables.insert(table, &Key::from_integer(key), &raft_metadata.to_vec())?;
         drop(tables);
@@ -149,6 +156,11 @@ impl StateMachine {
 
     pub fn get_position(&self) -> CatalogPosition {
         self.0.view.load().state.header.get_position()
+    }
+
+    /// Returns the greatest time of any applied command, from which a new leader continues.
+    pub fn get_unix_ms(&self) -> Option<u64> {
+        self.0.view.load().state.unix_ms
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {

@@ -72,7 +72,7 @@ macro_rules! define_tables {
 }
 
 define_tables! {
-    /// The format version, the `Header` and the Raft metadata.
+    /// The format version, the `Header`, the Raft metadata and the catalog's time.
     0 META: ();
     /// Sequence number. The first delta applies to the empty map.
     1 MAP_DELTAS: MapDelta;

@@ -29,7 +29,7 @@ pub(crate) struct Batch<'a> {
     state: CachedState,
     /// Groups whose summaries `finish_batch` must write.
     changed_groups: BTreeSet<GroupId>,
-    /// The leader's clock at the current command.
+    /// The catalog's time at the current command. It never decreases.
     unix_ms: u64,
 }
 
@@ -54,7 +54,8 @@ impl<'a> Batch<'a> {
     pub fn apply_command(&mut self, command: &LogCommand) -> StateResult<CommandOutcome> {
         self.state.header.index.0 += 1;
         let (LogCommand::Client { unix_ms, .. } | LogCommand::Internal { unix_ms, .. }) = command;
-        self.unix_ms = *unix_ms;
+        self.unix_ms = self.state.unix_ms.unwrap_or(0).max(*unix_ms);
+        self.state.unix_ms = Some(self.unix_ms);
         extract_outcome(match command {
             LogCommand::Client {
                 caller, command, ..

@@ -18,7 +18,7 @@ const MAX_CLEANUP_COMMAND_COUNT: usize = 8;
 const MARK_OUT_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Monitor {
-    /// Returns the commands that the leader should propose. `unix_ms` is its wall clock.
+    /// Returns the commands that the leader should propose. `unix_ms` is the catalog's time.
     pub fn poll_commands(
         &mut self,
         machine: &StateMachine,

@@ -151,3 +151,17 @@ fn cleanup_returns_the_state_to_its_earlier_size() {
     // One closed lease and one group summary remain.
     assert!(harness.export_snapshot().len() < initial_size + 200);
 }
+
+#[test]
+fn command_with_an_earlier_time_does_not_shorten_the_grace_period() {
+    let mut harness = Harness::new();
+    let segment = get_first_segment(&harness.put_object("a"));
+    let unix_ms = harness.unix_ms;
+    harness.restore_backup(&harness.export_snapshot(), 7);
+    harness.catalog.unix_ms = 0;
+    harness.writer = harness.catalog.open_lease(GATEWAY);
+    harness.put_object("a");
+    harness.end_grace_periods(unix_ms - 1);
+    assert_eq!(harness.get_verdict(segment), Verdict::Retained);
+    assert_eq!(harness.machine.get_unix_ms(), Some(unix_ms));
+}

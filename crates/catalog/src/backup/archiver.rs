@@ -3,10 +3,10 @@
 use super::generation::{
     Generation, find_latest_generation, get_log_path, get_snapshot_path, list_generations,
 };
+use crate::clock::read_wall_clock_ms;
 use crate::error::{PathContext, ReplicaError};
 use crate::raft_types::{LogId, RaftGroupId};
 use crate::replica::Replica;
-use crate::service::get_unix_ms;
 use crate::storage::{AppliedState, LogFiles, PendingFile, create_directory, run_blocking};
 use coravel_catalog_state::StateMachine;
 use openraft::LogIdOptionExt;
@@ -85,7 +85,7 @@ async fn update_archive(
     }
     let config = &replica.config.archive;
     let is_recent = |open: &OpenGeneration| {
-        Duration::from_millis(get_unix_ms().saturating_sub(open.generation.created_unix_ms))
+        Duration::from_millis(read_wall_clock_ms().saturating_sub(open.generation.created_unix_ms))
             < config.snapshot_interval
     };
     let current = match current.filter(is_recent) {
@@ -170,7 +170,12 @@ fn start_generation(
     let min_unix_ms = older
         .last()
         .map_or(0, |generation| generation.created_unix_ms + 1);
-    let generation = Generation::new(path, get_unix_ms().max(min_unix_ms), group, next_index);
+    let generation = Generation::new(
+        path,
+        read_wall_clock_ms().max(min_unix_ms),
+        group,
+        next_index,
+    );
     create_directory(&generation.path)?;
     let snapshot_path = get_snapshot_path(&generation.path);
     let file = PendingFile::create(&snapshot_path)?;

@@ -1,10 +1,10 @@
 //! Creates a new catalog incarnation from a backup.
 
 use super::generation::{find_latest_generation, get_log_path, get_snapshot_path};
+use crate::clock::CatalogClock;
 use crate::error::{PathContext, ReplicaError};
 use crate::internal::Addresses;
 use crate::raft_types::{RaftGroupId, ReplicaId, encode_value};
-use crate::service::get_unix_ms;
 use crate::storage::{AppliedState, DataDir, LogFiles, apply_entries, check_host_is_listed};
 use coravel_catalog_state::{Durability, InternalCommand, LogCommand, StateMachine};
 use coravel_protocol::command::CatalogPosition;
@@ -106,7 +106,7 @@ fn start_incarnation(
     ];
     let commands = commands.map(|command| LogCommand::Internal {
         command,
-        unix_ms: get_unix_ms(),
+        unix_ms: CatalogClock::resume_from(state).get_unix_ms(),
     });
     let outcomes = state.apply_batch(
         &commands,

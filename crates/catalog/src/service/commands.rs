@@ -1,29 +1,22 @@
 //! Checks a command before it is proposed.
 
 use super::{leadership::get_leadership, reads::wait_for_commits};
+use crate::clock::CatalogClock;
 use crate::internal::Addresses;
 use crate::replica::Replica;
 use coravel_catalog_state::{InternalCommand, LogCommand, validate_command};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_types::{CatalogHostId, Identity};
-use std::time::SystemTime;
 
 const MAX_ADDRESS_LENGTH: usize = 260;
-
-pub fn get_unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_millis() as u64
-}
 
 pub async fn run_command(
     replica: &Replica,
     caller: Identity,
     command: Command,
 ) -> Result<CommandOutcome, CatalogFailure> {
-    get_leadership(replica)?;
+    let clock = get_leadership(replica)?.clock;
     let validation = validate_command(&replica.state.get_map(), caller, &command);
     if let Err(refusal) = validation.and_then(|()| verify_signatures(replica, caller, &command)) {
         // The map may be that of a deposed leader, so the refusal counts only on a current one.
@@ -36,7 +29,7 @@ pub async fn run_command(
     let command = LogCommand::Client {
         caller,
         command,
-        unix_ms: get_unix_ms(),
+        unix_ms: clock.get_unix_ms(),
     };
     Ok(replica
         .proposals
@@ -49,9 +42,10 @@ pub async fn run_command(
 /// Commits `commands` in one entry, and returns the first refusal.
 pub async fn run_internal_commands(
     replica: &Replica,
+    clock: CatalogClock,
     commands: Vec<InternalCommand>,
 ) -> Result<CommandOutcome, CatalogFailure> {
-    let unix_ms = get_unix_ms();
+    let unix_ms = clock.get_unix_ms();
     let commands: Vec<_> = commands
         .into_iter()
         .map(|command| LogCommand::Internal { command, unix_ms })
@@ -112,6 +106,7 @@ pub async fn replace_host(
     }
     run_internal_commands(
         replica,
+        leadership.clock,
         vec![InternalCommand::SetCatalogAddresses(addresses)],
     )
     .await

@@ -1,7 +1,8 @@
 //! The leader's duties: node reports, hints, status and the commands that fall due.
 
-use super::commands::{get_unix_ms, run_internal_commands};
+use super::commands::run_internal_commands;
 use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
+use crate::clock::CatalogClock;
 use crate::consensus::{list_replicas, reconcile_membership};
 use crate::error::{ReplicaError, RequestError, build_unavailable};
 use crate::replica::{RaftView, Replica};
@@ -30,6 +31,7 @@ pub struct Leadership {
     node_change: Notify,
     /// Serializes changes of the catalog's addresses.
     pub address_lock: Mutex<()>,
+    pub clock: CatalogClock,
     pub ended: CancellationToken,
 }
 
@@ -116,7 +118,8 @@ async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
             InternalCommand::StartIncarnation(CatalogIncarnation(rand::random_range(1..=u64::MAX))),
             InternalCommand::SetCatalogAddresses(replica.configured_addresses.clone()),
         ];
-        run_internal_commands(replica, commands).await??;
+        let clock = CatalogClock::resume_from(&replica.state);
+        run_internal_commands(replica, clock, commands).await??;
     }
     // A restored catalog starts with one voter, and must not acknowledge a command on one disk.
     // It waits until a majority of the voters is a majority of the hosts.
@@ -142,6 +145,7 @@ async fn run_monitor(replica: &Replica) {
         monitor: Arc::new(Mutex::new(monitor)),
         node_change: Notify::new(),
         address_lock: Mutex::new(()),
+        clock: CatalogClock::resume_from(&replica.state),
         ended: CancellationToken::new(),
     });
     replica.leadership.send_replace(Some(leadership.clone()));
@@ -170,15 +174,16 @@ async fn publish_hints(replica: &Replica, leadership: &Leadership) {
 }
 
 async fn propose_due_commands(replica: &Replica, leadership: &Leadership) {
+    let clock = leadership.clock;
     loop {
         sleep(POLL_INTERVAL).await;
-        let poll = leadership.run_on_monitor(replica, |monitor, state| {
-            monitor.poll_commands(state, Instant::now(), get_unix_ms())
+        let poll = leadership.run_on_monitor(replica, move |monitor, state| {
+            monitor.poll_commands(state, Instant::now(), clock.get_unix_ms())
         });
         if let Ok(commands) = poll.await
             && !commands.is_empty()
         {
-            let result = run_internal_commands(replica, commands).await;
+            let result = run_internal_commands(replica, clock, commands).await;
             if result != Ok(Ok(())) {
                 tracing::debug!(?result, "an internal command failed");
             }

@@ -8,7 +8,6 @@ mod leadership;
 mod proposals;
 mod reads;
 
-pub use commands::get_unix_ms;
 pub use dispatch::{send_reply, serve_listener};
 pub use feed::{ClusterFeed, apply_map, follow_map};
 pub use leadership::{Leadership, follow_role};

@@ -1,6 +1,7 @@
 //! Tests of five catalog replicas on real sockets and disks.
 
 mod backups;
+mod clock;
 mod cluster;
 mod requests;
 mod restarts;
