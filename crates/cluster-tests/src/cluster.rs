@@ -290,13 +290,29 @@ impl TestCluster {
 
     /// Returns the sum of the samples whose name and labels start with `coravel_` and `prefix`.
     pub async fn read_metric(&self, name: &str, prefix: &str) -> Result<f64> {
+        let [sum] = self.read_metrics(name, [prefix]).await?;
+        Ok(sum)
+    }
+
+    /// Like `read_metric`, for several `prefixes` in one request.
+    pub async fn read_metrics<const COUNT: usize>(
+        &self,
+        name: &str,
+        prefixes: [&str; COUNT],
+    ) -> Result<[f64; COUNT]> {
         let mut socket = TcpStream::connect(self.get_process(name)?.metrics_address).await?;
         socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
         let mut text = String::new();
         timeout(WAIT_TIMEOUT, socket.read_to_string(&mut text)).await??;
-        let prefix = format!("coravel_{prefix}");
-        let samples = text.lines().filter(|line| line.starts_with(&prefix));
-        (samples.map(|line| Ok(line.rsplit(' ').next().unwrap_or(line).parse::<f64>()?))).sum()
+        let mut sums = [0.0; COUNT];
+        for sample in text.lines().filter_map(|it| it.strip_prefix("coravel_")) {
+            for (prefix, sum) in prefixes.iter().zip(&mut sums) {
+                if sample.starts_with(prefix) {
+                    *sum += sample.rsplit(' ').next().unwrap_or(sample).parse::<f64>()?;
+                }
+            }
+        }
+        Ok(sums)
     }
 
     /// Restarts `names` with a proxy before each catalog host, and before each node among them.

@@ -14,6 +14,7 @@ pub struct NodeMetrics {
     pub sent_bytes: Counter,
     pub scrubbed_bytes: Counter,
     pub scrub_passes: Counter,
+    pub listed_segments: Counter,
     requests: Family<Labels<2>, Counter>,
     deleted_projections: Family<Labels<1>, Counter>,
     io_errors: Counter,
@@ -36,6 +37,7 @@ impl NodeMetrics {
             ("node_sent_bytes", "Projection bytes sent to readers", &metrics.sent_bytes),
             ("node_scrubbed_bytes", "Projection bytes verified by scrubs", &metrics.scrubbed_bytes),
             ("node_scrub_passes", "Finished scrubs", &metrics.scrub_passes),
+            ("node_listed_segments", "Live index entries compared with the disk", &metrics.listed_segments),
             ("node_io_errors", "Failed disk operations", &metrics.io_errors),
             ("node_corruptions", "Reads that found a corrupt projection", &metrics.corruptions),
         ] {

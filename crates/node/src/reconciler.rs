@@ -125,6 +125,7 @@ async fn run_listing(
             }
         }
     }
+    context.metrics.listed_segments.inc_by(live.len() as u64);
     let missing = find_missing(&context.store, listing.slot, live).await?;
     context.update_planner(|planner| {
         planner.apply_listing(listing, &changes, &missing, |segment| {

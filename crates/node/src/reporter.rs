@@ -59,8 +59,9 @@ async fn report_on_stream(
 
 fn build_report(context: &NodeContext, rate: &mut RateEstimator) -> NodeReport {
     let disk = context.get_disk_status();
-    let restored_bytes = context.repairer.get_restored_bytes();
+    let repairer = &context.repairer;
     let planner = context.planner.lock();
+    let backlog = planner.summarize_backlog();
     NodeReport {
         map_version: planner.get_map_version(),
         disk_incarnation: context.store.get_disk_incarnation(),
@@ -72,10 +73,15 @@ fn build_report(context: &NodeContext, rate: &mut RateEstimator) -> NodeReport {
             DiskHealth::Healthy | DiskHealth::Full => planner.list_reconciled_groups().collect(),
         },
         repair: RepairProgress {
-            in_flight_count: context.repairer.get_in_flight_count(),
-            restored_bytes,
-            bytes_per_second: rate.estimate_rate(Instant::now(), restored_bytes),
-            ..planner.summarize_backlog()
+            in_flight_count: repairer.get_in_flight_count(),
+            restored_bytes: repairer.get_restored_bytes(),
+            // Concurrent repairs finish together, so an estimate needs the bytes before commit.
+            pending_bytes: (backlog
+                .pending_bytes
+                .saturating_sub(repairer.get_uncommitted_bytes()))
+            .max(backlog.pending_count),
+            bytes_per_second: rate.estimate_rate(Instant::now(), repairer.get_received_bytes()),
+            ..backlog
         },
         unrecoverable_segments: planner.sample_unrecoverable_segments(),
     }

@@ -41,10 +41,12 @@ pub struct GroupProgress {
 pub struct RepairProgress {
     /// Includes repairs in flight, and an estimate for index entries not yet listed.
     pub pending_count: u64,
+    /// Bytes that have yet to be received, and at least one per pending segment.
     pub pending_bytes: u64,
     pub in_flight_count: u64,
     /// Since the process started.
     pub restored_bytes: u64,
+    /// Received bytes, committed or not.
     pub bytes_per_second: u64,
     /// Pending segments that do not have four usable helpers at present.
     pub unrecoverable_count: u64,

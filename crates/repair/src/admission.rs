@@ -58,8 +58,8 @@ impl Pacer {
         }
     }
 
-    /// Adds `size` bytes to the schedule, and returns its previous end.
-    fn add_bytes(&self, size: u64) -> Instant {
+    /// Adds `size` bytes to the schedule.
+    fn add_bytes(&self, size: u64) {
         let mut due_at = self.due_at.lock();
         let now = Instant::now();
         let start = now
@@ -67,7 +67,6 @@ impl Pacer {
             .unwrap_or(now)
             .max(*due_at);
         *due_at = start + Duration::from_secs_f64(size as f64 / self.bytes_per_second as f64);
-        start
     }
 
     async fn wait_until_due(&self) {
@@ -89,6 +88,8 @@ pub(crate) struct Admission {
     /// Due whenever background attempts have restored less than the minimum rate.
     floor: Pacer,
     ceiling: Option<Pacer>,
+    /// Only its holder adds to `ceiling`, so that a cancelled wait delays no other attempt.
+    ceiling_queue: tokio::sync::Mutex<()>,
 }
 
 impl Admission {
@@ -96,6 +97,7 @@ impl Admission {
         Self {
             permits: Permits::new(FLOOR_PERMIT_COUNT, config.max_in_flight.get() as usize),
             routine_queue: tokio::sync::Mutex::default(),
+            ceiling_queue: tokio::sync::Mutex::default(),
             floor: Pacer::new(config.min_bytes_per_second.get()),
             ceiling: (config.max_bytes_per_second > 0)
                 .then(|| Pacer::new(config.max_bytes_per_second)),
@@ -139,10 +141,10 @@ impl Admission {
 
     /// Waits until `size` more bytes fit under the maximum rate.
     pub async fn pace_bytes(&self, size: u64) {
-        if let Some(due_at) = self.ceiling.as_ref().map(|ceiling| ceiling.add_bytes(size))
-            && due_at > Instant::now()
-        {
-            sleep_until(due_at).await;
+        if let Some(ceiling) = &self.ceiling {
+            let _queue_head = self.ceiling_queue.lock().await;
+            ceiling.wait_until_due().await;
+            ceiling.add_bytes(size);
         }
     }
 }
@@ -197,6 +199,16 @@ mod tests {
                 .await
                 .is_ok()
         );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn cancelled_waits_do_not_count_against_the_ceiling() {
+        let (admission, start) = (build_admission(), Instant::now());
+        for _ in 0..100 {
+            drop(timeout(Duration::ZERO, admission.pace_bytes(2000)).await);
+        }
+        admission.pace_bytes(2000).await;
+        assert_eq!(start.elapsed().as_secs(), 1);
     }
 
     #[tokio::test(start_paused = true)]

@@ -14,6 +14,7 @@ mod link;
 mod mask;
 mod metrics;
 mod plan;
+mod progress;
 mod repairer;
 mod selection;
 mod suspects;

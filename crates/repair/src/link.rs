@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 use tokio::time::timeout;
 
-const MIN_WINDOW_SIZE: u32 = 32 << 10;
+const MIN_WINDOW_SIZE: u32 = 8 << 10;
 const MAX_WINDOW_SIZE: u32 = 1 << 20;
 /// Four blocks of the default stripe, with a key stripe or a record stripe.
 const MAX_MESSAGE_SIZE: usize = 272 << 10;
@@ -158,6 +158,11 @@ impl InboundLink {
 
     pub fn blame_sender(&self, fault: HelperFault) -> Blame {
         self.sender.blame_sender(fault)
+    }
+
+    /// Completes if the sender goes silent or disconnects, even while blocks wait to be received.
+    pub async fn wait_until_failed(&self) {
+        self.stream.wait_until_failed().await;
     }
 
     /// Returns the next whole blocks and their stripes, or `None` after the last block. A stream

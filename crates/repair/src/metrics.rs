@@ -6,7 +6,9 @@ use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge}
 #[derive(Default)]
 pub(crate) struct RepairMetrics {
     pub in_flight: Gauge,
+    receiving: Gauge,
     helper_streams: Gauge,
+    pub uncommitted_bytes: Gauge,
     pub restored_bytes: Counter,
     pub received_bytes: Counter,
     pub helper_sent_bytes: Counter,
@@ -37,6 +39,16 @@ impl RepairMetrics {
                 "repair_attempts_in_flight",
                 "Attempts with this node as the target",
                 &metrics.in_flight,
+            ),
+            (
+                "repair_receiving_attempts",
+                "Attempts in flight that have received their first block",
+                &metrics.receiving,
+            ),
+            (
+                "repair_uncommitted_bytes",
+                "Bytes that the attempts in flight have received",
+                &metrics.uncommitted_bytes,
             ),
             (
                 "repair_helper_streams",
@@ -75,6 +87,10 @@ impl RepairMetrics {
 
     pub fn track_attempt(&self) -> GaugeGuard {
         GaugeGuard::increment_gauge(&self.in_flight)
+    }
+
+    pub fn track_receiving_attempt(&self) -> GaugeGuard {
+        GaugeGuard::increment_gauge(&self.receiving)
     }
 
     pub fn track_helper_stream(&self) -> GaugeGuard {

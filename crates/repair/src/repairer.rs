@@ -6,6 +6,7 @@ use crate::link::Blame;
 use crate::mask::{MaskKeys, Masks};
 use crate::metrics::RepairMetrics;
 use crate::plan::{CertifiedPlan, PlanError};
+use crate::progress::AttemptProgress;
 use crate::selection::{AttemptHistory, Rank, Selection, Source};
 use crate::suspects::Suspects;
 use crate::target::{Attempt, AttemptError};
@@ -56,7 +57,7 @@ pub(crate) struct RepairContext {
     pub metrics: RepairMetrics,
     pub admission: Admission,
     pub helper_permits: Permits,
-    suspects: Arc<Suspects>,
+    pub suspects: Arc<Suspects>,
     mask_keys: MaskKeys,
 }
 
@@ -64,6 +65,35 @@ impl RepairContext {
     pub fn derive_masks(&self, plan: &CertifiedPlan, position: usize) -> Result<Masks, PlanError> {
         let credentials = self.nodes.get_view().get_endpoint().get_credentials();
         self.mask_keys.derive_masks(&credentials, plan, position)
+    }
+
+    /// Returns whether `segment` is known to have no more than four reachable projections.
+    pub fn is_segment_urgent(&self, segment: &LiveSegment, slot: Slot) -> bool {
+        let map = self.nodes.get_view().get_map();
+        self.query_selection(&map, segment, slot, |selection| selection.is_urgent())
+    }
+
+    /// Calls `query` with the current hints and suspects.
+    fn query_selection<T>(
+        &self,
+        map: &ClusterMap,
+        segment: &LiveSegment,
+        slot: Slot,
+        query: impl FnOnce(&Selection) -> T,
+    ) -> T {
+        let view = self.nodes.get_view();
+        let rank_node = |node| match view.get_certified_node(node) {
+            Ok(_) => self.suspects.rank_node(node),
+            Err(_) => Rank::Unusable,
+        };
+        query(&Selection {
+            map,
+            hints: &view.get_hints(),
+            segment,
+            target: self.node,
+            slot,
+            rank_node: &rank_node,
+        })
     }
 }
 
@@ -110,6 +140,16 @@ impl Repairer {
         self.0.metrics.restored_bytes.get()
     }
 
+    /// Includes the bytes of attempts that failed or are in flight.
+    pub fn get_received_bytes(&self) -> u64 {
+        self.0.metrics.received_bytes.get()
+    }
+
+    /// Returns the bytes that the attempts in flight have received.
+    pub fn get_uncommitted_bytes(&self) -> u64 {
+        self.0.metrics.uncommitted_bytes.get().max(0) as u64
+    }
+
     /// Serves `NodeRequest::ComputeTerm`.
     pub async fn serve_term_request(&self, stream: Stream, request: TermRequest) {
         crate::helper::serve_request(&self.0, stream, request).await;
@@ -129,14 +169,14 @@ impl Repairer {
             let (priority, permit) = context.admission.admit_attempt(size, is_urgent).await;
             // The wait for a permit can be long, so the choice is made again.
             let map = view.get_map();
-            let (source, is_urgent) = self.select_source(&map, &segment, slot, &history)?;
+            let (source, _) = self.select_source(&map, &segment, slot, &history)?;
             let attempt = Attempt {
                 context: context.clone(),
                 map,
                 segment: segment.descriptor,
                 slot,
                 priority,
-                is_urgent,
+                progress: AttemptProgress::new(context.clone(), segment, slot),
             };
             let guards = (permit, context.metrics.track_attempt());
             let task = view
@@ -201,24 +241,10 @@ impl Repairer {
         slot: Slot,
         history: &AttemptHistory,
     ) -> Result<(Source, bool), RepairError> {
-        let view = self.0.nodes.get_view();
-        let rank_node = |node| match view.get_certified_node(node) {
-            Ok(_) => self.0.suspects.rank_node(node),
-            Err(_) => Rank::Unusable,
-        };
-        let hints = &view.get_hints();
-        let selection = Selection {
-            map,
-            hints,
-            segment,
-            target: self.0.node,
-            slot,
-            rank_node: &rank_node,
-        };
-        let source = selection
-            .select_source(history)
-            .ok_or(RepairError::NoHelpers)?;
-        Ok((source, selection.is_urgent()))
+        self.0.query_selection(map, segment, slot, |selection| {
+            let source = selection.select_source(history);
+            Ok((source.ok_or(RepairError::NoHelpers)?, selection.is_urgent()))
+        })
     }
 
     fn record_success(

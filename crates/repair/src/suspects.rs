@@ -22,6 +22,8 @@ pub(crate) struct Suspects {
     state: Mutex<SuspectState>,
     /// When an unreachable node last answered.
     last_recovery: watch::Sender<Option<Instant>>,
+    /// Notified when a node becomes unusable.
+    exclusions: watch::Sender<()>,
 }
 
 #[derive(Default)]
@@ -41,6 +43,7 @@ impl Suspects {
             },
             state: Mutex::default(),
             last_recovery: watch::Sender::new(None),
+            exclusions: watch::Sender::new(()),
         }
     }
 
@@ -63,6 +66,10 @@ impl Suspects {
         self.last_recovery.subscribe()
     }
 
+    pub fn subscribe_exclusions(&self) -> watch::Receiver<()> {
+        self.exclusions.subscribe()
+    }
+
     /// Makes `node` a last resort for `duration`.
     pub fn avoid_node(&self, node: NodeId, duration: Duration) {
         let until = Instant::now() + duration;
@@ -77,6 +84,7 @@ impl Suspects {
             return;
         }
         tracing::info!(%node, "repair helper is unreachable");
+        self.exclusions.send_replace(());
         let suspects = self.clone();
         let executors = self.nodes.get_view().get_endpoint().get_executors();
         executors.spawn(Priority::Foreground, async move {

@@ -3,6 +3,7 @@
 use crate::link::{Blame, InboundLink, Sender, build_stream_options};
 use crate::mask::Masks;
 use crate::plan::{CertifiedPlan, HELPER_COUNT, PlanError, TARGET_POSITION};
+use crate::progress::AttemptProgress;
 use crate::repairer::RepairContext;
 use crate::selection::Source;
 use coravel_projection_store::StoreError;
@@ -28,18 +29,18 @@ pub(crate) struct Attempt {
     pub segment: SegmentDescriptor,
     pub slot: Slot,
     pub priority: Priority,
-    pub is_urgent: bool,
+    pub progress: AttemptProgress,
 }
 
 impl Attempt {
-    pub async fn restore_from(self, source: Source) -> Result<(), AttemptError> {
+    pub async fn restore_from(mut self, source: Source) -> Result<(), AttemptError> {
         match source {
             Source::PreviousOwner(node) => self.copy_projection(node).await,
             Source::Chain(helpers) => self.run_chain(helpers).await,
         }
     }
 
-    async fn copy_projection(&self, node: NodeId) -> Result<(), AttemptError> {
+    async fn copy_projection(&mut self, node: NodeId) -> Result<(), AttemptError> {
         let RepairContext { config, nodes, .. } = &*self.context;
         let header = self.segment.to_header(self.slot);
         let stripes = std::iter::once(0..header.geometry.get_stripe_count() as u16).collect();
@@ -61,7 +62,7 @@ impl Attempt {
             .await
     }
 
-    async fn run_chain(&self, helpers: [NodeId; HELPER_COUNT]) -> Result<(), AttemptError> {
+    async fn run_chain(&mut self, helpers: [NodeId; HELPER_COUNT]) -> Result<(), AttemptError> {
         let RepairContext {
             config,
             nodes,
@@ -98,7 +99,7 @@ impl Attempt {
     }
 
     async fn store_projection(
-        &self,
+        &mut self,
         (mut link, digests): (InboundLink, ProjectionDigests),
         mut masks: Option<Masks>,
     ) -> Result<(), AttemptError> {
@@ -107,12 +108,7 @@ impl Attempt {
                 link.blame_sender(HelperFault::NoProjection),
             ));
         }
-        let RepairContext {
-            store,
-            admission,
-            metrics,
-            ..
-        } = &*self.context;
+        let store = &self.context.store;
         let header = self.segment.to_header(self.slot);
         let mut writer = store
             .with_priority(self.priority)
@@ -134,10 +130,9 @@ impl Attempt {
                 .append_blocks(blocks)
                 .await
                 .map_err(AttemptError::Store)?;
-            metrics.received_bytes.inc_by(size);
-            if !self.is_urgent {
-                admission.pace_bytes(size).await;
-            }
+            self.progress
+                .record_blocks(size, link.wait_until_failed())
+                .await;
         }
         drop(link);
         if hasher.compute_digest() != digests.get_digest(self.slot) {

@@ -177,6 +177,14 @@ impl Stream {
         let token = self.connection.state.lock().get_end_token(self.id);
         token.cancelled_owned()
     }
+
+    /// Like `wait_until_closed`, but never completes if the peer ended the stream regularly.
+    pub async fn wait_until_failed(&self) {
+        let end = poll_fn(|context| self.connection.state.lock().poll_end(self.id, context));
+        if let TransportError::StreamClosed { .. } = end.await {
+            std::future::pending().await
+        }
+    }
 }
 
 impl Drop for Stream {

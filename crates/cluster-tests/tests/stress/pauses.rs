@@ -1,0 +1,343 @@
+//! Many repairs are in flight while their helpers are paused, their callers leave or their
+//! segments are deleted.
+
+use crate::memory::measure_node_memory;
+use crate::support::*;
+use anyhow::{Context, Result, ensure};
+use coravel_cluster_tests::{STRIPE_SIZE, TestCluster, retry_until_ok};
+use coravel_protocol::status::ClusterStatus;
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+
+#[derive(Clone, Copy)]
+struct Scale {
+    /// Each pause starts with at least this many repairs in flight.
+    repair_count: usize,
+    object_size: usize,
+    stripe_size: usize,
+    nodes_per_operator: u16,
+    min_pause_duration: Duration,
+}
+
+impl Scale {
+    /// A few repairs finish early, when a busy machine makes a helper look unreachable.
+    fn get_object_count(self) -> usize {
+        self.repair_count * 21 / 20
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn hundreds_of_repairs_survive_paused_helpers() -> Result<()> {
+    run_scenarios(Scale {
+        repair_count: 500,
+        object_size: 384 << 10,
+        stripe_size: STRIPE_SIZE,
+        nodes_per_operator: 2,
+        min_pause_duration: Duration::ZERO,
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "long form: 13 GB of projections"]
+async fn twenty_thousand_repairs_survive_paused_helpers() -> Result<()> {
+    run_scenarios(Scale {
+        repair_count: 20_000,
+        object_size: 384 << 10,
+        stripe_size: STRIPE_SIZE,
+        nodes_per_operator: 4,
+        min_pause_duration: Duration::from_secs(30),
+    })
+    .await
+}
+
+/// Shows the memory of a repair whose blocks have the default size.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "long form: 7 GB of projections"]
+async fn repairs_of_default_stripes_survive_paused_helpers() -> Result<()> {
+    run_scenarios(Scale {
+        repair_count: 1000,
+        object_size: 4 << 20,
+        stripe_size: 256 << 10,
+        nodes_per_operator: 2,
+        min_pause_duration: Duration::ZERO,
+    })
+    .await
+}
+
+async fn run_scenarios(scale: Scale) -> Result<()> {
+    let mut rebuild = HeldRebuild::start(scale).await?;
+    let whole_operator = rebuild.cluster.list_node_names("op1")?;
+    let two_operators = ["op2-node0", "op2-node1", "op3-node0"].map(String::from);
+    for paused in [
+        &["op0-node0".to_owned()][..],
+        &two_operators,
+        &whole_operator,
+    ] {
+        let result = rebuild.pause_helpers(paused).await;
+        result.with_context(|| format!("with {paused:?} paused"))?;
+        if paused == whole_operator {
+            rebuild.cluster.wait_until_repaired().await?;
+            let keys: Vec<_> = (0..scale.get_object_count()).map(format_key).collect();
+            rebuild.cluster.verify_objects(&keys).await?;
+        }
+        rebuild.wipe_targets().await?;
+    }
+    rebuild.pause_targets().await?;
+    rebuild.delete_objects().await?;
+    rebuild.cluster.finish()
+}
+
+/// The sums of the targets' counters.
+#[derive(Clone, Copy, Debug)]
+struct TargetCounters {
+    in_flight_count: usize,
+    receiving_count: usize,
+    restored_count: usize,
+    interrupted_count: usize,
+    received_bytes: usize,
+}
+
+/// An operator's rebuild, in which the rate ceiling keeps every repair in flight.
+struct HeldRebuild {
+    cluster: TestCluster,
+    scale: Scale,
+    targets: Vec<String>,
+    helpers: Vec<String>,
+    /// The memory of the nodes of the empty cluster.
+    idle_bytes: u64,
+}
+
+impl HeldRebuild {
+    async fn start(scale: Scale) -> Result<Self> {
+        let options = build_holding_options(scale.get_object_count(), scale.object_size)
+            .with_nodes_per_operator(scale.nodes_per_operator)
+            .with_settings(&[&format!(
+                "gateway.client.stripe_data_size={}",
+                scale.stripe_size
+            )]);
+        let mut cluster = TestCluster::start(&options).await?;
+        let idle_bytes = measure_node_memory(&cluster)?.resident_bytes;
+        preload_objects(&cluster, scale.get_object_count(), scale.object_size).await?;
+        let targets = replace_with_ceiling(&mut cluster, HOLDING_CEILING).await?;
+        let helpers = exclude_names(&list_current_nodes(&cluster)?, &targets);
+        Ok(Self {
+            cluster,
+            scale,
+            targets,
+            helpers,
+            idle_bytes,
+        })
+    }
+
+    async fn read_counters(&self) -> Result<TargetCounters> {
+        let prefixes = [
+            "repair_attempts_in_flight",
+            "repair_receiving_attempts",
+            "repair_attempts_total{outcome=\"restored\"",
+            "repair_attempts_total{outcome=\"unreachable\"",
+            "repair_received_bytes",
+        ];
+        let [
+            in_flight_count,
+            receiving_count,
+            restored_count,
+            interrupted_count,
+            received_bytes,
+        ] = sum_metrics(&self.cluster, &self.targets, prefixes).await?;
+        Ok(TargetCounters {
+            in_flight_count,
+            receiving_count,
+            restored_count,
+            interrupted_count,
+            received_bytes,
+        })
+    }
+
+    /// Waits until every repair has received a block, and no helper can send more.
+    async fn wait_until_held(&self) -> Result<TargetCounters> {
+        let mut previous_sent_bytes = 0;
+        let (counters, stream_count) = retry_until_ok("held repairs", async || {
+            let prefixes = ["repair_helper_streams", "repair_helper_sent_bytes"];
+            let [stream_count, sent_bytes] =
+                sum_metrics(&self.cluster, &self.helpers, prefixes).await?;
+            let counters = self.read_counters().await?;
+            ensure!(
+                std::mem::replace(&mut previous_sent_bytes, sent_bytes) == sent_bytes
+                    && counters.receiving_count + counters.restored_count
+                        == self.scale.get_object_count()
+                    && counters.receiving_count >= self.scale.repair_count
+                    && stream_count >= 4 * self.scale.repair_count,
+                "{counters:?} and {stream_count} helper streams"
+            );
+            Ok((counters, stream_count))
+        })
+        .await?;
+        eprintln!(
+            "held: {counters:?}, {stream_count} helper streams, load {}",
+            read_load_average()
+        );
+        Ok(counters)
+    }
+
+    /// Returns the numbers of segments with exactly one, and with more than one, `paused` helper.
+    fn count_affected_segments(&self, paused: &[String]) -> Result<(usize, usize)> {
+        let mut paused_counts = BTreeMap::new();
+        for name in paused {
+            for segment in list_segments(&self.cluster, std::slice::from_ref(name))?.into_keys() {
+                *paused_counts.entry(segment).or_insert(0) += 1;
+            }
+        }
+        let restored = list_segments(&self.cluster, &self.targets)?;
+        paused_counts.retain(|segment, _| !restored.contains_key(segment));
+        let urgent_count = paused_counts.values().filter(|count| **count == 1).count();
+        Ok((urgent_count, paused_counts.len() - urgent_count))
+    }
+
+    /// A segment with four live helpers is exempt from the ceiling, so it must be restored during
+    /// the pause. One with three must release its chain, and start again after the pause.
+    async fn pause_helpers(&self, paused: &[String]) -> Result<()> {
+        let held = self.wait_until_held().await?;
+        let (urgent_count, blocked_count) = self.count_affected_segments(paused)?;
+        eprintln!(
+            "pausing {paused:?}: {urgent_count} repairs keep four helpers, {blocked_count} do not"
+        );
+        let unaffected_count = held
+            .receiving_count
+            .saturating_sub(urgent_count + blocked_count);
+        let mut peak_memory = measure_node_memory(&self.cluster)?;
+        self.cluster.pause_processes(paused)?;
+        let paused_at = Instant::now();
+        let mut samples = Vec::new();
+        retry_until_ok("the repairs with four live helpers", async || {
+            let counters = self.read_counters().await?;
+            samples.push((paused_at.elapsed(), counters));
+            if samples.len().is_multiple_of(8) {
+                peak_memory = peak_memory.select_larger(measure_node_memory(&self.cluster)?);
+            }
+            ensure!(
+                counters.in_flight_count <= unaffected_count
+                    && counters.restored_count >= held.restored_count + urgent_count,
+                "{counters:?}"
+            );
+            Ok(())
+        })
+        .await?;
+        let (unrestored_count, _) = self.count_affected_segments(paused)?;
+        ensure!(
+            unrestored_count == 0,
+            "{unrestored_count} segments with four helpers are missing"
+        );
+        let live_helpers = exclude_names(&self.helpers, paused);
+        let is_released = |count| count <= 4 * unaffected_count;
+        wait_for_metric(
+            &self.cluster,
+            &live_helpers,
+            "repair_helper_streams",
+            is_released,
+        )
+        .await?;
+        print_pause_timings(
+            held,
+            &samples,
+            self.scale.get_object_count() - blocked_count,
+        );
+        peak_memory.print_per_repair(self.idle_bytes, held.receiving_count);
+
+        sleep_until(paused_at + self.scale.min_pause_duration).await;
+        self.cluster.resume_processes(paused)?;
+        self.wait_for_resumption(blocked_count).await
+    }
+
+    async fn wait_for_resumption(&self, blocked_count: usize) -> Result<()> {
+        let resumed_at = Instant::now();
+        retry_until_ok("a block for every repair", async || {
+            let counters = self.read_counters().await?;
+            let progressing_count = counters.receiving_count + counters.restored_count;
+            ensure!(
+                progressing_count == self.scale.get_object_count(),
+                "{counters:?}"
+            );
+            Ok(())
+        })
+        .await?;
+        if blocked_count > 0 {
+            eprintln!(
+                "  after SIGCONT: all {blocked_count} had a block at {:.2?}",
+                resumed_at.elapsed()
+            );
+        }
+        Ok(())
+    }
+
+    async fn wait_for_helpers_to_drain(&self, event: &str) -> Result<()> {
+        let started_at = Instant::now();
+        wait_until_drained(&self.cluster, &self.helpers).await?;
+        eprintln!(
+            "{event}: the helpers drained in {:.2?}",
+            started_at.elapsed()
+        );
+        Ok(())
+    }
+
+    async fn wipe_targets(&mut self) -> Result<()> {
+        // A node that the catalog reports as down would exempt segments from the ceiling.
+        let helpers_are_up = |status: &ClusterStatus| {
+            let up_counts = status.operators.iter().map(|it| it.up_node_count as usize);
+            up_counts.sum::<usize>() == self.helpers.len() + self.targets.len()
+        };
+        self.cluster.wait_for("every node", helpers_are_up).await?;
+        self.cluster.wipe_processes(&self.targets)?;
+        self.wait_for_helpers_to_drain("killed the targets").await?;
+        self.cluster.start_and_wait(&self.targets).await
+    }
+
+    async fn pause_targets(&mut self) -> Result<()> {
+        self.wait_until_held().await?;
+        self.cluster.pause_processes(&self.targets)?;
+        self.wait_for_helpers_to_drain("paused the targets").await?;
+        self.cluster.resume_processes(&self.targets)?;
+        self.wipe_targets().await
+    }
+
+    async fn delete_objects(&self) -> Result<()> {
+        self.wait_until_held().await?;
+        run_requests(0..self.scale.get_object_count(), async |index| {
+            Ok(self.cluster.s3[0].delete_object(&format_key(index)).await?)
+        })
+        .await?;
+        self.wait_for_helpers_to_drain("deleted the objects")
+            .await?;
+        wait_until_drained(&self.cluster, &self.targets).await
+    }
+}
+
+/// `runnable_count` is the number of segments that have at least four live helpers.
+fn print_pause_timings(
+    held: TargetCounters,
+    samples: &[(Duration, TargetCounters)],
+    runnable_count: usize,
+) {
+    let Some(&(end, last)) = samples.last() else {
+        return;
+    };
+    let find_time = |is_reached: &dyn Fn(&TargetCounters) -> bool| {
+        samples
+            .iter()
+            .find(|(_, counters)| is_reached(counters))
+            .map_or(end, |(time, _)| *time)
+    };
+    let is_every_chain_replaced = |it: &TargetCounters| {
+        it.interrupted_count == last.interrupted_count
+            && it.receiving_count + it.restored_count >= runnable_count
+    };
+    eprintln!(
+        "  after SIGSTOP: first block {:.2?}, first commit {:.2?}, every repair on a live chain {:.2?}, \
+         last commit {end:.2?}; {} attempts interrupted",
+        find_time(&|it| it.received_bytes > held.received_bytes),
+        find_time(&|it| it.restored_count > held.restored_count),
+        find_time(&is_every_chain_replaced),
+        last.interrupted_count - held.interrupted_count,
+    );
+}

@@ -1,0 +1,97 @@
+//! The rate of a rebuild: its floor on a machine without idle CPU time, and its ceiling.
+
+use crate::support::*;
+use anyhow::{Result, ensure};
+use coravel_cluster_tests::{TestCluster, TestOptions};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use std::sync::Arc;
+use std::time::Instant;
+
+const OBJECT_SIZE: usize = 4 << 20;
+const CORE_COUNT: usize = 2;
+const SPINNER_COUNT: usize = 4 * CORE_COUNT;
+
+fn build_options() -> TestOptions {
+    TestOptions::default().with_settings(&[
+        "gateway.client.stripe_data_size=262144",
+        &format!("gateway.client.segment_size={OBJECT_SIZE}"),
+    ])
+}
+
+/// Confines this thread, and the threads and processes that it starts, to `CORE_COUNT` cores.
+fn confine_current_thread() -> Result<()> {
+    let (allowed, mut selected) = (sched_getaffinity(None)?, CpuSet::new());
+    let cores = (0..CpuSet::MAX_CPU)
+        .rev()
+        .filter(|&core| allowed.is_set(core));
+    cores.take(CORE_COUNT).for_each(|core| selected.set(core));
+    Ok(sched_setaffinity(None, &selected)?)
+}
+
+/// Keeps `SPINNER_COUNT` threads of normal priority runnable until the result is dropped.
+fn start_spinners() -> Arc<()> {
+    let guard = Arc::new(());
+    for _ in 0..SPINNER_COUNT {
+        let guard = Arc::downgrade(&guard);
+        std::thread::spawn(move || {
+            while guard.strong_count() > 0 {
+                std::hint::spin_loop();
+            }
+        });
+    }
+    guard
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "long form: saturates two cores"]
+async fn rebuild_finishes_while_background_threads_are_starved() -> Result<()> {
+    const OBJECT_COUNT: usize = 400;
+    const FLOOR: usize = 20_000_000;
+    confine_current_thread()?;
+    let floor_setting = format!("node.repair.min_bytes_per_second={FLOOR}");
+    let mut cluster = TestCluster::start(&build_options().with_settings(&[&floor_setting])).await?;
+    preload_objects(&cluster, OBJECT_COUNT, OBJECT_SIZE).await?;
+    let spinners = start_spinners();
+    let targets = replace_with_ceiling(&mut cluster, 0).await?;
+    let started_at = Instant::now();
+    for percent in [50, 90, 100] {
+        let size = OBJECT_COUNT * OBJECT_SIZE / 4 * percent / 100;
+        wait_for_metric(&cluster, &targets, "repair_restored_bytes", |sum| {
+            sum >= size
+        })
+        .await?;
+        let rate = size as f64 / started_at.elapsed().as_secs_f64();
+        eprintln!(
+            "{percent}% restored at {:.1} MB/s, with a floor of {}",
+            rate / 1e6,
+            FLOOR / 1_000_000
+        );
+    }
+    let prefixes = ["repair_attempts_total{outcome=\"unreachable\""];
+    let [interrupted_count] = sum_metrics(&cluster, &targets, prefixes).await?;
+    eprintln!(
+        "{interrupted_count} attempts blamed a live helper; load {}",
+        read_load_average()
+    );
+    drop(spinners);
+    cluster.wait_until_repaired().await?;
+    cluster
+        .verify_objects(&(0..OBJECT_COUNT).map(format_key).collect::<Vec<_>>())
+        .await?;
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_shows_progress_before_throttled_repairs_commit() -> Result<()> {
+    const OBJECT_COUNT: usize = 16;
+    let mut cluster = TestCluster::start(&build_options()).await?;
+    preload_objects(&cluster, OBJECT_COUNT, OBJECT_SIZE).await?;
+    replace_with_ceiling(&mut cluster, 100_000).await?;
+    let status = (cluster.wait_for("a rate", |it| it.repair.bytes_per_second > 0)).await?;
+    let repair = status.repair;
+    ensure!(
+        repair.pending_bytes < repair.pending_count * OBJECT_SIZE as u64 / 4,
+        "the received bytes are still pending in {repair:?}"
+    );
+    cluster.finish()
+}
