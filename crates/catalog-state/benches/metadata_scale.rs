@@ -274,7 +274,7 @@ fn measure_monitor(machine: &StateMachine) {
         Instant::now(),
         machine.get_position().index,
     );
-    let mut monitor = Monitor::new(MonitorConfig::default(), now);
+    let mut monitor = Monitor::new(MonitorConfig::default(), machine, now).unwrap();
     let mut report_time = Duration::ZERO;
     for &node in map.nodes.keys() {
         let report = build_report(&map, node, commit_index);

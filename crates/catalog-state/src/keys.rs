@@ -2,7 +2,7 @@
 
 use crate::records::{BucketNumber, LeaseNumber, SegmentKey};
 use coravel_protocol::command::SettingName;
-use coravel_types::{CommitIndex, GroupId, HospitalId, NodeId, UploadId};
+use coravel_types::{CommitIndex, GroupId, HospitalId, NodeId, OperatorId, SegmentId, UploadId};
 
 /// Greater than the first byte of every field but raw bytes.
 const PREFIX_END: u8 = 0xff;
@@ -109,6 +109,12 @@ impl Key {
             .add_text(bucket)
     }
 
+    pub fn for_finding(node: NodeId, segment: SegmentId) -> Self {
+        Self::from_integer(node.operator.0)
+            .add_integer(node.index)
+            .add_bytes(&segment.to_bytes())
+    }
+
     pub fn for_release_marker(group: GroupId, node: NodeId) -> Self {
         Self::from_integer(MarkerKind::ReleasedOwner as u8)
             .add_integer(group.0)
@@ -148,6 +154,14 @@ impl KeyReader<'_> {
             counter: self.read_integer()?,
             group: GroupId(self.read_integer()?),
         })
+    }
+
+    pub fn read_finding(&mut self) -> Option<(NodeId, SegmentId)> {
+        let node = NodeId {
+            operator: OperatorId(self.read_integer()?),
+            index: self.read_integer()?,
+        };
+        Some((node, SegmentId::from_bytes(self.0.try_into().ok()?)))
     }
 
     pub fn read_index_entry(&mut self) -> Option<(CommitIndex, SegmentKey)> {

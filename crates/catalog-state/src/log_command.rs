@@ -3,7 +3,7 @@
 use coravel_protocol::command::Command;
 use coravel_types::{
     CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, GroupId, Identity, LeaseId,
-    NodeId, OperatorId,
+    NodeId, OperatorId, SegmentId,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +55,11 @@ pub enum InternalCommand {
     FinishRebuild {
         operator: OperatorId,
         granted_at: CommitIndex,
+    },
+    /// Stores changes of the unresolved audit findings, from which the next leader starts.
+    UpdateFindings {
+        added: Vec<(NodeId, SegmentId)>,
+        removed: Vec<(NodeId, SegmentId)>,
     },
 }
 

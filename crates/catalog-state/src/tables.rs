@@ -112,6 +112,8 @@ define_tables! {
     18 MARKER_QUEUE: CommitIndex;
     /// Time, key in `UPLOADS`.
     19 UPLOAD_QUEUE: HospitalId;
+    /// Operator, node index, segment ID.
+    20 FINDINGS: ();
 }
 
 pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {

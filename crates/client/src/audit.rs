@@ -170,7 +170,7 @@ impl Auditor {
                 && view.get_map().get_owner(segment.group, target.slot) == Some(target.node);
             if is_needed {
                 let finding = self.audit_projection(target, descriptor).await;
-                // A fault is reported again, because a new leader starts without findings.
+                // A fault is reported again, because it counts only under the node's watermark.
                 if let Some(finding) = finding {
                     let node = target.node;
                     catalog

@@ -16,7 +16,7 @@ use crate::keys::Key;
 use crate::log_command::{InternalCommand, LogCommand};
 use crate::machine::CachedState;
 use crate::records::LeaseNumber;
-use crate::tables::{GROUP_SUMMARIES, WriteTables};
+use crate::tables::{FINDINGS, GROUP_SUMMARIES, WriteTables};
 use crate::validation::{require_gateway, require_node, validate_command};
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_protocol::command::{Command, Operation};
@@ -186,6 +186,15 @@ impl<'a> Batch<'a> {
                 granted_at,
             } => {
                 self.finish_rebuild(*operator, *granted_at);
+                Ok(())
+            }
+            InternalCommand::UpdateFindings { added, removed } => {
+                for &(node, segment) in added {
+                    (self.tables).insert(FINDINGS, &Key::for_finding(node, segment), &())?;
+                }
+                for &(node, segment) in removed {
+                    (self.tables).remove(FINDINGS, &Key::for_finding(node, segment))?;
+                }
                 Ok(())
             }
         }

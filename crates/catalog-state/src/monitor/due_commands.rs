@@ -28,6 +28,7 @@ impl Monitor {
         let view = self.refresh_observations(machine, now);
         self.remove_obsolete_findings(&view)?;
         let mut commands = Vec::from_iter(self.find_expired_leases(&view, now)?);
+        commands.extend(self.build_findings_update(machine)?);
         commands.extend(self.find_releases(&view));
         commands.extend(self.find_finished_rebuilds(&view));
         for &operator in view.state.map.membership.slot_operators.iter().flatten() {

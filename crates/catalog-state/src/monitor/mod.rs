@@ -1,9 +1,11 @@
-//! The leader's soft state. It starts empty in each term, and what it does not know is not complete.
+//! The leader's soft state. Each term starts with only the stored audit findings, and what the
+//! leader does not know is not complete.
 
 mod config;
 mod due_commands;
 mod node_state;
 mod status;
+mod stored_findings;
 
 pub use config::MonitorConfig;
 
@@ -43,8 +45,13 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(config: MonitorConfig, now: Instant) -> Self {
-        Self {
+    /// `machine` must have applied every command of earlier terms.
+    pub fn new(
+        config: MonitorConfig,
+        machine: &StateMachine,
+        now: Instant,
+    ) -> Result<Self, StateError> {
+        let mut monitor = Self {
             config,
             started_at: now,
             map_version: None,
@@ -52,7 +59,9 @@ impl Monitor {
             stream_count: 0,
             lease_renewals: BTreeMap::new(),
             audit_failure_counts: BTreeMap::new(),
-        }
+        };
+        monitor.load_findings(machine)?;
+        Ok(monitor)
     }
 
     /// Replaces the node's earlier stream, whose reports no longer count.
@@ -135,9 +144,9 @@ impl Monitor {
 
     /// Returns unresolved findings, so that any of the hospital's gateways can verify them again.
     pub fn list_findings(&self, hospital: HospitalId) -> Vec<(NodeId, SegmentId)> {
-        let findings = (self.nodes.iter())
-            .flat_map(|(&id, node)| node.findings.iter().map(move |&segment| (id, segment)));
-        let findings = findings.filter(|(_, segment)| segment.hospital == hospital);
+        let findings = self
+            .list_all_findings()
+            .filter(|(_, segment)| segment.hospital == hospital);
         findings.take(MAX_LISTED_FINDING_COUNT).collect()
     }
 

@@ -21,13 +21,18 @@ impl Leader {
     fn new() -> Self {
         let (mut harness, now) = (Harness::new(), Instant::now());
         let segment = get_first_segment(&harness.put_object("a"));
-        let monitor = Monitor::new(MonitorConfig::default(), now);
+        let monitor = Monitor::new(MonitorConfig::default(), &harness.machine, now).unwrap();
         Self {
             harness,
             monitor,
             now,
             segment,
         }
+    }
+
+    fn start_new_term(&mut self) {
+        let machine = &self.harness.machine;
+        self.monitor = Monitor::new(MonitorConfig::default(), machine, self.now).unwrap();
     }
 
     fn advance_time(&mut self, duration: Duration) {
@@ -187,7 +192,7 @@ fn rebuild_and_release_wait_for_the_new_owner() {
     assert!(!leader.get_status().operators[6].rebuilding);
     leader.apply_due_commands();
     assert_eq!(leader.count_previous_owners(), 0);
-    leader.monitor = Monitor::new(MonitorConfig::default(), leader.now);
+    leader.start_new_term();
     assert!(!leader.get_status().operators[6].rebuilding);
 }
 
@@ -251,6 +256,21 @@ fn audit_finding_counts_until_it_is_verified_or_obsolete() {
         .unwrap();
     leader.apply_due_commands();
     assert!(leader.get_status().full_redundancy);
+}
+
+#[test]
+fn audit_finding_and_its_end_survive_an_election() {
+    let mut leader = Leader::new();
+    let owner = leader.harness.get_owner(0, 0);
+    leader.send_reports_except(&[]);
+    for (finding, expected) in [(Finding::DigestMismatch, false), (Finding::Verified, true)] {
+        leader.send_finding(owner, finding);
+        leader.apply_due_commands();
+        leader.start_new_term();
+        leader.send_reports_except(&[]);
+        assert_eq!(leader.get_status().full_redundancy, expected);
+        assert_eq!(leader.poll_commands(), []);
+    }
 }
 
 #[test]

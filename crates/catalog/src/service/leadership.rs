@@ -140,7 +140,11 @@ async fn run_monitor(replica: &Replica) {
         tracing::debug!(%error, "the leader is not ready");
         sleep(RETRY_DELAY).await;
     }
-    let monitor = Monitor::new(replica.config.monitor.clone(), Instant::now());
+    let (config, state) = (replica.config.monitor.clone(), replica.state.clone());
+    let monitor = run_blocking(move || Monitor::new(config, &state, Instant::now())).await;
+    let Ok(monitor) = monitor.map_err(|error| replica.stop_with_error(error)) else {
+        return;
+    };
     let leadership = Arc::new(Leadership {
         monitor: Arc::new(Mutex::new(monitor)),
         node_change: Notify::new(),
@@ -248,6 +252,7 @@ async fn receive_reports(
     }
 }
 
+/// Returns once the finding survives an election.
 pub async fn record_fault(
     replica: &Replica,
     gateway: GatewayId,
@@ -255,10 +260,14 @@ pub async fn record_fault(
 ) -> Result<(), CatalogFailure> {
     let leadership = get_leadership(replica)?;
     let record = leadership.run_on_monitor(replica, move |monitor, state| {
-        monitor.handle_fault_report(state, gateway, report)
+        if let Err(refusal) = monitor.handle_fault_report(state, gateway, report)? {
+            tracing::debug!(%gateway, %refusal, "a fault report was refused");
+        }
+        monitor.build_findings_update(state)
     });
-    if let Err(refusal) = record.await? {
-        tracing::debug!(%gateway, %refusal, "a fault report was refused");
+    if let Some(update) = record.await? {
+        // The state machine never refuses this command.
+        drop(run_internal_commands(replica, leadership.clock, vec![update]).await?);
     }
     Ok(())
 }

@@ -71,7 +71,7 @@ fn check_invariant(holds: bool, violation: Violation) -> StepResult {
     if holds { Ok(()) } else { Err(violation) }
 }
 
-fn build_monitor(now: Instant) -> Monitor {
+fn build_monitor(harness: &Harness, now: Instant) -> Monitor {
     let config = MonitorConfig {
         report_timeout: Duration::from_secs(20),
         mark_out_timeout: Duration::from_secs(25),
@@ -81,7 +81,7 @@ fn build_monitor(now: Instant) -> Monitor {
         tombstone_retention: Duration::from_secs(10),
         ..MonitorConfig::default()
     };
-    Monitor::new(config, now)
+    Monitor::new(config, &harness.machine, now).unwrap()
 }
 
 impl Simulation {
@@ -90,8 +90,8 @@ impl Simulation {
         harness.add_operator(6, None, 2);
         let map = harness.machine.get_map();
         Self {
+            monitor: build_monitor(&harness, now),
             harness,
-            monitor: build_monitor(now),
             random: StdRng::seed_from_u64(seed),
             now,
             fault,
@@ -127,7 +127,7 @@ impl Simulation {
             220..223 => self.wipe_disk(node),
             223..225 => self.backup = Some((self.harness.export_snapshot(), self.history.clone())),
             225..226 => self.restore_backup(),
-            226..228 => self.monitor = build_monitor(self.now),
+            226..228 => self.monitor = build_monitor(&self.harness, self.now),
             228..300 => self.advance_time(),
             300..400 => self.refresh_map(node),
             400..700 => self.reconcile_node(node)?,
@@ -265,7 +265,7 @@ impl Simulation {
                 self.salvage_segments.insert(segment);
             }
         }
-        self.monitor = build_monitor(self.now);
+        self.monitor = build_monitor(&self.harness, self.now);
         self.pending_commands.clear();
         for node in Vec::from_iter(self.nodes.keys().copied()) {
             self.register_disk(node);

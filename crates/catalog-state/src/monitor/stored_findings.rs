@@ -1,0 +1,55 @@
+//! The replicated copy of the audit findings, which keeps them across elections.
+
+use super::Monitor;
+use super::node_state::NodeObservation;
+use crate::apply::cleanup::CLEANUP_BATCH_SIZE;
+use crate::error::{StateError, StateResult};
+use crate::log_command::InternalCommand;
+use crate::machine::StateMachine;
+use crate::tables::FINDINGS;
+use coravel_types::{NodeId, SegmentId};
+use std::collections::BTreeSet;
+
+type Findings = BTreeSet<(NodeId, SegmentId)>;
+
+fn read_findings(machine: &StateMachine) -> StateResult<Findings> {
+    let rows = machine.get_view().tables.list_all_rows(FINDINGS)?;
+    (rows.iter())
+        .map(|(key, ())| FINDINGS.decode_key(key, |key| key.read_finding()))
+        .collect()
+}
+
+impl Monitor {
+    pub(super) fn load_findings(&mut self, machine: &StateMachine) -> StateResult<()> {
+        for (node, segment) in read_findings(machine)? {
+            let create_observation = || NodeObservation::new(self.started_at);
+            let observation = self.nodes.entry(node).or_insert_with(create_observation);
+            observation.findings.insert(segment);
+        }
+        Ok(())
+    }
+
+    pub(super) fn list_all_findings(&self) -> impl Iterator<Item = (NodeId, SegmentId)> {
+        (self.nodes.iter())
+            .flat_map(|(&id, node)| node.findings.iter().map(move |&segment| (id, segment)))
+    }
+
+    /// Returns a command that brings the stored findings closer to the monitor's, if they differ.
+    pub fn build_findings_update(
+        &self,
+        machine: &StateMachine,
+    ) -> Result<Option<InternalCommand>, StateError> {
+        let stored = read_findings(machine)?;
+        let current: Findings = self.list_all_findings().collect();
+        let subtract = |left: &Findings, right: &Findings| {
+            let difference = left.difference(right).copied();
+            difference.take(CLEANUP_BATCH_SIZE).collect()
+        };
+        Ok(
+            (stored != current).then(|| InternalCommand::UpdateFindings {
+                added: subtract(&current, &stored),
+                removed: subtract(&stored, &current),
+            }),
+        )
+    }
+}
