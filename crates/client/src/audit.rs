@@ -20,6 +20,8 @@ use tokio::time::{Instant, sleep_until};
 pub(crate) const SUSPICION_QUEUE_SIZE: usize = 256;
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_RECHECKS_PER_INTERVAL: usize = 16;
+/// Rechecks without a usable answer after which a projection is reported as unreadable.
+const MAX_UNANSWERED_COUNT: u32 = 2;
 const MAX_OPEN_FAULT_COUNT: usize = 4096;
 
 /// A projection from which a read got wrong data or none.
@@ -30,12 +32,20 @@ pub(crate) struct Suspicion {
     pub is_proven_corrupt: bool,
 }
 
+/// A projection that failed an audit or did not answer it.
+#[derive(Clone, Copy)]
+struct OpenFault {
+    target: SlotNode,
+    descriptor: SegmentDescriptor,
+    unanswered_count: u32,
+}
+
 pub(crate) struct Auditor {
     monitor: NodeMonitor,
     metrics: Arc<ClientMetrics>,
     config: ClientConfig,
-    /// Reported projections, which are checked again until they verify.
-    open_faults: VecDeque<(SlotNode, SegmentDescriptor)>,
+    /// These are checked again until they verify.
+    open_faults: VecDeque<OpenFault>,
 }
 
 impl Auditor {
@@ -122,11 +132,20 @@ impl Auditor {
     }
 
     fn add_open_fault(&mut self, target: SlotNode, descriptor: SegmentDescriptor) {
-        if self.open_faults.len() < MAX_OPEN_FAULT_COUNT
-            && !self.open_faults.contains(&(target, descriptor))
-        {
-            self.open_faults.push_back((target, descriptor));
+        let is_same = |fault: &OpenFault| (fault.target, fault.descriptor) == (target, descriptor);
+        if self.open_faults.len() < MAX_OPEN_FAULT_COUNT && !self.open_faults.iter().any(is_same) {
+            self.open_faults.push_back(OpenFault {
+                target,
+                descriptor,
+                unanswered_count: 0,
+            });
         }
+    }
+
+    /// The status already shows a node that is down, and its findings stay in the catalog.
+    fn is_down(&self, target: SlotNode) -> bool {
+        let hints = self.monitor.get_view().get_hints();
+        hints.down_nodes.contains(&target.node)
     }
 
     async fn audit_sample(&mut self) -> Result<(), CatalogError> {
@@ -147,6 +166,7 @@ impl Auditor {
             let findings = futures::future::join_all(audits).await;
             for (owner, finding) in owners.into_iter().zip(findings) {
                 match finding {
+                    None if !self.is_down(owner) => self.add_open_fault(owner, descriptor),
                     None | Some(Finding::Verified) => {}
                     Some(Finding::Absent) if !self.is_settled_owner(owner, descriptor) => {}
                     Some(finding) => self.report_fault(owner, descriptor, finding).await?,
@@ -159,7 +179,11 @@ impl Auditor {
     async fn recheck_faults(&mut self) -> Result<(), CatalogError> {
         let view = self.monitor.get_view().clone();
         for _ in 0..self.open_faults.len().min(MAX_RECHECKS_PER_INTERVAL) {
-            let (target, descriptor) = self.open_faults[0];
+            let OpenFault {
+                target,
+                descriptor,
+                unanswered_count,
+            } = self.open_faults[0];
             let (segment, catalog) = (descriptor.id, view.get_catalog());
             let verdicts = catalog
                 .run_query(GetVerdicts {
@@ -168,8 +192,13 @@ impl Auditor {
                 .await?;
             let is_needed = matches!(verdicts[..], [Verdict::Live(_)])
                 && view.get_map().get_owner(segment.group, target.slot) == Some(target.node);
-            if is_needed {
-                let finding = self.audit_projection(target, descriptor).await;
+            if is_needed && !self.is_down(target) {
+                let mut finding = self.audit_projection(target, descriptor).await;
+                if finding.is_none() {
+                    let count = MAX_UNANSWERED_COUNT.min(unanswered_count + 1);
+                    self.open_faults[0].unanswered_count = count;
+                    finding = (count == MAX_UNANSWERED_COUNT).then_some(Finding::Unreadable);
+                }
                 // A fault is reported again, because it counts only under the node's watermark.
                 if let Some(finding) = finding {
                     let node = target.node;
@@ -228,7 +257,7 @@ impl Auditor {
         }
     }
 
-    /// Returns `None` if the node gave no usable answer, which proves nothing.
+    /// Returns `None` if the node gave no usable answer.
     async fn audit_projection(
         &self,
         target: SlotNode,

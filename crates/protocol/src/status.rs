@@ -79,6 +79,9 @@ pub enum Finding {
     DigestMismatch,
     /// Clears an earlier finding.
     Verified,
+    /// The node refused or ignored several audits of the projection. Counts like `Absent`, so
+    /// not against a node that is down.
+    Unreadable,
 }
 
 /// The document that `coravel status --json` prints.

@@ -163,6 +163,35 @@ async fn audit_finds_a_discarded_projection_and_the_node_restores_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn node_that_refuses_every_audit_ends_full_redundancy() {
+    let fixture = Fixture::start(1, |config| {
+        config.audit.interval = Duration::from_millis(100)
+    })
+    .await;
+    let segment = store_object(&fixture, &generate_content(STRIPE_SIZE, 4))
+        .await
+        .id;
+    // The node answers "unavailable" for a directory, and keeps its watermark.
+    let path = find_projection_file(&fixture, 4, segment);
+    let moved_path = path.with_file_name("moved");
+    fs::rename(&path, &moved_path).unwrap();
+    fs::create_dir(&path).unwrap();
+    // Gives the directory a size on every file system.
+    fs::write(path.join("file"), []).unwrap();
+    wait_until("the finding", async || {
+        let status = fixture.cluster.get_administrator().get_status().await;
+        status.is_ok_and(|status| {
+            !status.full_redundancy && status.operators[4].audit_failure_count > 0
+        })
+    })
+    .await;
+    fs::remove_dir_all(&path).unwrap();
+    fs::rename(&moved_path, &path).unwrap();
+    let redundancy = fixture.cluster.wait_for_redundancy(CONDITION_TIMEOUT);
+    redundancy.await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn commands_inspect_verify_and_salvage_an_object() {
     let mut fixture = Fixture::start(1, |_| {}).await;
     let content = generate_content(2 * SEGMENT_SIZE + 1, 3);
