@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 /// Limits the periodic sweep's load on the disk and on the catalog.
 const SWEEP_BATCH_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// Released groups are listed again this often, for uploads that ended after the release.
+/// Released groups are listed again this often, for uploads that committed after the release.
 const RELEASE_RECHECK_INTERVAL: Duration = Duration::from_hours(1);
 
 /// Orders the deletion of a released group before a new assignment of that group.
@@ -156,12 +156,14 @@ async fn empty_group(
     let mut listing = context.background_store.list_segments(group).await?;
     let mut deleted_count = 0;
     while let Some(segments) = listing.read_batch(QUERY_BATCH_SIZE).await? {
-        let known =
-            filter_by_verdict(context, &segments, |verdict| verdict != Verdict::Unknown).await?;
+        // The new owner copies only live segments. A retained one may still be needed by a read
+        // or a backup, or be committed with this node's acknowledgement if the group returns.
+        let is_releasable = |verdict| matches!(verdict, Verdict::Live(_) | Verdict::Dead);
+        let releasable = filter_by_verdict(context, &segments, is_releasable).await?;
         context.wait_for_current_map().await?;
         context.release_fence.0.send_replace(Some(group));
         let result = match is_released(&context.view.get_map(), context.id, slot, group, record) {
-            true => Some(context.delete_projections(known, "released").await),
+            true => Some(context.delete_projections(releasable, "released").await),
             false => None,
         };
         context.release_fence.0.send_replace(None);

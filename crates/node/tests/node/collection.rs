@@ -80,6 +80,28 @@ async fn previous_owner_keeps_its_group_until_the_release() {
 }
 
 #[tokio::test]
+async fn release_keeps_uncommitted_and_superseded_segments() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let (live, superseded) = (node.store_segment(1).await, node.store_segment(2).await);
+    let uncommitted = Projection::generate(3, SLOT);
+    node.put_projection(GATEWAY, &uncommitted).await.unwrap();
+    (cluster.catalog).update_state(|state| state.supersede_segment(superseded.get_id()));
+    node.wait_until_complete().await;
+    let checkpoint_path = node.config.data_dir.join("checkpoint");
+    wait_until("the group is recorded", || checkpoint_path.exists()).await;
+
+    cluster.assign_group(get_node_id(1, 1), &[]);
+    wait_until("the release", || {
+        node.get_metrics_text().contains("reason=\"released\"")
+    })
+    .await;
+    assert!(!node.get_path(&live).exists());
+    node.assert_stored(&superseded).await;
+    node.assert_stored(&uncommitted).await;
+}
+
+#[tokio::test]
 async fn restored_catalog_releases_nothing() {
     let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
