@@ -1,10 +1,10 @@
-//! Garbage collection that does not come from the index: the orphan sweep and the release of
-//! groups. Both delete on positive evidence only (I9, I13).
+//! Garbage collection: dead index entries, the orphan sweep and the release of groups. All delete
+//! on positive evidence only (I9, I13).
 
 use crate::checkpoint::{GroupRecord, wait_until_due};
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
-use coravel_protocol::query::Verdict;
+use coravel_protocol::query::{GetVerdicts, Verdict};
 use coravel_types::{ClusterMap, GroupId, NodeId, SegmentId, Slot};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -66,20 +66,47 @@ pub async fn sweep_orphans(
         while let Some(segments) = listing.read_batch(QUERY_BATCH_SIZE).await? {
             batch.extend(segments);
             if batch.len() >= QUERY_BATCH_SIZE {
-                deleted_count += delete_dead(context, &std::mem::take(&mut batch)).await?;
+                deleted_count += delete_orphans(context, &std::mem::take(&mut batch)).await?;
                 sleep(batch_delay).await;
             }
         }
     }
-    Ok(deleted_count + delete_dead(context, &batch).await?)
+    Ok(deleted_count + delete_orphans(context, &batch).await?)
 }
 
-async fn delete_dead(
+async fn delete_orphans(
     context: &NodeContext,
     segments: &[SegmentId],
 ) -> Result<u64, MaintenanceError> {
     let dead = filter_by_verdict(context, segments, |verdict| verdict == Verdict::Dead).await?;
-    context.delete_projections(dead, "orphan").await
+    delete_confirmed_dead(context, &dead, "orphan").await
+}
+
+/// Deletes those of `candidates` that two catalog replicas declare dead. redb verifies no checksum
+/// when it reads, and one altered bit can turn a replica's record of a live segment into "dead".
+pub async fn delete_confirmed_dead(
+    context: &NodeContext,
+    candidates: &[SegmentId],
+    reason: &'static str,
+) -> Result<u64, MaintenanceError> {
+    let mut deleted_count = 0;
+    for batch in candidates.chunks(QUERY_BATCH_SIZE) {
+        let query = GetVerdicts {
+            segments: batch.to_vec(),
+        };
+        let responses = context.view.get_catalog().run_query_twice(query).await?;
+        let mut dead = Vec::new();
+        for (index, &segment) in batch.iter().enumerate() {
+            let verdicts = responses.each_ref().map(|verdicts| verdicts.get(index));
+            if verdicts == [Some(&Verdict::Dead); 2] {
+                dead.push(segment);
+            } else {
+                tracing::error!(%segment, ?verdicts, "the catalog contradicts itself about a dead segment");
+            }
+        }
+        deleted_count += context.delete_projections(dead, reason).await?;
+    }
+    Ok(deleted_count)
 }
 
 async fn filter_by_verdict(

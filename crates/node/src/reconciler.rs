@@ -1,5 +1,6 @@
 //! The I/O of reconciliation: follows the map and the index, and runs the planner's repairs.
 
+use crate::collector::delete_confirmed_dead;
 use crate::context::{NodeContext, TaskHandle};
 use crate::error::MaintenanceError;
 use crate::planner::{Listing, ListingScope, Planner, RepairFailure};
@@ -132,7 +133,7 @@ async fn run_listing(
             start_repair(context, segment)
         });
     });
-    if let Err(error) = context.delete_projections(dead, "dead").await {
+    if let Err(error) = delete_confirmed_dead(context, &dead, "dead").await {
         tracing::warn!(%error, "cannot delete a dead projection; the next sweep will");
     }
     Ok(())

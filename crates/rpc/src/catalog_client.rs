@@ -50,6 +50,12 @@ enum AttemptError {
     Transport(#[from] TransportError),
 }
 
+fn decode_outcome<Q: TypedQuery>(outcome: QueryOutcome) -> Result<Q::Response, CatalogError> {
+    Q::decode_response(&outcome?).map_err(|error| CatalogError::Unavailable {
+        reason: format!("cannot decode the query's response: {error}"),
+    })
+}
+
 /// A client of the five catalog replicas.
 #[derive(Clone)]
 pub struct CatalogClient {
@@ -77,12 +83,25 @@ impl CatalogClient {
             Route::PreferLeader
         };
         let request = CatalogRequest::Query(query.into());
-        let (outcome, _) = self
-            .send_idempotent::<QueryOutcome>(route, &request)
-            .await?;
-        Q::decode_response(&outcome?).map_err(|error| CatalogError::Unavailable {
-            reason: format!("cannot decode the query's response: {error}"),
-        })
+        decode_outcome::<Q>(self.send_idempotent(route, &request).await?.0)
+    }
+
+    /// Returns the responses of two replicas, for a decision that one corrupt disk must not make.
+    /// A catalog with a single host answers both.
+    pub async fn run_query_twice<Q: TypedQuery>(
+        &self,
+        query: Q,
+    ) -> Result<[Q::Response; 2], CatalogError> {
+        let request = CatalogRequest::Query(query.into());
+        let (first, stream) = self.send_idempotent(Route::Any, &request).await?;
+        let route = match stream.get_peer() {
+            Identity::Catalog(host) if self.router.lock().count_replicas() > 1 => {
+                Route::Except(host)
+            }
+            _ => Route::Any,
+        };
+        let (second, _) = self.send_idempotent(route, &request).await?;
+        Ok([decode_outcome::<Q>(first)?, decode_outcome::<Q>(second)?])
     }
 
     /// Retries `command` unchanged, so a mutation keeps its request ID.
@@ -197,7 +216,7 @@ impl CatalogClient {
         let deadline = next_attempt_at + REQUEST_TIMEOUT;
         let mut next_host = self.router.lock().get_first_host(route);
         let mut attempts = FuturesUnordered::new();
-        let mut hosts_in_flight = Vec::new();
+        let mut hosts_in_flight = Vec::from_iter(route.get_excluded_host());
         let mut failure_count = 0;
         let mut last_error = format!("no replica answered within {REQUEST_TIMEOUT:?}");
         loop {

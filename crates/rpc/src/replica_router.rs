@@ -11,6 +11,17 @@ pub(crate) enum Route {
     PreferLeader,
     /// Any replica. Each process keeps to its own, which spreads the load.
     Any,
+    /// Any replica but this one.
+    Except(CatalogHostId),
+}
+
+impl Route {
+    pub fn get_excluded_host(self) -> Option<CatalogHostId> {
+        match self {
+            Self::Except(host) => Some(host),
+            _ => None,
+        }
+    }
 }
 
 pub(crate) struct ReplicaRouter {
@@ -50,7 +61,7 @@ impl ReplicaRouter {
 
     pub fn get_first_host(&self, route: Route) -> CatalogHostId {
         self.leader
-            .filter(|_| route != Route::Any)
+            .filter(|_| matches!(route, Route::Leader | Route::PreferLeader))
             .unwrap_or(self.preferred)
     }
 
@@ -74,6 +85,7 @@ impl ReplicaRouter {
             Route::PreferLeader if self.leader == Some(host) => {}
             Route::PreferLeader => (self.leader, self.preferred) = (None, host),
             Route::Any => self.preferred = host,
+            Route::Except(_) => {}
         }
     }
 

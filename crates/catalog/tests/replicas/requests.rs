@@ -347,3 +347,13 @@ async fn closed_report_stream_marks_the_node_down_through_a_follower() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn repeated_query_is_answered_by_two_replicas() {
+    let cluster = Cluster::start().await;
+    let client = cluster.create_client(GATEWAY);
+    let query = coravel_protocol::query::ListBuckets {};
+    assert_eq!(client.run_query_twice(query).await, Ok([vec![], vec![]]));
+    let has_answered = |&host: &u32| cluster.get_metric(host, "query_duration_seconds_count") > 0.0;
+    assert!((0..5).filter(has_answered).count() >= 2);
+}

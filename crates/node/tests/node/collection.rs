@@ -13,6 +13,7 @@ async fn dead_entry_deletes_and_absence_from_the_index_does_not() {
     cluster.catalog.update_state(|state| {
         state.supersede_segment(dead.get_id());
         state.supersede_segment(superseded.get_id());
+        state.verdicts.insert(dead.get_id(), Verdict::Dead);
         state.log.push(Some(IndexEntry::Dead(dead.get_id())));
     });
     wait_until("the dead file is deleted", || {
@@ -21,6 +22,23 @@ async fn dead_entry_deletes_and_absence_from_the_index_does_not() {
     .await;
     assert_eq!(node.run_scrub().await.deleted_count, 0);
     node.assert_stored(&superseded).await;
+}
+
+#[tokio::test]
+async fn dead_entry_that_a_verdict_contradicts_deletes_nothing() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let (live, dead) = (node.store_segment(1).await, node.store_segment(2).await);
+    cluster.catalog.update_state(|state| {
+        state.supersede_segment(dead.get_id());
+        state.verdicts.insert(dead.get_id(), Verdict::Dead);
+        (state.log).extend([&live, &dead].map(|it| Some(IndexEntry::Dead(it.get_id()))));
+    });
+    wait_until("the dead file is deleted", || {
+        !node.get_path(&dead).exists()
+    })
+    .await;
+    node.assert_stored(&live).await;
 }
 
 #[tokio::test]
