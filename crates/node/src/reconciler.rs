@@ -24,6 +24,10 @@ const VERDICT_BATCH_DELAY: Duration = Duration::from_millis(20);
 /// How long a repair waits for an upload of its segment that is still arriving.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Limits the queries about absent projections. It also lets an audit reach the catalog while the
+/// node's watermark still covers the segment, so that the finding counts.
+const ABSENCE_CHECK_DELAY: Duration = Duration::from_secs(2);
+
 /// Returns only if the disk belongs to another slot.
 pub async fn run_reconciler(context: &Arc<NodeContext>) -> StoreError {
     tokio::select! {
@@ -31,6 +35,7 @@ pub async fn run_reconciler(context: &Arc<NodeContext>) -> StoreError {
         never = follow_index(context) => match never {},
         never = cancel_obsolete_repairs(context) => match never {},
         never = handle_damage(context) => match never {},
+        never = handle_absences(context) => match never {},
         never = retry_deferred_segments(context) => match never {},
     }
 }
@@ -272,6 +277,41 @@ async fn handle_damage(context: &Arc<NodeContext>) -> Infallible {
         }
         sleep(VERDICT_BATCH_DELAY).await;
     }
+}
+
+/// Repairs the projections that a gateway or a helper's caller asked for in vain.
+async fn handle_absences(context: &Arc<NodeContext>) -> Infallible {
+    loop {
+        let segments = Vec::from_iter(context.store.take_absent_segments().await);
+        sleep(ABSENCE_CHECK_DELAY).await;
+        if let Err(error) = repair_covered_segments(context, segments).await {
+            tracing::debug!(%error, "cannot check the absent projections");
+        }
+    }
+}
+
+/// Segments above the watermark are left to the listing of the index.
+async fn repair_covered_segments(
+    context: &Arc<NodeContext>,
+    mut segments: Vec<SegmentId>,
+) -> Result<(), MaintenanceError> {
+    let get_watermark = |segment: SegmentId| {
+        let watermark = context.planner.lock().get_watermark(segment.group);
+        watermark.unwrap_or_default()
+    };
+    let Some(slot) = context.store.get_slot() else {
+        return Ok(());
+    };
+    segments.retain(|&segment| get_watermark(segment) > CommitIndex(0));
+    let verdicts = context.fetch_verdicts(&segments).await?.into_iter();
+    let covered = verdicts.filter_map(|(segment, verdict)| match verdict {
+        Verdict::Live(live) if live.committed_at <= get_watermark(segment) => Some(live),
+        _ => None,
+    });
+    for segment in find_missing(&context.store, slot, covered.collect()).await? {
+        add_damaged_segment(context, segment);
+    }
+    Ok(())
 }
 
 async fn retry_deferred_segments(context: &NodeContext) -> Infallible {

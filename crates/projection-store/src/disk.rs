@@ -35,6 +35,8 @@ pub struct DiskStatus {
 pub struct Disk {
     pub directory: DataDirectory,
     pub damage: DamageQueue,
+    /// Segments that a reader did not find, which is normal unless a watermark covers them.
+    pub absences: DamageQueue,
     /// Whether the file system is tmpfs, where no system call waits for a device.
     pub is_memory_backed: bool,
     pub capacity_bytes: u64,
@@ -61,6 +63,7 @@ impl Disk {
         let disk = Self {
             directory,
             damage: DamageQueue::default(),
+            absences: DamageQueue::default(),
             is_memory_backed: file_system.f_type == libc::TMPFS_MAGIC,
             capacity_bytes: config.capacity_bytes.unwrap_or(total_bytes - reserve_bytes),
             reserve_bytes,

@@ -207,7 +207,10 @@ fn open_file(disk: &Disk, segment: SegmentId) -> Result<ProjectionFile, StoreErr
         result => result,
     };
     let file = File::from(descriptor.map_err(|errno| match errno {
-        Errno::NOENT => StoreError::NotFound,
+        Errno::NOENT => {
+            disk.absences.push_segment(segment);
+            StoreError::NotFound
+        }
         errno => record_read_error(disk, None, segment, errno.into()),
     })?);
     match read_metadata(&file, File::read_exact_at, segment) {

@@ -160,6 +160,14 @@ impl ProjectionStore {
         self.get_disk().damage.take_reports()
     }
 
+    /// Waits for segments that `open_projection` did not find, and returns a bounded number of
+    /// them. For one caller; cancel-safe.
+    pub async fn take_absent_segments(&self) -> BTreeSet<SegmentId> {
+        let absences = &self.get_disk().absences;
+        absences.wait_for_reports().await;
+        absences.take_reports().segments
+    }
+
     pub async fn read_checkpoint(&self) -> Result<Option<Checkpoint>, StoreError> {
         Ok((self.run_blocking(|disk| disk.directory.read_checkpoint())).await?)
     }

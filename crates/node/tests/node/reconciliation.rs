@@ -199,3 +199,16 @@ async fn background_scrub_restores_files_that_nobody_reads() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn read_of_an_absent_projection_under_the_watermark_starts_its_repair() {
+    let cluster = Cluster::start();
+    let (previous, owner, [projection, ..]) = start_moved_group(&cluster, |_| {}).await;
+    fs::remove_file(owner.get_path(&projection)).unwrap();
+    let reply = owner.read_ranges(GATEWAY, projection.header, &[]).await;
+    assert_eq!(reply, Err(NodeFailure::NotFound));
+    wait_until("the repair", || {
+        has_original_file(&owner, &previous, &projection)
+    })
+    .await;
+}
