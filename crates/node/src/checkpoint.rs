@@ -1,12 +1,13 @@
 //! What the node remembers across restarts: watermarks, held groups and maintenance progress.
 
-use crate::context::NodeContext;
+use crate::context::{NodeContext, TaskHandle};
+use crate::planner::Planner;
 use coravel_projection_store::{ProjectionStore, StoreError};
 use coravel_protocol::query::IndexCursor;
 use coravel_types::{CatalogIncarnation, CommitIndex, GroupId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
 use tokio::time::{sleep, timeout};
@@ -76,6 +77,8 @@ impl NodeState {
 
 pub struct Checkpointer {
     pub state: Mutex<NodeState>,
+    /// Groups with damage that the planner does not know yet. Their saved watermarks are 0.
+    pub damaged_groups: Mutex<BTreeSet<GroupId>>,
     /// The last state that was written. It is locked during a write.
     written_state: tokio::sync::Mutex<NodeState>,
 }
@@ -100,15 +103,24 @@ impl Checkpointer {
         Ok(Self {
             written_state: state.clone().into(),
             state: state.into(),
+            damaged_groups: Mutex::default(),
         })
     }
 
     /// Copies the planner's watermarks, which cover only durable projections, into the state.
     pub fn record_watermarks(&self, context: &NodeContext) {
         let planner = context.planner.lock();
-        if planner.get_slot().is_none() {
-            return;
+        if planner.get_slot().is_some() {
+            self.copy_watermarks(&planner);
         }
+        let mut damaged_groups = context.store.list_damaged_groups();
+        damaged_groups.extend(self.damaged_groups.lock().iter());
+        for group in damaged_groups {
+            self.clear_watermark(group);
+        }
+    }
+
+    fn copy_watermarks(&self, planner: &Planner<TaskHandle>) {
         let incarnation = planner.get_map_version().incarnation;
         let mut state = self.state.lock();
         state.clear_watermarks();

@@ -253,6 +253,9 @@ async fn handle_damage(context: &Arc<NodeContext>) -> Infallible {
     loop {
         context.store.wait_for_damage().await;
         let mut reports = context.store.take_damage_reports();
+        // The verdicts can take seconds, and a restart meanwhile must not forget the damage.
+        *context.checkpointer.damaged_groups.lock() = reports.list_groups();
+        context.wakeups.checkpoint.notify_one();
         let segments: Vec<SegmentId> = reports.segments.into_iter().collect();
         match context.fetch_verdicts(&segments).await {
             Ok(verdicts) => {
@@ -273,8 +276,9 @@ async fn handle_damage(context: &Arc<NodeContext>) -> Infallible {
                 // The planner has no groups before the first map.
                 context.checkpointer.clear_watermark(group);
             });
-            context.wakeups.checkpoint.notify_one();
         }
+        context.checkpointer.damaged_groups.lock().clear();
+        context.wakeups.checkpoint.notify_one();
         sleep(VERDICT_BATCH_DELAY).await;
     }
 }

@@ -15,6 +15,14 @@ pub struct DamageReports {
     pub groups: BTreeSet<GroupId>,
 }
 
+impl DamageReports {
+    /// Returns every group with a damaged projection.
+    pub fn list_groups(&self) -> BTreeSet<GroupId> {
+        let segment_groups = self.segments.iter().map(|segment| segment.group);
+        segment_groups.chain(self.groups.iter().copied()).collect()
+    }
+}
+
 #[derive(Default)]
 pub struct DamageQueue {
     reports: Mutex<DamageReports>,
@@ -33,6 +41,10 @@ impl DamageQueue {
 
     pub fn take_reports(&self) -> DamageReports {
         std::mem::take(&mut self.reports.lock())
+    }
+
+    pub fn list_groups(&self) -> BTreeSet<GroupId> {
+        self.reports.lock().list_groups()
     }
 
     pub async fn wait_for_reports(&self) {

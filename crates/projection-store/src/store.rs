@@ -5,7 +5,9 @@ use crate::group::{DAMAGE_MARK, format_projection_path};
 use crate::io_pool::IoPool;
 use crate::{Checkpoint, DamageReports, DiskStatus, StoreError, format};
 use coravel_transport::Priority;
-use coravel_types::{ClusterId, DiskIncarnation, NodeId, ProjectionHeader, SegmentId, Slot};
+use coravel_types::{
+    ClusterId, DiskIncarnation, GroupId, NodeId, ProjectionHeader, SegmentId, Slot,
+};
 use rustix::fs::{AtFlags, Mode};
 use rustix::io::Errno;
 use std::collections::BTreeSet;
@@ -158,6 +160,11 @@ impl ProjectionStore {
 
     pub fn take_damage_reports(&self) -> DamageReports {
         self.get_disk().damage.take_reports()
+    }
+
+    /// Returns the groups of the reports that have not been taken.
+    pub fn list_damaged_groups(&self) -> BTreeSet<GroupId> {
+        self.get_disk().damage.list_groups()
     }
 
     /// Waits for segments that `open_projection` did not find, and returns a bounded number of

@@ -212,3 +212,21 @@ async fn read_of_an_absent_projection_under_the_watermark_starts_its_repair() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn damage_found_without_the_catalog_survives_a_restart() {
+    let cluster = Cluster::start();
+    let (previous, mut owner, [projection, ..]) = start_moved_group(&cluster, |_| {}).await;
+    (cluster.catalog).update_state(|state| state.is_unavailable = true);
+    corrupt_file(&owner, &projection);
+    let stripes = [projection.get_all_stripes()];
+    let reply = owner
+        .read_ranges(GATEWAY, projection.header, &stripes)
+        .await;
+    assert_eq!(reply, Err(NodeFailure::Corrupt));
+    owner.stop_process().await;
+    (cluster.catalog).update_state(|state| state.is_unavailable = false);
+    owner.start_process();
+    owner.wait_until_complete().await;
+    assert!(has_original_file(&owner, &previous, &projection));
+}
