@@ -4,7 +4,7 @@ use crate::context::{NodeContext, TaskHandle};
 use crate::planner::Planner;
 use coravel_projection_store::{ProjectionStore, StoreError};
 use coravel_protocol::query::IndexCursor;
-use coravel_types::{CatalogIncarnation, CommitIndex, GroupId};
+use coravel_types::{CatalogIncarnation, CommitIndex, GroupId, Revocation};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +21,17 @@ const MAX_OVERDUE_DELAY: Duration = Duration::from_mins(10);
 #[derive(Serialize, Deserialize)]
 enum VersionedState {
     Version1(NodeState),
+    /// With the fields that `NodeState` skips.
+    Version2(NodeState, CatalogFacts),
+}
+
+/// What the node has learned about the catalog, and applies before it has a map.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogFacts {
+    /// Those of the last map.
+    pub revocations: BTreeSet<Revocation>,
+    /// An incarnation that has lost commits. Its verdicts and releases delete nothing.
+    pub rolled_back_incarnation: Option<CatalogIncarnation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +42,8 @@ pub struct NodeState {
     pub last_scrub_end: SystemTime,
     /// Where the background scrub resumes, if one is in progress.
     pub scrub_position: Option<ScrubPosition>,
+    #[serde(skip)]
+    pub catalog: CatalogFacts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,8 +99,10 @@ pub struct Checkpointer {
 impl Checkpointer {
     pub async fn load_checkpoint(store: &ProjectionStore) -> Result<Self, StoreError> {
         let stored = store.read_checkpoint().await?.and_then(|checkpoint| {
-            let VersionedState::Version1(mut state) =
-                postcard::from_bytes(&checkpoint.payload).ok()?;
+            let mut state = match postcard::from_bytes(&checkpoint.payload).ok()? {
+                VersionedState::Version1(state) => state,
+                VersionedState::Version2(state, catalog) => NodeState { catalog, ..state },
+            };
             if checkpoint.is_copy {
                 tracing::warn!("the data directory is a copy; reconciling every group from 0");
                 state.clear_watermarks();
@@ -99,6 +114,7 @@ impl Checkpointer {
             last_sweep_end: SystemTime::now(),
             last_scrub_end: SystemTime::now(),
             scrub_position: None,
+            catalog: CatalogFacts::default(),
         });
         Ok(Self {
             written_state: state.clone().into(),
@@ -136,6 +152,12 @@ impl Checkpointer {
             }));
     }
 
+    /// Returns whether `revocations` differ from the recorded ones.
+    pub fn record_revocations(&self, revocations: &BTreeSet<Revocation>) -> bool {
+        let recorded = &mut self.state.lock().catalog.revocations;
+        std::mem::replace(recorded, revocations.clone()) != *revocations
+    }
+
     pub fn clear_watermark(&self, group: GroupId) {
         if let Some(record) = self.state.lock().groups.get_mut(&group) {
             record.watermark = CommitIndex(0);
@@ -149,8 +171,11 @@ impl Checkpointer {
         if state == *written_state {
             return;
         }
-        let payload = postcard::to_stdvec(&VersionedState::Version1(state.clone()))
-            .expect("the state's times are after 1970");
+        let payload = postcard::to_stdvec(&VersionedState::Version2(
+            state.clone(),
+            state.catalog.clone(),
+        ))
+        .expect("the state's times are after 1970");
         let Err(error) = context.store.write_checkpoint(payload).await else {
             *written_state = state;
             return;

@@ -8,7 +8,7 @@ use coravel_projection_store::{Presence, ProjectionStore, StoreError};
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
 use coravel_repair::RepairError;
 use coravel_transport::Priority;
-use coravel_types::{ClusterMap, CommitIndex, SegmentId, Slot};
+use coravel_types::{ClusterMap, CommitIndex, MapVersion, SegmentId, Slot};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -46,6 +46,11 @@ async fn follow_map(context: &NodeContext) -> StoreError {
         let map = maps.borrow_and_update().clone();
         let slot = context.view.get_certified_slot(context.id.operator).ok();
         apply_map(context, &map, slot);
+        if map.version != MapVersion::default()
+            && (context.checkpointer).record_revocations(&map.membership.revocations)
+        {
+            context.wakeups.checkpoint.notify_one();
+        }
         if let Some(slot) = slot {
             match context.store.bind_slot(slot).await {
                 Ok(()) => {}

@@ -90,6 +90,8 @@ async fn create_context(
         max_io_thread_count: config.max_io_threads.get() as usize,
     })?;
     let background_store = store.with_priority(Background);
+    let checkpointer = Checkpointer::load_checkpoint(&store).await?;
+    endpoint.set_revocations(checkpointer.state.lock().catalog.revocations.clone());
     let catalog = CatalogClient::new(endpoint.clone(), service.catalog_addresses.clone());
     let view = ClusterView::start(catalog);
     let repairer = Repairer::new(
@@ -102,7 +104,7 @@ async fn create_context(
     Ok(NodeContext {
         id,
         config,
-        checkpointer: Checkpointer::load_checkpoint(&store).await?,
+        checkpointer,
         store,
         background_store,
         view,

@@ -240,11 +240,7 @@ impl MapWatcher {
         if current.version.includes_version(map.version) {
             return;
         }
-        if current.membership.revocations != map.membership.revocations {
-            self.catalog
-                .get_endpoint()
-                .set_revocations(map.membership.revocations.clone());
-        }
+        (self.catalog.get_endpoint()).set_revocations(map.membership.revocations.clone());
         self.catalog
             .get_router()
             .lock()

@@ -297,6 +297,22 @@ impl Node<'_> {
         stream
     }
 
+    /// Returns whether the node answers a probe of `caller`.
+    pub async fn accepts_caller(&self, caller: Identity) -> bool {
+        let endpoint = self.cluster.create_endpoint(caller);
+        let (peer, address) = (
+            Identity::Node(self.id),
+            self.config.listen_address.to_string(),
+        );
+        let probe = async {
+            let options = StreamOptions::default();
+            let mut stream = endpoint.open_stream(peer, &address, options).await?;
+            stream.send_message(&NodeRequest::Probe).await?;
+            stream.receive_message::<NodeReply<DiskIncarnation>>().await
+        };
+        probe.await.is_ok()
+    }
+
     pub async fn call_node<T: DeserializeOwned>(
         &self,
         caller: Identity,

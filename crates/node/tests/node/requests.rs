@@ -197,3 +197,28 @@ async fn node_that_starts_without_the_catalog_serves_reads() {
         .update_state(|state| state.is_unavailable = false);
     node.wait_until_complete().await;
 }
+
+#[tokio::test]
+async fn revocation_survives_a_restart_without_the_catalog() {
+    let cluster = Cluster::start();
+    let mut node = cluster.start_node(0, |_| {}).await;
+    cluster.catalog.update_state(|state| {
+        let revocation = coravel_types::Revocation::Identity(GATEWAY);
+        state.map.membership.revocations.insert(revocation);
+        state.advance_map_version();
+    });
+    node.wait_for_report("the new map", |report| {
+        report.map_version == cluster.get_map_version()
+    })
+    .await;
+    node.stop_process().await;
+    (cluster.catalog).update_state(|state| state.is_unavailable = true);
+    node.start_process();
+    let address = node.config.listen_address;
+    wait_until("the node listens", || {
+        std::net::TcpStream::connect(address).is_ok()
+    })
+    .await;
+    assert!(node.accepts_caller(coravel_types::Identity::Admin).await);
+    assert!(!node.accepts_caller(GATEWAY).await);
+}
