@@ -13,7 +13,7 @@ use coravel_protocol::status::DiskHealth;
 use coravel_repair::Repairer;
 use coravel_rpc::ClusterView;
 use coravel_transport::Priority;
-use coravel_types::{NodeId, SegmentId};
+use coravel_types::{MapVersion, NodeId, SegmentId};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::sync::Notify;
@@ -136,13 +136,27 @@ impl NodeContext {
         Ok(verdicts)
     }
 
+    /// Returns whether the catalog's current incarnation is known to have lost commits.
+    pub fn is_catalog_rolled_back(&self) -> bool {
+        let current = self.view.get_map().version;
+        let rolled_back = self
+            .checkpointer
+            .state
+            .lock()
+            .catalog
+            .rolled_back_incarnation;
+        rolled_back.is_some_and(|incarnation| {
+            incarnation == current.incarnation || current == MapVersion::default()
+        })
+    }
+
     /// Deletes projections, for a `reason` that I13 permits. Returns the number that existed.
     pub async fn delete_projections(
         &self,
         segments: Vec<SegmentId>,
         reason: &'static str,
     ) -> Result<u64, MaintenanceError> {
-        if segments.is_empty() {
+        if segments.is_empty() || self.is_catalog_rolled_back() {
             return Ok(0);
         }
         let count = self.background_store.delete_projections(segments).await?;

@@ -33,6 +33,11 @@ pub async fn monitor_disk(context: &NodeContext) -> Infallible {
             context.wakeups.report.notify_one();
         }
         context.metrics.set_disk_status(status);
+        let is_rolled_back = context.is_catalog_rolled_back();
+        context
+            .metrics
+            .catalog_rolled_back
+            .set(is_rolled_back.into());
         let backlog = context.planner.lock().summarize_backlog();
         context.metrics.set_repair_progress(backlog);
         sleep(CHECK_INTERVAL).await;

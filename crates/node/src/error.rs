@@ -34,6 +34,8 @@ pub(crate) enum MaintenanceError {
     Store(#[from] StoreError),
     #[error("the node's cluster map is not current")]
     StaleMap,
+    #[error("the catalog has lost commits that this node had listed")]
+    CatalogRolledBack,
     #[error("the catalog returned {actual} verdicts that do not match the {expected} segments")]
     VerdictMismatch { expected: usize, actual: usize },
 }

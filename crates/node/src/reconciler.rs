@@ -5,6 +5,7 @@ use crate::context::{NodeContext, TaskHandle};
 use crate::error::MaintenanceError;
 use crate::planner::{Listing, ListingScope, Planner, RepairFailure};
 use coravel_projection_store::{Presence, ProjectionStore, StoreError};
+use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
 use coravel_repair::RepairError;
 use coravel_transport::Priority;
@@ -126,6 +127,11 @@ async fn run_listing(
     if changes.position.incarnation != listing.query.incarnation {
         return Err(MaintenanceError::StaleMap);
     }
+    let mut cursors = listing.query.cursors.iter();
+    if cursors.any(|(_, cursor)| cursor.complete_through > changes.position.index) {
+        handle_rollback(context, changes.position);
+        return Err(MaintenanceError::CatalogRolledBack);
+    }
     let (mut live, mut dead) = (Vec::new(), Vec::new());
     for page in &changes.pages {
         context.release_fence.wait_for_deletion(page.group).await;
@@ -147,6 +153,28 @@ async fn run_listing(
         tracing::warn!(%error, "cannot delete a dead projection; the next sweep will");
     }
     Ok(())
+}
+
+/// A linearizable read went backwards, so the catalog has lost commits, which takes two old disks.
+/// It will reuse their indexes, and declare their segments dead when their leases close.
+fn handle_rollback(context: &NodeContext, position: CatalogPosition) {
+    tracing::error!(
+        ?position,
+        "the catalog has lost commits; deleting nothing until it is restored from a backup"
+    );
+    context.update_planner(|planner| {
+        let groups: Vec<_> = planner.list_owned_groups().collect();
+        for progress in groups {
+            planner.rewind_group(progress.group, CommitIndex(0));
+        }
+    });
+    context
+        .checkpointer
+        .state
+        .lock()
+        .catalog
+        .rolled_back_incarnation = Some(position.incarnation);
+    context.wakeups.checkpoint.notify_one();
 }
 
 /// Returns those of `segments` that are not stored durably.

@@ -166,3 +166,30 @@ async fn assignment_that_races_with_a_release_loses_nothing() {
         tokio::time::sleep(Duration::from_millis(round as u64 % 5)).await;
     }
 }
+
+#[tokio::test]
+async fn catalog_that_lost_commits_deletes_nothing_in_that_incarnation() {
+    let cluster = Cluster::start();
+    let mut node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    node.wait_until_complete().await;
+    cluster.catalog.update_state(|state| {
+        state.log.pop();
+        state.verdicts.insert(projection.get_id(), Verdict::Dead);
+    });
+    wait_until("the node detects the rollback", || {
+        node.get_metrics_text()
+            .contains("node_catalog_rolled_back 1")
+    })
+    .await;
+    node.stop_process().await;
+    node.start_process();
+    node.wait_until_complete().await;
+    assert_eq!(node.run_scrub().await.deleted_count, 0);
+    node.assert_stored(&projection).await;
+
+    cluster
+        .catalog
+        .update_state(|state| state.map.version.incarnation = CatalogIncarnation(2));
+    assert_eq!(node.run_scrub().await.deleted_count, 1);
+}
