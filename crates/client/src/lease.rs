@@ -16,6 +16,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Abandoned segments are collected only after their lease closes.
 const MAX_LEASE_AGE: Duration = Duration::from_secs(300);
+/// The catalog trims no tombstone that is younger than its oldest open lease.
+const MAX_UNUSED_LEASE_AGE: Duration = Duration::from_hours(1);
 /// The catalog keeps each request's outcome until its lease closes.
 const MAX_REQUEST_COUNT: u64 = 20_000;
 const ACQUISITION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,6 +35,18 @@ pub(crate) struct Lease {
 }
 
 impl Lease {
+    fn new(hospital: HospitalId, incarnation: CatalogIncarnation) -> Self {
+        Self {
+            id: LeaseId(rand::random()),
+            hospital,
+            incarnation,
+            opened_at: Instant::now(),
+            segment_count: AtomicU32::new(0),
+            request_count: AtomicU64::new(0),
+            is_invalid: AtomicBool::new(false),
+        }
+    }
+
     pub fn get_id(&self) -> LeaseId {
         self.id
     }
@@ -66,7 +80,12 @@ impl Lease {
     fn needs_rotation(&self) -> bool {
         let request_count = self.request_count.load(Relaxed);
         let is_used = request_count > 0 || self.segment_count.load(Relaxed) > 0;
-        request_count >= MAX_REQUEST_COUNT || (is_used && self.opened_at.elapsed() >= MAX_LEASE_AGE)
+        let max_age = if is_used {
+            MAX_LEASE_AGE
+        } else {
+            MAX_UNUSED_LEASE_AGE
+        };
+        request_count >= MAX_REQUEST_COUNT || self.opened_at.elapsed() >= max_age
     }
 }
 
@@ -173,24 +192,12 @@ impl LeaseManager {
         leases.retain(|lease| lease.is_valid());
         let is_usable = |lease: &Arc<Lease>| lease.is_valid() && !lease.needs_rotation();
         if !self.current.borrow().as_ref().is_some_and(is_usable) {
-            let lease = Arc::new(self.create_lease(incarnation));
+            let lease = Arc::new(Lease::new(self.hospital, incarnation));
             self.renew_lease(&lease).await?;
             leases.push(lease.clone());
             self.current.send_replace(Some(lease));
         }
         Ok(())
-    }
-
-    fn create_lease(&self, incarnation: CatalogIncarnation) -> Lease {
-        Lease {
-            id: LeaseId(rand::random()),
-            hospital: self.hospital,
-            incarnation,
-            opened_at: Instant::now(),
-            segment_count: AtomicU32::new(0),
-            request_count: AtomicU64::new(0),
-            is_invalid: AtomicBool::new(false),
-        }
     }
 
     async fn renew_lease(&self, lease: &Lease) -> Result<(), CatalogError> {
@@ -216,5 +223,27 @@ impl LeaseManager {
             }
             result => result,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::advance;
+
+    #[tokio::test(start_paused = true)]
+    async fn every_lease_is_rotated_in_bounded_time() {
+        let [busy, used, unused] =
+            [(); 3].map(|()| Lease::new(HospitalId(1), CatalogIncarnation(1)));
+        let list_due_rotations = || [&busy, &used, &unused].map(Lease::needs_rotation);
+        for _ in 0..MAX_REQUEST_COUNT {
+            busy.allocate_request_id();
+        }
+        used.allocate_segment_id(GroupId(0));
+        assert_eq!(list_due_rotations(), [true, false, false]);
+        advance(MAX_LEASE_AGE).await;
+        assert_eq!(list_due_rotations(), [true, true, false]);
+        advance(MAX_UNUSED_LEASE_AGE).await;
+        assert_eq!(list_due_rotations(), [true; 3]);
     }
 }
