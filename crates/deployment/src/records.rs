@@ -66,12 +66,24 @@ impl TrustRecords {
     }
 
     pub fn enrol_operator(&mut self, enrolment: &Enrolment) -> Result<OperatorId, DeploymentError> {
-        enrol_party(&mut self.operators, enrolment).map(OperatorId)
+        let next_id = self.operators.iter().map(|party| party.id + 1).max();
+        enrol_party(&mut self.operators, enrolment, next_id.unwrap_or(0)).map(OperatorId)
     }
 
     pub fn enrol_hospital(&mut self, enrolment: &Enrolment) -> Result<HospitalId, DeploymentError> {
-        let id = u16::try_from(enrol_party(&mut self.hospitals, enrolment)?);
+        let new_id = self.choose_hospital_id(enrolment.name)?;
+        let id = u16::try_from(enrol_party(&mut self.hospitals, enrolment, new_id)?);
         (id.map(HospitalId)).map_err(|_| DeploymentError::TooManyHospitals)
+    }
+
+    /// Returns the first unused ID from a hash of `name`. With consecutive IDs, records restored
+    /// from an outdated copy would give a new hospital the ID, and the data, of a forgotten one.
+    fn choose_hospital_id(&self, name: &str) -> Result<u32, DeploymentError> {
+        let [high, low, ..] = *blake3::hash(name.as_bytes()).as_bytes();
+        let first_id = u16::from_be_bytes([high, low]);
+        let mut ids = (0..=u16::MAX).map(|offset| u32::from(first_id.wrapping_add(offset)));
+        ids.find(|&id| self.hospitals.iter().all(|party| party.id != id))
+            .ok_or(DeploymentError::TooManyHospitals)
     }
 
     pub fn find_hospital(&self, name: &str) -> Result<HospitalId, DeploymentError> {
@@ -123,6 +135,7 @@ fn find_party(
 fn enrol_party(
     parties: &mut Vec<PartyRecord>,
     enrolment: &Enrolment,
+    new_id: u32,
 ) -> Result<u32, DeploymentError> {
     check_party_name(enrolment.name)?;
     let name = enrolment.name.to_owned();
@@ -135,14 +148,13 @@ fn enrol_party(
         party.request_digest = request_digest;
         return Ok(party.id);
     }
-    let id = parties.iter().map(|party| party.id + 1).max().unwrap_or(0);
     parties.push(PartyRecord {
-        id,
+        id: new_id,
         name,
         request_digest,
         slot: None,
     });
-    Ok(id)
+    Ok(new_id)
 }
 
 #[cfg(test)]
@@ -177,6 +189,25 @@ mod tests {
             let result = records.bind_slot(name, slot1);
             assert!(matches!(result, Err(DeploymentError::SecondSlot { .. })));
         }
+    }
+
+    #[test]
+    fn outdated_records_do_not_reuse_a_hospital_id() {
+        let request = PrivateKeys::generate()
+            .unwrap()
+            .create_signing_request()
+            .unwrap();
+        let enrol_hospital = |records: &mut TrustRecords, name| {
+            records
+                .enrol_hospital(&Enrolment::new(name, &request))
+                .unwrap()
+        };
+        let forgotten_id = enrol_hospital(&mut TrustRecords::new(), "a");
+        let mut outdated = TrustRecords::new();
+        assert_ne!(enrol_hospital(&mut outdated, "b"), forgotten_id);
+        assert_eq!(enrol_hospital(&mut outdated, "a"), forgotten_id);
+        outdated.hospitals[1].name = "same-hash".into();
+        assert_ne!(enrol_hospital(&mut outdated, "a"), forgotten_id);
     }
 
     #[test]

@@ -65,14 +65,15 @@ fn authorities_issue_only_their_own_leaves() {
     );
     workspace.run_command("certificate install north.pem --dir north");
 
+    // The ID of hospital "north" is 27585, from a hash of its name.
     let issued = workspace.run_command("certificate issue gateway 4 --authority north --dir keys");
-    assert!(issued.starts_with("gateway 0.4 of cluster"), "{issued}");
+    assert!(issued.starts_with("gateway 27585.4 of cluster"), "{issued}");
     workspace.assert_failure(
         "certificate issue node 4 --authority north --dir other",
-        "is hospital 0",
+        "is hospital 27585",
     );
     let command = "certificate issue gateway 5 --authority north --dir keys";
-    workspace.assert_failure(command, "expected a certificate for gateway 0.4");
+    workspace.assert_failure(command, "expected a certificate for gateway 27585.4");
 }
 
 #[test]
