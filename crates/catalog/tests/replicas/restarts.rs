@@ -201,6 +201,65 @@ async fn replica_behind_the_purged_log_receives_a_snapshot() {
     cluster.assert_buckets(&["first"]).await;
 }
 
+/// Wipes a replica of a catalog with `size_mib` of settings, and compares its copy of each.
+async fn check_large_snapshot(size_mib: usize) {
+    use coravel_protocol::catalog::{CatalogRequest, QueryOutcome};
+    use coravel_protocol::command::SettingName;
+    use coravel_protocol::query::{GetSetting, TypedQuery};
+    let build_name = |index: usize| SettingName {
+        bucket: None,
+        name: format!("setting{index}"),
+    };
+    let build_value = |index: usize| index.to_le_bytes().repeat((1 << 20) / size_of::<usize>());
+    let mut cluster = Cluster::start().await;
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    for index in 0..size_mib {
+        writer
+            .create_setting(build_name(index), build_value(index).into())
+            .await
+            .unwrap();
+    }
+    cluster.crash_hosts(&[4]).await;
+    cluster.wipe_disk(4);
+    cluster.start_hosts(&[4]).await;
+    assert!(cluster.get_metric(4, "snapshots_installed_total") >= 1.0);
+    cluster.crash_hosts(&[4]).await;
+    cluster.start_hosts(&[4]).await;
+    let endpoint = cluster.create_endpoint(GATEWAY);
+    for index in 0..size_mib {
+        let request = CatalogRequest::Query(
+            GetSetting {
+                name: build_name(index),
+            }
+            .into(),
+        );
+        let outcome = wait_until("the replica answers", async || {
+            cluster
+                .call_host::<QueryOutcome>(&endpoint, 4, &request)
+                .await
+                .0
+                .ok()
+        })
+        .await;
+        let setting = GetSetting::decode_response(&outcome.unwrap()).unwrap();
+        assert!(
+            setting.unwrap().sealed == build_value(index),
+            "index={index}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn snapshot_larger_than_a_message_is_installed() {
+    check_large_snapshot(40).await;
+}
+
+#[tokio::test]
+#[ignore = "writes several GB"]
+async fn snapshot_larger_than_an_import_transaction_is_installed() {
+    check_large_snapshot(270).await;
+}
+
 pub async fn wait_for_voters(cluster: &Cluster, expected: &[u32]) {
     let client = cluster.create_client(Identity::Admin);
     wait_until("the membership is as expected", async || {

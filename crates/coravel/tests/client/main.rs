@@ -1,5 +1,6 @@
 //! Tests of the SDK against clusters of real processes.
 
+mod commits;
 mod integrity;
 mod reads;
 mod support;

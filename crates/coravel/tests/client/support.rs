@@ -1,7 +1,9 @@
 //! A cluster, and a client with small stripes and segments.
 
 use bytes::Bytes;
-use coravel_client::{Client, ClientConfig, ObjectName, ObjectWriter, Precondition, Result};
+use coravel_client::{
+    Client, ClientConfig, ClientError, ObjectName, ObjectWriter, Precondition, Refusal, Result,
+};
 use coravel_deployment::{ConfigFile, Role};
 use coravel_devcluster::{ClusterOptions, DevCluster};
 use coravel_gateway::GatewayConfig;
@@ -53,6 +55,14 @@ pub async fn commit_object(writer: ObjectWriter) -> Result<()> {
         .commit(&Default::default(), &Vec::new(), Precondition::None)
         .await
         .map(drop)
+}
+
+pub async fn assert_absent(fixture: &Fixture, key: &str) {
+    let result = fixture.client.lookup_object(&build_name(key)).await;
+    assert!(
+        matches!(result, Err(ClientError::Refused(Refusal::NoSuchKey))),
+        "{result:?}"
+    );
 }
 
 impl Fixture {

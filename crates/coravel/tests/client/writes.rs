@@ -1,18 +1,10 @@
 //! The write quorum, retries and leases.
 
 use crate::support::*;
-use coravel_client::{ClientError, ErrorKind, Precondition, Refusal};
+use coravel_client::{ErrorKind, Precondition};
 use coravel_protocol::command::Command;
 use coravel_rpc::CatalogClient;
 use std::time::Duration;
-
-async fn assert_absent(fixture: &Fixture, key: &str) {
-    let result = fixture.client.lookup_object(&build_name(key)).await;
-    assert!(
-        matches!(result, Err(ClientError::Refused(Refusal::NoSuchKey))),
-        "{result:?}"
-    );
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_object_mutation_is_refused_at_four_operators_and_accepted_at_five() {
