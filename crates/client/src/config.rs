@@ -57,7 +57,7 @@ pub struct HedgeConfig {
     #[serde(with = "humantime_serde")]
     pub min_delay: Duration,
     /// The lag that starts a hedge when the budget is spent. Further hedges lengthen it, up to
-    /// five times.
+    /// 15 times.
     #[serde(with = "humantime_serde")]
     pub max_delay: Duration,
     /// The budget: early hedges per 100 segment reads.

@@ -22,4 +22,5 @@ pub use endpoint::Endpoint;
 pub use error::{AbortReason, ConnectionError, ProtocolViolation, TransportError};
 pub use executors::{Executors, Priority, ThreadModel};
 pub use frame::MAX_MESSAGE_SIZE;
+pub use socket::configure_socket;
 pub use stream::{Stream, StreamOptions};

@@ -16,7 +16,7 @@ const CONNECT_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// Sets the options of a socket that connects to, or listens on, `address`. Accepted sockets
 /// inherit them from their listener.
-pub(crate) fn configure_socket(socket: SockRef<'_>, address: SocketAddr) -> io::Result<()> {
+pub fn configure_socket(socket: SockRef<'_>, address: SocketAddr) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_keepalive(&TCP_KEEPALIVE)?;

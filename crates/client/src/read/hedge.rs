@@ -12,6 +12,8 @@ const MAX_CREDIT: i32 = 32 * HEDGE_COST;
 /// process are making progress.
 const MIN_READY_COUNT: usize = ROW_COUNT - 2;
 const LONG_DELAY_FACTOR: u32 = 5;
+/// At the full debt no delay is short enough for overload alone to start a hedge.
+const MAX_DEBT_FACTOR: u32 = 15;
 
 /// What is known of a source whose block is missing.
 #[derive(Clone, Copy, Default)]
@@ -68,17 +70,20 @@ impl HedgePolicy {
             HEDGE_COST.. if lag.is_suspect || is_always_late => Duration::ZERO,
             HEDGE_COST.. => min_delay,
             _ if lag.is_suspect => max_delay,
-            credit => {
-                let debt = credit.min(0).unsigned_abs();
-                max_delay + max_delay * (LONG_DELAY_FACTOR - 1) * debt / MAX_CREDIT as u32
-            }
+            _ => self.scale_by_debt(max_delay),
         };
         (lag.ready_count >= MIN_READY_COUNT).then_some(limit)
     }
 
     /// Returns the wait after which a read tries any other node, whatever is known of it.
     pub fn get_long_delay(&self, round_trip: Duration) -> Duration {
-        LONG_DELAY_FACTOR * self.config.max_delay + 2 * round_trip
+        self.scale_by_debt(LONG_DELAY_FACTOR * self.config.max_delay) + 2 * round_trip
+    }
+
+    /// Returns `delay` without debt, and up to `MAX_DEBT_FACTOR` times as much with it.
+    fn scale_by_debt(&self, delay: Duration) -> Duration {
+        let debt = self.credit.load(Relaxed).min(0).unsigned_abs();
+        delay + delay * (MAX_DEBT_FACTOR - 1) * debt / MAX_CREDIT as u32
     }
 }
 
@@ -104,8 +109,9 @@ mod tests {
         (0..1000).for_each(|_| policy.record_hedge());
         assert_eq!(
             policy.get_lag_limit(build_lag(3)),
-            Some(policy.get_long_delay(Duration::ZERO))
+            Some(15 * config.max_delay)
         );
+        assert_eq!(policy.get_long_delay(Duration::ZERO), 75 * config.max_delay);
         assert_eq!(
             policy.get_lag_limit(Lag {
                 is_suspect: true,

@@ -5,7 +5,7 @@ use super::rate_guard::{GuardedSocket, RateGuard};
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayError, LimitsConfig};
 use arc_swap::ArcSwap;
-use coravel_transport::{Executors, Priority};
+use coravel_transport::{Executors, Priority, configure_socket};
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -41,6 +41,7 @@ pub(crate) fn bind_listener(listen_address: SocketAddr) -> Result<TcpListener, G
             SocketAddr::V6(_) => TcpSocket::new_v6()?,
         };
         socket.set_reuseaddr(true)?;
+        configure_socket((&socket).into(), listen_address)?;
         socket.bind(listen_address)?;
         socket.listen(ACCEPT_BACKLOG)
     };
@@ -129,7 +130,6 @@ impl HttpServer {
     ) -> io::Result<()> {
         socket.set_nonblocking(true)?;
         let mut socket = TcpStream::from_std(socket)?;
-        socket.set_nodelay(true)?;
         let guarded = GuardedSocket {
             socket: &mut socket,
             guard: RateGuard::new(&self.limits),
