@@ -7,6 +7,7 @@ use coravel_types::{
 };
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
+use std::time::Duration;
 
 /// Each request is answered by one `NodeReply` of the type that its variant names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -37,6 +38,17 @@ pub enum NodeRequest {
     ComputeTerm(Box<TermRequest>),
     /// Administrators. Starts a full scrub. Reply: `()`, followed by `ScrubSummary` at its end.
     Scrub,
+    /// Nodes, to adapt their repair rate. Reply: `ForegroundLoad`.
+    GetForegroundLoad,
+}
+
+/// A node's unverified report about its reads for gateways: a scheduling hint only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ForegroundLoad {
+    /// The node has served no read recently.
+    Idle,
+    /// `disk_delay` is the recent disk latency of a read, less its latency without repair.
+    Reading { disk_delay: Duration },
 }
 
 pub type NodeReply<T> = Result<T, NodeFailure>;

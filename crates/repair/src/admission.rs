@@ -4,6 +4,7 @@ use crate::config::RepairConfig;
 use coravel_transport::Priority;
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
@@ -12,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 const FLOOR_PERMIT_COUNT: usize = 4;
 /// A pacer's schedule stays within this interval of the present, which bounds a burst.
 const MAX_PACER_OFFSET: Duration = Duration::from_millis(250);
+const UNLIMITED_RATE: u64 = u64::MAX;
 
 /// One semaphore per priority.
 pub(crate) struct Permits {
@@ -44,16 +46,20 @@ impl Permits {
     }
 }
 
-/// Tracks the time at which a byte count is due at a fixed rate.
+/// Tracks the time at which a byte count is due at a given rate.
 struct Pacer {
-    bytes_per_second: u64,
+    bytes_per_second: AtomicU64,
     due_at: Mutex<Instant>,
 }
 
 impl Pacer {
+    fn is_limited(&self) -> bool {
+        self.bytes_per_second.load(Ordering::Relaxed) != UNLIMITED_RATE
+    }
+
     fn new(bytes_per_second: u64) -> Self {
         Self {
-            bytes_per_second,
+            bytes_per_second: bytes_per_second.into(),
             due_at: Mutex::new(Instant::now()),
         }
     }
@@ -66,7 +72,8 @@ impl Pacer {
             .checked_sub(MAX_PACER_OFFSET)
             .unwrap_or(now)
             .max(*due_at);
-        *due_at = start + Duration::from_secs_f64(size as f64 / self.bytes_per_second as f64);
+        let bytes_per_second = self.bytes_per_second.load(Ordering::Relaxed);
+        *due_at = start + Duration::from_secs_f64(size as f64 / bytes_per_second as f64);
     }
 
     async fn wait_until_due(&self) {
@@ -87,20 +94,29 @@ pub(crate) struct Admission {
     routine_queue: tokio::sync::Mutex<()>,
     /// Due whenever background attempts have restored less than the minimum rate.
     floor: Pacer,
-    ceiling: Option<Pacer>,
+    /// Runs at the lower of `max_bytes_per_second` and the adaptive limit.
+    ceiling: Pacer,
+    max_bytes_per_second: u64,
+    /// Spaces the starts of attempts at the adaptive limit.
+    starts: Pacer,
     /// Only its holder adds to `ceiling`, so that a cancelled wait delays no other attempt.
     ceiling_queue: tokio::sync::Mutex<()>,
 }
 
 impl Admission {
     pub fn new(config: &RepairConfig) -> Self {
+        let max_bytes_per_second = match config.max_bytes_per_second {
+            0 => UNLIMITED_RATE,
+            limit => limit,
+        };
         Self {
             permits: Permits::new(FLOOR_PERMIT_COUNT, config.max_in_flight.get() as usize),
             routine_queue: tokio::sync::Mutex::default(),
             ceiling_queue: tokio::sync::Mutex::default(),
             floor: Pacer::new(config.min_bytes_per_second.get()),
-            ceiling: (config.max_bytes_per_second > 0)
-                .then(|| Pacer::new(config.max_bytes_per_second)),
+            ceiling: Pacer::new(max_bytes_per_second),
+            max_bytes_per_second,
+            starts: Pacer::new(UNLIMITED_RATE),
         }
     }
 
@@ -115,6 +131,19 @@ impl Admission {
         } else {
             Some(self.routine_queue.lock().await)
         };
+        if !is_urgent && self.starts.is_limited() {
+            // Keeps only as many attempts in flight as the limit needs: each one adds a receive
+            // window and a read-ahead to its helpers' queues.
+            self.starts.wait_until_due().await;
+            while self.ceiling_queue.try_lock().is_err() {
+                drop(self.ceiling_queue.lock().await);
+            }
+            // At a limit equal to the minimum rate, the floor would otherwise take every attempt.
+            if let Some(permit) = self.permits.try_acquire(Priority::Background) {
+                self.starts.add_bytes(size);
+                return (Priority::Background, permit);
+            }
+        }
         let acquire_floor_permit = async {
             if !is_urgent {
                 self.floor.wait_until_due().await;
@@ -139,13 +168,23 @@ impl Admission {
         }
     }
 
+    /// Lowers the maximum rate to `bytes_per_second`, or with `None` restores the configured one.
+    pub fn set_adaptive_limit(&self, bytes_per_second: Option<u64>) {
+        let limit = bytes_per_second.unwrap_or(UNLIMITED_RATE);
+        self.starts.bytes_per_second.store(limit, Ordering::Relaxed);
+        let limit = limit.min(self.max_bytes_per_second);
+        (self.ceiling.bytes_per_second).store(limit, Ordering::Relaxed);
+    }
+
+    pub fn is_rate_limited(&self) -> bool {
+        self.ceiling.is_limited()
+    }
+
     /// Waits until `size` more bytes fit under the maximum rate.
     pub async fn pace_bytes(&self, size: u64) {
-        if let Some(ceiling) = &self.ceiling {
-            let _queue_head = self.ceiling_queue.lock().await;
-            ceiling.wait_until_due().await;
-            ceiling.add_bytes(size);
-        }
+        let _queue_head = self.ceiling_queue.lock().await;
+        self.ceiling.wait_until_due().await;
+        self.ceiling.add_bytes(size);
     }
 }
 
@@ -218,5 +257,31 @@ mod tests {
             admission.pace_bytes(1000).await;
         }
         assert_eq!(start.elapsed().as_secs(), 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn adaptive_limit_spaces_background_attempts() {
+        let (admission, start) = (build_admission(), Instant::now());
+        admission.set_adaptive_limit(Some(1000));
+        for _ in 0..=10 {
+            let (priority, _permit) = admission.admit_attempt(1000, false).await;
+            assert_eq!(priority, Priority::Background);
+        }
+        assert_eq!(start.elapsed().as_secs(), 10);
+        let urgent_attempt = admission.admit_attempt(1000, true);
+        assert!(timeout(Duration::ZERO, urgent_attempt).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn adaptive_limit_only_lowers_the_ceiling() {
+        for (limit, expected_seconds) in [(Some(1000), 10), (Some(9000), 5), (None, 5)] {
+            let (admission, start) = (build_admission(), Instant::now());
+            admission.set_adaptive_limit(Some(1));
+            admission.set_adaptive_limit(limit);
+            for _ in 0..=10 {
+                admission.pace_bytes(1000).await;
+            }
+            assert_eq!(start.elapsed().as_secs(), expected_seconds);
+        }
     }
 }

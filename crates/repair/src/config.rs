@@ -17,6 +17,10 @@ pub struct RepairConfig {
     pub min_bytes_per_second: NonZeroU64,
     /// Limit on restored bytes, except for segments with only four projections. 0 means no limit.
     pub max_bytes_per_second: u64,
+    /// Above `min_bytes_per_second`, repair slows down while foreground reads see more queueing
+    /// delay than this. 0 turns that off.
+    #[serde(with = "humantime_serde")]
+    pub target_read_delay: Duration,
     /// A party that sends no frame, keepalives included, for this long counts as paused.
     #[serde(with = "humantime_serde")]
     pub silence_timeout: Duration,
@@ -34,6 +38,7 @@ impl Default for RepairConfig {
             // 500 TB in 24 hours is 35 MB/s on each of 166 nodes.
             min_bytes_per_second: const { NonZeroU64::new(40_000_000).unwrap() },
             max_bytes_per_second: 0,
+            target_read_delay: Duration::from_millis(3),
             silence_timeout: Duration::from_secs(1),
             stall_timeout: Duration::from_secs(20),
         }

@@ -19,6 +19,7 @@ mod repairer;
 mod selection;
 mod suspects;
 mod target;
+mod throttle;
 
 pub use config::RepairConfig;
 pub use mask::{MaskKeys, Masks};

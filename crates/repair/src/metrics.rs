@@ -2,6 +2,7 @@
 
 use coravel_service::MetricsRegistry;
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
+use std::sync::atomic::AtomicU64;
 
 #[derive(Default)]
 pub(crate) struct RepairMetrics {
@@ -9,6 +10,8 @@ pub(crate) struct RepairMetrics {
     receiving: Gauge,
     helper_streams: Gauge,
     pub uncommitted_bytes: Gauge,
+    pub rate_limit: Gauge,
+    pub read_delay: Gauge<f64, AtomicU64>,
     pub restored_bytes: Counter,
     pub received_bytes: Counter,
     pub helper_sent_bytes: Counter,
@@ -55,6 +58,11 @@ impl RepairMetrics {
                 "Attempts with this node as a helper",
                 &metrics.helper_streams,
             ),
+            (
+                "repair_rate_limit_bytes_per_second",
+                "The limit that read delay has set on this target, or 0",
+                &metrics.rate_limit,
+            ),
         ] {
             registry.register(name, help, gauge.clone());
         }
@@ -78,6 +86,11 @@ impl RepairMetrics {
             registry.register(name, help, counter.clone());
         }
         registry.register(
+            "repair_read_delay_seconds",
+            "Queueing delay of foreground reads at this target's latest probe",
+            metrics.read_delay.clone(),
+        );
+        registry.register(
             "repair_attempts",
             "Finished attempts by outcome",
             metrics.attempts.clone(),
@@ -95,6 +108,10 @@ impl RepairMetrics {
 
     pub fn track_helper_stream(&self) -> GaugeGuard {
         GaugeGuard::increment_gauge(&self.helper_streams)
+    }
+
+    pub fn is_repair_running(&self) -> bool {
+        self.in_flight.get() > 0 || self.helper_streams.get() > 0
     }
 
     pub fn count_attempt(&self, outcome: &'static str) {

@@ -42,7 +42,7 @@ impl AttemptProgress {
         self.received_bytes += size as i64;
         metrics.uncommitted_bytes.inc_by(size as i64);
         metrics.received_bytes.inc_by(size);
-        if self.context.config.max_bytes_per_second > 0 {
+        if self.context.admission.is_rate_limited() {
             tokio::select! {
                 biased;
                 () = self.wait_until_urgent() => {}

@@ -10,16 +10,18 @@ use crate::progress::AttemptProgress;
 use crate::selection::{AttemptHistory, Rank, Selection, Source};
 use crate::suspects::Suspects;
 use crate::target::{Attempt, AttemptError};
+use crate::throttle::{ReadLatency, Throttle, watch_sources};
 use coravel_projection_store::{ProjectionStore, StoreError};
-use coravel_protocol::node::{HelperFault, TermRequest};
+use coravel_protocol::node::{ForegroundLoad, HelperFault, TermRequest};
 use coravel_protocol::query::LiveSegment;
 use coravel_rpc::{CertificationError, NodeClient};
 use coravel_service::MetricsRegistry;
 use coravel_transport::{Priority, Stream};
 use coravel_types::{ClusterMap, Identity, NodeId, Slot};
+use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 /// Covers the five helper subsets and a failure of each helper.
@@ -57,6 +59,8 @@ pub(crate) struct RepairContext {
     pub metrics: RepairMetrics,
     pub admission: Admission,
     pub helper_permits: Permits,
+    pub throttle: Throttle,
+    pub read_latency: Mutex<ReadLatency>,
     pub suspects: Arc<Suspects>,
     mask_keys: MaskKeys,
 }
@@ -122,6 +126,8 @@ impl Repairer {
             admission: Admission::new(&config),
             helper_permits: Permits::new(helper_stream_count, helper_stream_count),
             suspects: Arc::new(Suspects::new(nodes.clone(), config.silence_timeout)),
+            throttle: Throttle::default(),
+            read_latency: Mutex::default(),
             mask_keys: MaskKeys::default(),
             nodes,
             config,
@@ -148,6 +154,16 @@ impl Repairer {
     /// Returns the bytes that the attempts in flight have received.
     pub fn get_uncommitted_bytes(&self) -> u64 {
         self.0.metrics.uncommitted_bytes.get().max(0) as u64
+    }
+
+    /// Records how long a gateway's read waited for its first blocks from the disk.
+    pub fn record_read_latency(&self, latency: Duration) {
+        let is_repair_running = self.0.metrics.is_repair_running();
+        (self.0.read_latency.lock()).record_read(latency, is_repair_running, Instant::now());
+    }
+
+    pub fn get_foreground_load(&self) -> ForegroundLoad {
+        self.0.read_latency.lock().compute_load(Instant::now())
     }
 
     /// Serves `NodeRequest::ComputeTerm`.
@@ -179,6 +195,7 @@ impl Repairer {
                 progress: AttemptProgress::new(context.clone(), segment, slot),
             };
             let guards = (permit, context.metrics.track_attempt());
+            watch_sources(context, source.list_nodes());
             let task = view
                 .get_endpoint()
                 .get_executors()

@@ -25,6 +25,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_CHECKS: usize = 32;
 const MAX_CONCURRENT_SCRUBS: usize = 2;
+/// Covers a projection of the default segment size, so that an upload does not wait for credit.
+const LARGE_UPLOAD_WINDOW: u32 = 5 << 20;
+/// Further concurrent uploads keep the transport's initial window, which bounds their memory.
+const MAX_LARGE_WINDOW_UPLOADS: usize = 16;
 /// Segments per disk job of `StatProjections`.
 const STAT_BATCH_SIZE: usize = 256;
 
@@ -137,6 +141,10 @@ impl RequestServer {
                 map_version,
             } => {
                 let _guards = (acquire_permit(&self.uploads)?, self.transfers.token());
+                let max_upload_count = context.config.max_concurrent_uploads.get() as usize;
+                if max_upload_count - self.uploads.available_permits() <= MAX_LARGE_WINDOW_UPLOADS {
+                    stream.set_receive_window(LARGE_UPLOAD_WINDOW);
+                }
                 transfer::receive_projection(context, stream, header, map_version).await
             }
             NodeRequest::ReadProjection {
@@ -158,6 +166,12 @@ impl RequestServer {
                 send_reply(stream, ()).await
             }
             NodeRequest::Scrub => self.serve_scrub(stream).await,
+            NodeRequest::GetForegroundLoad => match stream.get_peer() {
+                Identity::Node(_) => {
+                    send_reply(stream, context.repairer.get_foreground_load()).await
+                }
+                caller => Err(deny_request(format!("{caller} is not a node")).into()),
+            },
             NodeRequest::ComputeTerm(_) => unreachable!("serve_stream delegates ComputeTerm"),
         }
     }
@@ -234,6 +248,7 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::CheckProjection { .. } => "check_projection",
         NodeRequest::ComputeTerm(_) => "compute_term",
         NodeRequest::Scrub => "scrub",
+        NodeRequest::GetForegroundLoad => "get_foreground_load",
     }
 }
 

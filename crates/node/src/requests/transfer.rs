@@ -4,10 +4,10 @@ use super::authorization::{check_hospital, check_recipient, deny_request};
 use super::{IDLE_TIMEOUT, RequestError, report_unavailable, send_reply};
 use crate::context::NodeContext;
 use coravel_protocol::node::NodeFailure;
-use coravel_transport::{Stream, TransportError};
+use coravel_transport::{Priority, Stream, TransportError};
 use coravel_types::{Identity, MapVersion, NodeId, ProjectionHeader};
 use std::ops::Range;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// Holds four blocks of the default stripe size in every slot.
 const MAX_DATA_MESSAGE_SIZE: usize = 264 << 10;
@@ -53,6 +53,7 @@ pub async fn send_projection(
     }
     let store = context.get_store(stream.get_priority());
     let mut batches = split_ranges(header, ranges)?;
+    let started_at = Instant::now();
     let reader = store.open_projection(header.segment).await?;
     // This also makes the stored slot equal to the slot that a calling node was checked against.
     if reader.get_header() != header {
@@ -63,6 +64,11 @@ pub async fn send_projection(
         Some(stripes) => Some(reader.read_blocks(stripes).await?),
         None => None,
     };
+    if matches!(stream.get_peer(), Identity::Gateway(_))
+        && stream.get_priority() == Priority::Foreground
+    {
+        context.repairer.record_read_latency(started_at.elapsed());
+    }
     send_reply(stream, reader.get_digests()).await?;
     while let Some(blocks) = next_blocks.take() {
         timeout(IDLE_TIMEOUT, stream.send_bytes(&blocks)).await??;
