@@ -18,6 +18,10 @@ pub enum PlanError {
     RepeatedSlot(usize),
     #[error("the plan's target {target} does not own placement group {group}")]
     TargetNotOwner { target: NodeId, group: GroupId },
+    #[error(
+        "the plan's helper {helper} is neither the owner nor a previous owner of group {group}"
+    )]
+    HelperNotSource { helper: NodeId, group: GroupId },
     #[error("node {0} is not a helper of the plan")]
     NotHelper(NodeId),
     #[error("the caller is {caller}, not the helper's successor, node {successor}")]
@@ -36,8 +40,8 @@ pub enum PlanError {
     NoMaskSecret,
 }
 
-/// A plan whose parties have five distinct certified slots and whose target owns the segment's
-/// placement group.
+/// A plan whose parties have five distinct certified slots, whose target owns the segment's
+/// placement group, and whose helpers own it or have not been released from it.
 #[derive(Clone, Debug)]
 pub struct CertifiedPlan {
     plan: RepairPlan,
@@ -67,6 +71,13 @@ impl CertifiedPlan {
                 target: target.id,
                 group,
             });
+        }
+        // Otherwise the keys of any four nodes in four slots would extract the other projections
+        // of every group that one of them owns.
+        for CertifiedNode { id, slot, .. } in parties {
+            if !map.list_sources(group, slot).any(|source| source == id) {
+                return Err(PlanError::HelperNotSource { helper: id, group });
+            }
         }
         Ok(Self { plan, parties })
     }
@@ -143,7 +154,7 @@ mod tests {
     }
 
     #[test]
-    fn parties_need_five_certified_slots_and_an_owning_target() {
+    fn parties_need_five_certified_slots_and_to_hold_the_group() {
         let [n0, n1, n2, n3, _, n5, uncertified] = std::array::from_fn(|i| get_node(i as u32));
         let get_sibling = |node| NodeId { index: 1, ..node };
         assert!(certify_parties([n0, n1, n2, n3, n5]).is_ok());
@@ -160,6 +171,8 @@ mod tests {
         assert!(matches!(result, Err(PlanError::Uncertified(_))));
         let result = certify_parties([n0, n1, n2, n3, get_sibling(n5)]);
         assert!(matches!(result, Err(PlanError::TargetNotOwner { .. })));
+        let result = certify_parties([n0, get_sibling(n1), n2, n3, n5]);
+        assert!(matches!(result, Err(PlanError::HelperNotSource { .. })));
     }
 
     #[test]
