@@ -20,6 +20,7 @@ use coravel_transport::{Priority, Stream};
 use coravel_types::{ClusterMap, Identity, NodeId, Slot};
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -56,6 +57,9 @@ pub(crate) struct RepairContext {
     pub config: RepairConfig,
     pub store: ProjectionStore,
     pub nodes: NodeClient,
+    /// Changes after failures that a lying helper can cause, so that the next call for a segment
+    /// starts with another subset, and in time with the one that omits that helper.
+    order_seed: AtomicU16,
     pub metrics: RepairMetrics,
     pub admission: Admission,
     pub helper_permits: Permits,
@@ -121,6 +125,7 @@ impl Repairer {
         let helper_stream_count = config.max_helper_streams.get() as usize;
         Self(Arc::new(RepairContext {
             node,
+            order_seed: AtomicU16::new(0),
             store,
             metrics: RepairMetrics::register_metrics(registry),
             admission: Admission::new(&config),
@@ -179,7 +184,10 @@ impl Repairer {
         let view = context.nodes.get_view();
         let slot = view.get_certified_slot(context.node.operator)?;
         let size = segment.descriptor.geometry.get_projection_size(slot) as u64;
-        let mut history = AttemptHistory::default();
+        let mut history = AttemptHistory {
+            order_seed: context.order_seed.load(Ordering::Relaxed),
+            ..AttemptHistory::default()
+        };
         while history.attempt_count < MAX_ATTEMPT_COUNT {
             let (_, is_urgent) = self.select_source(&view.get_map(), &segment, slot, &history)?;
             let (priority, permit) = context.admission.admit_attempt(size, is_urgent).await;
@@ -218,6 +226,7 @@ impl Repairer {
                 }
             }
         }
+        context.order_seed.fetch_add(1, Ordering::Relaxed);
         Err(RepairError::AttemptsExhausted)
     }
 
@@ -321,6 +330,9 @@ impl Repairer {
             HelperFault::Unreachable => {
                 metrics.count_attempt("unreachable");
                 suspects.mark_unreachable(node);
+                if !source.is_sender(node) {
+                    self.0.order_seed.fetch_add(1, Ordering::Relaxed);
+                }
             }
             HelperFault::Busy => {
                 metrics.count_attempt("busy");
@@ -329,12 +341,12 @@ impl Repairer {
             }
             HelperFault::NoProjection => {
                 metrics.count_attempt("no_projection");
-                history.excluded_nodes.push(node);
+                history.exclude_node(source, node);
             }
             HelperFault::Refused => {
                 metrics.count_attempt("refused");
                 suspects.avoid_node(node, REFUSAL_AVOIDANCE);
-                history.excluded_nodes.push(node);
+                history.exclude_node(source, node);
             }
         }
         Ok(())

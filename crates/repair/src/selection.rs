@@ -21,6 +21,11 @@ impl Source {
             Self::Chain(helpers) => helpers,
         }
     }
+
+    /// Returns whether `node` sends to the target, which then observes its failures directly.
+    pub fn is_sender(&self, node: NodeId) -> bool {
+        self.list_nodes().last() == Some(&node)
+    }
 }
 
 /// The target's opinion of a node, best first.
@@ -33,6 +38,8 @@ pub(crate) enum Rank {
     Avoided,
     /// Down according to the catalog, which may be wrong or late.
     ReportedDown,
+    /// Cannot serve this segment according to another helper, which may be lying.
+    ReportedFailed,
     /// Never chosen.
     Unusable,
 }
@@ -55,14 +62,35 @@ pub(crate) struct AttemptHistory {
     pub excluded_nodes: Vec<NodeId>,
     /// Sources whose result had the wrong digest.
     pub mismatches: Vec<Source>,
+    /// Chains in which a helper reported that an earlier one cannot serve this segment.
+    pub reported_failures: Vec<(Source, NodeId)>,
+    /// Varies the order of the helpers, and so the one that is omitted.
+    pub order_seed: u16,
 }
 
 impl AttemptHistory {
-    fn has_mismatched(&self, source: Source) -> bool {
+    /// Records that `node` cannot serve this segment. On another helper's report alone, only the
+    /// chain is ruled out: excluding `node` would put a lying reporter in every other chain.
+    pub fn exclude_node(&mut self, source: Source, node: NodeId) {
+        match source.is_sender(node) {
+            true => self.excluded_nodes.push(node),
+            false => self.reported_failures.push((source, node)),
+        }
+    }
+
+    fn has_failed(&self, source: Source) -> bool {
         let contains_all = |nodes: &[NodeId]| source.list_nodes().iter().all(|n| nodes.contains(n));
-        self.mismatches
-            .iter()
-            .any(|mismatch| contains_all(mismatch.list_nodes()))
+        let failed_chains = self.reported_failures.iter().map(|(chain, _)| chain);
+        (self.mismatches.iter().chain(failed_chains))
+            .any(|failure| contains_all(failure.list_nodes()))
+    }
+
+    fn rank_node(&self, node: NodeId) -> Rank {
+        let mut reported_nodes = self.reported_failures.iter().map(|(_, node)| *node);
+        match reported_nodes.any(|reported| reported == node) {
+            true => Rank::ReportedFailed,
+            false => Rank::Healthy,
+        }
     }
 
     /// Returns the nodes that took part in every mismatch and not in `success`.
@@ -104,6 +132,7 @@ impl Selection<'_> {
         let list_candidates = |slot| {
             self.list_candidates(slot)
                 .filter(|(_, node)| !history.excluded_nodes.contains(node))
+                .map(|(rank, node)| (rank.max(history.rank_node(node)), node))
         };
         let copies =
             list_candidates(self.slot).map(|(rank, node)| (rank, Source::PreviousOwner(node)));
@@ -113,8 +142,9 @@ impl Selection<'_> {
             .collect();
         // First attempts of a group share one order, and so their connections. Retries use another
         // order, which avoids a broken link between two healthy helpers.
-        let seed =
-            u64::from(self.segment.descriptor.id.group.0) << 32 | u64::from(history.attempt_count);
+        let seed = u64::from(history.order_seed) << 48
+            | u64::from(self.segment.descriptor.id.group.0) << 32
+            | u64::from(history.attempt_count);
         helpers.shuffle(&mut SmallRng::seed_from_u64(seed));
         let chains = (0..=helpers.len()).filter_map(|omitted_index| {
             let chosen = helpers
@@ -129,7 +159,7 @@ impl Selection<'_> {
         });
         (copies
             .chain(chains)
-            .filter(|(_, source)| !history.has_mismatched(*source)))
+            .filter(|(_, source)| !history.has_failed(*source)))
         .min_by_key(|(rank, _)| *rank)
         .map(|(_, source)| source)
     }
@@ -283,6 +313,17 @@ mod tests {
         );
         scenario.hints.down_nodes.insert(PREVIOUS_OWNER);
         assert_eq!(scenario.list_selected_nodes().len(), HELPER_COUNT);
+    }
+
+    #[test]
+    fn reports_about_earlier_helpers_leave_every_other_subset() {
+        let mut scenario = Scenario::new();
+        let mut subset_count = 0;
+        while let (Some(source), _) = scenario.select_source() {
+            (scenario.history).exclude_node(source, source.list_nodes()[0]);
+            subset_count += 1;
+        }
+        assert_eq!(subset_count, 5);
     }
 
     #[test]
