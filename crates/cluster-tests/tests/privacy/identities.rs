@@ -14,12 +14,12 @@ use coravel_rpc::CatalogClient;
 use coravel_transport::StreamOptions;
 use coravel_types::*;
 
-const OTHER_GATEWAY: GatewayId = GatewayId {
-    hospital: HospitalId(77),
-    index: 0,
-};
-
-fn issue_gateway(root: &Authority, gateway: GatewayId) -> Result<Credentials> {
+/// Returns a gateway of a hospital other than that of `segment`.
+fn issue_other_gateway(root: &Authority, segment: SegmentId) -> Result<Credentials> {
+    let gateway = GatewayId {
+        hospital: HospitalId(segment.hospital.0 ^ 1),
+        index: 0,
+    };
     let hospital = root.issue_authority(Subject::Hospital(gateway.hospital))?;
     Ok(hospital.issue_credentials(Identity::Gateway(gateway))?)
 }
@@ -94,7 +94,7 @@ async fn nodes_serve_a_projection_only_to_its_hospital_and_its_owner() -> Result
     ];
     let expected = "is not a gateway of hospital";
     for caller in [
-        issue_gateway(&root, OTHER_GATEWAY)?,
+        issue_other_gateway(&root, segment.id)?,
         fixture.load_credentials("catalog0")?,
         root.issue_credentials(Identity::Admin)?,
     ] {
@@ -146,23 +146,27 @@ async fn revoked_gateway_is_refused_also_by_a_node_that_restarts_without_the_cat
     fixture.revoke_identity(identity).await?;
     retry_until_ok("the revocation to reach the node", async || {
         let (_, result) = fixture.receive_data(&revoked, node, &read).await;
-        check_error(
-            result.map_err(|it| format!("{it:#}").to_lowercase()),
-            "revoked",
-        )
+        check_revocation(result)
     })
     .await?;
 
     (fixture.cluster).kill_processes(&fixture.cluster.list_names(Role::Catalog))?;
     let name = fixture.find_process(Identity::Node(node))?.name.clone();
-    fixture.cluster.restart_process(&name)?;
+    fixture.cluster.stop_processes(&[&name])?;
+    fixture.cluster.start_processes(&[&name])?;
     retry_until_ok("the restarted node to answer", async || {
         let (size, result) = fixture.receive_data(&revoked, node, &read).await;
         assert_eq!(size, 0, "a revoked gateway received a projection");
-        check_error(result, "has no cluster map")
+        check_revocation(result)
     })
     .await?;
     fixture.cluster.finish()
+}
+
+/// The error is the TLS alert `CertificateRevoked`, or the transport's name for it.
+fn check_revocation(result: Result<()>) -> Result<()> {
+    let result = result.map_err(|error| format!("{error:#}").to_lowercase());
+    check_error(result, "revoked")
 }
 
 /// Retries while the catalog is unavailable.
@@ -187,8 +191,8 @@ async fn catalog_refuses_other_roles_and_other_hospitals() -> Result<()> {
 
 async fn check_other_hospital(fixture: &RelayedCluster, manifest: Manifest) -> Result<()> {
     let trust = fixture.cluster.get_administrator().open_trust()?;
-    let catalog = fixture.create_catalog_client(issue_gateway(trust.get_root(), OTHER_GATEWAY)?)?;
     let segment = manifest.segments[0].descriptor.id;
+    let catalog = fixture.create_catalog_client(issue_other_gateway(trust.get_root(), segment)?)?;
     check_error(
         catalog.run_query(build_lookup()).await,
         "the bucket does not exist",
