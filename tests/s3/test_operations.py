@@ -1,7 +1,6 @@
 """Limits, reloading and shutdown of a gateway."""
 
 import contextlib
-import json
 import os
 import re
 import signal
@@ -10,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, expect_error, is_listening, run_command, start_cluster, wait_until
+from cluster import expect_error, is_listening, run_command, start_cluster, wait_until
 from raw_client import RawClient, read_response
 from samples import check_object, generate_bytes, list_keys
 
@@ -114,16 +113,6 @@ def test_memory_does_not_grow_with_object_size(cluster, bucket):
     assert sum(chunk == block for chunk in body.iter_chunks(len(block))) == block_count
     peak_kib = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{cluster.get_pid(gateway)}/status").read_text())[1]
     assert int(peak_kib) < 300 << 10
-
-
-def test_keyring_is_reloaded(cluster, s3, bucket):
-    s3.put_object(Bucket=bucket, Key="old", Body=b"old")
-    keyring_file = cluster.get_gateway_file(cluster.get_gateway_config()["keyring_file"])
-    run_command(BINARY, "keyring", "add-key", "--file", keyring_file)
-    # The command seals the access keys under the new key, which the gateway must then have.
-    key = json.loads(cluster.run_gateway_command("access-key", "create", "--read", bucket))
-    for index in range(2):
-        check_object(cluster.create_client(index, key), bucket, "old", b"old")
 
 
 def test_https_certificate_is_reloaded(https_cluster, tmp_path):

@@ -149,7 +149,7 @@ impl Client {
         self.0.lease_maintenance.wait().await;
     }
 
-    /// New segments and documents are sealed under the newest key of `keyring`.
+    /// New segments and documents are sealed under the sealing key of `keyring`.
     pub fn replace_keyring(&self, keyring: Keyring) {
         self.0.keyring.store(Arc::new(keyring));
     }

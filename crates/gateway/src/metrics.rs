@@ -1,6 +1,7 @@
 //! Prometheus metrics of the S3 endpoint.
 
 use crate::audit::AuditRecord;
+use coravel_client::Keyring;
 use coravel_service::MetricsRegistry;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge};
@@ -79,5 +80,27 @@ impl GatewayMetrics {
         self.durations.get_or_create(&[operation]).observe(seconds);
         self.received_bytes.inc_by(record.received_bytes);
         self.sent_bytes.inc_by(record.sent_bytes);
+    }
+}
+
+/// Shows whether a key has reached every gateway.
+#[derive(Default)]
+pub(crate) struct KeyringMetrics {
+    key_count: Gauge,
+    sealing_key_id: Gauge,
+}
+
+impl KeyringMetrics {
+    pub fn register_metrics(registry: &MetricsRegistry) -> Self {
+        let metrics = Self::default();
+        let (count, id) = (metrics.key_count.clone(), metrics.sealing_key_id.clone());
+        registry.register("keyring_keys", "Loaded keys, pending ones included", count);
+        registry.register("keyring_sealing_key_id", "The key that seals new data", id);
+        metrics
+    }
+
+    pub fn record_keyring(&self, keyring: &Keyring) {
+        self.key_count.set(keyring.list_keys().len() as i64);
+        (self.sealing_key_id).set(keyring.get_sealing_key_id().0.into());
     }
 }

@@ -1,5 +1,6 @@
 //! Files that the gateway loads at startup and again when they change.
 
+use crate::metrics::KeyringMetrics;
 use crate::{GatewayError, TlsConfig};
 use arc_swap::ArcSwap;
 use coravel_client::{Client, Keyring};
@@ -48,8 +49,14 @@ pub(crate) fn load_tls_config(files: &TlsConfig) -> Result<Arc<ServerConfig>, Ga
     Ok(Arc::new(config))
 }
 
-pub(crate) async fn watch_keyring(path: PathBuf, mut current: Keyring, client: Client) {
+pub(crate) async fn watch_keyring(
+    path: PathBuf,
+    mut current: Keyring,
+    client: Client,
+    metrics: KeyringMetrics,
+) {
     let paths = vec![path.clone()];
+    metrics.record_keyring(&current);
     let reload = move || {
         let keyring = load_keyring(&path)?;
         if !keyring.includes_keyring(&current) {
@@ -61,6 +68,7 @@ pub(crate) async fn watch_keyring(path: PathBuf, mut current: Keyring, client: C
         }
         current = keyring.clone();
         client.replace_keyring(keyring);
+        metrics.record_keyring(&current);
         Ok(())
     };
     watch_files(paths, reload).await;

@@ -5,7 +5,7 @@ use crate::allocator::retain_freed_buffers;
 use crate::audit::AuditLog;
 use crate::http::{HostParser, HttpServer, RequestHandler, bind_listener};
 use crate::md5_pool::Md5Pool;
-use crate::metrics::GatewayMetrics;
+use crate::metrics::{GatewayMetrics, KeyringMetrics};
 use crate::operations::Operations;
 use crate::reload::{load_keyring, load_tls_config, watch_keyring, watch_tls_config};
 use crate::{GatewayConfig, GatewayError};
@@ -46,14 +46,20 @@ pub async fn run_gateway(
     let s3_service = build_s3_service(&config, &client, &access_keys)?;
 
     let keyring_file = config.keyring_file.clone();
-    background_tasks.spawn(watch_keyring(keyring_file, keyring, client.clone()));
+    let keyring_metrics = KeyringMetrics::register_metrics(&context.metrics);
+    background_tasks.spawn(watch_keyring(
+        keyring_file,
+        keyring,
+        client.clone(),
+        keyring_metrics,
+    ));
     let (readiness, ready_client) = (context.readiness.clone(), client.clone());
     let shutdown = context.shutdown.clone();
     background_tasks.spawn(async move {
         ready_client.wait_until_ready().await;
-        readiness.set_ready(true);
         tokio::select! {
-            () = access_keys.run_refresh_loop() => {}
+            () = access_keys.clone().run_refresh_loop() => {}
+            () = access_keys.track_readiness(&readiness) => {}
             () = shutdown.cancelled() => readiness.set_ready(false),
         }
     });

@@ -33,12 +33,12 @@ pub(crate) struct SegmentCipher {
 }
 
 impl SegmentCipher {
-    /// Returns a cipher with a fresh key stripe, under the newest key of `keyring`.
+    /// Returns a cipher with a fresh key stripe, under the sealing key of `keyring`.
     pub fn generate(keyring: &Keyring, segment: SegmentId, geometry: Geometry) -> Self {
         let mut key_stripe = allocate_key_stripe();
         crate::fill_random(&mut key_stripe[..RANDOM_SIZE]);
         let (mut cipher, tag) =
-            Self::derive_key(keyring.get_newest_key(), segment, geometry, key_stripe);
+            Self::derive_key(keyring.get_sealing_key(), segment, geometry, key_stripe);
         cipher.key_stripe[RANDOM_SIZE..].copy_from_slice(&tag);
         cipher
     }

@@ -15,7 +15,7 @@ const DOCUMENT_INFO: &[u8] = b"coravel 1 document key";
 
 type Salt = [u8; 16];
 
-/// Seals `content` under the newest key. It opens only with the same `label` and `context`.
+/// Seals `content` under the sealing key. It opens only with the same `label` and `context`.
 ///
 /// `label` names the kind of document and `context` its owner, such as the hospital, bucket, key
 /// and version of a tag set. Neither is stored. One label must always use one context type.
@@ -27,7 +27,7 @@ pub fn seal_document(
 ) -> Bytes {
     let mut salt = Salt::default();
     crate::fill_random(&mut salt);
-    let key = keyring.get_newest_key();
+    let key = keyring.get_sealing_key();
     let ciphertext =
         EnvelopeCipher::new(key, &salt, DOCUMENT_INFO, &(label, context)).seal_content(content);
     write_envelope(key, &[&salt, &ciphertext])

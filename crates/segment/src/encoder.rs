@@ -27,7 +27,7 @@ pub struct SegmentEncoder {
 }
 
 impl SegmentEncoder {
-    /// Returns an encoder with a fresh key stripe, under the newest key of `keyring`.
+    /// Returns an encoder with a fresh key stripe, under the sealing key of `keyring`.
     pub fn new(keyring: &Keyring, segment: SegmentId, geometry: Geometry) -> Self {
         Self::from_cipher(Arc::new(SegmentCipher::generate(
             keyring, segment, geometry,

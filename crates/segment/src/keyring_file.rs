@@ -3,6 +3,7 @@
 use crate::keyring::{HospitalKey, KEY_SIZE};
 use crate::{KeyId, Keyring};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, fchown};
@@ -11,7 +12,7 @@ use zeroize::Zeroizing;
 
 const FORMAT_VERSION: u32 = 1;
 
-/// A failure to load or save a keyring. No message contains text from the file.
+/// A failure to load, change or save a keyring. No message contains text from the file.
 #[derive(Debug, thiserror::Error)]
 pub enum KeyringError {
     #[error("cannot access keyring file {path}: {cause}")]
@@ -20,6 +21,10 @@ pub enum KeyringError {
     Invalid { path: PathBuf, reason: String },
     #[error("keyring file {path} has a key that the new keyring lacks; it was not overwritten")]
     KeyLoss { path: PathBuf },
+    #[error("the keyring has no key {id}")]
+    UnknownKey { id: KeyId },
+    #[error("key {id} has different secrets in the two files, which are not copies of one keyring")]
+    ConflictingKey { id: KeyId },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -37,6 +42,8 @@ struct KeyEntry {
     secret: Zeroizing<String>,
     /// Detects a damaged secret before it seals data that no backup of the keyring can open.
     checksum: String,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pending: bool,
 }
 
 impl Keyring {
@@ -105,6 +112,7 @@ fn format_keyring(keyring: &Keyring) -> Zeroizing<String> {
         created_unix_ms: key.created_unix_ms,
         secret: Zeroizing::new(hex::encode(key.secret.as_slice())),
         checksum: compute_checksum(key),
+        pending: key.is_pending,
     });
     let document = KeyringDocument {
         format_version: FORMAT_VERSION,
@@ -137,31 +145,28 @@ fn parse_keyring(text: &str) -> Result<Keyring, String> {
         ));
     }
     let document: KeyringDocument = toml::from_str(text).map_err(describe_error)?;
-    if document.keys.is_empty() {
-        return Err("keys is empty".into());
+    if document.keys.iter().all(|entry| entry.pending) {
+        return Err("keys is empty, or every key is pending".into());
     }
-    let keys = (1..)
-        .map(KeyId)
-        .zip(&document.keys)
-        .map(|(id, entry)| parse_key(id, entry));
+    let mut ids = BTreeSet::new();
+    if let Some(entry) = document.keys.iter().find(|entry| !ids.insert(entry.id)) {
+        return Err(format!("two keys have the ID {}", entry.id));
+    }
+    let keys = document.keys.iter().map(parse_key);
     Ok(Keyring {
         keys: keys.collect::<Result<_, _>>()?,
     })
 }
 
-fn parse_key(id: KeyId, entry: &KeyEntry) -> Result<HospitalKey, String> {
-    if entry.id != id {
-        return Err(format!(
-            "key IDs must be consecutive: expected {id}, got {}",
-            entry.id
-        ));
-    }
+fn parse_key(entry: &KeyEntry) -> Result<HospitalKey, String> {
+    let id = entry.id;
     let mut secret = Box::new(Zeroizing::new([0; KEY_SIZE]));
     hex::decode_to_slice(entry.secret.as_str(), secret.as_mut_slice())
         .map_err(|_| format!("the secret of key {id} must be 64 hexadecimal digits"))?;
     let key = HospitalKey {
         id,
         created_unix_ms: entry.created_unix_ms,
+        is_pending: entry.pending,
         secret,
     };
     if compute_checksum(&key) != entry.checksum {

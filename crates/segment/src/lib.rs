@@ -21,7 +21,7 @@ pub use decoder::SegmentDecoder;
 pub use document::{open_document, seal_document};
 pub use encoder::SegmentEncoder;
 pub use error::{SealError, SegmentError};
-pub use keyring::{KeyId, Keyring};
+pub use keyring::{KeyId, KeyInfo, Keyring};
 pub use keyring_file::KeyringError;
 pub use manifest::{ManifestContext, open_manifest, open_summary, seal_manifest};
 pub use record::{RecoveryRecord, SegmentRole};

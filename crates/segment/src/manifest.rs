@@ -21,7 +21,7 @@ pub struct ManifestContext<'a> {
     pub part: Option<(UploadId, u16)>,
 }
 
-/// Returns the manifest of `segments`, sealed under the newest key.
+/// Returns the manifest of `segments`, sealed under the sealing key.
 pub fn seal_manifest(
     keyring: &Keyring,
     context: ManifestContext<'_>,
@@ -30,7 +30,7 @@ pub fn seal_manifest(
     attributes: &ObjectAttributes,
     segments: Vec<ManifestSegment>,
 ) -> Manifest {
-    let key = keyring.get_newest_key();
+    let key = keyring.get_sealing_key();
     let size = segments
         .iter()
         .map(|segment| u64::from(segment.data_size))

@@ -1,9 +1,9 @@
 //! `coravel keyring`. No command overwrites a file that has a key which its replacement lacks.
 
 use crate::terminal::print_line;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use coravel_segment::Keyring;
+use coravel_segment::{KeyId, Keyring};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -11,9 +11,19 @@ use std::time::{Duration, UNIX_EPOCH};
 pub enum KeyringCommand {
     /// Create a keyring with one key
     Create(KeyringFile),
-    /// Append a key, which seals new data once a gateway has loaded it
+    /// Append a pending key, which seals nothing until it is activated
     AddKey(KeyringFile),
-    /// List the keys' numbers and creation times
+    /// Seal new data with a pending key. Every gateway of the hospital must have it already
+    ActivateKey {
+        /// The ID that add-key printed
+        id: u32,
+        #[command(flatten)]
+        keyring: KeyringFile,
+        /// A backup that has the key. It is updated too
+        #[arg(long, value_name = "FILE")]
+        backup: PathBuf,
+    },
+    /// List the keys' IDs, creation times and states
     List(KeyringFile),
     /// Verify the keyring and copy it. The copy is as secret as the keyring
     Backup {
@@ -22,7 +32,7 @@ pub enum KeyringCommand {
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
-    /// Verify a backup and install it
+    /// Verify a backup or another gateway's copy, and merge it into the keyring
     Restore {
         #[command(flatten)]
         keyring: KeyringFile,
@@ -40,44 +50,89 @@ pub struct KeyringFile {
 
 impl KeyringCommand {
     pub fn run(self) -> Result<()> {
-        let reminder = "Back it up now: data sealed under a lost key cannot be read.";
         let message = match self {
             Self::Create(KeyringFile { file }) => {
                 ensure!(!file.exists(), "{} already exists", file.display());
                 Keyring::generate().save(&file)?;
-                format!("Created {}. {reminder}", file.display())
+                format!(
+                    "Created {}. Back it up now: data sealed under a lost key cannot be read.",
+                    file.display()
+                )
             }
             Self::AddKey(KeyringFile { file }) => {
                 let mut keyring = Keyring::load(&file)?;
                 let id = keyring.add_key();
                 keyring.save(&file)?;
-                format!("Added key {id}. {reminder} Then copy it to every gateway.")
+                format!(
+                    "Added key {id} as pending. Run `keyring backup`, then `keyring restore` on \
+                     every other gateway, then `keyring activate-key {id}`."
+                )
             }
+            Self::ActivateKey {
+                id,
+                keyring,
+                backup,
+            } => activate_key(KeyId(id), &keyring.file, &backup)?,
             Self::List(KeyringFile { file }) => format_keys(&Keyring::load(&file)?),
-            Self::Backup { keyring, output } => copy_keyring(&keyring.file, &output)?,
-            Self::Restore { keyring, from } => copy_keyring(&from, &keyring.file)?,
+            Self::Backup { keyring, output } => merge_files(&keyring.file, &output)?,
+            Self::Restore { keyring, from } => merge_files(&from, &keyring.file)?,
         };
         Ok(print_line(message)?)
     }
 }
 
-fn copy_keyring(source: &Path, destination: &Path) -> Result<String> {
-    let keyring = Keyring::load(source)?;
-    keyring.save(destination)?;
-    let newest = keyring.get_newest_key_id();
+fn activate_key(id: KeyId, path: &Path, backup_path: &Path) -> Result<String> {
+    let (mut keyring, backup) = (Keyring::load(path)?, Keyring::load(backup_path)?);
+    keyring.activate_key(id)?;
+    ensure!(
+        path.canonicalize()? != backup_path.canonicalize()?,
+        "--backup {} is the keyring itself",
+        backup_path.display()
+    );
+    ensure!(
+        backup.includes_keyring(&keyring),
+        "--backup {} lacks a key of {}; run `keyring backup` first",
+        backup_path.display(),
+        path.display()
+    );
+    let keyring = keyring.merge_keyring(&backup)?;
+    keyring.save(backup_path)?;
+    keyring.save(path)?;
     Ok(format!(
-        "Wrote keys 1 to {newest} to {}.",
-        destination.display()
+        "Key {} seals new data. Run `keyring restore` on every other gateway again.",
+        keyring.get_sealing_key_id()
+    ))
+}
+
+fn merge_files(source: &Path, destination: &Path) -> Result<String> {
+    let mut keyring = Keyring::load(source)?;
+    if destination.exists() {
+        keyring = (keyring.merge_keyring(&Keyring::load(destination)?)).with_context(|| {
+            format!(
+                "cannot merge {} into {}",
+                source.display(),
+                destination.display()
+            )
+        })?;
+    }
+    keyring.save(destination)?;
+    Ok(format!(
+        "Wrote {}:\n{}",
+        destination.display(),
+        format_keys(&keyring)
     ))
 }
 
 fn format_keys(keyring: &Keyring) -> String {
-    let lines = keyring.list_keys().map(|(id, unix_ms)| {
-        let created = UNIX_EPOCH + Duration::from_millis(unix_ms);
-        format!(
-            "key {id}, created {}",
-            humantime::format_rfc3339_seconds(created)
-        )
+    let lines = keyring.list_keys().map(|key| {
+        let created = UNIX_EPOCH + Duration::from_millis(key.created_unix_ms);
+        let state = match key.is_pending {
+            true => "pending",
+            false if key.id == keyring.get_sealing_key_id() => "sealing",
+            false => "read-only",
+        };
+        let created = humantime::format_rfc3339_seconds(created);
+        format!("key {}, created {created}, {state}", key.id)
     });
     lines.collect::<Vec<_>>().join("\n")
 }

@@ -30,11 +30,14 @@ fn keyring_commands_never_lose_a_key() {
     workspace.run_command("keyring create --file keyring");
     workspace.assert_failure("keyring create --file keyring", "already exists");
     workspace.run_command("keyring backup --file keyring --output old");
-    workspace.run_command("keyring add-key --file keyring");
-    workspace.assert_failure(
-        "keyring restore --file keyring --from old",
-        "not overwritten",
-    );
+    let output = workspace.run_command("keyring add-key --file keyring");
+    let id = output.split(' ').nth(2).unwrap();
+    let activate_command = format!("keyring activate-key {id} --file keyring --backup");
+    workspace.assert_failure(&format!("{activate_command} old"), "lacks a key");
+    workspace.assert_failure(&format!("{activate_command} keyring"), "the keyring itself");
+    workspace.run_command("keyring restore --file keyring --from old");
+    workspace.run_command("keyring create --file other");
+    workspace.assert_failure("keyring restore --file keyring --from other", "not copies");
     workspace.run_command("keyring backup --file keyring --output new");
     workspace.run_command("keyring restore --file restored --from new");
 
@@ -43,7 +46,7 @@ fn keyring_commands_never_lose_a_key() {
     assert!(
         workspace
             .run_command("keyring list --file restored")
-            .contains("key 2,")
+            .contains(&format!("key {id},"))
     );
     let permissions = fs::metadata(workspace.get_path("new"))
         .unwrap()

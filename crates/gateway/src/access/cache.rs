@@ -5,6 +5,7 @@ use crate::GatewayError;
 use crate::error::IntoS3Result;
 use arc_swap::ArcSwap;
 use coravel_client::Client;
+use coravel_service::Readiness;
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::{S3Result, s3_error};
 use std::collections::HashMap;
@@ -15,6 +16,8 @@ use tokio::sync::Mutex;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// An older copy may lack a revocation, so a request must wait for a fresh one.
 const MAX_AGE: Duration = Duration::from_secs(1);
+/// Longer than an election of the catalog.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
@@ -66,6 +69,17 @@ impl AccessKeyCache {
                 tracing::warn!(%error, "cannot refresh the access keys");
             }
             was_failing = result.is_err();
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+        }
+    }
+
+    /// Reports every `REFRESH_INTERVAL` whether the catalog has answered lately. A gateway that is
+    /// revoked or cut off can authenticate no request. Never returns.
+    pub async fn track_readiness(&self, readiness: &Readiness) {
+        let start = Instant::now();
+        loop {
+            let read_at = self.0.snapshot.load().read_at.unwrap_or(start);
+            readiness.set_ready(read_at.elapsed() < READINESS_TIMEOUT);
             tokio::time::sleep(REFRESH_INTERVAL).await;
         }
     }

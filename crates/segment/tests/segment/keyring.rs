@@ -19,17 +19,39 @@ fn added_key_is_saved_privately_through_a_symbolic_link() {
     let (directory, path, mut keyring) = save_new_keyring();
     let link_path = directory.path().join("link.toml");
     symlink(&path, &link_path).unwrap();
-    assert_eq!(keyring.add_key(), KeyId(2));
+    keyring.add_key();
     keyring.save(&link_path).unwrap();
     let loaded = Keyring::load(&path).unwrap();
     assert!(loaded.includes_keyring(&keyring) && loaded.list_keys().eq(keyring.list_keys()));
-    assert_eq!(loaded.get_newest_key_id(), KeyId(2));
+    assert_eq!(loaded.get_sealing_key_id(), KeyId(1));
     assert_eq!(
         fs::metadata(&path).unwrap().permissions().mode() & 0o777,
         0o600
     );
     assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
     assert_eq!(format!("{loaded:?}"), "Keyring { key_count: 2, .. }");
+}
+
+#[test]
+fn merge_keeps_every_key_and_activation_in_either_order() {
+    let original = Keyring::generate();
+    let (mut left, mut right) = (original.clone(), original);
+    let (pending_id, active_id) = (left.add_key(), right.add_key());
+    let left = left.merge_keyring(&right).unwrap();
+    assert_eq!(left.get_sealing_key_id(), KeyId(1));
+    right.activate_key(active_id).unwrap();
+    assert!(right.activate_key(pending_id).is_err());
+    let [first, second] = [(&left, &right), (&right, &left)]
+        .map(|(own, other)| own.clone().merge_keyring(other).unwrap());
+    assert!(first.list_keys().eq(second.list_keys()));
+    assert_eq!(
+        (first.list_keys().len(), first.get_sealing_key_id()),
+        (3, active_id)
+    );
+    assert!(matches!(
+        first.merge_keyring(&Keyring::generate()),
+        Err(KeyringError::ConflictingKey { id: KeyId(1) })
+    ));
 }
 
 #[test]
@@ -65,7 +87,15 @@ fn errors_name_the_cause_but_not_the_secret() {
             text.replace("format_version = 1", "format_version = 2"),
             "must be 1, got 2",
         ),
-        (text.replace("id = 1", "id = 2"), "expected 1, got 2"),
+        (
+            text.replace("id = 1", "id = 2"),
+            "key 2 does not match its checksum",
+        ),
+        (format!("{text}pending = true"), "every key is pending"),
+        (
+            format!("{text}{}", &text[text.find("[[").unwrap()..]),
+            "two keys have the ID 1",
+        ),
         (
             text.replace("id = 1", &format!("id = \"{secret}\"")),
             "at line 4",

@@ -157,6 +157,7 @@ fn document_opens_only_with_its_label_context_and_key() {
     let mut keyring = old_keyring.clone();
     let old_sealed = seal_document(&keyring, "tags", &"scans", b"old");
     let key_id = keyring.add_key();
+    keyring.activate_key(key_id).unwrap();
     let sealed = seal_document(&keyring, "tags", &"scans", b"new");
     assert_ne!(sealed, seal_document(&keyring, "tags", &"scans", b"new"));
     assert_eq!(

@@ -208,7 +208,8 @@ fn wrong_keyring_segment_or_geometry_fails_authentication() {
 fn newest_key_seals_and_older_keys_open() {
     let old_keyring = Keyring::generate();
     let mut keyring = old_keyring.clone();
-    keyring.add_key();
+    let key_id = keyring.add_key();
+    keyring.activate_key(key_id).unwrap();
     assert!(
         encode_sample(&old_keyring)
             .1
