@@ -93,7 +93,8 @@ const RULES: &[OperationRule] = &[
         &[CREATE_HEADERS, CHECKSUM_HEADERS, STREAM_HEADERS, WRITE_CONDITIONS]),
     define_rule("CopyObject", WRITE, &[],
         &[CREATE_HEADERS, COPY_HEADERS, WRITE_CONDITIONS,
-          &["x-amz-checksum-algorithm", "x-amz-metadata-directive", "x-amz-tagging-directive"]]),
+          &["x-amz-checksum-algorithm", "x-amz-metadata-directive", "x-amz-tagging-directive",
+            "x-amz-object-annotation-directive"]]),
     define_rule("DeleteObject", WRITE, &["versionId"], &[&["if-match"]]),
     define_rule("DeleteObjects", WRITE, &["delete"], &[CHECKSUM_HEADERS]),
     define_rule("ListObjects", READ,
@@ -135,6 +136,7 @@ const RULES: &[OperationRule] = &[
 const FIXED_VALUES: &[(&str, &str)] = &[
     ("x-amz-acl", "private"),
     ("x-amz-bucket-object-lock-enabled", "false"),
+    ("x-amz-object-annotation-directive", "EXCLUDE"),
     ("x-amz-object-ownership", "BucketOwnerEnforced"),
     ("versionId", "null"),
 ];
