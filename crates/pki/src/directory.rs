@@ -5,7 +5,7 @@
 use crate::{CertificateBundle, PkiError, PrivateKeys, SigningRequest};
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::Path;
 use zeroize::Zeroizing;
 
@@ -87,12 +87,16 @@ fn parse_file<T>(
     }
 }
 
-/// Writes a file with mode 0600, atomically and durably.
+/// Writes a file with mode 0600, atomically and durably. A replaced file keeps its owner, so that a
+/// service can still read a certificate that root has renewed.
 fn write_file(directory: &Path, name: &str, text: &str, may_replace: bool) -> Result<(), PkiError> {
     let path = directory.join(name);
     let write_and_rename = || -> io::Result<()> {
         (DirBuilder::new().recursive(true).mode(0o700)).create(directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        if let Ok(existing) = fs::metadata(&path) {
+            fchown(&file, Some(existing.uid()), None)?;
+        }
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         if may_replace {
