@@ -215,6 +215,10 @@ async fn start_replica(
     tasks.spawn(service::run_read_rounds(replica.clone(), read_receiver));
     tasks.spawn(service::follow_map(replica.clone()));
     tasks.spawn(service::follow_role(replica.clone()));
+    tasks.spawn(service::export_status(
+        replica.clone(),
+        context.metrics.clone(),
+    ));
     if let Some(archive_directory) = replica.config.archive.directory.clone() {
         tasks.spawn(backup::run_archiver(replica.clone(), archive_directory));
     }

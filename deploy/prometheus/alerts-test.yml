@@ -1,0 +1,44 @@
+# Run with: promtool test rules deploy/prometheus/alerts-test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: a party without catalog replicas gets no alert about them
+    interval: 1m
+    input_series:
+      - {series: 'up{job="coravel", role="node", instance="a"}', values: 1x60}
+      - {series: 'coravel_ready{instance="a"}', values: 1x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1h, exp_samples: []}
+
+  - name: an outage spans a change of leader, and then the quorum is lost
+    interval: 1m
+    input_series:
+      - {series: 'up{job="coravel", role="catalog", instance="a"}', values: 1x20}
+      - {series: 'coravel_cluster_writable{instance="a"}', values: 1x3 stale}
+      - {series: 'coravel_cluster_writable{instance="b"}', values: _x4 1x5 stale}
+      - {series: 'coravel_cluster_unreachable_slots{instance="a"}', values: 1x3 stale}
+      - {series: 'coravel_cluster_unreachable_slots{instance="b"}', values: _x4 1x5 stale}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="CoravelOperatorUnreachable"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{alertname="CoravelCatalogHasNoLeader"}', value: 1}]
+
+  - name: a missing key, an expiring certificate and a full disk
+    interval: 1m
+    input_series:
+      - {series: 'coravel_keyring_keys{hospital="north", instance="a"}', values: 2x20}
+      - {series: 'coravel_keyring_keys{hospital="north", instance="b"}', values: 1x20}
+      - {series: 'coravel_keyring_keys{hospital="south", instance="c"}', values: 5x20}
+      - {series: 'coravel_certificate_expiry_timestamp_seconds{instance="a"}', values: 864000x20}
+      - {series: 'coravel_node_disk_used_bytes{instance="d"}', values: 90x20}
+      - {series: 'coravel_node_disk_free_bytes{instance="d"}', values: 10x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="CoravelKeyringsDiffer"}', value: 1}
+          - {labels: '{alertname="CoravelCertificateExpiresSoon"}', value: 1}
+          - {labels: '{alertname="CoravelDiskAlmostFull"}', value: 1}

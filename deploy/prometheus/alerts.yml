@@ -1,0 +1,156 @@
+# Each party loads this file. A rule is silent if its roles are not scraped.
+# Targets need the labels job="coravel" and role; see scrape.yml.
+groups:
+  - name: coravel-process
+    rules:
+      - alert: CoravelProcessDown
+        expr: up{job="coravel"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} {{ $labels.instance }} does not answer."
+          runbook: runbook.md#process
+      - alert: CoravelProcessNotReady
+        expr: coravel_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.role }} {{ $labels.instance }} is not ready."
+          runbook: runbook.md#process
+      - alert: CoravelCertificateExpiresSoon
+        expr: coravel_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
+          runbook: runbook.md#certificate
+      - alert: CoravelCertificateExpiryImminent
+        expr: coravel_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 7 days."
+          runbook: runbook.md#certificate
+
+  - name: coravel-trust
+    rules:
+      - alert: CoravelCatalogHasNoLeader
+        expr: count(up{job="coravel", role="catalog"}) unless count(coravel_cluster_writable)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No catalog leader has a quorum, so reads and writes fail."
+          runbook: runbook.md#catalog-replica
+      - alert: CoravelCatalogReplicaMissing
+        expr: max(coravel_cluster_catalog_voters_up) < 5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }} catalog replicas vote."
+          runbook: runbook.md#catalog-replica
+      - alert: CoravelCatalogArchiveFailing
+        expr: increase(coravel_catalog_archive_errors_total[10m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its archive."
+          runbook: runbook.md#catalog-replica
+      - alert: CoravelClusterNotWritable
+        expr: max(coravel_cluster_writable) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Fewer than five operators accept writes."
+          runbook: runbook.md#operator
+      - alert: CoravelOperatorUnreachable
+        expr: max(coravel_cluster_unreachable_slots) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} of six slots have no node up."
+          runbook: runbook.md#operator
+      - alert: CoravelRepairStalled
+        expr: max(coravel_cluster_repair_pending_segments) > 0 and max(coravel_cluster_repair_bytes_per_second) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} projections are pending, and none is being restored."
+          runbook: runbook.md#disk
+      - alert: CoravelRebuildLate
+        expr: max by (operator) (coravel_cluster_operator_rebuilding) == 1
+        for: 24h
+        labels: {severity: critical}
+        annotations:
+          summary: "The rebuild of {{ $labels.operator }} has taken 24 hours."
+          runbook: runbook.md#operator
+      - alert: CoravelSegmentsUnrecoverable
+        expr: max(coravel_cluster_repair_unrecoverable_segments) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} pending projections lack four helpers."
+          runbook: runbook.md#unrecoverable-objects
+      - alert: CoravelOperatorFailsAudit
+        expr: max by (operator) (coravel_cluster_operator_audit_failures) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateways found absent or wrong projections at {{ $labels.operator }}."
+          runbook: runbook.md#operator
+
+  - name: coravel-operator
+    rules:
+      - alert: CoravelDiskFailed
+        expr: coravel_node_disk_failed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has failed."
+          runbook: runbook.md#disk
+      - alert: CoravelCatalogRolledBack
+        expr: coravel_node_catalog_rolled_back == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has seen a catalog that lost commits. Tell the Trust."
+          runbook: runbook.md#whole-catalog
+      - alert: CoravelDiskAlmostFull
+        expr: coravel_node_disk_free_bytes < 0.15 * (coravel_node_disk_used_bytes + coravel_node_disk_free_bytes)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is more than 85% full."
+          runbook: runbook.md#disk
+      - alert: CoravelDiskErrors
+        expr: increase(coravel_node_io_errors_total[1h]) + increase(coravel_node_corruptions_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has I/O errors or corrupt projections."
+          runbook: runbook.md#disk
+
+  - name: coravel-hospital
+    rules:
+      - alert: CoravelRequestsFailing
+        expr: sum by (instance) (rate(coravel_s3_requests_total{status=~"500|503"}[5m])) > 0.01 * sum by (instance) (rate(coravel_s3_requests_total[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of the requests to {{ $labels.instance }} fail."
+          runbook: runbook.md#gateway
+      - alert: CoravelReadsSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(coravel_s3_request_duration_seconds_bucket{operation="GetObject"}[10m]))) > 0.2
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "GetObject p99 on {{ $labels.instance }} exceeds 200 ms."
+          runbook: runbook.md#gateway
+      - alert: CoravelAuditLogFailing
+        expr: increase(coravel_s3_unaudited_refusals_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because it cannot write its audit log."
+          runbook: runbook.md#gateway
+      - alert: CoravelKeyringsDiffer
+        expr: min by (hospital) (coravel_keyring_keys) < max by (hospital) (coravel_keyring_keys)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A gateway lacks a key that another has."
+          runbook: runbook.md#lost-key
