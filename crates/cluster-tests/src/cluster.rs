@@ -288,6 +288,15 @@ impl TestCluster {
         Ok(stdout.into_owned())
     }
 
+    /// Returns the process's HTTP response for `/metrics`.
+    pub async fn scrape_metrics(&self, name: &str) -> Result<String> {
+        let mut socket = TcpStream::connect(self.get_process(name)?.metrics_address).await?;
+        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+        let mut text = String::new();
+        timeout(WAIT_TIMEOUT, socket.read_to_string(&mut text)).await??;
+        Ok(text)
+    }
+
     /// Returns the sum of the samples whose name and labels start with `coravel_` and `prefix`.
     pub async fn read_metric(&self, name: &str, prefix: &str) -> Result<f64> {
         let [sum] = self.read_metrics(name, [prefix]).await?;
@@ -300,10 +309,7 @@ impl TestCluster {
         name: &str,
         prefixes: [&str; COUNT],
     ) -> Result<[f64; COUNT]> {
-        let mut socket = TcpStream::connect(self.get_process(name)?.metrics_address).await?;
-        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
-        let mut text = String::new();
-        timeout(WAIT_TIMEOUT, socket.read_to_string(&mut text)).await??;
+        let text = self.scrape_metrics(name).await?;
         let mut sums = [0.0; COUNT];
         for sample in text.lines().filter_map(|it| it.strip_prefix("coravel_")) {
             for (prefix, sum) in prefixes.iter().zip(&mut sums) {

@@ -1,0 +1,8 @@
+//! The procedures of the manual, on clusters of real processes.
+
+mod certificates;
+mod format_fixture;
+mod keys;
+mod monitoring;
+mod restart;
+mod support;
