@@ -58,3 +58,11 @@ S3 requires parts of 5 MiB, and ciphertext does not compress, so a two-part obje
 7.5 MB. The fixture's parts are uploaded through S3 and completed through the SDK, which has no minimum.
 The archive has 0.4 MB. Its nodes registered certificates that lasted 20 s, so the test already runs as
 it will in ten years. The cluster ID is bound to the root, so the archive includes a root key.
+
+## Planted faults
+
+| Fault | Result |
+|---|---|
+| A new key seals at once, as before | The rotation test fails: a GET on the other gateway gets 500. |
+| Two nodes stop together | The rolling restart test fails: a PUT gets 503. |
+| The manual names a metric that does not exist | The metrics test fails and names it. |
