@@ -1,7 +1,8 @@
 //! One connection: its streams, and the task that reads its socket.
 //!
 //! Small frames are staged in [`State`] and written together by the driver task. A large chunk is
-//! encrypted and written by the sending task itself, while it holds the write permit.
+//! encrypted and written by the sending task itself, while it holds the write permit. A
+//! small chunk is encrypted by the sending task and written by the driver.
 //! Lock order: `writer`, then `state`.
 
 mod deframer;
@@ -86,8 +87,15 @@ impl Connection {
             stage_header(&mut state)?;
             state.take_staged_frames(Instant::now())
         };
-        writer.enqueue_output(&frames, payload, Some(permit));
-        if !self.write_backlog(&mut writer) {
+        let is_written = if writer.can_defer(payload.len()) {
+            writer.enqueue_output(&frames, payload, None);
+            self.has_backlog.store(true, Ordering::SeqCst);
+            false
+        } else {
+            writer.enqueue_output(&frames, payload, Some(permit));
+            self.write_backlog(&mut writer)
+        };
+        if !is_written {
             drop(writer);
             self.state.lock().wake_driver();
         }
@@ -97,7 +105,7 @@ impl Connection {
     /// Writes the backlog and then the staged frames. Returns whether the socket took everything.
     fn write_staged_frames(&self, now: Instant) -> bool {
         let mut writer = self.writer.lock();
-        if !self.write_backlog(&mut writer) {
+        if writer.is_blocked() && !self.write_backlog(&mut writer) {
             return false;
         }
         let frames = self.state.lock().take_staged_frames(now);
