@@ -16,8 +16,13 @@ use tokio::time::Instant;
 
 /// A pool that transfers this much within one `LOAD_INTERVAL` may grow.
 const BUSY_TRANSFER_SIZE: u64 = 8 << 20;
-/// Counts each stream as this many bytes, so that a high rate of small calls is busy too.
+/// With sharded threads each stream counts as this many bytes, so that a high rate of small calls
+/// is busy too: a call on another thread's connection costs two more wakeups.
 const STREAM_LOAD_SIZE: u64 = 16 << 10;
+/// With work stealing, streams of a smaller mean size share one connection and its system calls,
+/// up to `MAX_SHARED_TRANSFER_SIZE` per `LOAD_INTERVAL` (journal/small-objects.md).
+const BULK_STREAM_SIZE: u64 = 256 << 10;
+const MAX_SHARED_TRANSFER_SIZE: u64 = 512 << 20;
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// No pool grows while the endpoint has this many connections.
 const MAX_CONNECTION_COUNT_FOR_GROWTH: usize = 4096;
@@ -47,6 +52,8 @@ struct PoolState {
     load_interval_start: Instant,
     /// Bytes transferred since `load_interval_start`.
     transferred_size: u64,
+    /// Streams opened since `load_interval_start`.
+    stream_count: u64,
 }
 
 impl Dialer {
@@ -119,6 +126,7 @@ impl Pool {
                 last_dial_error: None,
                 load_interval_start: Instant::now(),
                 transferred_size: 0,
+                stream_count: 0,
             }),
             changes: Arc::default(),
         }
@@ -147,8 +155,9 @@ impl Pool {
                 let stream = Stream::new(connection.clone(), id, now);
                 Some((*index, stream, connection_state.take_transferred_size()))
             })?;
-        let should_grow = state.record_load(transferred_size, now)
-            && used_index != shard_index
+        state.record_load(transferred_size, now);
+        let should_grow = used_index != shard_index
+            && state.is_busy(context.executors.is_sharded(self.priority))
             && context.registry.get_connection_count() < MAX_CONNECTION_COUNT_FOR_GROWTH;
         let dial_count = state.finished_dial_count;
         drop(state);
@@ -248,13 +257,27 @@ impl Pool {
 }
 
 impl PoolState {
-    /// Returns whether the pool is busy enough to grow.
-    fn record_load(&mut self, transferred_size: u64, now: Instant) -> bool {
+    fn record_load(&mut self, transferred_size: u64, now: Instant) {
         if now > self.load_interval_start + LOAD_INTERVAL {
-            (self.load_interval_start, self.transferred_size) = (now, 0);
+            (
+                self.load_interval_start,
+                self.transferred_size,
+                self.stream_count,
+            ) = (now, 0, 0);
         }
-        self.transferred_size += transferred_size + STREAM_LOAD_SIZE;
-        self.transferred_size >= BUSY_TRANSFER_SIZE
+        self.transferred_size += transferred_size;
+        self.stream_count += 1;
+    }
+
+    /// Returns whether the pool is busy enough to grow.
+    fn is_busy(&self, is_sharded: bool) -> bool {
+        if is_sharded {
+            return self.transferred_size + self.stream_count * STREAM_LOAD_SIZE
+                >= BUSY_TRANSFER_SIZE;
+        }
+        let shared_size = MAX_SHARED_TRANSFER_SIZE * self.connections.len() as u64;
+        let min_size = (self.stream_count * BULK_STREAM_SIZE).min(shared_size);
+        self.transferred_size >= min_size.max(BUSY_TRANSFER_SIZE)
     }
 
     fn finish_dial(
@@ -278,7 +301,7 @@ impl PoolState {
         match result {
             Ok(connection) => drop(self.connections.insert(shard_index, connection)),
             // Limits the rate at which a pool retries to grow.
-            Err(_) => self.transferred_size = 0,
+            Err(_) => (self.transferred_size, self.stream_count) = (0, 0),
         }
         self.remove_closed_connections();
     }

@@ -84,6 +84,10 @@ impl Executors {
         &self.0[priority as usize].shards[shard_index]
     }
 
+    pub(crate) fn is_sharded(&self, priority: Priority) -> bool {
+        self.0[priority as usize].is_sharded()
+    }
+
     /// Returns each shard in turn, so that accepted connections are spread evenly.
     pub(crate) fn select_connection_shard(&self, priority: Priority) -> &Handle {
         let executor = &self.0[priority as usize];

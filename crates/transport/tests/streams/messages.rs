@@ -174,6 +174,18 @@ async fn busy_pool_grows_to_one_connection_per_thread() {
 }
 
 #[tokio::test]
+async fn small_streams_share_one_connection() {
+    let mut fixture = Fixture::start();
+    let credentials = fixture.cluster.issue_credentials(CLIENT);
+    fixture.client = Endpoint::new(credentials, Executors::new(3, 1).unwrap()).unwrap();
+    for _ in 0..400 {
+        let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
+        check_transfer(&mut server, &mut client, 77_000).await;
+    }
+    assert_eq!(fixture.client.get_connection_count(), 1);
+}
+
+#[tokio::test]
 async fn background_streams_have_their_own_connection_and_low_priority_threads() {
     let mut fixture = Fixture::start();
     for priority in [Priority::Foreground, Priority::Background] {
