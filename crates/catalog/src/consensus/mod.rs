@@ -1,5 +1,6 @@
 //! Connects openraft to the other replicas, under the restart rule.
 
+mod commit_notices;
 mod compaction;
 mod election;
 mod membership;

@@ -1,5 +1,6 @@
 //! Outgoing Raft messages. The restart rule is checked before each request and after its reply.
 
+use super::commit_notices::merge_commit_notices;
 use super::transfer::send_export;
 use crate::error::{RequestError, build_unavailable};
 use crate::internal::{
@@ -10,8 +11,9 @@ use crate::restart::RestartState;
 use crate::storage::{LogStore, SnapshotData};
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_transport::Priority;
+use futures::{Stream, future::BoxFuture, stream::BoxStream};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
-use openraft::network::RPCOption;
+use openraft::network::{RPCOption, stream_append_sequential};
 use openraft::raft::{
     AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
     TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -27,6 +29,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The least time between attempts to reach a host that is down.
 const RECONNECT_DELAY: Duration = Duration::from_millis(25);
+
+type RpcResult<T> = Result<T, RPCError<TypeConfig>>;
 
 /// What the restart rule must permit for a message to be sent or answered.
 #[derive(Clone, Copy)]
@@ -202,6 +206,17 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         self.send_message(RaftMessage::Append(request))
             .await
             .map(AppendReply::into_result)
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        input: S,
+        option: RPCOption,
+    ) -> BoxFuture<'s, RpcResult<BoxStream<'s, RpcResult<AppendResult<TypeConfig>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<TypeConfig>> + Send + Unpin + 'static,
+    {
+        stream_append_sequential(self, Box::pin(merge_commit_notices(input)), option)
     }
 
     async fn vote(
