@@ -244,10 +244,11 @@ impl Pool {
         let owner = ConnectionOwner::Pool(self.changes.clone());
         let (connection, driver) = Connection::new(session, owner);
         let registration = context.registry.register_connection(&connection)?;
+        let keepalives = connection.start_keepalives(&context.executors);
         let pool = Arc::downgrade(self);
         tokio::spawn(async move {
             driver.await;
-            drop(registration);
+            drop((keepalives, registration));
             if let Some(pool) = pool.upgrade() {
                 pool.state.lock().remove_closed_connections();
             }

@@ -80,6 +80,11 @@ impl Executors {
         self.get_shard(priority, shard_index).spawn(future)
     }
 
+    /// Returns false if both priorities run on the caller's runtime.
+    pub(crate) fn has_own_threads(&self) -> bool {
+        !self.0[Priority::Background as usize].runtimes.is_empty()
+    }
+
     pub(crate) fn get_shard(&self, priority: Priority, shard_index: usize) -> &Handle {
         &self.0[priority as usize].shards[shard_index]
     }

@@ -78,6 +78,7 @@ async fn start_connection(
         .map_err(|_| ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT))??;
     let (connection, driver) = Connection::new(session, ConnectionOwner::Listener(handler));
     let registration = context.registry.register_connection(&connection)?;
+    let keepalives = connection.start_keepalives(&context.executors);
     let shard = context
         .executors
         .select_connection_shard(connection.priority);
@@ -87,7 +88,7 @@ async fn start_connection(
             () = driver => {}
             () = shutdown.cancelled() => {}
         }
-        drop(registration);
+        drop((keepalives, registration));
     });
     Ok(())
 }

@@ -7,6 +7,7 @@
 
 mod deframer;
 mod driver;
+mod keepalive;
 mod liveness;
 mod message;
 mod state;

@@ -289,6 +289,10 @@ impl State {
         !self.staged_frames.is_empty()
     }
 
+    pub(super) fn stage_keepalive(&mut self) {
+        self.stage_frame(Frame::Pong);
+    }
+
     pub(super) fn take_staged_frames(&mut self, now: Instant) -> Vec<u8> {
         self.liveness.record_output(now);
         mem::take(&mut self.staged_frames)

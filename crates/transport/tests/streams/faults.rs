@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use crate::proxy::Proxy;
-use coravel_transport::{MAX_MESSAGE_SIZE, StreamOptions, TransportError};
+use coravel_transport::{MAX_MESSAGE_SIZE, Priority, StreamOptions, TransportError};
 use futures::FutureExt;
 use std::time::Duration;
 
@@ -36,6 +36,23 @@ async fn connecting_to_a_paused_peer_times_out_and_works_after_it_resumes() {
         .await;
     check_transfer(&mut client, &mut server, 100).await;
     assert_eq!(fixture.client.get_connection_count(), 1);
+}
+
+#[tokio::test]
+async fn peer_whose_background_thread_does_not_run_is_not_silent() {
+    let mut fixture = Fixture::start();
+    let options = StreamOptions {
+        priority: Priority::Background,
+        ..build_options(2000)
+    };
+    let (mut client, mut server) = fixture.open_pair(options).await;
+    let block_thread = async move { std::thread::sleep(2 * options.silence_timeout) };
+    let executors = fixture.server.get_executors();
+    executors
+        .spawn(Priority::Background, block_thread)
+        .await
+        .unwrap();
+    check_transfer(&mut server, &mut client, 100).await;
 }
 
 #[tokio::test]
