@@ -2,7 +2,9 @@
 
 use crate::relay::Relays;
 use anyhow::{Context, Result, bail, ensure};
-use coravel_cluster_tests::{BUCKET, TestCluster, TestOptions, retry_until_ok, wait_until};
+use coravel_cluster_tests::{
+    BUCKET, TestCluster, TestOptions, WAIT_TIMEOUT, retry_until_ok, wait_until,
+};
 use coravel_devcluster::{ProcessDescription, Role};
 use coravel_pki::{Authority, Credentials};
 use coravel_protocol::command::{AdminCommand, ObjectName};
@@ -13,6 +15,7 @@ use coravel_transport::{Endpoint, Executors, Stream, StreamOptions};
 use coravel_types::*;
 use std::fmt::Display;
 use std::net::SocketAddr;
+use tokio::time::timeout;
 
 pub struct RelayedCluster {
     pub cluster: TestCluster,
@@ -217,8 +220,8 @@ impl RelayedCluster {
             }
             Ok(())
         };
-        let result = transfer.await;
-        (size, result)
+        let result = timeout(WAIT_TIMEOUT, transfer).await;
+        (size, result.context("the node did not answer").flatten())
     }
 
     /// Checks that `request` yields no data, and an error that contains `expected`.

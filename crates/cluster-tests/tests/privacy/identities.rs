@@ -98,7 +98,7 @@ async fn nodes_serve_a_projection_only_to_its_hospital_and_its_owner() -> Result
         fixture.load_credentials("catalog0")?,
         root.issue_credentials(Identity::Admin)?,
     ] {
-        for request in hospital_requests.iter().chain([&read]) {
+        for request in [&read].into_iter().chain(&hospital_requests) {
             fixture
                 .check_refusal(&caller, node, request, expected)
                 .await?;
