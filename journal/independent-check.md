@@ -1,0 +1,79 @@
+# Independent check of the promises, on one machine
+
+## Problem
+
+The fault tests share their author's assumptions, their S3 client and their checker with the product.
+They use small objects and short timeouts. This check was written by a model that wrote none of the
+code, from the manual alone, and is not in the repository, so that it shares no code with it.
+
+## Method
+
+Nine boto3 processes, with retries off, drive `coravel dev up` (release build, two gateways, tmpfs) and
+record every request. They put, copy, upload in parts, put conditionally, delete, delete in batches,
+read whole and by range, and list: 5 hot keys, 300 keys of 0.3 MB, 4 keys of up to 60 MB, and write-once
+keys of boundary sizes. Two clients give up after 2 s, which leaves writes with an unknown outcome.
+
+| Promise | Check |
+|---|---|
+| P1 | All processes are killed under load, and the disks are listed before any restarts: each live segment must have five files. One operator is then wiped. At the end every key is read with two operators stopped. |
+| P2 | A linearizability search per key, with listings as reads. Each body, and the prefix of an aborted one, must match its ETag and its metadata. |
+| P3, I1 | No file of another slot; no marker in a projection or a node's log; bytes received by each process during a rebuild. Decoding attempts need the project's own privacy tests. |
+| P4 | Each projection file must have the size and CRC-32 of the first file seen for its segment and slot. At the end, the six files of each live segment must satisfy the Vandermonde parity equations, computed from `docs/format.md`. |
+| P5 | With four or three operators no write gets 200, and with four every read succeeds. |
+| Status | At the moment of `full_redundancy`, each live segment has six files. |
+| Availability | No request fails during one operator's loss or pause, a replacement, a rolling restart, a drain, two replicas' loss or rollback, or corruption of two operators. |
+
+The 17 kinds of fault, all under load, also include: three running operators replaced at once; a slot
+replaced twice while a helper is paused and the target and the leader are killed; a slot handed back;
+two operators destroyed and a third paused for 30 s during their rebuild; a rebuild in which every
+file of one helper is damaged; a node rolled back to before its drain; a corrupt checkpoint, catalog
+log or state file; and random kills and pauses of gateways and of up to five replicas.
+
+Another 18 directed scenarios test single claims of the manual, such as a restore followed by salvage,
+or a PUT whose gateway is paused beyond its lease.
+
+Nine faults were planted in a real record, one at a time, and the checker found each: a stale read, a
+lost write, a refused write that appears, a mixed body, a short body, another version's metadata, a
+stale listing, an acknowledgement in an outage and an ignored `If-None-Match`. The parity check found
+a planted bit flip.
+
+## Findings
+
+No run lost an acknowledged write or returned a wrong byte. Three behaviours were missing from the
+manual, and are now limits in `docs/promises.md`. The code is unchanged.
+
+| Finding | Cause | Why it stays |
+|---|---|---|
+| A slow PUT got 200, and the next GET returned an overlapping PUT's bytes, or 404 after a DELETE | I11: the write that started later wins | It is linearizable, and it is what stops a stalled commit. |
+| A GET in progress was aborted within the grace period, after its key was overwritten and three operators were replaced | New owners do not copy superseded segments. The released owner still had the files, but the map no longer names it. | The bytes sent were right, and a retry reads the new version. |
+| An object with three projections damaged in three different stripes stays readable, but is reported as unrecoverable and never repaired | A plan uses four whole projections | It needs three faults in one segment. Repair by stripe would need a plan per range; it was not built. |
+
+Smaller observations: the first 20 MB PUT after one node in each of six operators was paused took 6.2 s,
+and later ones 0.2 s. A replica with a corrupt state file refuses to start, and prints the cause three times.
+
+Wrong guesses: that a request abandoned in a paused gateway's socket would commit later and undo a
+newer write (0 of 48 did); that a node restored in place, or without its `projections` directory, would
+keep its watermark (both refilled); that corrupting a running leader's state file would give wrong
+answers (it did not in four tries, probably because the pages were cached; the limit stays documented).
+
+## Runs
+
+The load average from other work was between 1 and 490.
+
+| Run | Code | Settings | Faults | Requests | Result |
+|---|---|---|---|---|---|
+| 0 | 84c5275 | default | one replacement | 1,776 | passed |
+| 1, 2, first try | 84c5275 | as below | 2 and 4 kinds | 4,651; 5,623 | **aborted** by a name clash in the harness; the partial records passed |
+| 1 | 84c5275 | default | 12 kinds | 20,158 | passed |
+| 2 | 84c5275 | HTTPS, 2 nodes per operator, grace period 20 s | 12 kinds | 21,750 | passed |
+| 3 | 84c5275 | 2 nodes, grace period 3 s | 3 further kinds | 9,038 | passed |
+| 4 | 2a1cdab | default | the last 2 kinds | 8,264 | passed |
+| 5 | 2a1cdab | 2 nodes, grace period 5 s | all 17 | 28,459 | passed |
+
+One scenario **failed** four times at a load average of about 250, three of them seen as a port in use.
+The harness restarted a killed process before its last thread had exited. It passed once the harness
+waited for the exit.
+
+## Not covered
+
+Partitions, power loss, clock skew, real disks, a modified node, and more than 18 nodes with a slot.
