@@ -70,3 +70,20 @@ def test_malformed_documents(s3, raw, bucket):
             for parent in reversed(parents):
                 document = f"<{parent}>{document}</{parent}>"
             check_response(raw.send_signed(method, target, body=document.encode()), target, document)
+
+
+def test_cdata_section_does_not_delete_another_key(s3, raw, bucket):
+    for key in ["scan", "scan&1"]:
+        s3.put_object(Bucket=bucket, Key=key)
+    document = b"<Delete><Object><Key>scan<![CDATA[&1]]></Key></Object></Delete>"
+    assert raw.send_signed("POST", f"/{bucket}?delete", body=document).outcome == (501, "NotImplemented")
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 2
+
+
+def test_metadata_in_encoded_words_is_stored_whole_or_refused(s3, raw, bucket):
+    for value in ["=?UTF-8?Q?a?= b =?UTF-8?Q?c?=", "=?=", "=?UTF-8?Q?a?= =?="]:
+        response = raw.send_signed("PUT", f"/{bucket}/k", {"x-amz-meta-a": value})
+        assert response.outcome == (400, "InvalidArgument"), value
+    for value, expected in [("=?UTF-8?Q?a?= =?UTF-8?B?Yw==?=", "ac"), ("a =?= b", "a =?= b")]:
+        s3.put_object(Bucket=bucket, Key="k", Metadata={"a": value})
+        assert s3.head_object(Bucket=bucket, Key="k")["Metadata"] == {"a": expected}

@@ -117,6 +117,8 @@ def test_full_object_checksum(s3, bucket):
     parts, expected = upload_parts(s3, upload, CONTENTS), compute_crc32(b"".join(CONTENTS))
     with expect_error("BadDigest"):
         complete_upload(s3, upload, parts, ChecksumCRC32=compute_crc32(b""))
+    with expect_error("BadDigest"):
+        complete_upload(s3, upload, parts, ChecksumType="COMPOSITE")
     complete_upload(s3, upload, parts, ChecksumCRC32=expected, ChecksumType="FULL_OBJECT")
     assert s3.get_object(Bucket=bucket, Key="k", ChecksumMode="ENABLED")["ChecksumCRC32"] == expected
 

@@ -73,6 +73,9 @@ pub(super) fn check_headers(
                 "header {name} is repeated or is not UTF-8"
             ));
         }
+        if name.as_str().starts_with("x-amz-meta-") {
+            check_encoded_words(name, &headers[name])?;
+        }
     }
     let content_type = headers.get("content-type").map(HeaderValue::as_bytes);
     let type_prefix = content_type.and_then(|value| value.get(..10));
@@ -86,6 +89,20 @@ pub(super) fn check_headers(
         ));
     }
     check_chunk_framing(headers, claim)
+}
+
+/// s3s decodes a metadata value that starts with `=?` and ends with `?=` by RFC 2047. It discards
+/// the words that are not encoded, and panics on the word `=?=`.
+fn check_encoded_words(name: &HeaderName, value: &HeaderValue) -> S3Result {
+    let text = str::from_utf8(value.as_bytes()).unwrap_or_default().trim();
+    let is_encoded = |word: &str| (word.strip_prefix("=?")).is_some_and(|it| it.ends_with("?="));
+    if text.starts_with("=?") && text.ends_with("?=") && !text.split_whitespace().all(is_encoded) {
+        return Err(s3_error!(
+            InvalidArgument,
+            "header {name} starts with =? and ends with ?=, but is not a list of RFC 2047 words"
+        ));
+    }
+    Ok(())
 }
 
 /// Refuses a body that has aws-chunked framing which s3s would not remove.

@@ -171,6 +171,13 @@ impl RequestState {
             self.reset_buffered_bytes();
         }
         verify_document(headers, has_checksum, &document)?;
+        // s3s skips the section's text, so DeleteObjects would delete another key.
+        if (document.array_windows()).any(|bytes| bytes == b"<![CDATA[") {
+            return Err(s3_error!(
+                NotImplemented,
+                "CDATA sections are not supported; use character references"
+            ));
+        }
         let mut body = self.body.lock();
         body.document = Some(document.into());
         body.document_permit = Some(permit);

@@ -222,7 +222,7 @@ fn check_declared_values(
     }
     if input.checksum_type.is_some() && input.checksum_type != convert_checksum_type(attributes) {
         return Err(s3_error!(
-            InvalidRequest,
+            BadDigest,
             "x-amz-checksum-type differs from the upload's"
         ));
     }
