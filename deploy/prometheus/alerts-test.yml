@@ -26,6 +26,17 @@ tests:
         eval_time: 12m
         exp_samples: [{labels: '{alertname="CoravelCatalogHasNoLeader"}', value: 1}]
 
+  - name: one of two nodes has seen a catalog that lost commits
+    interval: 1m
+    input_series:
+      - {series: 'coravel_node_catalog_rolled_back{instance="a"}', values: 0x2 1x2}
+      - {series: 'coravel_node_catalog_rolled_back{instance="b"}', values: 0x5}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="CoravelCatalogRolledBack", instance="a"}', value: 1}]
+
   - name: a missing key, an expiring certificate and a full disk
     interval: 1m
     input_series:
