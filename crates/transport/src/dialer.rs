@@ -9,6 +9,7 @@ use crate::socket::connect_socket;
 use crate::{ConnectionError, Priority, Stream, StreamOptions, TransportError, tls};
 use coravel_types::Identity;
 use parking_lot::{Mutex, RwLock};
+use rustls::AlertDescription;
 use std::collections::BTreeMap;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
@@ -26,6 +27,11 @@ const MAX_SHARED_TRANSFER_SIZE: u64 = 512 << 20;
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// No pool grows while the endpoint has this many connections.
 const MAX_CONNECTION_COUNT_FOR_GROWTH: usize = 4096;
+/// How long a pool does not dial a peer that refused this process as revoked. It is finite because
+/// a catalog restore can undo a revocation.
+const REVOKED_REDIAL_DELAY: Duration = Duration::from_secs(10);
+const REVOKED_ALERT: rustls::Error =
+    rustls::Error::AlertReceived(AlertDescription::CertificateRevoked);
 
 pub(crate) struct Dialer {
     context: Arc<EndpointContext>,
@@ -49,6 +55,8 @@ struct PoolState {
     is_dialing: bool,
     finished_dial_count: u64,
     last_dial_error: Option<ConnectionError>,
+    /// When the peer last refused this process as revoked.
+    refused_at: Option<Instant>,
     load_interval_start: Instant,
     /// Bytes transferred since `load_interval_start`.
     transferred_size: u64,
@@ -124,6 +132,7 @@ impl Pool {
                 is_dialing: false,
                 finished_dial_count: 0,
                 last_dial_error: None,
+                refused_at: None,
                 load_interval_start: Instant::now(),
                 transferred_size: 0,
                 stream_count: 0,
@@ -233,6 +242,10 @@ impl Pool {
         self: &Arc<Self>,
         context: &EndpointContext,
     ) -> Result<Arc<Connection>, ConnectionError> {
+        let refused_at = self.state.lock().refused_at;
+        if refused_at.is_some_and(|time| time.elapsed() < REVOKED_REDIAL_DELAY) {
+            return Err(REVOKED_ALERT.into());
+        }
         let socket = connect_socket(&self.address).await?;
         let config = context.get_tls_config();
         let session = tls::connect_session(socket, &config, self.priority).await?;
@@ -247,10 +260,14 @@ impl Pool {
         let keepalives = connection.start_keepalives(&context.executors);
         let pool = Arc::downgrade(self);
         tokio::spawn(async move {
-            driver.await;
+            let cause = driver.await;
             drop((keepalives, registration));
             if let Some(pool) = pool.upgrade() {
-                pool.state.lock().remove_closed_connections();
+                let mut state = pool.state.lock();
+                state.remove_closed_connections();
+                if matches!(cause, ConnectionError::Tls(error) if error == REVOKED_ALERT) {
+                    state.refused_at = Some(Instant::now());
+                }
             }
         });
         Ok(connection)

@@ -16,6 +16,7 @@ mod registry;
 mod socket;
 mod stream;
 mod tls;
+mod warning_limit;
 
 pub use buffer::Buffer;
 pub use endpoint::Endpoint;

@@ -3,17 +3,21 @@
 use crate::connection::{Connection, ConnectionOwner, StreamHandler};
 use crate::endpoint::{EndpointContext, HANDSHAKE_TIMEOUT};
 use crate::socket::configure_socket;
+use crate::warning_limit::WarningLimit;
 use crate::{ConnectionError, Priority, tls};
 use socket2::SockRef;
 use std::{io, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 const MAX_HANDSHAKE_COUNT: usize = 2048;
 /// Lets a whole cluster reconnect at once; the standard library's backlog is 128.
 const LISTEN_BACKLOG: i32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+static REFUSAL_WARNINGS: WarningLimit = WarningLimit::new();
 
 pub(crate) async fn accept_connections(
     context: &Arc<EndpointContext>,
@@ -37,7 +41,11 @@ pub(crate) async fn accept_connections(
                 Err(cause @ (ConnectionError::Io(_) | ConnectionError::ClosedByPeer)) => {
                     tracing::debug!(%address, %cause, "incoming handshake failed");
                 }
-                Err(cause) => tracing::warn!(%address, %cause, "incoming connection refused"),
+                Err(cause) => {
+                    if let Some(suppressed_count) = REFUSAL_WARNINGS.admit_warning(Instant::now()) {
+                        tracing::warn!(%address, %cause, suppressed_count, "incoming connection refused");
+                    }
+                }
             }
             drop(permit);
         };
@@ -85,7 +93,7 @@ async fn start_connection(
     shard.spawn(async move {
         tokio::select! {
             biased;
-            () = driver => {}
+            _ = driver => {}
             () = shutdown.cancelled() => {}
         }
         drop((keepalives, registration));

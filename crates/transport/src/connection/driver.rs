@@ -4,6 +4,7 @@ use super::deframer::Deframer;
 use super::{Connection, ConnectionOwner};
 use crate::socket::register_socket;
 use crate::tls::{Opener, split_record};
+use crate::warning_limit::WarningLimit;
 use crate::{Buffer, ConnectionError, Stream};
 use std::future::poll_fn;
 use std::io::{self, Read};
@@ -17,6 +18,8 @@ use tokio::time::{Instant, Sleep};
 
 /// Holds a whole chunk. The buffer is taken from the pool for each read, and not kept.
 const READ_SIZE: usize = 320 << 10;
+
+static FAILURE_WARNINGS: WarningLimit = WarningLimit::new();
 
 type Socket = AsyncFd<Arc<TcpStream>>;
 
@@ -40,18 +43,22 @@ impl Driver {
         }
     }
 
-    pub async fn run(mut self) {
+    /// Returns why the connection ended.
+    pub async fn run(mut self) -> ConnectionError {
         let Err(cause) = self.drive_socket().await;
         let peer = self.connection.peer;
         match cause {
             ConnectionError::Protocol(_)
             | ConnectionError::Tls(_)
             | ConnectionError::LimitExceeded { .. } => {
-                tracing::warn!(%peer, %cause, "connection failed");
+                if let Some(suppressed_count) = FAILURE_WARNINGS.admit_warning(Instant::now()) {
+                    tracing::warn!(%peer, %cause, suppressed_count, "connection failed");
+                }
             }
             _ => tracing::debug!(%peer, %cause, "connection closed"),
         }
-        self.connection.close(cause);
+        self.connection.close(cause.clone());
+        cause
     }
 
     async fn drive_socket(&mut self) -> Result<std::convert::Infallible, ConnectionError> {

@@ -56,7 +56,7 @@ impl Connection {
     pub fn new(
         session: Session,
         owner: ConnectionOwner,
-    ) -> (Arc<Self>, impl Future<Output = ()> + Send) {
+    ) -> (Arc<Self>, impl Future<Output = ConnectionError> + Send) {
         let role = match owner {
             ConnectionOwner::Pool(_) => Role::Dialer,
             ConnectionOwner::Listener(_) => Role::Acceptor,

@@ -60,6 +60,23 @@ async fn revoking_a_caller_closes_its_connections_and_refuses_new_ones() {
 }
 
 #[tokio::test]
+async fn revoked_caller_stops_dialing() {
+    let fixture = Fixture::start();
+    (fixture.server).set_revocations([Revocation::Hospital(HospitalId(3))].into());
+    // A caller that dials completes its handshake, and fails later with `ConnectionLost`.
+    let error = run_with_timeout(async {
+        loop {
+            let error = get_open_error(&fixture.client, SERVER, &fixture.address).await;
+            if matches!(error, TransportError::Connect { .. }) {
+                return error;
+            }
+        }
+    });
+    let error = error.await;
+    assert!(error.to_string().contains("CertificateRevoked"), "{error}");
+}
+
+#[tokio::test]
 async fn revoking_a_callee_closes_its_connections_and_refuses_new_ones() {
     let mut fixture = Fixture::start();
     let (mut client, _server) = fixture.open_pair(StreamOptions::default()).await;
