@@ -10,13 +10,15 @@ use serde::{Deserialize, Serialize};
 use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::path::Path;
-use std::{env, fs, io, os::unix::fs::symlink};
+use std::{fs, io, os::unix::fs::symlink};
 use tokio::net::TcpSocket;
 
+/// Not `$TMPDIR`: clusters with different values of it use the same ports.
+const CLAIMS_PARENT: &str = "/tmp";
 const BLOCK_SIZE: u16 = 32;
 /// Below Linux's default ephemeral range, which outgoing connections use.
 const AUTOMATIC_PORTS: Range<u16> = 10_240..32_768;
-/// Clusters that do not share a claims directory start their search at different blocks.
+/// Clusters of different users start their search at different blocks.
 const START_BLOCK_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -65,7 +67,7 @@ fn is_port_free(port: u16) -> bool {
 
 fn claim_block(owner: &Path) -> Result<Range<u16>, DevClusterError> {
     let user_id = rustix::process::getuid().as_raw();
-    let claims_directory = env::temp_dir().join(format!("coravel-ports-{user_id}"));
+    let claims_directory = Path::new(CLAIMS_PARENT).join(format!("coravel-ports-{user_id}"));
     create_private_directory(&claims_directory)?;
     let _lock = lock_file(&claims_directory.join("lock"))?;
     let mut first_ports: Vec<u16> = AUTOMATIC_PORTS.step_by(BLOCK_SIZE.into()).collect();

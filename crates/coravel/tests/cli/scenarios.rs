@@ -10,13 +10,8 @@ use std::{fs, path::Path};
 #[track_caller]
 fn assert_cleaned_up(temporary_directory: &Path) {
     assert_eq!(count_processes(temporary_directory), 0);
-    for entry in fs::read_dir(temporary_directory).unwrap() {
-        let name = entry.unwrap().file_name();
-        assert!(
-            name.to_str().unwrap().starts_with("coravel-ports-"),
-            "{name:?}"
-        );
-    }
+    let entries: Vec<_> = fs::read_dir(temporary_directory).unwrap().collect();
+    assert!(entries.is_empty(), "{entries:?}");
 }
 
 #[test]
