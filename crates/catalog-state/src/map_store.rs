@@ -3,7 +3,7 @@
 use crate::error::StateResult;
 use crate::keys::Key;
 use crate::tables::{MAP_DELTAS, ReadTables, WriteTables};
-use coravel_types::{ClusterMap, Identity, OperatorId, Slot};
+use coravel_types::{ClusterMap, OperatorId, Slot};
 
 /// A chain of this length is replaced by one delta from the empty map.
 const MAX_DELTA_COUNT: usize = 64;
@@ -35,9 +35,4 @@ pub(crate) fn store_map(
 pub(crate) fn find_held_slot(map: &ClusterMap, operator: OperatorId) -> Option<Slot> {
     let holders = &map.membership.slot_operators;
     (Slot::ALL.into_iter()).find(|slot| holders[slot.to_index()] == Some(operator))
-}
-
-pub(crate) fn is_revoked(map: &ClusterMap, identity: Identity) -> bool {
-    let mut revocations = map.membership.revocations.iter();
-    revocations.any(|revocation| revocation.covers_identity(identity))
 }

@@ -5,7 +5,7 @@
 //! is used, so that every replica computes the same table.
 
 use crate::error::ensure_valid;
-use crate::map_store::{find_held_slot, is_revoked};
+use crate::map_store::find_held_slot;
 use coravel_protocol::command::Refusal;
 use coravel_types::{
     Assignment, ClusterMap, CommitIndex, GroupId, Identity, NodeId, NodeState, OperatorId,
@@ -107,7 +107,7 @@ impl Placement {
             let key = (GroupId(group as u16), slot);
             let mut previous_owners = map.previous_owners.remove(&key).unwrap_or_default();
             previous_owners.insert(0, old_owner);
-            previous_owners.retain(|&node| node != owner && !is_revoked(map, Identity::Node(node)));
+            previous_owners.retain(|&node| node != owner && !map.is_revoked(Identity::Node(node)));
             if !previous_owners.is_empty() {
                 map.previous_owners.insert(key, previous_owners);
             }
@@ -118,7 +118,7 @@ impl Placement {
 fn is_eligible(map: &ClusterMap, slot: Slot, node: NodeId) -> bool {
     map.membership.slot_operators[slot.to_index()] == Some(node.operator)
         && map.nodes[&node].state == NodeState::In
-        && !is_revoked(map, Identity::Node(node))
+        && !map.is_revoked(Identity::Node(node))
 }
 
 fn list_eligible_nodes(map: &ClusterMap, slot: Slot, excluded: &BTreeSet<NodeId>) -> Vec<NodeId> {

@@ -1,7 +1,6 @@
 //! Authorization by role (I2), and the bounds of a command's fields.
 
 use crate::error::ensure_valid;
-use crate::map_store::is_revoked;
 use bytes::Bytes;
 use coravel_protocol::command::{
     AdminCommand, Command, ObjectName, Operation, Refusal, SettingName, StoredManifest,
@@ -51,7 +50,7 @@ pub(crate) fn build_denial(reason: String) -> Refusal {
 }
 
 pub(crate) fn check_not_revoked(map: &ClusterMap, caller: Identity) -> Validation {
-    if is_revoked(map, caller) {
+    if map.is_revoked(caller) {
         return Err(build_denial(format!("{caller} is revoked")));
     }
     Ok(())

@@ -70,6 +70,10 @@ impl Replica {
         self.restart.borrow().is_active()
     }
 
+    pub async fn wait_until_active(&self) {
+        drop((self.restart.subscribe().wait_for(|rule| rule.is_active())).await);
+    }
+
     pub fn is_voter(&self) -> bool {
         self.view
             .borrow()

@@ -250,12 +250,9 @@ impl DevCluster {
     /// A revoked process can never become ready, so it is not started.
     async fn list_unrevoked_names(&self, role: Role) -> Result<Vec<String>, DevClusterError> {
         let map = self.administrator.open_view().await?.get_map();
-        let is_revoked = |identity: Identity| {
-            (map.membership.revocations.iter()).any(|it| it.covers_identity(identity))
-        };
         let processes = self.description.list_processes(role);
         Ok(collect_names(
-            processes.filter(|it| !is_revoked(it.identity)),
+            processes.filter(|it| !map.is_revoked(it.identity)),
         ))
     }
 

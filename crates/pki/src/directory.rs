@@ -3,9 +3,8 @@
 //! Renewal keeps the keys and replaces only the certificate file, in one rename.
 
 use crate::{CertificateBundle, PkiError, PrivateKeys, SigningRequest};
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
+use coravel_private_file::{self as private_file, ExistingFile};
+use std::fs;
 use std::path::Path;
 use zeroize::Zeroizing;
 
@@ -32,7 +31,7 @@ pub fn install_certificates(directory: &Path, bundle: &CertificateBundle) -> Res
             return Err(PkiError::new_wrong_subject(expected, actual));
         }
     }
-    write_file(directory, CERTIFICATE_FILE_NAME, &bundle.to_pem(), true)
+    save_certificates(directory, bundle)
 }
 
 /// Reads the certificates in `directory`, expired or not.
@@ -57,7 +56,7 @@ pub(crate) fn save_party(
     bundle: &CertificateBundle,
 ) -> Result<(), PkiError> {
     save_keys(directory, keys)?;
-    write_file(directory, CERTIFICATE_FILE_NAME, &bundle.to_pem(), true)
+    save_certificates(directory, bundle)
 }
 
 fn load_keys(directory: &Path) -> Result<PrivateKeys, PkiError> {
@@ -65,7 +64,22 @@ fn load_keys(directory: &Path) -> Result<PrivateKeys, PkiError> {
 }
 
 fn save_keys(directory: &Path, keys: &PrivateKeys) -> Result<(), PkiError> {
-    write_file(directory, KEY_FILE_NAME, &keys.to_pem(), false)
+    write_file(
+        directory,
+        KEY_FILE_NAME,
+        &keys.to_pem(),
+        ExistingFile::Refuse,
+    )
+}
+
+fn save_certificates(directory: &Path, bundle: &CertificateBundle) -> Result<(), PkiError> {
+    let text = bundle.to_pem();
+    write_file(
+        directory,
+        CERTIFICATE_FILE_NAME,
+        &text,
+        ExistingFile::Replace,
+    )
 }
 
 fn has_file(directory: &Path, name: &str) -> Result<bool, PkiError> {
@@ -87,24 +101,14 @@ fn parse_file<T>(
     }
 }
 
-/// Writes a file with mode 0600, atomically and durably. A replaced file keeps its owner, so that a
-/// service can still read a certificate that root has renewed.
-fn write_file(directory: &Path, name: &str, text: &str, may_replace: bool) -> Result<(), PkiError> {
+fn write_file(
+    directory: &Path,
+    name: &str,
+    text: &str,
+    existing_file: ExistingFile,
+) -> Result<(), PkiError> {
     let path = directory.join(name);
-    let write_and_rename = || -> io::Result<()> {
-        (DirBuilder::new().recursive(true).mode(0o700)).create(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
-        if let Ok(existing) = fs::metadata(&path) {
-            fchown(&file, Some(existing.uid()), None)?;
-        }
-        file.write_all(text.as_bytes())?;
-        file.as_file().sync_all()?;
-        if may_replace {
-            file.persist(&path)?;
-        } else {
-            file.persist_noclobber(&path)?;
-        }
-        File::open(directory)?.sync_all()
-    };
-    write_and_rename().map_err(|error| PkiError::Io { path, error })
+    private_file::create_directory(directory)
+        .and_then(|()| private_file::write_file(&path, text.as_bytes(), existing_file))
+        .map_err(|error| PkiError::Io { path, error })
 }

@@ -156,27 +156,6 @@ impl CatalogClient {
             .1)
     }
 
-    /// Returns a stream to `host` on which `CatalogRequest::Internal` has been sent.
-    pub async fn open_internal_stream(&self, host: CatalogHostId) -> Result<Stream, CatalogError> {
-        let address =
-            self.router
-                .lock()
-                .get_address(host)
-                .ok_or_else(|| CatalogError::Unavailable {
-                    reason: format!("catalog {host} has no configured address"),
-                })?;
-        let open_stream = async {
-            let mut stream = self.open_stream(host, &address).await?;
-            stream.send_message(&CatalogRequest::Internal).await?;
-            Ok(stream)
-        };
-        open_stream
-            .await
-            .map_err(|error: TransportError| CatalogError::Unavailable {
-                reason: format!("catalog {host}: {error}"),
-            })
-    }
-
     pub(crate) async fn open_watch_stream(
         &self,
         known_version: Option<MapVersion>,

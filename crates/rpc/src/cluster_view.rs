@@ -154,11 +154,7 @@ impl ClusterView {
 
     pub fn get_certified_node(&self, id: NodeId) -> Result<CertifiedNode, CertificationError> {
         let map = self.get_map();
-        let revocations = &map.membership.revocations;
-        if revocations
-            .iter()
-            .any(|revocation| revocation.covers_identity(Identity::Node(id)))
-        {
+        if map.is_revoked(Identity::Node(id)) {
             return Err(CertificationError::Revoked(id));
         }
         let record = map

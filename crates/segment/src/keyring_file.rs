@@ -2,11 +2,11 @@
 
 use crate::keyring::{HospitalKey, KEY_SIZE};
 use crate::{KeyId, Keyring};
+use coravel_private_file::{ExistingFile, write_file};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{MetadataExt, fchown};
+use std::io;
 use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
@@ -81,25 +81,9 @@ impl Keyring {
             Err(KeyringError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {}
             Err(error) => return Err(error),
         }
-        replace_file(
-            directory_path,
-            &resolved_path,
-            format_keyring(self).as_bytes(),
-        )
-        .and_then(|()| directory.sync_all())
-        .map_err(convert_error)
+        let content = format_keyring(self);
+        write_file(&resolved_path, content.as_bytes(), ExistingFile::Replace).map_err(convert_error)
     }
-}
-
-fn replace_file(directory_path: &Path, path: &Path, content: &[u8]) -> io::Result<()> {
-    let mut file = tempfile::NamedTempFile::new_in(directory_path)?;
-    if let Ok(existing) = fs::metadata(path) {
-        fchown(&file, Some(existing.uid()), None)?;
-    }
-    file.write_all(content)?;
-    file.as_file().sync_all()?;
-    file.persist(path)?;
-    Ok(())
 }
 
 fn compute_checksum(key: &HospitalKey) -> String {

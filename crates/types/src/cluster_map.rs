@@ -2,7 +2,7 @@
 
 use crate::{
     CatalogHostId, CatalogIncarnation, CertificateChain, CommitIndex, DiskIncarnation, GroupId,
-    NodeId, OperatorId, Revocation, SLOT_COUNT, Slot, SlotGrant,
+    Identity, NodeId, OperatorId, Revocation, SLOT_COUNT, Slot, SlotGrant,
 };
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -117,6 +117,11 @@ pub struct DeltaMismatch {
 }
 
 impl ClusterMap {
+    pub fn is_revoked(&self, identity: Identity) -> bool {
+        let mut revocations = self.membership.revocations.iter();
+        revocations.any(|revocation| revocation.covers_identity(identity))
+    }
+
     pub fn get_assignment(&self, group: GroupId, slot: Slot) -> Option<Assignment> {
         self.groups
             .get(usize::from(group.0))

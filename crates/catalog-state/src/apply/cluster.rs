@@ -4,7 +4,7 @@ use super::Batch;
 use crate::error::{RequestResult, ensure_valid};
 use crate::keys::Key;
 use crate::log_command::Release;
-use crate::map_store::{find_held_slot, is_revoked, store_map};
+use crate::map_store::{find_held_slot, store_map};
 use crate::placement::Placement;
 use crate::records::WriteOrder;
 use crate::tables::OPEN_LEASES;
@@ -171,7 +171,7 @@ impl Batch<'_> {
     fn mark_node_in(&mut self, id: NodeId) -> RequestResult<()> {
         let placement = self.get_placement();
         self.update_map(|map| {
-            ensure_valid!(!is_revoked(map, Identity::Node(id)), "node {id} is revoked");
+            ensure_valid!(!map.is_revoked(Identity::Node(id)), "node {id} is revoked");
             set_node_state(map, id, NodeState::In)?;
             placement.rebalance_operator(map, id.operator);
             Ok(())

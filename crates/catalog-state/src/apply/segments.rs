@@ -4,7 +4,6 @@ use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::group_summary::GroupSummary;
 use crate::keys::Key;
-use crate::map_store::is_revoked;
 use crate::records::{IndexRecord, LiveRecord, SegmentKey, SegmentRecord};
 use crate::tables::{GRACE_QUEUE, GROUP_INDEX, MARKERS, SEGMENTS};
 use crate::validation::build_denial;
@@ -92,7 +91,7 @@ impl Batch<'_> {
                 node.registration.disk_incarnation == acknowledgement.disk_incarnation
             });
             if is_current_disk
-                && !is_revoked(map, Identity::Node(assignment.owner))
+                && !map.is_revoked(Identity::Node(assignment.owner))
                 && !self.was_released_since(request.start, segment.group, assignment)?
             {
                 slots.insert(slot);

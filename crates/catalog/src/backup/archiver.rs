@@ -36,13 +36,7 @@ impl OpenGeneration {
 
 pub async fn run_archiver(replica: Arc<Replica>, directory: PathBuf) -> Result<(), ReplicaError> {
     let path = directory.join(format!("host-{}", replica.id.host));
-    drop(
-        replica
-            .restart
-            .subscribe()
-            .wait_for(|rule| rule.is_active())
-            .await,
-    );
+    replica.wait_until_active().await;
     let mut current = None;
     loop {
         match update_archive(&replica, &path, current.take()).await {

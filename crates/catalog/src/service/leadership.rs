@@ -72,13 +72,7 @@ pub async fn follow_role(replica: Arc<Replica>) -> Result<(), ReplicaError> {
 }
 
 async fn perform_duties(replica: &Replica, view: &RaftView) {
-    drop(
-        replica
-            .restart
-            .subscribe()
-            .wait_for(|rule| rule.is_active())
-            .await,
-    );
+    replica.wait_until_active().await;
     match view.leader {
         Some(_) if view.is_leader => {
             tokio::join!(maintain_membership(replica), run_monitor(replica));
