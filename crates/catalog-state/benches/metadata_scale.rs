@@ -303,7 +303,7 @@ fn print_size(label: &str, path: &Path, workload: &Workload) {
 
 fn measure_snapshot(workload: &Workload, directory: &Path, skip_import: bool) {
     let snapshot = workload.catalog.machine.open_snapshot().unwrap();
-    let export_time = measure_time(|| snapshot.export(std::io::sink()).unwrap());
+    let export_time = measure_time(|| snapshot.export_to_writer(std::io::sink()).unwrap());
     println!("export to a sink: {export_time:.1?}");
     if skip_import {
         return;
@@ -313,7 +313,7 @@ fn measure_snapshot(workload: &Workload, directory: &Path, skip_import: bool) {
     let (reader, writer) = std::io::pipe().unwrap();
     let import_time = measure_time(|| {
         std::thread::scope(|scope| {
-            scope.spawn(|| snapshot.export(writer).unwrap());
+            scope.spawn(|| snapshot.export_to_writer(writer).unwrap());
             replica.import_snapshot(reader).unwrap();
         })
     });

@@ -170,7 +170,7 @@ impl SlotPlanner {
         slot: Slot,
         nodes: &[NodeId],
     ) -> Self {
-        let hosts = number_hosts(map);
+        let hosts = assign_host_numbers(map);
         let list_used_hosts = |group: &GroupOwners| {
             Slot::ALL.map(|other| {
                 let is_constraint = other != slot && !placement.allow_shared_hosts;
@@ -244,25 +244,25 @@ impl SlotPlanner {
     /// two loads, so the loop ends.
     fn balance_nodes(&mut self) {
         let current_loads = self.candidates.iter().map(Candidate::compute_current_load);
-        let mut donors: BTreeSet<(u128, usize)> = current_loads.zip(0..).collect();
-        while let Some((load, donor)) = donors.pop_last() {
-            let Some((recipient, position)) = self.find_move(donor, load) else {
+        let mut sources: BTreeSet<(u128, usize)> = current_loads.zip(0..).collect();
+        while let Some((load, source)) = sources.pop_last() {
+            let Some((recipient, position)) = self.find_move(source, load) else {
                 continue;
             };
-            donors.remove(&(self.candidates[recipient].compute_current_load(), recipient));
-            let group = self.edit_groups(donor, |groups| groups.swap_remove(position));
+            sources.remove(&(self.candidates[recipient].compute_current_load(), recipient));
+            let group = self.edit_groups(source, |groups| groups.swap_remove(position));
             self.edit_groups(recipient, |groups| groups.push(group));
-            for index in [donor, recipient] {
-                donors.insert((self.candidates[index].compute_current_load(), index));
+            for index in [source, recipient] {
+                sources.insert((self.candidates[index].compute_current_load(), index));
             }
         }
     }
 
-    /// Returns a recipient that stays below `donor_load`, and the position of the group to move.
-    fn find_move(&self, donor: usize, donor_load: u128) -> Option<(usize, usize)> {
-        let groups = &self.candidates[donor].groups;
+    /// Returns a recipient that stays below `source_load`, and the position of the group to move.
+    fn find_move(&self, source: usize, source_load: u128) -> Option<(usize, usize)> {
+        let groups = &self.candidates[source].groups;
         self.recipients
-            .range(..(donor_load, 0))
+            .range(..(source_load, 0))
             .find_map(|&(_, recipient)| {
                 let position = groups
                     .iter()
@@ -277,7 +277,7 @@ impl SlotPlanner {
     }
 }
 
-fn number_hosts(map: &ClusterMap) -> BTreeMap<NodeId, usize> {
+fn assign_host_numbers(map: &ClusterMap) -> BTreeMap<NodeId, usize> {
     let mut numbers = BTreeMap::new();
     let hosts = map.nodes.iter().map(|(&id, node)| {
         let next_number = numbers.len();

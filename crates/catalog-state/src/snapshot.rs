@@ -48,7 +48,7 @@ impl Snapshot {
     }
 
     /// Writes the snapshot. Equal states give equal bytes.
-    pub fn export(&self, writer: impl Write) -> Result<(), StateError> {
+    pub fn export_to_writer(&self, writer: impl Write) -> Result<(), StateError> {
         let mut stream = HashedStream::new(writer);
         stream.write_bytes(&MAGIC)?;
         stream.write_bytes(&FORMAT_VERSION.to_le_bytes())?;

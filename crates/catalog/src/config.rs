@@ -101,7 +101,7 @@ impl CatalogConfig {
         }
     }
 
-    pub(crate) fn validate(&self) -> Result<(), ReplicaError> {
+    pub(crate) fn validate_settings(&self) -> Result<(), ReplicaError> {
         let min_interval = Duration::from_millis(1);
         let Self {
             replication,

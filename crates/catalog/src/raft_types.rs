@@ -33,7 +33,7 @@ pub type Snapshot = alias::SnapshotOf<TypeConfig, crate::storage::SnapshotData>;
 )]
 pub struct ReplicaId {
     pub host: CatalogHostId,
-    /// 1 for a founding member, otherwise random. No replica has 0.
+    /// 1 for an initial member, otherwise random. No replica has 0.
     pub disk: u64,
 }
 

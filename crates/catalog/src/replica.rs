@@ -43,7 +43,7 @@ pub struct Replica {
     pub applied: watch::Receiver<Option<LogId>>,
     /// The highest log index that a read waits for.
     pub awaited_index: watch::Sender<u64>,
-    /// When a leader was last heard from or, on the leader, a quorum.
+    /// The time of the last message from a leader or, on the leader, from a quorum.
     pub last_contact: Mutex<Instant>,
     /// Whether the replica is active and in recent contact with a leader.
     pub is_connected: watch::Sender<bool>,

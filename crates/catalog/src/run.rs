@@ -33,7 +33,7 @@ pub async fn run_catalog(
     context: ServiceContext,
     config: CatalogConfig,
 ) -> Result<(), ReplicaError> {
-    config.validate()?;
+    config.validate_settings()?;
     let identity = context.endpoint.get_identity();
     let Identity::Catalog(host) = identity else {
         return Err(ReplicaError::WrongRole { identity });
@@ -122,7 +122,7 @@ fn build_raft_config(election_timeout: Duration) -> Result<Config, ReplicaError>
         cluster_name: "coravel-catalog".into(),
         heartbeat_interval: timeout_ms / 10,
         // `consensus::election` starts elections. The maximum is also how long a follower refuses
-        // votes after it has heard the leader, so it must be below that module's timeout.
+        // votes after the leader's last heartbeat, so it must be below that module's timeout.
         enable_elect: false,
         enable_leader_restore: Some(false),
         enable_pre_vote: Some(true),

@@ -38,7 +38,7 @@ pub struct SegmentReport {
     pub digest_root: Digest,
     /// One per slot, on its current owner.
     pub projections: Vec<ProjectionReport>,
-    /// Why the segment could not be encoded afresh.
+    /// Why the segment could not be re-encoded.
     pub error: Option<String>,
 }
 
@@ -188,7 +188,7 @@ impl Client {
         self.examine_object(name, false).await
     }
 
-    /// Decodes the object, encodes that version afresh, and compares the result with all six stored
+    /// Decodes the object, re-encodes that version, and compares the result with all six stored
     /// projections of each segment, byte for byte. See [`ObjectReport::is_intact`].
     pub async fn verify_object(&self, name: &ObjectName) -> Result<ObjectReport> {
         self.examine_object(name, true).await

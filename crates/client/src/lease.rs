@@ -94,7 +94,7 @@ pub(crate) struct LeaseManager {
     hospital: HospitalId,
     current: watch::Sender<Option<Arc<Lease>>>,
     /// Wakes `maintain_leases` before the next renewal is due.
-    attention: Notify,
+    maintenance_wakeup: Notify,
     /// Set by the first write, so that a client that only reads opens no lease.
     first_use: CancellationToken,
 }
@@ -105,7 +105,7 @@ impl LeaseManager {
             view,
             hospital,
             current: watch::Sender::new(None),
-            attention: Notify::new(),
+            maintenance_wakeup: Notify::new(),
             first_use: CancellationToken::new(),
         }
     }
@@ -138,7 +138,7 @@ impl LeaseManager {
     /// Records that the catalog no longer accepts `lease`, and starts to open another.
     pub fn invalidate_lease(&self, lease: &Lease) {
         if !lease.is_invalid.swap(true, Relaxed) {
-            self.attention.notify_one();
+            self.maintenance_wakeup.notify_one();
         }
     }
 
@@ -157,7 +157,7 @@ impl LeaseManager {
                 };
                 tokio::select! {
                     () = sleep(delay) => {}
-                    () = self.attention.notified() => {}
+                    () = self.maintenance_wakeup.notified() => {}
                 }
             }
         };

@@ -72,25 +72,25 @@ enum Command {
 }
 
 impl Command {
-    async fn run(self) -> Result<()> {
+    async fn run_command(self) -> Result<()> {
         match self {
-            Self::Demo(arguments) => arguments.run().await,
-            Self::Dev(command) => command.run().await,
-            Self::Bench(command) => command.run().await,
-            Self::Node(arguments) => arguments.run().await,
-            Self::Catalog(arguments) => arguments.run().await,
-            Self::Gateway(arguments) => arguments.run().await,
-            Self::Status(arguments) => arguments.run().await,
-            Self::Trust(command) => command.run().await,
-            Self::Operator(command) => command.run().await,
-            Self::Hospital(command) => command.run().await,
-            Self::Certificate(command) => command.run(),
-            Self::Revoke(arguments) => arguments.run().await,
-            Self::Keyring(command) => command.run(),
-            Self::AccessKey(command) => command.run().await,
-            Self::Scrub(command) => command.run().await,
-            Self::Object(command) => command.run().await,
-            Self::Salvage(arguments) => arguments.run(),
+            Self::Demo(arguments) => arguments.run_command().await,
+            Self::Dev(command) => command.run_command().await,
+            Self::Bench(command) => command.run_command().await,
+            Self::Node(arguments) => arguments.run_command().await,
+            Self::Catalog(arguments) => arguments.run_command().await,
+            Self::Gateway(arguments) => arguments.run_command().await,
+            Self::Status(arguments) => arguments.run_command().await,
+            Self::Trust(command) => command.run_command().await,
+            Self::Operator(command) => command.run_command().await,
+            Self::Hospital(command) => command.run_command().await,
+            Self::Certificate(command) => command.run_command(),
+            Self::Revoke(arguments) => arguments.run_command().await,
+            Self::Keyring(command) => command.run_command(),
+            Self::AccessKey(command) => command.run_command().await,
+            Self::Scrub(command) => command.run_command().await,
+            Self::Object(command) => command.run_command().await,
+            Self::Salvage(arguments) => arguments.run_command(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Arguments::command(), "coravel", &mut script);
@@ -105,20 +105,20 @@ impl Command {
     }
 }
 
-fn run_command(command: Command) -> Result<()> {
+fn run_in_runtime(command: Command) -> Result<()> {
     coravel_service::raise_open_file_limit()?;
     let mut builder = match command.needs_worker_threads() {
         true => Builder::new_multi_thread(),
         false => Builder::new_current_thread(),
     };
     let runtime = builder.enable_all().build()?;
-    let result = runtime.block_on(command.run());
+    let result = runtime.block_on(command.run_command());
     runtime.shutdown_background();
     result
 }
 
 fn main() -> ExitCode {
-    let Err(error) = run_command(Arguments::parse().command) else {
+    let Err(error) = run_in_runtime(Arguments::parse().command) else {
         return ExitCode::SUCCESS;
     };
     let io_error = error.downcast_ref::<io::Error>();

@@ -1,4 +1,4 @@
-//! Output for people. Text from the cluster never reaches the terminal as a control sequence.
+//! Terminal output. Text from the cluster never reaches the terminal as a control sequence.
 
 use bytesize::ByteSize;
 use coravel_protocol::status::RepairProgress;

@@ -58,7 +58,7 @@ impl DevCluster {
     }
 
     /// Leaves the processes running and the directory in place.
-    pub fn detach(mut self) {
+    pub fn detach_processes(mut self) {
         self.children.clear();
         if let Some(directory) = &mut self.temporary_directory {
             directory.disable_cleanup();

@@ -94,7 +94,7 @@ pub(crate) struct AuditLog {
     is_failing: Arc<AtomicBool>,
 }
 
-/// The writer thread, which ends when every `AuditLog` and `AuditPermit` is gone.
+/// The writer thread, which ends when every `AuditLog` and `AuditPermit` is dropped.
 pub(crate) struct AuditWriterHandle {
     path: PathBuf,
     completion: oneshot::Receiver<()>,

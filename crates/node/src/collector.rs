@@ -166,7 +166,9 @@ async fn release_groups(
     released.retain(|group, record| is_released(&map, context.id, slot, *group, *record));
     emptied.retain(|group| released.contains_key(group));
     for (group, record) in released {
-        if !emptied.contains(&group) && empty_group(context, slot, group, record).await? {
+        if !emptied.contains(&group)
+            && delete_released_projections(context, slot, group, record).await?
+        {
             emptied.insert(group);
         }
     }
@@ -174,7 +176,7 @@ async fn release_groups(
 }
 
 /// Returns false if the node turned out not to be released.
-async fn empty_group(
+async fn delete_released_projections(
     context: &NodeContext,
     slot: Slot,
     group: GroupId,

@@ -79,7 +79,8 @@ fn apply_map(context: &NodeContext, map: &ClusterMap, slot: Option<Slot>) {
     });
 }
 
-/// Lists every group once per `POLL_INTERVAL`, and groups that are behind whenever there is room.
+/// Lists every group once per `POLL_INTERVAL`, and groups that are behind whenever there is
+/// capacity.
 async fn follow_index(context: &Arc<NodeContext>) -> Infallible {
     let mut next_poll = Instant::now();
     let mut is_failing = false;
@@ -316,7 +317,7 @@ async fn handle_damage(context: &Arc<NodeContext>) -> Infallible {
     }
 }
 
-/// Repairs the projections that a gateway or a helper's caller asked for in vain.
+/// Repairs the projections that were missing when a gateway or a helper's caller requested them.
 async fn handle_absences(context: &Arc<NodeContext>) -> Infallible {
     loop {
         let segments = Vec::from_iter(context.store.take_absent_segments().await);

@@ -162,7 +162,7 @@ impl Disk {
         StoreError::DiskFailed { reason }
     }
 
-    /// Fails the disk if the data directory is gone.
+    /// Fails the disk if the data directory no longer exists.
     pub fn check_attached(&self) -> Result<(), StoreError> {
         self.directory
             .check_attached()

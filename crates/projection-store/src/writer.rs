@@ -83,7 +83,7 @@ impl ProjectionWriter {
         Ok(())
     }
 
-    /// Like `commit`, for an upload, which nobody has verified. An existing file is kept, and the
+    /// Like `commit`, for an upload, which is unverified. An existing file is kept, and the
     /// call succeeds only if that file is intact and has the same digests.
     pub async fn commit_if_absent(mut self, digests: ProjectionDigests) -> Result<(), StoreError> {
         let Some(header) = self.commit_draft(digests, ExistingFile::Keep).await? else {

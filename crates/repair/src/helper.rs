@@ -16,7 +16,7 @@ use tokio::time::timeout;
 /// Bounds the wait for a caller that is alive but grants no credit.
 const SEND_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// Serves one request, and drops the attempt as soon as its caller has gone.
+/// Serves one request, and drops the attempt as soon as its caller closes the stream.
 pub(crate) async fn serve_request(
     context: &RepairContext,
     mut stream: Stream,

@@ -57,8 +57,8 @@ pub(crate) struct RepairContext {
     pub config: RepairConfig,
     pub store: ProjectionStore,
     pub nodes: NodeClient,
-    /// Changes after failures that a lying helper can cause, so that the next call for a segment
-    /// starts with another subset, and in time with the one that omits that helper.
+    /// Changes after failures that a Byzantine helper can cause, so that the next call for a
+    /// segment starts with another subset, and in time with the one that omits that helper.
     order_seed: AtomicU16,
     pub metrics: RepairMetrics,
     pub admission: Admission,

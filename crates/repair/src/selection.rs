@@ -28,7 +28,7 @@ impl Source {
     }
 }
 
-/// The target's opinion of a node, best first.
+/// The target's rating of a node, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
     Healthy,
@@ -38,7 +38,7 @@ pub(crate) enum Rank {
     Avoided,
     /// Down according to the catalog, which may be wrong or late.
     ReportedDown,
-    /// Cannot serve this segment according to another helper, which may be lying.
+    /// Cannot serve this segment according to another helper, which may be Byzantine.
     ReportedFailed,
     /// Never chosen.
     Unusable,
@@ -70,7 +70,7 @@ pub(crate) struct AttemptHistory {
 
 impl AttemptHistory {
     /// Records that `node` cannot serve this segment. On another helper's report alone, only the
-    /// chain is ruled out: excluding `node` would put a lying reporter in every other chain.
+    /// chain is ruled out: excluding `node` would put a Byzantine reporter in every other chain.
     pub fn exclude_node(&mut self, source: Source, node: NodeId) {
         match source.is_sender(node) {
             true => self.excluded_nodes.push(node),

@@ -51,12 +51,12 @@ pub struct S3Client {
 
 impl S3Client {
     pub fn new(config: &S3Config, bucket: &str) -> Result<Self, S3Error> {
-        let endpoint = Url::parse(&config.endpoint).map_err(S3Error::invalid_config)?;
+        let endpoint = Url::parse(&config.endpoint).map_err(S3Error::from_config_error)?;
         let region = config.region.clone();
         Ok(Self {
             http: HttpClient::new(config.ca_file.as_deref())?,
             bucket: Bucket::new(endpoint, UrlStyle::Path, bucket.to_owned(), region)
-                .map_err(S3Error::invalid_config)?,
+                .map_err(S3Error::from_config_error)?,
             credentials: Credentials::new(&config.access_key, &config.secret_key),
             timeout: DEFAULT_TIMEOUT,
             headers: Vec::new(),
@@ -135,7 +135,8 @@ impl S3Client {
             action.with_continuation_token(token);
         }
         let document = self.run_action(action).await?.read_text().await?;
-        let page = ListObjectsV2::parse_response(&document).map_err(S3Error::invalid_response)?;
+        let page =
+            ListObjectsV2::parse_response(&document).map_err(S3Error::from_response_error)?;
         let objects = page.contents.into_iter().map(|entry| ListedObject {
             key: entry.key,
             size: entry.size.unwrap_or_default(),
@@ -151,8 +152,8 @@ impl S3Client {
     pub async fn create_upload(&self, key: &str) -> Result<String, S3Error> {
         let action = (self.bucket).create_multipart_upload(Some(&self.credentials), key);
         let document = self.run_action(action).await?.read_text().await?;
-        let response =
-            CreateMultipartUpload::parse_response(&document).map_err(S3Error::invalid_response)?;
+        let response = CreateMultipartUpload::parse_response(&document)
+            .map_err(S3Error::from_response_error)?;
         Ok(response.upload_id().to_owned())
     }
 
@@ -180,7 +181,7 @@ impl S3Client {
         let credentials = Some(&self.credentials);
         let action =
             (self.bucket).complete_multipart_upload(credentials, key, upload_id, etags.into_iter());
-        let body = action.clone().body().map_err(S3Error::invalid_config)?;
+        let body = action.clone().body().map_err(S3Error::from_config_error)?;
         let response = self.send_action(action, body.into()).await?;
         let status = response.get_status();
         // S3 may report a failure of this operation in the body of a 200 response.

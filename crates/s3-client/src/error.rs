@@ -48,12 +48,12 @@ impl S3Error {
         }
     }
 
-    pub(crate) fn invalid_config(error: impl Error) -> Self {
+    pub(crate) fn from_config_error(error: impl Error) -> Self {
         let reason = describe_error(&error);
         Self::InvalidConfig { reason }
     }
 
-    pub(crate) fn invalid_response(error: impl Error) -> Self {
+    pub(crate) fn from_response_error(error: impl Error) -> Self {
         let reason = describe_error(&error);
         Self::InvalidResponse { reason }
     }

@@ -82,7 +82,7 @@ impl S3Response {
     }
 
     pub(crate) async fn read_text(self) -> Result<String, S3Error> {
-        String::from_utf8(self.read_body().await?.into()).map_err(S3Error::invalid_response)
+        String::from_utf8(self.read_body().await?.into()).map_err(S3Error::from_response_error)
     }
 }
 
@@ -113,7 +113,7 @@ impl HttpClient {
         let request: Request<_> = request
             .header(CONTENT_LENGTH, body.size)
             .body(StreamBody::new(body.frames))
-            .map_err(S3Error::invalid_config)?;
+            .map_err(S3Error::from_config_error)?;
         let response = timeout_at(deadline, self.0.request(request)).await;
         let response = response.map_err(|_| S3Error::Timeout { timeout })?;
         let response = response.map_err(|error| {
@@ -144,12 +144,12 @@ fn build_tls_config(ca_file: Option<&Path>) -> Result<rustls::ClientConfig, S3Er
             CertificateDer::from_pem_file(path).map_err(|error| S3Error::InvalidConfig {
                 reason: format!("ca_file {path:?}: {error}"),
             })?;
-        roots.add(certificate).map_err(S3Error::invalid_config)?;
+        roots.add(certificate).map_err(S3Error::from_config_error)?;
     }
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     Ok(rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
-        .map_err(S3Error::invalid_config)?
+        .map_err(S3Error::from_config_error)?
         .with_root_certificates(roots)
         .with_no_client_auth())
 }

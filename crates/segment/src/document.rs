@@ -44,7 +44,7 @@ pub fn open_document(
     EnvelopeCipher::new(key, &salt, DOCUMENT_INFO, &(label, context)).open_content(ciphertext)
 }
 
-/// Returns the envelope header for `key`, followed by the pieces of `body`.
+/// Returns the envelope header for `key`, followed by the slices of `body`.
 pub(crate) fn write_envelope(key: &HospitalKey, body: &[&[u8]]) -> Bytes {
     [serialize_value(&(FORMAT_VERSION, key.id)), body.concat()]
         .concat()

@@ -59,7 +59,7 @@ impl Harness {
         self.machine
             .open_snapshot()
             .unwrap()
-            .export(&mut bytes)
+            .export_to_writer(&mut bytes)
             .unwrap();
         bytes
     }

@@ -99,7 +99,7 @@ struct Model {
     keys: BTreeMap<&'static str, KeyState>,
     /// Segments of the parts of uploads whose completion was refused.
     part_segments: Vec<SegmentId>,
-    /// The planted fault: a deletion forgets its start.
+    /// The injected fault: a deletion forgets its start.
     forgets_deletions: bool,
 }
 

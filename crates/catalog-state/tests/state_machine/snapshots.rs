@@ -48,7 +48,7 @@ fn snapshot_is_isolated_and_its_import_is_durable() {
     );
     source.put_object("a");
     let mut bytes = Vec::new();
-    snapshot.export(&mut bytes).unwrap();
+    snapshot.export_to_writer(&mut bytes).unwrap();
 
     let mut target = Harness::with_size(1, 1);
     target.put_object("replaced");

@@ -174,7 +174,7 @@ fn start_generation(
     let snapshot_path = get_snapshot_path(&generation.path);
     let file = PendingFile::create(&snapshot_path)?;
     let mut writer = BufWriter::new(file.get_file());
-    snapshot.export(&mut writer)?;
+    snapshot.export_to_writer(&mut writer)?;
     writer.flush().with_path(&snapshot_path)?;
     drop(writer);
     file.commit()?;

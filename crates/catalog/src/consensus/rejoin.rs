@@ -87,7 +87,7 @@ pub async fn run_activation(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     std::future::pending().await
 }
 
-/// A replica that hears no leader probes too: its Raft ID may have left the membership.
+/// A replica without leader heartbeats probes too: its Raft ID may have left the membership.
 fn is_settled(replica: &Replica) -> bool {
     let term = replica.view.borrow().vote.leader_id.term;
     let needs_probes = replica.restart.borrow().needs_probes(term);

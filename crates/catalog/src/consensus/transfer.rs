@@ -40,7 +40,7 @@ pub async fn send_export(stream: &mut Stream, snapshot: Snapshot) -> Result<(), 
     let (sender, mut chunks) = mpsc::channel(MAX_QUEUED_CHUNK_COUNT);
     let export = run_blocking(move || {
         let mut writer = BufWriter::with_capacity(CHUNK_SIZE_BYTES, ChunkWriter(sender));
-        snapshot.export(&mut writer)?;
+        snapshot.export_to_writer(&mut writer)?;
         writer.flush().map_err(ReplicaError::from_cause)
     });
     let forward_chunks = async {

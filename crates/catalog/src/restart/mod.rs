@@ -8,8 +8,8 @@
 //!    on, and votes once it has applied the entry.
 //! 2. Otherwise the replicas move to a new *epoch*, the high half of a term. Enough of them to
 //!    contain a majority of current disks promise to ignore earlier epochs, and the most
-//!    up-to-date log among them is the least that a candidate must have. Nobody votes in an epoch
-//!    before those promises are durable, so a new epoch is beyond every forgotten vote.
+//!    up-to-date log among them is the least that a candidate must have. No replica votes in an
+//!    epoch before those promises are durable, so a new epoch is beyond every forgotten vote.
 //!
 //! `docs/catalog.md` has the argument and the tolerated faults.
 
@@ -117,8 +117,8 @@ impl RestartState {
         self.phase == Phase::Active
     }
 
-    /// Returns whether a replica whose vote has `term` must run probe rounds. One that hears no
-    /// leader, or no quorum, runs them too.
+    /// Returns whether a replica whose vote has `term` must run probe rounds. One without a
+    /// leader or a quorum runs them too.
     pub fn needs_probes(&self, term: u64) -> bool {
         !self.is_active() || Epoch::from_term(term) < self.promised_epoch
     }

@@ -1,4 +1,4 @@
-//! The leader's duties: node reports, hints, status and the commands that fall due.
+//! The leader's tasks: node reports, hints, status and scheduled commands.
 
 use super::commands::run_internal_commands;
 use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
@@ -55,14 +55,14 @@ pub fn get_leadership(replica: &Replica) -> Result<Arc<Leadership>, CatalogFailu
     leadership.ok_or_else(|| build_unavailable("the leader has not confirmed a quorum yet"))
 }
 
-/// Performs the duties of a leader or a follower, and starts anew at each change of vote.
+/// Runs the tasks of a leader or a follower, and restarts them at each change of vote.
 pub async fn follow_role(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     let mut views = replica.view.subscribe();
     loop {
         let view = views.borrow_and_update().clone();
         let get_role = |view: &RaftView| (view.vote, view.leader, view.is_leader);
         tokio::select! {
-            () = perform_duties(&replica, &view) => {}
+            () = run_role_tasks(&replica, &view) => {}
             () = async { drop(views.wait_for(|newer| get_role(newer) != get_role(&view)).await) } => {}
         }
         if let Some(leadership) = replica.leadership.send_replace(None) {
@@ -71,7 +71,7 @@ pub async fn follow_role(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     }
 }
 
-async fn perform_duties(replica: &Replica, view: &RaftView) {
+async fn run_role_tasks(replica: &Replica, view: &RaftView) {
     replica.wait_until_active().await;
     match view.leader {
         Some(_) if view.is_leader => {

@@ -136,7 +136,7 @@ impl DataDir {
     }
 }
 
-/// Prepares the empty `data_dir` of `host` as a founding member of a new catalog.
+/// Prepares the empty `data_dir` of `host` as an initial member of a new catalog.
 ///
 /// Call it once on every host of `catalog_addresses`, when the cluster is created. A replica that
 /// has lost its data needs no initialization: it rejoins with an empty directory.

@@ -36,7 +36,7 @@ impl LogFile {
     }
 
     /// Indexes the intact records. Only the last file may end in an interrupted write.
-    fn scan(path: PathBuf, first_index: u64, is_last: bool) -> Result<Self, ReplicaError> {
+    fn scan_records(path: PathBuf, first_index: u64, is_last: bool) -> Result<Self, ReplicaError> {
         let bytes = fs::read(&path).with_path(&path)?;
         let mut remainder = strip_magic(&bytes, MAGIC, &path)?;
         let mut offsets = vec![MAGIC.len() as u64];
@@ -123,7 +123,7 @@ impl LogFiles {
                 let reason = format!("it starts at entry {first_index}, expected entry {expected}");
                 return Err(ReplicaError::from_corruption(&path, reason));
             }
-            files.push_back(LogFile::scan(
+            files.push_back(LogFile::scan_records(
                 path,
                 first_index,
                 files.len() + 1 == file_count,

@@ -56,7 +56,9 @@ fn write_old_backup(state_path: &Path, backup_path: &Path) {
     let outcomes = machine.apply_batch(&commands, &[], Durability::Deferred);
     assert_eq!(outcomes.unwrap(), vec![Ok(()); 4]);
     let snapshot = machine.open_snapshot().unwrap();
-    snapshot.export(File::create(backup_path).unwrap()).unwrap();
+    snapshot
+        .export_to_writer(File::create(backup_path).unwrap())
+        .unwrap();
 }
 
 /// Uploads and grace periods are timed in the same way, and an upload needs no storage node.

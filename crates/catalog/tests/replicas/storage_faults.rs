@@ -53,7 +53,7 @@ async fn write_error_stops_the_replica_and_loses_nothing() {
     cluster.create_bucket("first").await;
     let leader = cluster.find_leader().await;
     let host = (leader + 1) % 5;
-    // The next vote cannot be stored, because the directory is gone.
+    // The next vote cannot be stored, because the directory was removed.
     fs::rename(cluster.get_data_dir(host), cluster.get_path("moved")).unwrap();
     cluster.crash_hosts(&[leader]).await;
     let error = cluster.wait_for_exit(host).await.unwrap_err().to_string();

@@ -28,7 +28,7 @@ pub(super) struct Lag {
     pub other_total: Duration,
 }
 
-/// A source is judged against the other sources of the same stripe, and only while the consumer
+/// A source is compared with the other sources of the same stripe, and only while the consumer
 /// waits, so a slow consumer starts no hedge. Hedges beyond the budget lengthen the delay, because
 /// on an overloaded machine every source lags in turn and a hedge only adds load.
 pub(crate) struct HedgePolicy {

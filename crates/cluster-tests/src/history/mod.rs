@@ -28,7 +28,7 @@ pub struct Event {
     /// Empty for an event that concerns no key.
     pub key: String,
     pub action: Action,
-    /// The gateway, the method and any error, for a person who reads the history.
+    /// The gateway, the method and any error, for debugging.
     pub detail: String,
 }
 

@@ -1,4 +1,4 @@
-//! Each check fails on a history that is known to be wrong, and passes on its correct neighbour.
+//! Each check fails on a history that is known to be wrong, and passes on its corrected form.
 
 use super::recorder::check_body;
 use super::*;

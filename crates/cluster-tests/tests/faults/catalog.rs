@@ -11,27 +11,27 @@ fn format_path(path: &Path) -> String {
     path.display().to_string()
 }
 
-/// Three replicas commit a write and one of them forgets it. With the two that never saw the
+/// Three replicas commit a write and one of them loses it. With the two that never received the
 /// write it is a majority, which must not serve.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replica_with_an_old_or_empty_disk_cannot_outvote_a_commit() -> Result<()> {
     let mut cluster = TestCluster::start(&TestOptions::default()).await?;
     let replicas = cluster.list_names(Role::Catalog);
-    let (informed, forgetful, uninformed) = (&replicas[..2], &replicas[2], &replicas[3..]);
+    let (up_to_date, reverted, lagging) = (&replicas[..2], &replicas[2], &replicas[3..]);
     let mut objects = Objects::new();
     for (prefix, is_wiped) in [("rolled-back", false), ("wiped", true)] {
-        cluster.save_disk(forgetful).await?;
-        cluster.kill_processes(uninformed)?;
+        cluster.save_disk(reverted).await?;
+        cluster.kill_processes(lagging)?;
         objects.extend(cluster.put_objects(prefix, [1000]).await?);
-        cluster.kill_processes(informed)?;
+        cluster.kill_processes(up_to_date)?;
         match is_wiped {
-            true => cluster.wipe_processes(&[forgetful])?,
-            false => cluster.roll_back_disk(forgetful)?,
+            true => cluster.wipe_processes(&[reverted])?,
+            false => cluster.roll_back_disk(reverted)?,
         }
         cluster.start_processes(&replicas[2..])?;
         check_refusal(cluster.s3[0].get_object(&format!("{prefix}0")).await)?;
 
-        cluster.start_processes(informed)?;
+        cluster.start_processes(up_to_date)?;
         cluster.wait_for_catalog_voters().await?;
         cluster.check_objects(&objects).await?;
     }
@@ -83,7 +83,8 @@ async fn dead_host_is_replaced_and_the_new_one_votes() -> Result<()> {
             .any(|it| it.host == CatalogHostId(5))
     );
 
-    // The administrator's configuration does not name the new host, and must still find it as leader.
+    // The administrator's configuration does not name the new host, and must still find it as
+    // leader.
     wait_until("the new host to lead", async || {
         let leader = cluster
             .get_administrator()
@@ -143,7 +144,7 @@ async fn restored_backup_serves_its_objects_and_keeps_later_data_for_salvage() -
     retry_until_ok("reads", async || cluster.check_objects(&objects).await).await?;
     check_absence(&cluster, "later0").await?;
 
-    // Repair and garbage collection work in the new incarnation, and spare unknown segments.
+    // Repair and garbage collection work in the new incarnation, and keep unknown segments.
     cluster.wipe_processes(&["op1-node0"])?;
     cluster.start_processes(&["op1-node0"])?;
     objects.extend(preload_objects(&cluster, "restored", 4).await?);

@@ -99,7 +99,8 @@ async fn catalog_outage_and_failed_scan_delete_nothing() -> Result<()> {
     let nodes = cluster.list_names(Role::Node);
     let projection_count = count_projections(&cluster, &nodes)?;
 
-    // One node cannot list a group, one hears no answers, and then the catalog is gone for all.
+    // One node cannot list a group, one receives no responses, and then the catalog is unreachable
+    // for all.
     let path = &cluster.find_projection_files(&nodes[0], "object0").await?[0];
     let group_directory = path.parent().expect("a projection is in a directory");
     let moved_directory = cluster.get_directory().join("moved-group");

@@ -1,11 +1,11 @@
-//! Privacy (P3) on captured traffic, and the refusals that it rests on (I2, I5 to I8).
+//! Privacy (P3) on captured traffic, and the refusals that it depends on (I2, I5 to I8).
 
+mod byzantine_helpers;
 mod capture;
 mod coalitions;
 mod equations;
 mod fixture;
 mod identities;
-mod lying_helpers;
 mod masks;
 mod plans;
 mod relay;

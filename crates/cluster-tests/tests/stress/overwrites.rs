@@ -135,7 +135,7 @@ async fn repairs_do_not_bring_back_collected_segments() -> Result<()> {
         "node.sweep_interval=2s",
     ];
     let (cluster, _) = change_objects_during_repairs(&settings).await?;
-    // Each live projection has been verified, so an equal count leaves room for no other file.
+    // Each live projection has been verified, so an equal count excludes any other file.
     let live_count = list_live_keys().len();
     for name in list_current_nodes(&cluster)? {
         wait_until(&format!("{live_count} projections on {name}"), async || {

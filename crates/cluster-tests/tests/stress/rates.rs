@@ -29,7 +29,7 @@ fn confine_current_thread() -> Result<()> {
 }
 
 /// Keeps `SPINNER_COUNT` threads of normal priority runnable until the result is dropped.
-fn start_spinners() -> Arc<()> {
+fn start_busy_threads() -> Arc<()> {
     let guard = Arc::new(());
     for _ in 0..SPINNER_COUNT {
         let guard = Arc::downgrade(&guard);
@@ -51,7 +51,7 @@ async fn rebuild_finishes_while_background_threads_are_starved() -> Result<()> {
     let floor_setting = format!("node.repair.min_bytes_per_second={FLOOR}");
     let mut cluster = TestCluster::start(&build_options().with_settings(&[&floor_setting])).await?;
     preload_objects(&cluster, OBJECT_COUNT, OBJECT_SIZE).await?;
-    let spinners = start_spinners();
+    let busy_threads = start_busy_threads();
     let targets = replace_with_ceiling(&mut cluster, 0).await?;
     let started_at = Instant::now();
     for percent in [50, 90, 100] {
@@ -73,7 +73,7 @@ async fn rebuild_finishes_while_background_threads_are_starved() -> Result<()> {
         "{interrupted_count} attempts blamed a live helper; load {}",
         read_load_average()
     );
-    drop(spinners);
+    drop(busy_threads);
     cluster.wait_until_repaired().await?;
     cluster
         .verify_objects(&(0..OBJECT_COUNT).map(format_key).collect::<Vec<_>>())

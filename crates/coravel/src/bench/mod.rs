@@ -77,9 +77,12 @@ fn parse_rate(text: &str) -> Result<f64> {
 }
 
 impl BenchCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let Self::Rebuild(arguments) = self;
-        run_until_interrupted(async { RebuildBenchmark::start(arguments).await?.run().await }).await
+        run_until_interrupted(async {
+            RebuildBenchmark::start(arguments).await?.run_rounds().await
+        })
+        .await
     }
 }
 
@@ -134,7 +137,7 @@ impl RebuildBenchmark {
         })
     }
 
-    async fn run(mut self) -> Result<()> {
+    async fn run_rounds(mut self) -> Result<()> {
         let mut rounds = Vec::new();
         for index in 0..usize::from(self.arguments.rounds.get()) {
             rounds.push(self.run_round(index).await?);

@@ -36,7 +36,7 @@ pub enum AccessKeyCommand {
 }
 
 impl AccessKeyCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let (Self::Create { gateway, .. } | Self::List(gateway) | Self::Revoke { gateway, .. }) =
             &self;
         let client = gateway.start_client().await?;

@@ -74,7 +74,7 @@ enum CatalogCommand {
 }
 
 impl CatalogArguments {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let Some(command) = self.command else {
             let path = self.config.context("--config is required")?;
             return run_server(&path, Role::Catalog, coravel_catalog::run_catalog).await;

@@ -65,7 +65,7 @@ pub struct IssueArguments {
 }
 
 impl CertificateCommand {
-    pub fn run(self) -> Result<()> {
+    pub fn run_command(self) -> Result<()> {
         match self {
             Self::Request { dir, output } => {
                 write_private_file(&output, directory::create_signing_request(&dir)?.to_pem())?;

@@ -82,9 +82,9 @@ pub fn build_cluster_options() -> Result<ClusterOptions> {
 }
 
 impl DevCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let message = match self {
-            Self::Up(arguments) => return arguments.run().await,
+            Self::Up(arguments) => return arguments.run_command().await,
             Self::AddOperator {
                 cluster,
                 name,
@@ -93,14 +93,14 @@ impl DevCommand {
                 let mut cluster = DevCluster::open(&cluster.dir)?;
                 run_until_interrupted(async { Ok(cluster.add_operator(&name, nodes).await?) })
                     .await?;
-                cluster.detach();
+                cluster.detach_processes();
                 format!("Operator {name} is up and has no slot.")
             }
             Self::AddNode { cluster, operator } => {
                 let mut cluster = DevCluster::open(&cluster.dir)?;
                 let name =
                     run_until_interrupted(async { Ok(cluster.add_node(&operator).await?) }).await?;
-                cluster.detach();
+                cluster.detach_processes();
                 format!("Node {name} is up.")
             }
             Self::Watchdog(cluster) => {
@@ -117,7 +117,7 @@ impl DevCommand {
 }
 
 impl UpArguments {
-    async fn run(self) -> Result<()> {
+    async fn run_command(self) -> Result<()> {
         let mut signals = TerminationSignals::install()?;
         let options = ClusterOptions {
             nodes_per_operator: self.nodes_per_operator,
@@ -132,7 +132,7 @@ impl UpArguments {
         let mut cluster = run_until_interrupted(starting).await?;
         let summary = format_cluster(&cluster);
         if self.detach {
-            cluster.detach();
+            cluster.detach_processes();
             return Ok(print_line(summary)?);
         }
         print_line(format_args!("{summary}\nPress Ctrl-C to stop it."))?;

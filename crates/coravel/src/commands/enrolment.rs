@@ -70,7 +70,7 @@ impl EnrolArguments {
 }
 
 impl OperatorCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         match self {
             Self::Enrol { arguments, slot } => {
                 let request = read_request(&arguments.request)?;
@@ -93,7 +93,7 @@ impl OperatorCommand {
 }
 
 impl HospitalCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let Self::Enrol(arguments) = self;
         let request = read_request(&arguments.request)?;
         let trust = arguments.admin.create_administrator()?.open_trust()?;

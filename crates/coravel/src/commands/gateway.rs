@@ -21,7 +21,7 @@ pub struct GatewayArguments {
 }
 
 impl GatewayArguments {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         run_server(&self.config, Role::Gateway, coravel_gateway::run_gateway).await
     }
 
@@ -32,7 +32,8 @@ impl GatewayArguments {
         Ok((context, config))
     }
 
-    /// Returns a client with the gateway's identity and keyring. Call `Client::shut_down` after use.
+    /// Returns a client with the gateway's identity and keyring. Call `Client::shut_down` after
+    /// use.
     pub async fn start_client(&self) -> Result<Client> {
         let (context, config) = self.create_context()?;
         let client = coravel_gateway::start_client(&context, &config).await?;

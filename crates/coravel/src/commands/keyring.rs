@@ -49,7 +49,7 @@ pub struct KeyringFile {
 }
 
 impl KeyringCommand {
-    pub fn run(self) -> Result<()> {
+    pub fn run_command(self) -> Result<()> {
         let message = match self {
             Self::Create(KeyringFile { file }) => {
                 ensure!(!file.exists(), "{} already exists", file.display());

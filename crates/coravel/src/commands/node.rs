@@ -35,7 +35,7 @@ struct NodeSelection {
 }
 
 impl NodeArguments {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let Some(command) = self.command else {
             let path = self.config.context("--config is required")?;
             return run_server(&path, Role::Node, coravel_node::run_node).await;

@@ -10,7 +10,7 @@ use coravel_client::ObjectName;
 pub enum ObjectCommand {
     /// List the object's segments with the node and the recorded digest of each slot
     Inspect(ObjectArguments),
-    /// Encode the object afresh, and fail unless all six stored projections equal the result
+    /// Re-encode the object, and fail unless all six stored projections equal the result
     Verify(ObjectArguments),
 }
 
@@ -37,7 +37,7 @@ fn parse_object_url(url: &str) -> Result<ObjectName, &'static str> {
 }
 
 impl ObjectCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let (Self::Inspect(arguments) | Self::Verify(arguments)) = &self;
         let (context, config) = arguments.gateway.create_context()?;
         let client = coravel_gateway::start_client(&context, &config).await?;

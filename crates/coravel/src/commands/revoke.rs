@@ -11,7 +11,8 @@ use coravel_types::{CatalogHostId, GatewayId, HospitalId, Identity, Revocation};
 #[derive(Args)]
 pub struct RevokeArguments {
     kind: RevokedKind,
-    /// An operator's or hospital's name; for a node or gateway, OWNER.INDEX; a catalog host's number
+    /// An operator's or hospital's name; for a node or gateway, OWNER.INDEX; a catalog host's
+    /// number
     name: String,
     #[command(flatten)]
     admin: AdminArguments,
@@ -27,7 +28,7 @@ enum RevokedKind {
 }
 
 impl RevokeArguments {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let (administrator, name) = (self.admin.create_administrator()?, &self.name);
         let parse_reference = || name.parse::<ProcessReference>().map_err(Error::msg);
         let revocation = match self.kind {
@@ -55,7 +56,8 @@ impl RevokeArguments {
     }
 }
 
-/// Only the Trust's records have hospitals' names, so a name needs `root_dir` and a number does not.
+/// Only the Trust's records have hospitals' names, so a name needs `root_dir` and a number does
+/// not.
 fn resolve_hospital(administrator: &Administrator, name: &str) -> Result<HospitalId> {
     match name.parse() {
         Ok(id) => Ok(HospitalId(id)),

@@ -21,7 +21,7 @@ pub struct SalvageArguments {
 }
 
 impl SalvageArguments {
-    pub fn run(self) -> Result<()> {
+    pub fn run_command(self) -> Result<()> {
         let keyring = Keyring::load(&self.keyring)?;
         let summary = salvage_objects(&keyring, &self.input_directories, &self.output)?;
         print_line(serde_json::to_string_pretty(&summary)?)?;

@@ -26,7 +26,7 @@ pub enum ScrubCommand {
 }
 
 impl ScrubCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let Self::Start { wait, admin } = self;
         let administrator = admin.create_administrator()?;
         let client = NodeClient::new(administrator.open_view().await?);

@@ -27,7 +27,7 @@ pub struct StatusArguments {
 }
 
 impl StatusArguments {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let administrator = self.admin.create_administrator()?;
         if !self.watch {
             let status = administrator.get_status().await?;

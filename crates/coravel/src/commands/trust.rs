@@ -37,7 +37,7 @@ pub enum TrustCommand {
 }
 
 impl TrustCommand {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         match self {
             Self::Init { dir, catalogs } => {
                 let addresses = CatalogAddresses::from_list(catalogs).map_err(Error::msg)?;

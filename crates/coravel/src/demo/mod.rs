@@ -32,7 +32,7 @@ pub struct DemoArguments {
 }
 
 impl DemoArguments {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         run_until_interrupted(self.run_steps()).await?;
         Ok(print_line(
             "\nDemo passed. The temporary cluster has been removed.",
@@ -126,7 +126,7 @@ async fn read_until_stopped(
     let mut read_count = 0;
     // The large files come last, and are read first.
     for file in files.iter().rev().cycle() {
-        file.verify(&client).await?;
+        file.verify_content(&client).await?;
         read_count += 1;
         if stop.is_cancelled() {
             break;

@@ -71,7 +71,7 @@ impl SampleFile {
         (tokio::fs::read(&self.path).await).with_context(|| format!("cannot read {:?}", self.path))
     }
 
-    async fn upload(&self, client: &S3Client) -> Result<()> {
+    async fn upload_content(&self, client: &S3Client) -> Result<()> {
         let result = client
             .put_object(&self.key, self.read_content().await?)
             .await;
@@ -81,7 +81,7 @@ impl SampleFile {
     }
 
     /// Downloads the object and compares it with the file.
-    pub async fn verify(&self, client: &S3Client) -> Result<()> {
+    pub async fn verify_content(&self, client: &S3Client) -> Result<()> {
         let actual =
             (client.get_object(&self.key).await).with_context(|| format!("GET {:?}", self.key))?;
         let is_equal = actual == self.read_content().await?;
@@ -91,7 +91,7 @@ impl SampleFile {
 }
 
 pub async fn upload_files(files: &[SampleFile], client: &S3Client) -> Result<()> {
-    let uploads = stream::iter(files).map(|file| file.upload(client));
+    let uploads = stream::iter(files).map(|file| file.upload_content(client));
     uploads
         .buffer_unordered(REQUEST_CONCURRENCY)
         .try_collect()
@@ -99,7 +99,7 @@ pub async fn upload_files(files: &[SampleFile], client: &S3Client) -> Result<()>
 }
 
 pub async fn verify_files(files: &[SampleFile], client: &S3Client) -> Result<()> {
-    let downloads = stream::iter(files).map(|file| file.verify(client));
+    let downloads = stream::iter(files).map(|file| file.verify_content(client));
     downloads
         .buffer_unordered(REQUEST_CONCURRENCY)
         .try_collect()

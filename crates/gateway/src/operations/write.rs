@@ -20,7 +20,7 @@ use s3s::dto::{PutObjectInput, PutObjectOutput, StreamingBlob};
 use s3s::{S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
 
 const MAX_BODY_SIZE: u64 = 5 << 30;
-/// Smaller bodies are hashed on the request's task, because they seldom share a vector.
+/// Smaller bodies are hashed on the request's task, because they rarely share a SIMD vector.
 const MIN_POOLED_MD5_SIZE: u64 = 1 << 20;
 /// For a larger body, a catalog query costs less than sending the body to a missing bucket.
 const MIN_BUCKET_CHECK_SIZE: u64 = 4 << 20;

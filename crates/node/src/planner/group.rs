@@ -21,7 +21,7 @@ pub struct GroupState {
     pub is_behind: bool,
     pub pending: BTreeSet<(CommitIndex, SegmentId)>,
     /// The index just before the earliest deferred segment: one that failed when the pending set
-    /// had no room to keep it. A later pass from this index finds it again.
+    /// had no capacity to keep it. A later pass from this index finds it again.
     pub deferred_floor: Option<CommitIndex>,
     pub deferred: Backlog,
     pub deferred_unrecoverable_count: u64,

@@ -1,8 +1,8 @@
 //! The reconciler's decisions: what to list, which repairs to keep pending, and the watermarks.
 //!
 //! This module performs no I/O and reads no clock. A missing segment is *active* until its first
-//! failed repair. It is then *parked* and retried, which leaves its room to other segments. If too
-//! many are parked, it is *deferred*: forgotten but for a floor under the group's watermark.
+//! failed repair. It is then *parked* and retried, which leaves its capacity to other segments. If
+//! too many are parked, it is *deferred*: forgotten but for a floor under the group's watermark.
 
 mod group;
 #[cfg(test)]
@@ -155,7 +155,7 @@ impl<Handle> Planner<Handle> {
         }
     }
 
-    /// Returns the next query, or `None` if there is no room or no group in `scope`.
+    /// Returns the next query, or `None` if there is no capacity or no group in `scope`.
     pub fn plan_listing(&mut self, scope: ListingScope) -> Option<Listing> {
         let slot = self.slot?;
         if self.count_active() >= self.limits.active_count {
@@ -226,7 +226,7 @@ impl<Handle> Planner<Handle> {
         start_repair: impl FnOnce(LiveSegment) -> Handle,
     ) {
         let id = segment.descriptor.id;
-        // The room above `active_count` belongs to the listing in flight.
+        // The capacity above `active_count` belongs to the listing in flight.
         if self.count_active() < self.limits.active_count {
             self.add_pending(segment, start_repair);
         } else if !self.pending.contains_key(&id) {

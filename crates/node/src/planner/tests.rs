@@ -181,14 +181,14 @@ impl Simulation {
     }
 
     fn run_external_step(&mut self) {
-        let victim = self.live.values().choose(&mut self.random).copied();
-        match (self.random.random_range(0..20), victim) {
-            (0..3, Some(victim)) => drop(self.live.remove(&victim.descriptor.id)),
-            (3..7, Some(victim)) => {
-                self.stored.remove(&victim.descriptor.id);
-                self.planner.add_damaged_segment(victim, |_| ());
+        let segment = self.live.values().choose(&mut self.random).copied();
+        match (self.random.random_range(0..20), segment) {
+            (0..3, Some(segment)) => drop(self.live.remove(&segment.descriptor.id)),
+            (3..7, Some(segment)) => {
+                self.stored.remove(&segment.descriptor.id);
+                self.planner.add_damaged_segment(segment, |_| ());
             }
-            (7, Some(victim)) => self.reassign_group(victim.descriptor.id.group),
+            (7, Some(segment)) => self.reassign_group(segment.descriptor.id.group),
             (8, _) => self.restart_node(),
             (kind, _) => {
                 let count = self.random.random_range(1..8);

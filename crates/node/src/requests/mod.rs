@@ -114,7 +114,7 @@ impl RequestServer {
         };
         metrics.count_request(kind, outcome);
         if let RequestError::Refused(failure) = error {
-            // The caller may have gone.
+            // The caller may have closed the stream.
             drop(send_message(&mut stream, &NodeReply::<()>::Err(failure)).await);
         }
     }

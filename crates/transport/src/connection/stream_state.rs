@@ -103,7 +103,7 @@ impl StreamState {
         (self.partial_message.as_ref()).map_or(0, PartialMessage::get_capacity)
     }
 
-    /// Returns the message that `chunk` belongs to, with room for it.
+    /// Returns the message that `chunk` belongs to, with capacity for it.
     pub fn start_chunk(
         &mut self,
         StreamId(id): StreamId,

@@ -76,12 +76,12 @@ async fn pause_fails_only_the_streams_whose_timeout_expires() {
 #[tokio::test]
 async fn connection_that_stays_silent_is_replaced() {
     let (mut fixture, proxy) = start_with_proxy().await;
-    let (mut stranded, _peer) = fixture
+    let (mut partitioned, _peer) = fixture
         .open_pair_at(&proxy.address, build_options(30_000))
         .await;
     proxy.block_connections(1);
-    stranded.set_silence_timeout(Duration::from_secs(1));
-    assert_silent(run_with_timeout(stranded.receive_bytes()).await);
+    partitioned.set_silence_timeout(Duration::from_secs(1));
+    assert_silent(run_with_timeout(partitioned.receive_bytes()).await);
     let (mut client, mut server) = fixture
         .open_pair_at(&proxy.address, build_options(30_000))
         .await;

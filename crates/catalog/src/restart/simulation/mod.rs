@@ -153,7 +153,8 @@ impl Simulation {
             has_conflict: false,
             coverage: Coverage::default(),
         };
-        // Each run has its own mix, so that some are mostly calm and others mostly concurrent.
+        // Each run has its own mix, so that some are mostly sequential and others mostly
+        // concurrent.
         let fault_rate = simulation.random.random_range(0.01..0.1);
         let max_delivery_count = simulation.random.random_range(6..40);
         for _ in 0..FAULT_STEP_COUNT {
@@ -255,7 +256,7 @@ impl Simulation {
         }
     }
 
-    /// Heals the network, stops one host for good, and requires the others to commit an entry.
+    /// Heals the network, stops one host permanently, and requires the others to commit an entry.
     fn recover_with_one_host_down(&mut self) -> bool {
         let dead_host = self.random.random_range(0..REPLICA_COUNT);
         self.hosts[dead_host].process = None;

@@ -1,4 +1,4 @@
-//! I8: a helper that lies delays a repair, and never changes what is stored.
+//! I8: a Byzantine helper delays a repair, and never changes what is stored.
 
 use crate::capture::{compute_terms, rebuild_stripes};
 use crate::fixture::RelayedCluster;
@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 const OBJECT_SIZE: usize = 3 * STRIPE_SIZE;
 
-/// A cluster with one object, whose slot 0 projection is repaired while a helper lies.
+/// A cluster with one object, whose slot 0 projection is repaired with a Byzantine helper.
 struct Scenario {
     fixture: RelayedCluster,
     segment: SegmentDescriptor,
@@ -36,7 +36,8 @@ impl Scenario {
         Ok(self.fixture.find_process(identity)?.name.clone())
     }
 
-    /// Repairs with slot 1 lying: first with the spare helper down, then with all helpers.
+    /// Repairs with wrong terms from slot 1: first with the spare helper down, then with all
+    /// helpers.
     async fn run_repair(
         &mut self,
         build_error: impl Fn([Slot; 5], usize) -> Vec<u8> + Send + 'static,
@@ -111,31 +112,33 @@ async fn helper_that_blames_other_helpers_cannot_block_a_repair() -> Result<()> 
         HelperFault::Unreachable,
         HelperFault::Busy,
     ] {
-        let lie_count = Arc::new(AtomicUsize::new(0));
-        let (counter, mut liar) = (lie_count.clone(), None);
+        let fault_count = Arc::new(AtomicUsize::new(0));
+        let (counter, mut faulty_helper) = (fault_count.clone(), None);
         // The last helper of the first attempt fails every attempt that it takes part in.
         scenario
             .fixture
             .relays
             .set_faults(move |plan: &RepairPlan, position| {
-                (plan.parties[position] == *liar.get_or_insert(plan.parties[3])).then(|| {
-                    counter.fetch_add(1, Ordering::Relaxed);
-                    match position {
-                        0 => Fault::Xor(vec![1]),
-                        _ => Fault::Fail(NodeFailure::Upstream {
-                            node: plan.parties[position - 1],
-                            fault,
-                        }),
-                    }
-                })
+                (plan.parties[position] == *faulty_helper.get_or_insert(plan.parties[3])).then(
+                    || {
+                        counter.fetch_add(1, Ordering::Relaxed);
+                        match position {
+                            0 => Fault::Xor(vec![1]),
+                            _ => Fault::Fail(NodeFailure::Upstream {
+                                node: plan.parties[position - 1],
+                                fault,
+                            }),
+                        }
+                    },
+                )
             });
         scenario.fixture.cluster.wipe_processes(&[&target])?;
         scenario.fixture.cluster.start_and_wait(&[&target]).await?;
         let result = scenario.check_completion().await;
-        let lie_count = lie_count.load(Ordering::Relaxed);
-        eprintln!("fault={fault:?}: the helper lied {lie_count} times");
+        let fault_count = fault_count.load(Ordering::Relaxed);
+        eprintln!("fault={fault:?}: fault_count={fault_count}");
         result?;
-        ensure!(lie_count > 0, "the helper never lied");
+        ensure!(fault_count > 0, "no fault was injected");
     }
     scenario.fixture.cluster.finish()
 }
