@@ -1,5 +1,6 @@
 //! Errors that end a salvage, and faults that affect only one version.
 
+use crate::{REPORT_FILE_NAME, SalvageSummary};
 use coravel_segment::SegmentError;
 use coravel_types::SegmentId;
 use std::io;
@@ -15,6 +16,17 @@ pub enum SalvageError {
     Index(#[source] Box<redb::Error>),
     #[error("the temporary index is corrupt: {0}")]
     IndexEntry(#[from] postcard::Error),
+    #[error(
+        "{} objects were restored, but objects may be missing or outdated: {} writes are \
+         incomplete (see {REPORT_FILE_NAME}), {} segments have fewer than 4 projections, {} do not \
+         open with this keyring, and {} directories are unreadable",
+        .0.restored_count,
+        .0.incomplete_count,
+        .0.insufficient_segment_count,
+        .0.unauthenticated_segment_count,
+        .0.unreadable_path_count
+    )]
+    Incomplete(SalvageSummary),
 }
 
 impl SalvageError {

@@ -6,7 +6,9 @@ use crate::segment_files::{OpenSegment, SegmentFiles};
 use crate::{SalvageError, SalvageSummary};
 use coravel_projection_store::OfflineProjection;
 use coravel_segment::{Keyring, RecoveryRecord, SegmentRole};
+use coravel_types::HospitalId;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
 
@@ -49,6 +51,7 @@ impl Inventory {
         let files = index_files(input_directories, scratch_directory, summary)?;
         let mut extents = IndexBuilder::create(scratch_directory)?;
         let mut records = IndexBuilder::create(scratch_directory)?;
+        let mut hospitals = BTreeMap::<HospitalId, SegmentCounts>::new();
         let index_segment = |group: Vec<SegmentFiles>| {
             let segment = group[0].segment;
             let files = SegmentFiles {
@@ -56,20 +59,47 @@ impl Inventory {
                 paths: group.into_iter().flat_map(|file| file.paths).collect(),
             };
             summary.segment_count += 1;
+            let counts = hospitals.entry(segment.hospital).or_default();
             match OpenSegment::open(keyring, &files).and_then(|segment| segment.read_record()) {
-                Ok(record) => return index_record(&mut extents, &mut records, files, &record),
-                Err(VersionFault::TooFewProjections { .. }) => {
-                    summary.insufficient_segment_count += 1
+                Ok(record) => {
+                    counts.opened += 1;
+                    index_record(&mut extents, &mut records, files, &record)?;
                 }
-                Err(_) => summary.unauthenticated_segment_count += 1,
+                Err(VersionFault::TooFewProjections { .. }) => counts.insufficient += 1,
+                Err(_) => counts.unauthenticated += 1,
             }
             Ok(())
         };
         files.visit_groups(|first, other| first.segment == other.segment, index_segment)?;
+        add_failure_counts(summary, &hospitals);
         Ok(Self {
             extents: extents.finish()?,
             records: records.finish()?,
         })
+    }
+}
+
+/// How many of one hospital's segments had each outcome.
+#[derive(Default)]
+struct SegmentCounts {
+    opened: u64,
+    insufficient: u64,
+    unauthenticated: u64,
+}
+
+/// A keyring does not name its hospital, so the segments that it opens identify it.
+fn add_failure_counts(
+    summary: &mut SalvageSummary,
+    hospitals: &BTreeMap<HospitalId, SegmentCounts>,
+) {
+    let is_hospital_known = hospitals.values().any(|counts| counts.opened > 0);
+    for counts in hospitals.values() {
+        if is_hospital_known && counts.opened == 0 {
+            summary.foreign_segment_count += counts.insufficient + counts.unauthenticated;
+        } else {
+            summary.insufficient_segment_count += counts.insufficient;
+            summary.unauthenticated_segment_count += counts.unauthenticated;
+        }
     }
 }
 

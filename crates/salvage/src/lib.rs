@@ -34,12 +34,28 @@ pub struct SalvageSummary {
     pub incomplete_count: u64,
     pub projection_count: u64,
     pub segment_count: u64,
+    /// Segments of other hospitals: those of which the keyring opens no segment, if it opens any.
+    pub foreign_segment_count: u64,
     /// Segments with fewer than four readable projections. Their names are unknown.
     pub insufficient_segment_count: u64,
-    /// Segments that no key of the keyring opens: another hospital's, or altered ones.
+    /// Segments that no key of the keyring opens: it is outdated, or they were altered.
     pub unauthenticated_segment_count: u64,
     /// Directories under the inputs that could not be listed.
     pub unreadable_path_count: u64,
+}
+
+impl SalvageSummary {
+    /// Returns an error if an object may be missing from the output, or be an older version.
+    pub fn check_completeness(&self) -> Result<(), SalvageError> {
+        let fault_count = self.incomplete_count
+            + self.insufficient_segment_count
+            + self.unauthenticated_segment_count
+            + self.unreadable_path_count;
+        match self.restored_count > 0 && fault_count == 0 {
+            true => Ok(()),
+            false => Err(SalvageError::Incomplete(self.clone())),
+        }
+    }
 }
 
 /// The outer error ends the salvage; the inner one concerns one version.

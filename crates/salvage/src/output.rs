@@ -133,12 +133,11 @@ impl OutputDirectory {
             .map_err(SalvageError::with_path(&self.path.join(REPORT_FILE_NAME)))
     }
 
+    /// Makes the report and every name durable. A file's own `fsync` does not cover its name.
     pub fn finish(mut self) -> Result<(), SalvageError> {
-        (self
-            .report
-            .flush()
-            .and_then(|()| self.report.get_ref().sync_all()))
-        .map_err(SalvageError::with_path(&self.path.join(REPORT_FILE_NAME)))
+        (self.report.flush())
+            .and_then(|()| Ok(rustix::fs::syncfs(self.report.get_ref())?))
+            .map_err(SalvageError::with_path(&self.path.join(REPORT_FILE_NAME)))
     }
 }
 

@@ -19,6 +19,7 @@ type ReportLine = (Value, Option<Vec<u8>>);
 struct Fixture {
     directory: TempDir,
     keyring: Keyring,
+    hospital: HospitalId,
     stores: Vec<ProjectionStore>,
     segment_count: u32,
     /// Also the start index of each write.
@@ -49,6 +50,7 @@ impl Fixture {
         Self {
             directory,
             keyring: Keyring::generate(),
+            hospital: HospitalId(1),
             stores,
             segment_count: 0,
             version_count: 0,
@@ -99,6 +101,7 @@ impl Fixture {
         self.segment_count += 1;
         let segment = SegmentId {
             counter: self.segment_count,
+            hospital: self.hospital,
             ..SegmentId::from_bytes([0; _])
         };
         let geometry = Geometry::from_sizes(STRIPE_SIZE, data.len(), record.len()).unwrap();
@@ -227,6 +230,32 @@ async fn newest_complete_version_is_restored_and_a_newer_damaged_one_is_reported
         fixture.salvage_slots(&[0, 1, 2, 3, 4]).1[0].1.as_ref(),
         Some(&contents[2])
     );
+}
+
+#[tokio::test]
+async fn unnamed_newer_version_is_an_error_and_another_hospitals_segment_is_not() {
+    let mut fixture = Fixture::new();
+    let old_keyring = fixture.keyring.clone();
+    fixture.write_object("key", b"old").await;
+    let id = fixture.keyring.add_key();
+    fixture.keyring.activate_key(id).unwrap();
+    let newest = fixture.write_object("key", b"new").await;
+    fs::remove_file(fixture.get_path(format!("0/projections/0000/{}", newest[0]))).unwrap();
+    let keyring = std::mem::replace(&mut fixture.keyring, Keyring::generate());
+    fixture.hospital = HospitalId(2);
+    fixture.write_object("key", b"foreign").await;
+
+    for (keyring, slots, expected) in [
+        (&keyring, [1, 2, 3, 4], b"new"),
+        (&keyring, [0, 1, 2, 3], b"old"),
+        (&old_keyring, [1, 2, 3, 4], b"old"),
+    ] {
+        fixture.keyring = keyring.clone();
+        let (summary, lines) = fixture.salvage_slots(&slots);
+        assert_eq!(lines[0].1.as_deref(), Some(&expected[..]));
+        assert_eq!(summary.foreign_segment_count, 1);
+        assert_eq!(summary.check_completeness().is_ok(), expected == b"new");
+    }
 }
 
 #[tokio::test]

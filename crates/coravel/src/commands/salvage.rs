@@ -1,9 +1,9 @@
 //! `coravel salvage`.
 
 use crate::terminal::print_line;
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use clap::Args;
-use coravel_salvage::{REPORT_FILE_NAME, salvage_objects};
+use coravel_salvage::salvage_objects;
 use coravel_segment::Keyring;
 use std::path::PathBuf;
 
@@ -25,20 +25,6 @@ impl SalvageArguments {
         let keyring = Keyring::load(&self.keyring)?;
         let summary = salvage_objects(&keyring, &self.input_directories, &self.output)?;
         print_line(serde_json::to_string_pretty(&summary)?)?;
-        ensure!(
-            summary.restored_count > 0,
-            "no object was restored: of {} segments, {} have fewer than 4 projections and {} do \
-             not open with this keyring",
-            summary.segment_count,
-            summary.insufficient_segment_count,
-            summary.unauthenticated_segment_count,
-        );
-        ensure!(
-            summary.incomplete_count == 0,
-            "{} writes are incomplete; {} lists them",
-            summary.incomplete_count,
-            self.output.join(REPORT_FILE_NAME).display(),
-        );
-        Ok(())
+        Ok(summary.check_completeness()?)
     }
 }
