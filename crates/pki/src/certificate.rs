@@ -1,7 +1,7 @@
 //! The X.509 encoding of subjects and mask keys.
 
 use crate::{PkiError, Subject};
-use coravel_types::MaskPublicKey;
+use coravel_types::{CertificateChain, MaskPublicKey};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyUsagePurpose, SanType,
@@ -50,6 +50,15 @@ pub(crate) fn parse_certificate(der: &[u8]) -> Result<CertificateFields, PkiErro
         mask_key,
         expiry: certificate.validity().not_after.to_datetime().into(),
     })
+}
+
+/// Returns the earliest expiry in `chain`. Verifies nothing.
+pub fn find_chain_expiry(chain: &CertificateChain) -> Result<SystemTime, PkiError> {
+    let mut expiry = SystemTime::now() + MAX_VALIDITY;
+    for certificate in &chain.0 {
+        expiry = expiry.min(parse_certificate(certificate)?.expiry);
+    }
+    Ok(expiry)
 }
 
 pub(crate) fn encode_mask_key(key: MaskPublicKey) -> Result<SanType, PkiError> {

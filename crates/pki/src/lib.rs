@@ -28,6 +28,7 @@ mod tests;
 pub use anchor::TrustAnchor;
 pub use authority::{Authority, DEFAULT_INTERMEDIATE_VALIDITY, DEFAULT_LEAF_VALIDITY};
 pub use bundle::CertificateBundle;
+pub use certificate::find_chain_expiry;
 pub use credentials::Credentials;
 pub use error::PkiError;
 pub use keys::{MaskSecret, PrivateKeys, SigningRequest};

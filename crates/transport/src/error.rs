@@ -67,6 +67,8 @@ pub enum ConnectionError {
     WrongPeer { actual: Identity },
     #[error("the peer is revoked")]
     Revoked,
+    #[error("a certificate of its handshake has expired")]
+    Expired,
     #[error("the handshake did not finish within {0:?}")]
     HandshakeTimeout(Duration),
     #[error("the limit of {limit} {resource} is exceeded")]

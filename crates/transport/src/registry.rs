@@ -1,11 +1,12 @@
-//! The open connections of an endpoint, for revocation and for connection limits.
+//! The open connections of an endpoint, for revocation and for limits across connections.
 
 use crate::ConnectionError;
 use crate::connection::Connection;
+use coravel_pki::Subject;
 use coravel_types::{Identity, Revocation};
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicUsize};
 
 const MAX_CONNECTION_COUNT: usize = 16_384;
 const MAX_CONNECTIONS_PER_PEER: usize = 1024;
@@ -19,6 +20,8 @@ struct Entries {
     /// Keyed by peer and registration number.
     connections: BTreeMap<(Identity, u64), Arc<Connection>>,
     registration_count: u64,
+    /// Bytes of unread messages by the peers' issuer, which can certify any number of identities.
+    buffered_sizes: BTreeMap<Subject, Arc<AtomicUsize>>,
 }
 
 /// Unregisters its connection when dropped.
@@ -57,6 +60,9 @@ impl Registry {
         let mut entries = self.0.write();
         (entries.check_admission(connection.peer))
             .inspect_err(|cause| connection.close(cause.clone()))?;
+        let issuer = Subject::Leaf(connection.peer).get_issuer();
+        let buffered_size = entries.buffered_sizes.entry(issuer).or_default();
+        connection.state.lock().share_buffer_limit(buffered_size);
         entries.registration_count += 1;
         let key = (connection.peer, entries.registration_count);
         entries.connections.insert(key, connection.clone());

@@ -34,6 +34,14 @@ pub async fn renew_certificate(cluster: &TestCluster, name: &str, validity: &str
     Ok(expiry)
 }
 
+async fn wait_until_expired(expiry_unix_seconds: f64) -> Result<()> {
+    wait_until("the expiry", async || {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+        Ok(now.as_secs_f64() > expiry_unix_seconds + 1.0)
+    })
+    .await
+}
+
 async fn wait_until_unwritable(client: &S3Client) -> Result<()> {
     wait_until("a refused write", async || {
         let result = client.put_object("probe", "probe").await;
@@ -89,13 +97,28 @@ async fn expiring_certificate_is_warned_about_and_its_renewal_outlives_it() -> R
     cluster.wait_until_ready(&[name]).await?;
     let expiry = renew_certificate(&cluster, name, "10s").await?;
     renew_certificate(&cluster, name, "2years").await?;
-    wait_until("the expiry", async || {
-        Ok(SystemTime::now().duration_since(UNIX_EPOCH)?.as_secs_f64() > expiry + 1.0)
-    })
-    .await?;
+    wait_until_expired(expiry).await?;
     cluster.stop_processes(&["op1-node0", "op2-node0", "gateway0"])?;
     cluster.start_and_wait(&["gateway0"]).await?;
     cluster.check_objects(&objects).await?;
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn connections_from_before_a_renewal_are_replaced_without_a_failed_request() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let mut last_expiry = 0.0;
+    for name in ["gateway0", "op0-node0", "catalog0"] {
+        last_expiry = renew_certificate(&cluster, name, "20s").await?;
+        cluster.stop_processes(&[name])?;
+        cluster.start_and_wait(&[name]).await?;
+        cluster.put_objects(name, OBJECT_SIZES).await?;
+        renew_certificate(&cluster, name, "2years").await?;
+    }
+    let traffic = Traffic::start(&cluster);
+    wait_until_expired(last_expiry).await?;
+    traffic.stop_and_check().await?;
+    cluster.wait_until_repaired().await?;
     cluster.finish()
 }
 

@@ -5,6 +5,7 @@
 //! small chunk is encrypted by the sending task and written by the driver.
 //! Lock order: `writer`, then `state`.
 
+mod buffer_account;
 mod deframer;
 mod driver;
 mod keepalive;
@@ -61,10 +62,11 @@ impl Connection {
             ConnectionOwner::Pool(_) => Role::Dialer,
             ConnectionOwner::Listener(_) => Role::Acceptor,
         };
+        let state = State::new(session.peer, role, Instant::now(), session.lifetime);
         let connection = Arc::new(Self {
             peer: session.peer,
             priority: session.priority,
-            state: Mutex::new(State::new(session.peer, role, Instant::now())),
+            state: Mutex::new(state),
             write_permit: Arc::new(Semaphore::new(1)),
             socket: Arc::new(session.socket),
             writer: Mutex::new(Writer::new(session.sealer)),

@@ -1,5 +1,6 @@
 //! The protocol state of a connection. It has no socket and no clock.
 
+use super::buffer_account::BufferAccount;
 use super::liveness::{Liveness, MAX_TIMER_DELAY, compute_ping_interval};
 use super::message::PartialMessage;
 use super::stream_state::{StreamState, clamp_window, compute_queued_size};
@@ -9,6 +10,7 @@ use crate::{
 };
 use coravel_types::Identity;
 use std::collections::BTreeMap;
+use std::sync::{Arc, atomic::AtomicUsize};
 use std::task::{Context, Poll, Waker};
 use std::{mem, time::Duration};
 use tokio::time::Instant;
@@ -16,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 /// Counts a stream until the local end drops it, even if the peer has closed it.
 const MAX_STREAM_COUNT: usize = 32_768;
-/// Bounds the received messages of all streams together.
+/// Bounds the received messages of all connections that share a `BufferAccount`'s total.
 const MAX_BUFFERED_SIZE: usize = 2 << 30;
 /// Above this, a small message waits for the write permit like a large one.
 const MAX_STAGED_DATA_SIZE: usize = 64 << 10;
@@ -25,6 +27,8 @@ const MAX_STAGED_SIZE: usize = 4 << 20;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// Lets the last frames of a retired connection reach the peer.
 const RETIRED_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Lets requests finish on a connection from before a renewal.
+const EXPIRY_GRACE_PERIOD: Duration = Duration::from_mins(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Role {
@@ -39,7 +43,7 @@ pub(crate) struct State {
     streams: BTreeMap<StreamId, Box<StreamState>>,
     accepted_streams: Vec<StreamId>,
     last_stream_id: StreamId,
-    buffered_size: usize,
+    buffers: BufferAccount,
     transferred_size: u64,
     staged_frames: Vec<u8>,
     driver_waker: Option<Waker>,
@@ -47,25 +51,28 @@ pub(crate) struct State {
     /// No timer of the connection or of a stream expires earlier.
     next_timer_at: Instant,
     last_used_at: Instant,
+    /// When a certificate of the handshake expires. The dialer then uses a new connection.
+    expires_at: Instant,
     is_retired: bool,
     is_closed: bool,
 }
 
 impl State {
-    pub fn new(peer: Identity, role: Role, now: Instant) -> Self {
+    pub fn new(peer: Identity, role: Role, now: Instant, lifetime: Duration) -> Self {
         Self {
             peer,
             role,
             streams: BTreeMap::new(),
             accepted_streams: Vec::new(),
             last_stream_id: StreamId::default(),
-            buffered_size: 0,
+            buffers: BufferAccount::default(),
             transferred_size: 0,
             staged_frames: Vec::new(),
             driver_waker: None,
             liveness: Liveness::new(now),
-            next_timer_at: now + IDLE_TIMEOUT,
+            next_timer_at: now + IDLE_TIMEOUT.min(lifetime + EXPIRY_GRACE_PERIOD),
             last_used_at: now,
+            expires_at: now + lifetime,
             is_retired: false,
             is_closed: false,
         }
@@ -82,6 +89,14 @@ impl State {
     /// Returns the bytes sent and received since the previous call.
     pub fn take_transferred_size(&mut self) -> u64 {
         mem::take(&mut self.transferred_size)
+    }
+
+    /// Counts an accepted connection's messages in `total`. Call before the first frame. A dialer
+    /// chooses its own streams and windows, and keeps a separate total.
+    pub fn share_buffer_limit(&mut self, total: &Arc<AtomicUsize>) {
+        if self.role == Role::Acceptor {
+            self.buffers = BufferAccount::new(total.clone());
+        }
     }
 
     /// Makes the connection close once its streams have ended.
@@ -109,7 +124,8 @@ impl State {
 impl State {
     /// Returns `None` if the connection cannot take another stream.
     pub fn open_stream(&mut self, options: StreamOptions, now: Instant) -> Option<StreamId> {
-        if self.is_closed || self.is_suspect(now) || self.streams.len() >= MAX_STREAM_COUNT {
+        let has_ended = self.is_closed || now >= self.expires_at;
+        if has_ended || self.is_suspect(now) || self.streams.len() >= MAX_STREAM_COUNT {
             return None;
         }
         let id = StreamId(self.last_stream_id.0 + 1);
@@ -130,7 +146,8 @@ impl State {
         let stream = self.get_stream(id);
         let reason = (stream.is_sending_message).then_some(AbortReason::Truncated);
         self.end_stream(id, reason, TransportError::StreamClosed { peer: self.peer });
-        self.buffered_size -= self.get_stream(id).compute_buffered_size();
+        let buffered_size = self.get_stream(id).compute_buffered_size();
+        self.buffers.subtract_size(buffered_size);
         self.streams.remove(&id);
         self.last_used_at = now;
         if self.is_retired {
@@ -179,7 +196,7 @@ impl State {
         let Some(buffer) = self.get_stream(id).pop_message() else {
             return self.poll_end(id, context).map(Err);
         };
-        self.buffered_size -= compute_queued_size(&buffer);
+        self.buffers.subtract_size(compute_queued_size(&buffer));
         self.grant_credit(id);
         Poll::Ready(Ok(buffer))
     }
@@ -390,7 +407,7 @@ impl State {
         };
         match stream.end {
             None => {
-                self.buffered_size -= stream.get_partial_size();
+                self.buffers.subtract_size(stream.get_partial_size());
                 stream.start_chunk(id, chunk).map(Some)
             }
             Some(TransportError::StreamClosed { .. }) => {
@@ -408,19 +425,23 @@ impl State {
         if let Some(stream) = self.streams.get_mut(&id)
             && stream.end.is_none()
         {
-            self.buffered_size += stream.finish_chunk(message);
+            self.buffers.add_size(stream.finish_chunk(message));
         }
         check_limit(
-            self.buffered_size,
+            self.buffers.get_total(),
             MAX_BUFFERED_SIZE,
             "buffered message bytes",
         )
     }
 
-    /// Sends a `Ping` or expires streams as needed. Fails if the connection has been idle too long.
+    /// Sends a `Ping` or expires streams as needed. Fails if the connection is idle or has expired.
     pub(super) fn handle_timers(&mut self, now: Instant) -> Result<(), ConnectionError> {
         if now < self.next_timer_at {
             return Ok(());
+        }
+        let expiry_deadline = self.expires_at + EXPIRY_GRACE_PERIOD;
+        if now >= expiry_deadline {
+            return Err(ConnectionError::Expired);
         }
         if self.liveness.is_awaiting_pong() && now > self.next_timer_at + MAX_TIMER_DELAY {
             self.liveness.record_ping(now);
@@ -444,7 +465,7 @@ impl State {
             return Err(ConnectionError::ClosedLocally);
         }
         let liveness_deadline = self.find_liveness_deadline().unwrap_or(idle_deadline);
-        self.next_timer_at = liveness_deadline.min(idle_deadline);
+        self.next_timer_at = liveness_deadline.min(idle_deadline).min(expiry_deadline);
         Ok(())
     }
 

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 const FIRST: StreamId = StreamId(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
+const LIFETIME: Duration = Duration::from_hours(24);
 
 /// One end of a connection, whose peer is the test.
 struct End {
@@ -29,7 +30,7 @@ impl End {
     fn new(role: Role) -> Self {
         let now = Instant::now();
         Self {
-            state: Mutex::new(State::new(Identity::Admin, role, now)),
+            state: Mutex::new(State::new(Identity::Admin, role, now, LIFETIME)),
             deframer: Deframer::default(),
             now,
         }
@@ -118,6 +119,18 @@ fn build_data(id: StreamId, size: usize, following_size: usize) -> Frame {
             following_size,
         },
     )
+}
+
+#[test]
+fn acceptor_closes_a_connection_in_use_five_minutes_after_its_expiry() {
+    let mut end = End::new(Role::Acceptor);
+    end.receive_frames(&[Frame::Open(FIRST, 1)]).unwrap();
+    let mut state = end.state.lock();
+    let deadline = end.now + LIFETIME + Duration::from_mins(5);
+    state.handle_timers(deadline - MILLISECOND).unwrap();
+    assert_eq!(state.get_next_timer(), deadline);
+    let result = state.handle_timers(deadline);
+    assert!(matches!(result, Err(ConnectionError::Expired)));
 }
 
 #[test]

@@ -135,6 +135,7 @@ impl Writer {
     pub fn close(&mut self, mut socket: &TcpStream, cause: &ConnectionError) {
         let alert = match cause {
             ConnectionError::Revoked => AlertDescription::CertificateRevoked,
+            ConnectionError::Expired => AlertDescription::CertificateExpired,
             ConnectionError::WrongPeer { .. } => AlertDescription::BadCertificate,
             ConnectionError::LimitExceeded { .. } => AlertDescription::AccessDenied,
             ConnectionError::Protocol(_) => AlertDescription::DecodeError,

@@ -2,7 +2,7 @@
 
 use crate::{Priority, TransportError};
 use bytes::Bytes;
-use coravel_pki::{Credentials, PkiError, TrustAnchor};
+use coravel_pki::{Credentials, PkiError, TrustAnchor, find_chain_expiry};
 use coravel_types::{CertificateChain, Identity};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
@@ -21,6 +21,9 @@ const PROTOCOLS: [(Priority, &[u8]); 2] = [
     (Priority::Foreground, b"coravel/1/foreground"),
     (Priority::Background, b"coravel/1/background"),
 ];
+
+/// Keeps a connection usable if the peer accepts a certificate that has expired by the local clock.
+const MIN_LIFETIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct TlsConfig {
     pub credentials: Arc<Credentials>,
@@ -76,18 +79,23 @@ impl TlsConfig {
         })
     }
 
-    /// Returns the peer and the priority of a finished handshake.
+    /// Returns the peer, the priority and the time left to both ends' certificates, for a finished
+    /// handshake.
     pub(super) fn identify_peer(
         &self,
         session: &CommonState,
-    ) -> Result<(Identity, Priority), rustls::Error> {
+    ) -> Result<(Identity, Priority, Duration), rustls::Error> {
         let (priority, _) = (PROTOCOLS.into_iter())
             .find(|(_, name)| session.alpn_protocol() == Some(name))
             .ok_or(rustls::Error::NoApplicationProtocol)?;
         let chain = copy_chain(session.peer_certificates().unwrap_or_default());
         let anchor = self.credentials.get_trust_anchor();
-        let peer = anchor.verify_chain(&chain, SystemTime::now());
-        Ok((peer.map_err(convert_error)?, priority))
+        let now = SystemTime::now();
+        let peer = anchor.verify_chain(&chain, now).map_err(convert_error)?;
+        let peer_expiry = find_chain_expiry(&chain).map_err(convert_error)?;
+        let expiry = peer_expiry.min(self.credentials.get_expiry());
+        let lifetime = expiry.duration_since(now).unwrap_or_default();
+        Ok((peer, priority, lifetime.max(MIN_LIFETIME)))
     }
 }
 

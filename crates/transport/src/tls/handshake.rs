@@ -11,6 +11,7 @@ use rustls::unbuffered::{
     ConnectionState, EncodeError, EncodeTlsData, UnbufferedConnectionCommon, UnbufferedStatus,
 };
 use std::net::Ipv4Addr;
+use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -23,6 +24,8 @@ pub(crate) struct Session {
     pub socket: std::net::TcpStream,
     pub peer: Identity,
     pub priority: Priority,
+    /// The time until a certificate of either end expires.
+    pub lifetime: Duration,
     pub sealer: Sealer,
     pub opener: Opener,
 }
@@ -55,7 +58,7 @@ pub(crate) async fn accept_session(
 impl Session {
     fn new(
         socket: TcpStream,
-        (peer, priority): (Identity, Priority),
+        (peer, priority, lifetime): (Identity, Priority, Duration),
         (secrets, schedule): (rustls::ExtractedSecrets, impl KeySchedule),
     ) -> Result<Self, ConnectionError> {
         let (sealer, opener) = record::create_record_layer(secrets, schedule)?;
@@ -63,6 +66,7 @@ impl Session {
             socket: socket.into_std()?,
             peer,
             priority,
+            lifetime,
             sealer,
             opener,
         })

@@ -2,8 +2,12 @@
 
 use crate::fixture::*;
 use coravel_pki::{Credentials, DEFAULT_LEAF_VALIDITY, Subject, TestCluster};
-use coravel_transport::{ConnectionError, Endpoint, StreamOptions, TransportError};
-use coravel_types::{HospitalId, Identity, OperatorId, Revocation};
+use coravel_transport::{
+    ConnectionError, Endpoint, MAX_MESSAGE_SIZE, StreamOptions, TransportError,
+};
+use coravel_types::{HospitalId, Identity, NodeId, OperatorId, Revocation};
+use std::time::{Duration, SystemTime};
+use tokio::{task::JoinSet, time::sleep};
 
 /// Returns the error of opening a stream, or else of its first receive.
 async fn get_open_error(endpoint: &Endpoint, peer: Identity, address: &str) -> TransportError {
@@ -114,6 +118,65 @@ async fn renewal_keeps_streams_and_requires_the_same_keys() {
         fixture.server.get_credentials().get_chain(),
         renewed.get_chain()
     );
+}
+
+#[tokio::test]
+async fn pooled_connection_takes_no_stream_after_the_certificate_of_either_end_expires() {
+    for identity in [CLIENT, SERVER] {
+        let mut fixture = Fixture::start();
+        let endpoint = match identity {
+            CLIENT => fixture.client.clone(),
+            _ => fixture.server.clone(),
+        };
+        let original = Credentials::clone(&endpoint.get_credentials());
+        let keys = original.get_private_keys().clone();
+        let request = keys.create_signing_request().unwrap();
+        let issuer = (fixture.cluster).get_authority(Subject::Leaf(identity).get_issuer());
+        let bundle = issuer.issue_certificate(&request, identity.into(), Duration::from_secs(3));
+        let expiring = Credentials::new(keys, bundle.unwrap()).unwrap();
+        endpoint.replace_credentials(expiring.clone()).unwrap();
+        let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
+        // The second of notAfter is still valid.
+        let validity_end = expiring.get_expiry() + Duration::from_millis(1100);
+        sleep(
+            validity_end
+                .duration_since(SystemTime::now())
+                .unwrap_or_default(),
+        )
+        .await;
+
+        let error = get_open_error(&fixture.client, SERVER, &fixture.address).await;
+        assert!(
+            !matches!(error, TransportError::PeerSilent { .. }),
+            "{error}"
+        );
+        check_transfer(&mut client, &mut server, 100).await;
+        endpoint.replace_credentials(original).unwrap();
+        let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
+        check_transfer(&mut client, &mut server, 100).await;
+    }
+}
+
+#[tokio::test]
+async fn callers_of_one_issuer_share_a_limit_on_unread_messages() {
+    const MESSAGE_COUNT: usize = (2 << 30) / MAX_MESSAGE_SIZE;
+    let mut fixture = Fixture::start();
+    let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
+    let (message, mut unread) = (vec![0; MAX_MESSAGE_SIZE], Vec::new());
+    for index in 0..MESSAGE_COUNT as u32 {
+        let operator = OperatorId(2);
+        let credentials =
+            (fixture.cluster).issue_credentials(Identity::Node(NodeId { operator, index }));
+        let caller = Endpoint::new(credentials, fixture.client.get_executors().clone()).unwrap();
+        let stream = caller.open_stream(SERVER, &fixture.address, StreamOptions::default());
+        let mut stream = stream.await.unwrap();
+        // The last send may already see the closed connection.
+        stream.send_bytes(&message).await.ok();
+        unread.push((fixture.accept_stream().await, stream, caller));
+    }
+    let closures = unread.iter().map(|(stream, ..)| stream.wait_until_closed());
+    run_with_timeout(JoinSet::from_iter(closures).join_next()).await;
+    check_transfer(&mut client, &mut server, 100).await;
 }
 
 #[tokio::test]
