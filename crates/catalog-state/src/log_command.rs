@@ -72,3 +72,63 @@ pub struct Release {
     /// The disk on which `owner` was complete through `epoch`.
     pub disk_incarnation: DiskIncarnation,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encoding_is_frozen() {
+        use InternalCommand::*;
+        let (operator, through_unix_ms) = (OperatorId(1), 9);
+        let node = NodeId { operator, index: 2 };
+        let release = Release {
+            group: GroupId(3),
+            owner: node,
+            epoch: CommitIndex(4),
+            disk_incarnation: DiskIncarnation(5),
+        };
+        let finding = (node, SegmentId::from_bytes([0; _]));
+        let cases: [(InternalCommand, &[u8]); _] = [
+            (StartIncarnation(CatalogIncarnation(6)), &[0, 6]),
+            (
+                SetCatalogAddresses([(CatalogHostId(7), "a".into())].into()),
+                &[1, 1, 7, 1, b'a'],
+            ),
+            (ExpireLeases(Vec::new()), &[2, 0]),
+            (EndGracePeriods { through_unix_ms }, &[3, 9]),
+            (Trim { through_unix_ms }, &[4, 9]),
+            (AbortUploads { through_unix_ms }, &[5, 9]),
+            (
+                MarkNodeOut {
+                    node,
+                    unavailable_nodes: [node].into(),
+                },
+                &[6, 1, 2, 1, 1, 2],
+            ),
+            (MarkNodeIn(node), &[7, 1, 2]),
+            (ReleasePreviousOwners(vec![release]), &[8, 1, 3, 1, 2, 4, 5]),
+            (
+                FinishRebuild {
+                    operator,
+                    granted_at: CommitIndex(8),
+                },
+                &[9, 1, 8],
+            ),
+            (
+                UpdateFindings {
+                    added: vec![finding],
+                    removed: Vec::new(),
+                },
+                &[&[10, 1, 1, 2][..], &[0; 21]].concat(),
+            ),
+        ];
+        for (command, expected) in cases {
+            let bytes = postcard::to_stdvec(&LogCommand::Internal {
+                command,
+                unix_ms: 99,
+            });
+            assert_eq!(bytes.unwrap(), [&[1], expected, &[99]].concat());
+        }
+    }
+}

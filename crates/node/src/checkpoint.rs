@@ -211,3 +211,35 @@ pub async fn wait_until_due(last_end: SystemTime, interval: Duration) {
     };
     sleep(delay).await;
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_types::OperatorId;
+
+    /// An unreadable checkpoint is discarded without an error, so the format fixture cannot fail
+    /// on one.
+    #[test]
+    fn encoding_is_frozen() {
+        let record = GroupRecord {
+            incarnation: CatalogIncarnation(3),
+            epoch: CommitIndex(4),
+            watermark: CommitIndex(5),
+        };
+        let state = NodeState {
+            groups: [(GroupId(2), record)].into(),
+            last_sweep_end: SystemTime::UNIX_EPOCH + Duration::from_secs(6),
+            last_scrub_end: SystemTime::UNIX_EPOCH + Duration::from_secs(7),
+            scrub_position: None,
+            catalog: CatalogFacts::default(),
+        };
+        let facts = CatalogFacts {
+            revocations: [Revocation::Operator(OperatorId(8))].into(),
+            rolled_back_incarnation: Some(CatalogIncarnation(9)),
+        };
+        assert_eq!(
+            postcard::to_stdvec(&VersionedState::Version2(state, facts)).unwrap(),
+            [1, 1, 2, 3, 4, 5, 6, 0, 7, 0, 0, 1, 1, 8, 1, 9]
+        );
+    }
+}
