@@ -4,6 +4,7 @@ use crate::certificate::{YEAR, build_parameters, encode_mask_key};
 use crate::directory::{self, CERTIFICATE_FILE_NAME, KEY_FILE_NAME};
 use crate::*;
 use bytes::Bytes;
+use coravel_fuzzing::generate_mutants;
 use coravel_types::{CertificateChain, ClusterId, Identity, MaskPublicKey, OperatorId, Slot};
 use rcgen::{CertificateParams, Issuer};
 use std::os::unix::fs::PermissionsExt;
@@ -329,4 +330,64 @@ fn wrong_certificates_are_not_installed() {
     std::fs::write(path.join(CERTIFICATE_FILE_NAME), "text").unwrap();
     let message = Credentials::load(path).unwrap_err().to_string();
     assert!(message.contains(CERTIFICATE_FILE_NAME), "{message}");
+}
+
+#[test]
+fn fuzzed_chain_certifies_no_other_identity_or_mask_key() {
+    let cluster = TestCluster::new();
+    let identity = parse_subject("node 1.2").to_identity().unwrap();
+    let (chain, anchor) = (
+        cluster.issue_credentials(identity).get_chain(),
+        cluster.get_trust_anchor(),
+    );
+    let expected = anchor.verify_node_chain(&chain).unwrap();
+    for index in 0..chain.0.len() {
+        for certificate in generate_mutants(&chain.0[index]) {
+            let mut mutant = chain.clone();
+            mutant.0[index] = certificate.into();
+            // These two parse certificates whose signatures nothing has verified.
+            find_chain_expiry(&mutant).ok();
+            CertificateBundle::new(mutant.clone(), anchor.clone()).ok();
+            if let Ok(certified) = anchor.verify_node_chain(&mutant) {
+                assert_eq!(certified, expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn fuzzed_request_has_the_original_keys_or_is_refused() {
+    let request = PrivateKeys::generate()
+        .unwrap()
+        .create_signing_request()
+        .unwrap();
+    let block = pem::parse(request.to_pem()).unwrap();
+    for mutant in generate_mutants(block.contents()) {
+        let text = keys::encode_pem([(block.tag(), &mutant[..])]);
+        if let Ok(parsed) = SigningRequest::from_pem(&text) {
+            assert_eq!(
+                (&parsed.public_key, parsed.mask_key),
+                (&request.public_key, request.mask_key)
+            );
+        }
+    }
+}
+
+#[test]
+fn fuzzed_key_file_has_the_certified_keys_or_is_refused() {
+    let identity = parse_subject("node 1.2").to_identity().unwrap();
+    let original = TestCluster::new().issue_credentials(identity);
+    let anchor = original.get_trust_anchor().clone();
+    let bundle = CertificateBundle::new(original.get_chain(), anchor).unwrap();
+    let get_mask_key = |credentials: &Credentials| {
+        credentials
+            .get_mask_secret()
+            .map(MaskSecret::get_public_key)
+    };
+    for mutant in generate_mutants(original.get_private_keys().to_pem().as_bytes()) {
+        let keys = PrivateKeys::from_pem(&String::from_utf8_lossy(&mutant));
+        if let Ok(loaded) = keys.and_then(|keys| Credentials::new(keys, bundle.clone())) {
+            assert_eq!(get_mask_key(&loaded), get_mask_key(&original));
+        }
+    }
 }

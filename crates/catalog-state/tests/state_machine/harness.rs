@@ -134,7 +134,8 @@ impl Harness {
             cursors,
             max_count,
         };
-        self.run_query(Identity::Node(build_node_id(0, 0)), query)
+        // No test revokes this node.
+        self.run_query(Identity::Node(build_node_id(9999, 0)), query)
             .unwrap()
     }
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod fixture;
+mod fuzzing;
 mod garbage;
 mod harness;
 mod model;

@@ -3,6 +3,7 @@
 use crate::fixture::*;
 use crate::harness::*;
 use coravel_catalog_state::{Durability, LogCommand, StateError, StateMachine};
+use coravel_fuzzing::generate_mutants;
 use coravel_protocol::command::*;
 
 #[test]
@@ -62,7 +63,7 @@ fn snapshot_is_isolated_and_its_import_is_durable() {
 }
 
 #[test]
-fn damaged_snapshot_changes_nothing() {
+fn damaged_or_fuzzed_snapshot_changes_nothing() {
     let mut harness = Harness::with_size(1, 1);
     let snapshot = harness.export_snapshot();
     harness.put_object("a");
@@ -77,6 +78,11 @@ fn damaged_snapshot_changes_nothing() {
                 "offset={offset}"
             );
         }
+    }
+    // Bytes after the last frame are not read.
+    let mutants = generate_mutants(&snapshot).filter(|mutant| !mutant.starts_with(&snapshot));
+    for mutant in mutants {
+        assert!(harness.machine.import_snapshot(&mutant[..]).is_err());
     }
     assert!(!harness.get_path("catalog.import").exists());
     harness.reopen_database();

@@ -1,6 +1,7 @@
 use super::{DataDir, LogFiles, LogStore};
 use crate::ReplicaError;
-use crate::raft_types::{CommandBatch, Entry, LeaderId, LogId};
+use crate::raft_types::{CommandBatch, Entry, LeaderId, LogId, encode_value};
+use coravel_fuzzing::generate_mutants;
 use coravel_types::CatalogHostId;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
 use openraft::{EntryPayload, RaftLogReader};
@@ -160,5 +161,42 @@ fn every_prefix_of_the_last_file_opens_as_a_prefix_of_the_log() {
             0..count as u64,
             "size {size}"
         );
+    }
+}
+
+#[test]
+fn fuzzed_log_file_opens_as_a_prefix_of_the_log_or_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let entries = [0, 1, 2].map(|index| build_entry(1, index, 5));
+    let mut files = LogFiles::open(directory.path()).unwrap();
+    files.append_entries(&entries).unwrap();
+    let path = directory.path().join(format!("{:020}.log", 0));
+    for mutant in generate_mutants(&fs::read(&path).unwrap()) {
+        fs::write(&path, mutant).unwrap();
+        let Ok(files) = LogFiles::open(directory.path()) else {
+            continue;
+        };
+        for index in files.get_indexes() {
+            if let Ok(entry) = files.read_entry(index) {
+                assert!(
+                    entry.as_ref() == entries.get(index as usize),
+                    "index={index}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn fuzzed_replica_record_is_unchanged_or_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let data_dir = DataDir::open(directory.path()).unwrap();
+    let expected = encode_value(&data_dir.load_record(CatalogHostId(0)).unwrap());
+    let path = directory.path().join("replica");
+    for mutant in generate_mutants(&fs::read(&path).unwrap()) {
+        fs::write(&path, mutant).unwrap();
+        if let Ok(record) = data_dir.load_record(CatalogHostId(0)) {
+            assert_eq!(encode_value(&record), expected);
+        }
     }
 }

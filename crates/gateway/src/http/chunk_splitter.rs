@@ -101,13 +101,17 @@ fn parse_size(header: &[u8]) -> Option<usize> {
 mod tests {
     use super::*;
 
-    fn split_body(reads: &[&'static str]) -> String {
+    fn split_body(reads: &[&str]) -> String {
+        String::from_utf8(split_reads(reads.iter().map(|read| read.as_bytes()))).unwrap()
+    }
+
+    fn split_reads<'a>(reads: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
         let (mut splitter, mut output) = (ChunkSplitter::new(), Vec::new());
         for read in reads {
-            splitter.set_input(Bytes::from_static(read.as_bytes()));
+            splitter.set_input(Bytes::copy_from_slice(read));
             output.extend(std::iter::from_fn(|| splitter.take_output()).flatten());
         }
-        String::from_utf8(output).unwrap()
+        output
     }
 
     #[test]
@@ -122,6 +126,33 @@ mod tests {
         ];
         let expected = "5\r\nhello\r\n6\r\n world\r\n1\r\n!\r\n0\r\na:1\r\n\r\n";
         assert_eq!(split_body(&reads), expected);
+    }
+
+    /// Returns the content and the trailers of a well-formed body.
+    fn decode_body(mut body: &[u8]) -> Option<(Vec<u8>, &[u8])> {
+        let mut content = Vec::new();
+        loop {
+            let header = body.split_off(..=body.iter().position(|&byte| byte == b'\n')?)?;
+            match parse_size(header)? {
+                0 => return Some((content, body)),
+                size => content.extend(body.split_off(..size)?),
+            }
+            body = body.strip_prefix(LINE_END)?;
+        }
+    }
+
+    #[test]
+    fn fuzzed_body_keeps_its_content_or_stays_malformed() {
+        let body = b"b\r\nhello world\r\n3\r\n0\r\n\r\n0\r\na:1\r\n\r\n";
+        for (read_size, mutant) in (1..20).cycle().zip(coravel_fuzzing::generate_mutants(body)) {
+            let output = split_reads(mutant.chunks(read_size));
+            assert_eq!(
+                decode_body(&output),
+                decode_body(&mutant),
+                "{}",
+                mutant.escape_ascii()
+            );
+        }
     }
 
     #[test]

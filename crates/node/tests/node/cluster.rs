@@ -133,7 +133,7 @@ impl Cluster {
         cluster
     }
 
-    fn create_endpoint(&self, identity: Identity) -> Endpoint {
+    pub fn create_endpoint(&self, identity: Identity) -> Endpoint {
         Endpoint::new(
             self.pki.issue_credentials(identity),
             Executors::from_current_runtime(),

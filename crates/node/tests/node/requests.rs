@@ -1,10 +1,13 @@
 //! Authorization, validation and limits of requests.
 
 use crate::cluster::*;
-use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest, StoredProjections};
+use coravel_fuzzing::generate_values;
+use coravel_protocol::node::*;
 use coravel_protocol::status::DiskHealth;
+use coravel_transport::StreamOptions;
 use coravel_types::*;
 use std::num::NonZeroU32;
+use tokio::task::JoinSet;
 
 const OTHER_GATEWAY: Identity = Identity::Gateway(GatewayId {
     hospital: HospitalId(4),
@@ -221,4 +224,69 @@ async fn revocation_survives_a_restart_without_the_catalog() {
     .await;
     assert!(node.accepts_caller(coravel_types::Identity::Admin).await);
     assert!(!node.accepts_caller(GATEWAY).await);
+}
+
+/// A handler that panicked would close its stream without a reply.
+#[tokio::test]
+async fn fuzzed_requests_get_a_reply_and_change_no_projection() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    let (header, map_version) = (projection.header, cluster.get_map_version());
+    let plan = RepairPlan {
+        segment: SegmentDescriptor {
+            id: header.segment,
+            geometry: header.geometry,
+            digest_root: projection.digests.compute_root(),
+        },
+        parties: [1, 0, 2, 3, 4].map(|operator| get_node_id(operator, 0)),
+        nonce: [0; _],
+    };
+    let term = TermRequest {
+        plan,
+        map_version,
+        window_size: 1 << 16,
+    };
+    let (stripes, segments) = (vec![0..1, 3..5], vec![header.segment; 2]);
+    let mut replies = JoinSet::new();
+    for (caller, request) in [
+        (
+            GATEWAY,
+            NodeRequest::ReadProjection {
+                header,
+                stripes,
+                map_version,
+            },
+        ),
+        (GATEWAY, NodeRequest::StatProjections { segments }),
+        (
+            Identity::Node(plan.parties[1]),
+            NodeRequest::ComputeTerm(Box::new(term)),
+        ),
+    ] {
+        let endpoint = cluster.create_endpoint(caller);
+        let (peer, address) = (
+            Identity::Node(node.id),
+            node.config.listen_address.to_string(),
+        );
+        // An upload is answered only after its data.
+        let is_upload = |request: &_| matches!(request, NodeRequest::PutProjection { .. });
+        for mutant in generate_values(&request).filter(|mutant| !is_upload(mutant)) {
+            let (endpoint, address) = (endpoint.clone(), address.clone());
+            if replies.len() == 256 {
+                replies.join_next().await.unwrap().unwrap();
+            }
+            replies.spawn(async move {
+                let stream = endpoint.open_stream(peer, &address, StreamOptions::default());
+                let mut stream = stream.await.unwrap();
+                stream.send_message(&mutant).await.unwrap();
+                assert!(
+                    stream.receive_bytes().await.unwrap().is_some(),
+                    "{mutant:?}"
+                );
+            });
+        }
+    }
+    replies.join_all().await;
+    node.assert_stored(&projection).await;
 }

@@ -1,5 +1,6 @@
 //! The keyring file.
 
+use coravel_fuzzing::generate_mutants;
 use coravel_segment::{KeyId, Keyring, KeyringError};
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -116,5 +117,20 @@ fn errors_name_the_cause_but_not_the_secret() {
             "{message}"
         );
         assert!(!message.contains(&secret[2..18]), "expected={expected}");
+    }
+}
+
+#[test]
+fn fuzzed_keyring_has_the_original_key_or_is_refused() {
+    let (_directory, path, keyring) = save_new_keyring();
+    for mutant in generate_mutants(&fs::read(&path).unwrap()) {
+        fs::write(&path, &mutant).unwrap();
+        if let Ok(loaded) = Keyring::load(&path) {
+            assert!(
+                loaded.includes_keyring(&keyring),
+                "{}",
+                mutant.escape_ascii()
+            );
+        }
     }
 }

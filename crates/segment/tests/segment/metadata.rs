@@ -1,6 +1,7 @@
 //! Sealed manifests and documents.
 
-use crate::fixture::SEGMENT;
+use crate::fixture::{SEGMENT, build_record};
+use coravel_fuzzing::{generate_mutants, generate_values};
 use coravel_segment::*;
 use coravel_types::*;
 
@@ -199,6 +200,33 @@ fn every_truncation_and_bit_flip_of_a_document_is_refused() {
             assert!(
                 open_document(&keyring, "tags", &(), &modified).is_err(),
                 "index={index} bit={bit}"
+            );
+        }
+    }
+}
+
+#[test]
+fn fuzzed_manifest_does_not_open() {
+    let keyring = Keyring::generate();
+    let manifest = build_manifest(&keyring, &build_attributes());
+    for mutant in generate_values(&manifest).filter(|mutant| *mutant != manifest) {
+        let result = open_manifest(&keyring, CONTEXT, &mutant);
+        assert!(result.is_err(), "mutant={mutant:?}");
+    }
+}
+
+#[test]
+fn fuzzed_record_is_refused_or_encodes_to_itself() {
+    let record = RecoveryRecord {
+        attributes: build_attributes(),
+        ..build_record(100)
+    };
+    for mutant in generate_mutants(&record.to_bytes()) {
+        if let Ok(record) = RecoveryRecord::from_bytes(&mutant) {
+            assert!(record.attributes.part_sizes.len() <= MAX_PART_COUNT);
+            assert_eq!(
+                RecoveryRecord::from_bytes(&record.to_bytes()).unwrap(),
+                record
             );
         }
     }
