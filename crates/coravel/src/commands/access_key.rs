@@ -20,6 +20,7 @@ pub enum AccessKeyCommand {
         /// A bucket that the key may create, write and delete; '*' for all
         #[arg(long, value_name = "BUCKET", group = "rights")]
         write: Vec<String>,
+        /// A note that `list` shows, such as the name of the application
         #[arg(long, default_value = "")]
         description: String,
         #[command(flatten)]
@@ -29,6 +30,7 @@ pub enum AccessKeyCommand {
     List(GatewayArguments),
     /// Remove a key; running gateways refuse it within a second
     Revoke {
+        /// The `access_key` that `create` or `list` printed
         access_key: String,
         #[command(flatten)]
         gateway: GatewayArguments,

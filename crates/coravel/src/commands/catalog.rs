@@ -56,6 +56,7 @@ enum CatalogCommand {
     },
     /// Write a backup that includes every acknowledged write
     Backup {
+        /// Where to write the backup
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
         #[command(flatten)]

@@ -14,8 +14,10 @@ use std::time::Duration;
 pub enum CertificateCommand {
     /// Write a signing request for the keys in DIR, and generate them if there are none
     Request {
+        /// The directory of key.pem
         #[arg(long)]
         dir: PathBuf,
+        /// Where to write the request
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
@@ -23,12 +25,15 @@ pub enum CertificateCommand {
     Issue(IssueArguments),
     /// Store the answer to a signing request beside the keys in DIR
     Install {
+        /// The output of `certificate issue`, `operator enrol` or `hospital enrol`
         file: PathBuf,
+        /// The directory that `certificate request` used
         #[arg(long)]
         dir: PathBuf,
     },
     /// Print the subject, cluster and expiry of the certificate in DIR
     Show {
+        /// The directory of certificates.pem
         #[arg(long)]
         dir: PathBuf,
     },

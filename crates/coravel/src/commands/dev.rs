@@ -21,9 +21,10 @@ pub enum DevCommand {
     AddOperator {
         #[command(flatten)]
         cluster: ClusterDirectory,
+        /// The new operator's name
         #[arg(long)]
         name: String,
-        /// [default: as many as each initial operator has]
+        /// The number of its nodes [default: as many as each initial operator has]
         #[arg(long, value_name = "N")]
         nodes: Option<NonZeroU16>,
     },
@@ -31,6 +32,7 @@ pub enum DevCommand {
     AddNode {
         #[command(flatten)]
         cluster: ClusterDirectory,
+        /// An existing operator, such as op3
         #[arg(long, value_name = "NAME")]
         operator: String,
     },
@@ -52,10 +54,10 @@ pub struct ClusterDirectory {
 pub struct UpArguments {
     #[command(flatten)]
     cluster: ClusterDirectory,
-    /// [default: 1]
+    /// Storage nodes of each of the six operators [default: 1]
     #[arg(long, value_name = "N")]
     nodes_per_operator: Option<NonZeroU16>,
-    /// [default: 1]
+    /// Gateways of the first hospital [default: 1]
     #[arg(long, value_name = "N")]
     gateways: Option<NonZeroU16>,
     /// The first gateway's S3 port; all other ports follow it [default: free ports]

@@ -40,6 +40,7 @@ pub enum HospitalCommand {
 
 #[derive(Args)]
 pub struct EnrolArguments {
+    /// The party's name: an ASCII letter and up to 62 letters, digits, '-', '_' or '.'
     name: String,
     /// The output of `coravel certificate request`
     #[arg(long, value_name = "FILE")]

@@ -29,6 +29,7 @@ pub enum KeyringCommand {
     Backup {
         #[command(flatten)]
         keyring: KeyringFile,
+        /// The backup to create or update
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
     },
@@ -36,6 +37,7 @@ pub enum KeyringCommand {
     Restore {
         #[command(flatten)]
         keyring: KeyringFile,
+        /// The backup or copy to read
         #[arg(long, value_name = "FILE")]
         from: PathBuf,
     },

@@ -12,6 +12,7 @@ use std::path::PathBuf;
 pub enum TrustCommand {
     /// Create the root key, the administrator's credentials and admin.toml
     Init {
+        /// Receives root/, admin/ and admin.toml
         #[arg(long)]
         dir: PathBuf,
         /// The address of each catalog host, which are numbered from 0 in this order
