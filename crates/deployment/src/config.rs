@@ -4,11 +4,11 @@ use crate::{ConfigFile, DeploymentError};
 use coravel_pki::{Credentials, PkiError, Subject};
 use coravel_service::{LogConfig, ServiceContext};
 use coravel_transport::{Endpoint, Executors, ThreadModel};
-use coravel_types::{CatalogHostId, Identity};
+use coravel_types::{CatalogHostId, HostAndPort, Identity};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::num::{NonZeroU16, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::{fmt, thread};
 
@@ -167,20 +167,5 @@ impl From<CatalogAddresses> for AddressTable {
     fn from(addresses: CatalogAddresses) -> Self {
         let entries = addresses.0.into_iter();
         (entries.map(|(host, address)| (host.to_string(), HostAndPort(address)))).collect()
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(try_from = "String")]
-pub struct HostAndPort(String);
-
-impl TryFrom<String> for HostAndPort {
-    type Error = &'static str;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
-            !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<NonZeroU16>().is_ok()
-        });
-        is_valid.then_some(Self(text)).ok_or("expected HOST:PORT")
     }
 }

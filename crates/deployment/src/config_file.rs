@@ -56,7 +56,15 @@ impl ConfigFile {
         value: Value,
     ) -> Result<T, DeploymentError> {
         let mut resolved = value.clone();
-        resolve_paths(&mut resolved, self.path.parent().unwrap_or(Path::new("")));
+        let directory = self.path.parent().unwrap_or(Path::new(""));
+        resolve_paths(&mut resolved, directory).map_err(|key| DeploymentError::InvalidSetting {
+            path: self.path.clone(),
+            setting: format!(
+                "{}{key} = \"\"",
+                section.map_or(String::new(), |name| format!("{name}."))
+            ),
+            reason: "expected a path".to_owned(),
+        })?;
         serde_path_to_error::deserialize(resolved).map_err(|error| {
             let mut keys: Vec<String> = section.into_iter().map(str::to_owned).collect();
             keys.extend(error.path().iter().map(Segment::to_string));
@@ -84,16 +92,23 @@ fn get_child<'a>(value: &'a Value, segment: &Segment) -> Option<&'a Value> {
     }
 }
 
-fn resolve_paths(value: &mut Value, directory: &Path) {
+/// Fails with the dotted key of an empty path, which would otherwise mean `directory` itself.
+fn resolve_paths(value: &mut Value, directory: &Path) -> Result<(), String> {
     for (key, child) in value.as_table_mut().into_iter().flatten() {
         let last_word = key.rsplit('_').next().unwrap_or_default();
         match child {
             Value::String(path) if PATH_KEY_WORDS.contains(&last_word) => {
+                if path.is_empty() {
+                    return Err(key.clone());
+                }
                 *path = directory.join(&*path).to_string_lossy().into_owned();
             }
-            _ => resolve_paths(child, directory),
+            _ => {
+                resolve_paths(child, directory).map_err(|child_key| format!("{key}.{child_key}"))?
+            }
         }
     }
+    Ok(())
 }
 
 #[cfg(test)]
@@ -129,6 +144,7 @@ mod tests {
     fn errors_name_file_key_and_value() {
         for (old, new, expected) in [
             ("\"data\"", "7", "node.data_dir = 7: invalid type"),
+            ("\"data\"", "''", "node.data_dir = \"\": expected a path"),
             ("data_dir", "date_dir", "node.date_dir = \"data\": unknown"),
             (
                 "data_dir = \"data\"",

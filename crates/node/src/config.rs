@@ -2,6 +2,7 @@
 
 use coravel_projection_store::StoreConfig;
 use coravel_repair::RepairConfig;
+use coravel_types::HostAndPort;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64};
@@ -15,7 +16,7 @@ pub struct NodeConfig {
     pub data_dir: PathBuf,
     pub listen_address: SocketAddr,
     /// The `host:port` at which other processes reach the node. Default: `listen_address`.
-    pub advertised_address: Option<String>,
+    pub advertised_address: Option<HostAndPort>,
     /// The physical machine. Default: its host name.
     pub host: Option<String>,
     /// Limit on stored bytes, and the node's weight in placement. Default: the file system's size.

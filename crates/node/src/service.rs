@@ -31,7 +31,7 @@ pub async fn run_node(service: ServiceContext, config: NodeConfig) -> Result<(),
     let listener = TcpListener::bind(address).map_err(to_listen_error)?;
     let bound_address = listener.local_addr().map_err(to_listen_error)?;
     let advertised_address = match context.config.advertised_address.clone() {
-        Some(advertised_address) => advertised_address,
+        Some(advertised_address) => advertised_address.0,
         None if address.ip().is_unspecified() => {
             return Err(NodeRunError::NoAdvertisedAddress(address));
         }

@@ -3,6 +3,7 @@
 //! These types are stored and sent in postcard encoding, which is positional: the order of fields
 //! and of enum variants is part of the format.
 
+mod address;
 mod cluster_map;
 mod geometry;
 mod identity;
@@ -10,6 +11,7 @@ mod ids;
 mod manifest;
 mod projection;
 
+pub use address::HostAndPort;
 pub use cluster_map::*;
 pub use coravel_reprojection::{COLUMN_SIZE, ROW_COUNT, SLOT_COUNT, SYMBOL_SIZE, Slot};
 pub use geometry::*;

@@ -7,7 +7,7 @@ use clap::{Args, Subcommand};
 use coravel_catalog::{CatalogAdmin, CatalogConfig, initialize_data_dir, restore_data_dir};
 use coravel_deployment::{AdminConfig, Administrator, ConfigFile, Role, ServiceConfig};
 use coravel_pki::Credentials;
-use coravel_types::{CatalogHostId, Identity};
+use coravel_types::{CatalogHostId, HostAndPort, Identity};
 use std::path::{Path, PathBuf};
 
 #[derive(Args)]
@@ -42,7 +42,7 @@ enum CatalogCommand {
         with: u32,
         /// The new host's address
         #[arg(long, value_name = "HOST:PORT")]
-        address: String,
+        address: HostAndPort,
         #[command(flatten)]
         admin: AdminArguments,
     },
@@ -95,7 +95,7 @@ impl CatalogArguments {
             } => {
                 let (old, new) = (CatalogHostId(old), CatalogHostId(with));
                 create_admin(&admin)?
-                    .replace_host(old, new, address)
+                    .replace_host(old, new, address.0)
                     .await?;
                 format!("Catalog {new} replaces catalog {old} once it has caught up.")
             }

@@ -14,6 +14,14 @@ fn configuration_error_names_file_key_and_value() {
     workspace.assert_failure("node --config node.toml", expected);
     workspace.assert_failure("gateway --config node.toml", "expected a [gateway] section");
     workspace.assert_failure("catalog --config absent.toml", "absent.toml: No such file");
+
+    let config = config.replace(
+        "'nowhere'",
+        "'127.0.0.1:0'\nadvertised_address = 'localhost'",
+    );
+    fs::write(workspace.get_path("node.toml"), config).unwrap();
+    let expected = "node.advertised_address = \"localhost\": expected HOST:PORT";
+    workspace.assert_failure("node --config node.toml", expected);
 }
 
 #[test]
