@@ -6,18 +6,15 @@ use coravel_protocol::command::{
     AdminCommand, Command, ObjectName, Operation, Refusal, SettingName, StoredManifest,
 };
 use coravel_types::{
-    ClusterMap, GatewayId, Identity, MAX_SEGMENTS_PER_OBJECT, NodeId, NodeRegistration, Revocation,
-    SLOT_COUNT,
+    ClusterMap, GatewayId, Identity, MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE, MAX_PART_COUNT,
+    MAX_SEGMENTS_PER_OBJECT, NodeId, NodeRegistration, Revocation, SLOT_COUNT,
 };
 use std::ops::RangeInclusive;
 
 const MAX_NAME_SIZE: usize = 255;
-const MAX_KEY_SIZE: usize = 1024;
 const MAX_SEALED_SIZE: usize = 64 << 10;
 const MAX_SETTING_SIZE: usize = 1 << 20;
 const MAX_CERTIFICATE_CHAIN_SIZE: usize = 16 << 10;
-const MAX_DELETED_KEY_COUNT: usize = 1000;
-const MAX_PART_NUMBER: usize = 10_000;
 pub(crate) const MAX_GROUP_COUNT: usize = 1 << 16;
 
 type Validation = Result<(), Refusal>;
@@ -87,7 +84,7 @@ fn validate_bucket(bucket: &str) -> Validation {
 }
 
 fn validate_key(key: &str) -> Validation {
-    check_range("key size", key.len(), 1..=MAX_KEY_SIZE)
+    check_range("key size", key.len(), 1..=MAX_OBJECT_KEY_SIZE)
 }
 
 fn validate_object_name(name: &ObjectName) -> Validation {
@@ -148,7 +145,7 @@ fn validate_operation(operation: &Operation) -> Validation {
             part,
             ..
         } => {
-            check_range("part_number", (*part_number).into(), 1..=MAX_PART_NUMBER)?;
+            check_range("part_number", (*part_number).into(), 1..=MAX_PART_COUNT)?;
             validate_manifest(name, part)
         }
         Operation::CompleteUpload {
@@ -158,7 +155,7 @@ fn validate_operation(operation: &Operation) -> Validation {
             sealed_tags,
             ..
         } => {
-            check_range("part count", parts.len(), 1..=MAX_PART_NUMBER)?;
+            check_range("part count", parts.len(), 1..=MAX_PART_COUNT)?;
             ensure_valid!(
                 parts.is_sorted_by(|left, right| left.0 < right.0),
                 "part numbers must be strictly ascending"

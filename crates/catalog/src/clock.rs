@@ -1,7 +1,8 @@
 //! The catalog's time, which measures grace periods and never advances faster than real time (I15).
 
 use coravel_catalog_state::StateMachine;
-use std::time::{Instant, SystemTime};
+use coravel_types::read_wall_clock_ms;
+use std::time::Instant;
 
 /// Continues from the last applied command on the monotonic clock. Only a new catalog reads the
 /// wall clock, so neither a clock jump nor a leader with a wrong clock ends a grace period early.
@@ -22,9 +23,4 @@ impl CatalogClock {
     pub fn get_unix_ms(self) -> u64 {
         self.start_unix_ms + self.started_at.elapsed().as_millis() as u64
     }
-}
-
-pub fn read_wall_clock_ms() -> u64 {
-    let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-    since_epoch.as_millis() as u64
 }

@@ -1,10 +1,11 @@
 //! Buckets, and the sealed settings that a hospital's gateways share.
 
-use crate::{Client, Result, get_unix_ms};
+use crate::{Client, Result};
 use coravel_protocol::command::{Operation, SettingName};
 use coravel_protocol::query::{BucketEntry, GetBucket, GetSetting, ListBuckets};
 use coravel_segment::{open_document, seal_document};
 use coravel_types::CommitIndex;
+use coravel_types::read_wall_clock_ms;
 
 const SETTING_LABEL: &str = "setting";
 
@@ -18,7 +19,7 @@ impl Client {
     pub async fn create_bucket(&self, bucket: &str) -> Result<()> {
         let operation = Operation::CreateBucket {
             bucket: bucket.into(),
-            created_unix_ms: get_unix_ms(),
+            created_unix_ms: read_wall_clock_ms(),
         };
         self.run_mutation(operation).await
     }

@@ -36,11 +36,3 @@ pub use multipart::{PartList, StoredPart, UploadInfo};
 pub use objects::{ListedObject, ObjectInfo, StoredObject, Tags};
 pub use read::ObjectReader;
 pub use write::{ObjectWriter, PartWriter};
-
-/// For display and for salvage only. No ordering of live data depends on it (I15).
-fn get_unix_ms() -> u64 {
-    std::time::UNIX_EPOCH
-        .elapsed()
-        .unwrap_or_default()
-        .as_millis() as u64
-}

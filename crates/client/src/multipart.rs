@@ -3,12 +3,12 @@
 use crate::health::SlotNode;
 use crate::objects::convert_page;
 use crate::write::{ConfirmedSegment, VersionWriter, list_owners};
-use crate::{Client, ClientError, ObjectInfo, Result, Tags, get_unix_ms};
+use crate::{Client, ClientError, ObjectInfo, Result, Tags};
 use coravel_protocol::command::{Acknowledgement, ObjectName, Operation, Precondition, Refusal};
 use coravel_protocol::node::{NodeRequest, StoredProjections};
 use coravel_protocol::query::{ListPage, ListParts, ListRange, ListUploads, UploadEntry};
 use coravel_segment::{ObjectAttributes, SegmentRole, open_manifest};
-use coravel_types::{ManifestSegment, UploadId, WRITE_QUORUM};
+use coravel_types::{ManifestSegment, UploadId, WRITE_QUORUM, read_wall_clock_ms};
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -58,7 +58,7 @@ impl Client {
         attributes: &ObjectAttributes,
         tags: &Tags,
     ) -> Result<UploadId> {
-        let created_unix_ms = get_unix_ms();
+        let created_unix_ms = read_wall_clock_ms();
         // The leading 48 bits make a key's uploads list in the order of their creation.
         let id = u128::from(created_unix_ms) << 80 | rand::random::<u128>() >> 48;
         let upload = UploadId(id.to_be_bytes());

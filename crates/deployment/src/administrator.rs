@@ -11,13 +11,13 @@ use coravel_transport::{Endpoint, Executors};
 use coravel_types::{OperatorId, Slot};
 
 const GROUPS_PER_NODE: u32 = 16;
-const MIN_GROUP_COUNT: u32 = 64;
-const MAX_GROUP_COUNT: u32 = 16_384;
+const MIN_DEFAULT_GROUP_COUNT: u32 = 64;
+const MAX_DEFAULT_GROUP_COUNT: u32 = 16_384;
 
 /// Returns a placement group count that spreads a failed disk over its operator's other nodes.
 pub fn choose_group_count(node_count: u32) -> u32 {
     let group_count = node_count.saturating_mul(GROUPS_PER_NODE);
-    (group_count.clamp(MIN_GROUP_COUNT, MAX_GROUP_COUNT)).next_power_of_two()
+    (group_count.clamp(MIN_DEFAULT_GROUP_COUNT, MAX_DEFAULT_GROUP_COUNT)).next_power_of_two()
 }
 
 #[derive(Clone)]

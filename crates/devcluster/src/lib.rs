@@ -13,6 +13,7 @@ mod process_config;
 mod provisioning;
 mod startup;
 mod temporary;
+mod waiting;
 
 pub use cluster::DevCluster;
 pub use coravel_deployment::Role;

@@ -1,32 +1,21 @@
-//! Brings a cluster, an operator or a node up, and waits for conditions on it.
+//! Brings a cluster, an operator or a node up.
 
 use crate::cluster::{canonicalize_path, collect_names, lock_directory};
 use crate::description::DESCRIPTION_FILE_NAME;
 use crate::process_config::{check_overrides, update_config};
 use crate::provisioning::{FIRST_HOSPITAL, SECOND_HOSPITAL};
 use crate::temporary::TemporaryDirectory;
+use crate::waiting::STARTUP_TIMEOUT;
 use crate::{ClusterDescription, ClusterOptions, DevCluster, DevClusterError, S3Access};
 use coravel_deployment::{ConfigFile, Role};
 use coravel_deployment::{check_party_name, choose_group_count, create_private_directory};
 use coravel_gateway::{GatewayConfig, Grants};
 use coravel_protocol::command::AdminCommand;
-use coravel_protocol::status::ClusterStatus;
 use coravel_transport::Executors;
 use coravel_types::{Identity, Slot};
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::Path;
-use std::time::Duration;
-use std::{fs, io};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
-
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
-const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-const LOG_TAIL_LINE_COUNT: usize = 10;
 
 impl DevCluster {
     /// Creates or reopens the cluster in `directory`, starts each process that is not running,
@@ -105,57 +94,6 @@ impl DevCluster {
         let _lock = self.lock_description()?;
         let existing_count = self.list_node_names(operator)?.len();
         Ok(self.add_nodes(operator, existing_count, 1).await?.remove(0))
-    }
-
-    /// Polls the status until `is_satisfied` accepts it. `condition` names it in the error.
-    pub async fn wait_for_status(
-        &self,
-        condition: &str,
-        limit: Duration,
-        mut is_satisfied: impl FnMut(&ClusterStatus) -> bool,
-    ) -> Result<ClusterStatus, DevClusterError> {
-        let mut last_result = None;
-        let polling = async {
-            loop {
-                match self.administrator.get_status().await {
-                    Ok(status) if is_satisfied(&status) => return status,
-                    result => last_result = Some(result),
-                }
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        let result = timeout(limit, polling).await;
-        result.map_err(|_| DevClusterError::Timeout {
-            timeout: limit,
-            condition: condition.to_owned(),
-            last_state: match last_result {
-                Some(Ok(status)) => format!("{:?}, {:?}", status.operators, status.repair),
-                Some(Err(error)) => error.to_string(),
-                None => "the catalog has not answered".to_owned(),
-            },
-        })
-    }
-
-    pub async fn wait_for_redundancy(
-        &self,
-        limit: Duration,
-    ) -> Result<ClusterStatus, DevClusterError> {
-        self.wait_for_status("full redundancy", limit, |status| status.full_redundancy)
-            .await
-    }
-
-    /// Waits until each process reports that it is ready. Fails if one exits first.
-    pub async fn wait_until_ready(&self, names: &[impl AsRef<str>]) -> Result<(), DevClusterError> {
-        let polling = async {
-            for name in names {
-                let address = self.description.get_process(name.as_ref())?.metrics_address;
-                while !probe_readiness(address).await.unwrap_or(false) {
-                    sleep(POLL_INTERVAL).await;
-                }
-            }
-            Ok(())
-        };
-        self.supervise_startup(names, "readiness", polling).await
     }
 
     async fn start_catalog(&mut self) -> Result<(), DevClusterError> {
@@ -276,38 +214,6 @@ impl DevCluster {
             ..self.description.s3.clone()
         })
     }
-
-    /// Runs `waiting` under `STARTUP_TIMEOUT`, and fails early if a child among `names` exits.
-    async fn supervise_startup<T>(
-        &self,
-        names: &[impl AsRef<str>],
-        condition: &str,
-        waiting: impl Future<Output = Result<T, DevClusterError>>,
-    ) -> Result<T, DevClusterError> {
-        let has_exited = |name: &&str| self.children.get(*name).is_some_and(|it| !it.is_running());
-        let watching = async {
-            loop {
-                sleep(EXIT_CHECK_INTERVAL).await;
-                if let Some(name) = names.iter().map(AsRef::as_ref).find(has_exited) {
-                    return name;
-                }
-            }
-        };
-        tokio::select! {
-            result = timeout(STARTUP_TIMEOUT, waiting) => result.unwrap_or_else(|_| {
-                Err(DevClusterError::Timeout {
-                    timeout: STARTUP_TIMEOUT,
-                    condition: condition.to_owned(),
-                    last_state: format!("see the logs in {}", self.get_directory().display()),
-                })
-            }),
-            name = watching => {
-                let log_file = self.description.get_process(name)?.log_file.clone();
-                let log_tail = read_log_tail(&log_file);
-                Err(DevClusterError::ProcessExited { name: name.to_owned(), log_file, log_tail })
-            }
-        }
-    }
 }
 
 /// Applies the binary and the overrides of `options` to an existing cluster.
@@ -356,21 +262,4 @@ fn grow_count(
     }
     *count = requested;
     Ok(())
-}
-
-async fn probe_readiness(address: SocketAddr) -> io::Result<bool> {
-    const EXPECTED: &[u8] = b"HTTP/1.1 200";
-    let mut socket = TcpStream::connect(address).await?;
-    let request = b"GET /health/ready HTTP/1.1\r\nHost: localhost\r\n\r\n";
-    socket.write_all(request).await?;
-    let mut status_line = [0; EXPECTED.len()];
-    socket.read_exact(&mut status_line).await?;
-    Ok(status_line == EXPECTED)
-}
-
-fn read_log_tail(path: &Path) -> String {
-    let log = fs::read(path).unwrap_or_default();
-    let log = String::from_utf8_lossy(&log);
-    let lines: Vec<&str> = log.lines().collect();
-    lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
 }

@@ -3,9 +3,6 @@
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// The most parts in one multipart upload.
-pub const MAX_PART_COUNT: usize = 10_000;
-
 /// The attributes that are known before the body is read. Each list keeps its order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ObjectMetadata {
@@ -73,7 +70,7 @@ mod run_length {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u64>, D::Error> {
         let mut sizes = Vec::new();
         for (size, count) in Vec::<(u64, usize)>::deserialize(deserializer)? {
-            if count > super::MAX_PART_COUNT - sizes.len() {
+            if count > coravel_types::MAX_PART_COUNT - sizes.len() {
                 return Err(D::Error::custom("part_sizes is longer than MAX_PART_COUNT"));
             }
             sizes.resize(sizes.len() + count, size);

@@ -2,10 +2,10 @@
 
 use crate::KeyringError;
 use aws_lc_rs::hkdf;
+use coravel_types::read_wall_clock_ms;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::ops::Range;
-use std::time::{SystemTime, UNIX_EPOCH};
 use zeroize::Zeroizing;
 
 pub(crate) const KEY_SIZE: usize = 32;
@@ -146,14 +146,11 @@ impl Keyring {
     fn append_key(&mut self, id: KeyId, is_pending: bool) {
         let mut secret = Box::new(Zeroizing::new([0; KEY_SIZE]));
         crate::fill_random(secret.as_mut_slice());
-        let unix_time = SystemTime::now()
-            .duration_since(UNIX_EPOCH)
-            .unwrap_or_default();
         // A merge orders keys by this time, so it must increase even if the clock went back.
         let min_unix_ms = (self.keys.last()).map_or(0, |key| key.created_unix_ms.saturating_add(1));
         self.keys.push(HospitalKey {
             id,
-            created_unix_ms: min_unix_ms.max(unix_time.as_millis() as u64),
+            created_unix_ms: min_unix_ms.max(read_wall_clock_ms()),
             is_pending,
             secret,
         });

@@ -14,9 +14,7 @@ mod keyring_file;
 mod manifest;
 mod record;
 
-pub use attributes::{
-    Checksum, ChecksumAlgorithm, ETag, MAX_PART_COUNT, ObjectAttributes, ObjectMetadata,
-};
+pub use attributes::{Checksum, ChecksumAlgorithm, ETag, ObjectAttributes, ObjectMetadata};
 pub use decoder::SegmentDecoder;
 pub use document::{open_document, seal_document};
 pub use encoder::SegmentEncoder;

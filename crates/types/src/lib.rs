@@ -4,19 +4,23 @@
 //! and of enum variants is part of the format.
 
 mod address;
+mod clock;
 mod cluster_map;
 mod geometry;
 mod identity;
 mod ids;
+mod limits;
 mod manifest;
 mod projection;
 
 pub use address::HostAndPort;
+pub use clock::read_wall_clock_ms;
 pub use cluster_map::*;
 pub use coravel_reprojection::{COLUMN_SIZE, ROW_COUNT, SLOT_COUNT, SYMBOL_SIZE, Slot};
 pub use geometry::*;
 pub use identity::*;
 pub use ids::*;
+pub use limits::*;
 pub use manifest::*;
 pub use projection::*;
 

@@ -3,12 +3,12 @@
 use super::generation::{
     Generation, find_latest_generation, get_log_path, get_snapshot_path, list_generations,
 };
-use crate::clock::read_wall_clock_ms;
 use crate::error::{PathContext, ReplicaError};
 use crate::raft_types::{LogId, RaftGroupId};
 use crate::replica::Replica;
 use crate::storage::{AppliedState, LogFiles, PendingFile, create_directory, run_blocking};
 use coravel_catalog_state::StateMachine;
+use coravel_types::read_wall_clock_ms;
 use openraft::LogIdOptionExt;
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};

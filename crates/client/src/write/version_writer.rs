@@ -3,7 +3,7 @@
 use super::segment_writer::{MAX_BATCH_SIZE, SegmentWriter, StoredSegment};
 use crate::lease::Lease;
 use crate::memory::Reservation;
-use crate::{Client, ClientError, ObjectInfo, ObjectReader, Placement, Result, get_unix_ms};
+use crate::{Client, ClientError, ObjectInfo, ObjectReader, Placement, Result};
 use coravel_protocol::command::{
     Acknowledgement, CatalogPosition, ObjectName, Operation, Refusal, StoredManifest,
 };
@@ -11,6 +11,7 @@ use coravel_rpc::CatalogError;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole, seal_manifest};
 use coravel_types::{
     ClusterMap, MAX_SEGMENTS_PER_OBJECT, ManifestSegment, SLOT_COUNT, VersionId, WRITE_QUORUM,
+    read_wall_clock_ms,
 };
 use std::sync::Arc;
 use tokio_util::task::AbortOnDropHandle;
@@ -86,7 +87,7 @@ impl VersionWriter {
             segment_count,
             data_offset: 0,
             data_size: 0,
-            modified_unix_ms: get_unix_ms(),
+            modified_unix_ms: read_wall_clock_ms(),
             start_incarnation: Default::default(),
             start_index: Default::default(),
             attributes,
@@ -180,7 +181,7 @@ impl VersionWriter {
         check_segment_count(part_segments.len() as u64 + u64::from(template.segment_count))?;
         let start = join_task(self.start).await?;
         (template.start_incarnation, template.start_index) = (start.incarnation, start.index);
-        template.modified_unix_ms = get_unix_ms();
+        template.modified_unix_ms = read_wall_clock_ms();
         template.attributes.etag = attributes.etag;
         template
             .attributes

@@ -6,14 +6,12 @@ use super::{Operations, Reply};
 use crate::error::IntoS3Result;
 use crate::http::RequestState;
 use coravel_client::Precondition;
+use coravel_types::{MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE};
 use s3s::dto::{
     DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject,
     ObjectIdentifier,
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
-
-const MAX_KEY_COUNT: usize = 1000;
-const MAX_KEY_SIZE: usize = 1024;
 
 pub(super) async fn delete_object(
     operations: &Operations,
@@ -43,10 +41,10 @@ fn check_identifier(object: &ObjectIdentifier) -> S3Result {
             "DeleteObjects does not support conditions or versions"
         ));
     }
-    if !(1..=MAX_KEY_SIZE).contains(&object.key.len()) {
+    if !(1..=MAX_OBJECT_KEY_SIZE).contains(&object.key.len()) {
         return Err(s3_error!(
             InvalidArgument,
-            "a key must have 1 to {MAX_KEY_SIZE} bytes"
+            "a key must have 1 to {MAX_OBJECT_KEY_SIZE} bytes"
         ));
     }
     Ok(())
@@ -58,10 +56,10 @@ pub(super) async fn delete_objects(
     request: S3Request<DeleteObjectsInput>,
 ) -> Reply<DeleteObjectsOutput> {
     let DeleteObjectsInput { bucket, delete, .. } = request.input;
-    if !(1..=MAX_KEY_COUNT).contains(&delete.objects.len()) {
+    if !(1..=MAX_DELETED_KEY_COUNT).contains(&delete.objects.len()) {
         return Err(s3_error!(
             MalformedXML,
-            "DeleteObjects takes 1 to {MAX_KEY_COUNT} keys"
+            "DeleteObjects takes 1 to {MAX_DELETED_KEY_COUNT} keys"
         ));
     }
     delete.objects.iter().try_for_each(check_identifier)?;

@@ -11,8 +11,7 @@ use super::{Operations, Reply};
 use crate::checksum::select_upload_checksum;
 use crate::error::IntoS3Result;
 use coravel_client::{ObjectAttributes, ObjectInfo, ObjectName};
-use coravel_segment::MAX_PART_COUNT;
-use coravel_types::UploadId;
+use coravel_types::{MAX_PART_COUNT, UploadId};
 use s3s::dto::{
     AbortMultipartUploadInput, AbortMultipartUploadOutput, ChecksumType,
     CreateMultipartUploadInput, CreateMultipartUploadOutput, ListPartsInput, ListPartsOutput, Part,

@@ -1,0 +1,8 @@
+//! Limits of S3, which the gateway and the catalog both enforce.
+
+/// In bytes of UTF-8.
+pub const MAX_OBJECT_KEY_SIZE: usize = 1024;
+/// The most parts in one multipart upload, and the highest part number.
+pub const MAX_PART_COUNT: usize = 10_000;
+/// The most keys in one `DeleteObjects` request.
+pub const MAX_DELETED_KEY_COUNT: usize = 1000;
