@@ -42,7 +42,7 @@ dashboard returned data. The dashboard has not been opened in Grafana.
 | `aws s3 cp s3://a s3://b` with a current aws-cli 2 got `NotImplemented`: it sends `x-amz-object-annotation-directive: EXCLUDE`. | Fixed. `test_aws_cli` covers it when aws-cli 2 is first on `PATH`. |
 | A revoked gateway, which fails every request, stayed ready, so a load balancer would have kept it. | Fixed: ready only while the catalog has answered within 5 s. |
 | A certificate renewed by root would be unreadable for the service (found by reading). | Fixed: the file keeps its owner. |
-| A revoked gateway keeps reconnecting, and logs 130 to 250 lines a second. | Open. The runbook says to stop it. |
+| A revoked gateway keeps reconnecting, and logs 130 to 250 lines a second. | Fixed later: [newcomer-review.md](newcomer-review.md). |
 | An administrator's certificate cannot be revoked, and a hospital's disclosed authority key cannot be revoked without the hospital. | Open. The runbook says so. |
 
 Wrong guess: that a rolling restart would refuse writes, because a gateway might still avoid the node

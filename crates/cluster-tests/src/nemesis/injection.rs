@@ -180,7 +180,7 @@ impl Nemesis<'_> {
         .await
     }
 
-    /// Waits for full redundancy, then checks that the status told the truth.
+    /// Waits for full redundancy, then checks that the status was accurate.
     pub(super) async fn restore_redundancy(&mut self, needs_scrub: bool) -> Result<()> {
         if needs_scrub {
             self.log_step("scrub".to_owned());

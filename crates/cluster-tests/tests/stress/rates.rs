@@ -9,7 +9,7 @@ use std::time::Instant;
 
 const OBJECT_SIZE: usize = 4 << 20;
 const CORE_COUNT: usize = 2;
-const SPINNER_COUNT: usize = 4 * CORE_COUNT;
+const BUSY_THREAD_COUNT: usize = 4 * CORE_COUNT;
 
 fn build_options() -> TestOptions {
     TestOptions::default().with_settings(&[
@@ -28,10 +28,10 @@ fn confine_current_thread() -> Result<()> {
     Ok(sched_setaffinity(None, &selected)?)
 }
 
-/// Keeps `SPINNER_COUNT` threads of normal priority runnable until the result is dropped.
+/// Keeps `BUSY_THREAD_COUNT` threads of normal priority runnable until the result is dropped.
 fn start_busy_threads() -> Arc<()> {
     let guard = Arc::new(());
-    for _ in 0..SPINNER_COUNT {
+    for _ in 0..BUSY_THREAD_COUNT {
         let guard = Arc::downgrade(&guard);
         std::thread::spawn(move || {
             while guard.strong_count() > 0 {
