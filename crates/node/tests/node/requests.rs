@@ -226,7 +226,7 @@ async fn revocation_survives_a_restart_without_the_catalog() {
     assert!(!node.accepts_caller(GATEWAY).await);
 }
 
-/// A handler that panicked would close its stream without a reply.
+/// A handler that panicked would close its stream without a reply, or before its last block.
 #[tokio::test]
 async fn fuzzed_requests_get_a_reply_and_change_no_projection() {
     let cluster = Cluster::start();
@@ -280,10 +280,20 @@ async fn fuzzed_requests_get_a_reply_and_change_no_projection() {
                 let stream = endpoint.open_stream(peer, &address, StreamOptions::default());
                 let mut stream = stream.await.unwrap();
                 stream.send_message(&mutant).await.unwrap();
-                assert!(
-                    stream.receive_bytes().await.unwrap().is_some(),
-                    "{mutant:?}"
-                );
+                let reply = stream.receive_bytes().await.unwrap();
+                let reply = postcard::from_bytes::<NodeReply<()>>(&reply.expect("no reply"));
+                if let (Ok(()), NodeRequest::ReadProjection { stripes, .. }) =
+                    (reply.unwrap(), mutant)
+                {
+                    let mut size = 0;
+                    while let Some(blocks) = stream.receive_bytes().await.unwrap() {
+                        size += blocks.len();
+                    }
+                    let indexes = stripes.into_iter().flatten();
+                    let sizes =
+                        indexes.map(|index| header.geometry.get_block_size(SLOT, index.into()));
+                    assert_eq!(size, sizes.sum::<usize>());
+                }
             });
         }
     }
