@@ -56,7 +56,7 @@ impl Disk {
         let total_bytes = match file_system.f_blocks {
             // A tmpfs without a size limit.
             0 => u64::MAX >> 16,
-            block_count => block_count * file_system.f_bsize as u64,
+            block_count => block_count * file_system.f_frsize as u64,
         };
         let reserve_bytes = config.reserve_bytes.min(total_bytes / 10);
         let checkpoint = directory.read_checkpoint()?;
@@ -116,7 +116,7 @@ impl Disk {
         let available_bytes = match file_system {
             _ if file_system.f_files > 0 && file_system.f_ffree == 0 => 0,
             _ if file_system.f_blocks == 0 => u64::MAX,
-            _ => file_system.f_bavail * file_system.f_bsize as u64,
+            _ => file_system.f_bavail * file_system.f_frsize as u64,
         };
         let unused_capacity = self.capacity_bytes.saturating_sub(self.get_used_bytes());
         Ok(unused_capacity.min(available_bytes.saturating_sub(self.reserve_bytes)))
