@@ -54,7 +54,8 @@ Three consecutive runs, not pinned to a core, while the load average rose from 1
 | Decode | 59.6, 68.5, 66.2 | 33.7, 57.3, 55.8 | 11.6, 24.2, 23.5 |
 | Term | 45.7, 74.1, 72.2 | 18.9, 37.1, 35.9 | 7.6, 16.2, 15.9 |
 
-The portable path has not been compiled or run on Arm.
+The portable path has not been compiled or run on Arm. On x86-64 with the x86 `cfg` gates turned off, it
+compiles without warnings and passes the codec tests.
 
 ## Against ISA-L
 
