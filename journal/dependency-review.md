@@ -69,7 +69,8 @@ write that spans a restore, and snapshots of 40 MiB and 270 MiB (the second is `
 
 Read: the codec and every `unsafe` block; repair's plans, masks, links, target and helper choice; the
 client's reads and writes; the gateway's operations, signatures and bodies; the transport; placement;
-salvage. Not read: repair's admission, the node's planner, and the client's health table.
+salvage. Not read: repair's admission and suspects, the node's planner, the client's health table and the
+gateway's audit log.
 
 Sources opened: the source of s3s 0.14.1 (request routing, signatures, headers, XML, chunked bodies);
 the S3 service model of botocore 1.43.127; rustls 0.23.49's `conn/kernel.rs`; RFC 8446 from the end of
@@ -94,7 +95,8 @@ and 20 have no test: they need a power cut, and a file system with two block siz
 
 The first fix for 16 closed the connection at the expiry itself. A renewed gateway then lost all its
 connections at once, and a PUT got 503 in 2 of 12 runs. With the 5 minutes, 24 of 24 passed. Streams
-that last longer, such as a node's reports, still reconnect once; that moment was not run under load.
+that last longer, such as a node's reports, still reconnect once. With the period cut to 2 s, so that
+the test covers that moment too, 12 of 12 passed.
 
 The gateway's tests of malformed input had missed 12 and 14. They try a fixed list of values, and accept
 status 200. Both were found by reading s3s for slices and ignored events.
