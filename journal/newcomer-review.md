@@ -1,7 +1,7 @@
 # A newcomer's review of the code, the manual and the test run
 
 A model that wrote none of the code ran the whole suite, followed the manual, and read the code for
-duplication, dead code and names. It read the command line, `deployment` and most of `devcluster`. It
+duplication, dead code and names. It read most of the command line, `deployment` and `devcluster`. It
 covered the other crates with searches: repeated blocks, functions and constants of one name, public
 items without a caller, and a list of every word in the source.
 
