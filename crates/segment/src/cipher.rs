@@ -2,8 +2,8 @@
 
 use crate::keyring::{HospitalKey, KEY_SIZE};
 use crate::{Keyring, SegmentError};
-use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
+use coravel_gcm::{GcmKey, Nonce};
 use coravel_types::{
     COLUMN_SIZE, Geometry, KEY_STRIPE_COLUMN_COUNT, MIN_COLUMN_COUNT, SEGMENT_FORMAT_VERSION,
     STRIPE_TAG_SIZE, SegmentId,
@@ -28,7 +28,7 @@ pub(crate) struct SegmentCipher {
     pub segment: SegmentId,
     pub geometry: Geometry,
     pub key_stripe: KeyStripe,
-    key: LessSafeKey,
+    key: GcmKey,
     associated_data: Vec<u8>,
 }
 
@@ -71,13 +71,12 @@ impl SegmentCipher {
             salt.as_slice(),
             &[b"coravel 1 segment key", &associated_data],
         );
-        let key =
-            UnboundKey::new(&AES_256_GCM, &material[..KEY_SIZE]).expect("KEY_SIZE is 256 bits");
+        let key = material.first_chunk::<KEY_SIZE>();
         let cipher = Self {
             segment,
             geometry,
             key_stripe,
-            key: LessSafeKey::new(key),
+            key: GcmKey::new(key.expect("the material starts with the key")),
             associated_data,
         };
         (
@@ -98,24 +97,14 @@ impl SegmentCipher {
             padded.resize(padded_size, 0);
             return self.seal_stripe(stripe_index, &padded, grid);
         };
-        let (ciphertext, padding_and_tag) = grid.split_at_mut(plaintext.len());
-        let (nonce, aad) = (
-            compute_nonce(stripe_index),
-            Aad::from(&self.associated_data),
-        );
-        self.key
-            .seal_out_of_place_scatter(nonce, aad, plaintext, ciphertext, padding, padding_and_tag)
-            .expect("each output has the size of its input");
+        let nonce = compute_nonce(stripe_index);
+        (self.key).seal_into(nonce, &self.associated_data, plaintext, padding, grid);
     }
 
     /// Decrypts `grid` in place and returns the size of the plaintext with its padding.
     pub fn open_stripe(&self, stripe_index: usize, grid: &mut [u8]) -> Result<usize, SegmentError> {
         self.key
-            .open_in_place(
-                compute_nonce(stripe_index),
-                Aad::from(&self.associated_data),
-                grid,
-            )
+            .open_in_place(compute_nonce(stripe_index), &self.associated_data, grid)
             .map(|plaintext| plaintext.len())
             .map_err(|_| SegmentError::StripeAuthentication {
                 segment: self.segment,
@@ -126,7 +115,7 @@ impl SegmentCipher {
 
 /// The nonce is unique because each segment has its own key and each stripe has one plaintext.
 fn compute_nonce(stripe_index: usize) -> Nonce {
-    let mut nonce = [0; NONCE_LEN];
-    nonce[NONCE_LEN - 8..].copy_from_slice(&(stripe_index as u64).to_be_bytes());
-    Nonce::assume_unique_for_key(nonce)
+    let mut nonce = Nonce::default();
+    nonce[4..].copy_from_slice(&(stripe_index as u64).to_be_bytes());
+    nonce
 }

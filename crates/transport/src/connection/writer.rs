@@ -145,9 +145,8 @@ impl Writer {
         };
         if let Some(mut sealer) = self.sealer.take()
             && self.backlog.is_empty()
-            && let Ok(record) = sealer.seal_alert(alert)
         {
-            socket.write_all(&record).ok();
+            socket.write_all(&sealer.seal_alert(alert)).ok();
         }
         self.backlog.clear();
     }

@@ -1,7 +1,7 @@
 //! TLS 1.3 record protection (RFC 8446, section 5) for TLS_AES_128_GCM_SHA256, with key updates.
 
 use crate::ConnectionError;
-use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use coravel_gcm::{GcmKey, Nonce, TAG_SIZE};
 use parking_lot::Mutex;
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage};
@@ -9,7 +9,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 pub(super) const RECORD_HEADER_SIZE: usize = 5;
-const TAG_SIZE: usize = 16;
 const MAX_CONTENT_SIZE: usize = 1 << 14;
 const MAX_BODY_SIZE: usize = MAX_CONTENT_SIZE + 256;
 /// The header, the inner content type and the tag.
@@ -50,8 +49,8 @@ struct SharedKeys {
 }
 
 struct TrafficKey {
-    key: LessSafeKey,
-    iv: [u8; NONCE_LEN],
+    key: GcmKey,
+    iv: Nonce,
     sequence_number: u64,
 }
 
@@ -61,9 +60,9 @@ impl TrafficKey {
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             return Err(new_error());
         };
-        let key = UnboundKey::new(&AES_128_GCM, key.as_ref()).map_err(|_| new_error())?;
+        let key: &[u8; 16] = key.as_ref().try_into().map_err(|_| new_error())?;
         Ok(Self {
-            key: LessSafeKey::new(key),
+            key: GcmKey::new(key),
             iv: iv.as_ref().try_into().map_err(|_| new_error())?,
             sequence_number,
         })
@@ -78,7 +77,7 @@ impl TrafficKey {
             *byte ^= counter_byte;
         }
         self.sequence_number += 1;
-        Nonce::assume_unique_for_key(nonce)
+        nonce
     }
 }
 
@@ -120,38 +119,35 @@ impl Sealer {
             .swap(false, Ordering::Relaxed)
             || self.key.sequence_number >= MAX_RECORDS_PER_KEY
         {
-            size += self.seal_record(HANDSHAKE, &KEY_UPDATE_MESSAGE, output)?;
+            size += self.seal_record(HANDSHAKE, &KEY_UPDATE_MESSAGE, output);
             self.key = TrafficKey::new(self.shared.schedule.lock().update_send_key()?)?;
         }
         for fragment in content.chunks(MAX_CONTENT_SIZE) {
-            size += self.seal_record(APPLICATION_DATA, fragment, &mut output[size..])?;
+            size += self.seal_record(APPLICATION_DATA, fragment, &mut output[size..]);
         }
         Ok(size)
     }
 
-    pub fn seal_alert(&mut self, alert: AlertDescription) -> Result<Vec<u8>, Error> {
+    pub fn seal_alert(&mut self, alert: AlertDescription) -> Vec<u8> {
         let level = if alert == AlertDescription::CloseNotify {
             1
         } else {
             2
         };
         let mut record = vec![0; 2 + RECORD_OVERHEAD];
-        self.seal_record(ALERT, &[level, alert.into()], &mut record)?;
-        Ok(record)
+        self.seal_record(ALERT, &[level, alert.into()], &mut record);
+        record
     }
 
-    fn seal_record(&mut self, kind: u8, content: &[u8], output: &mut [u8]) -> Result<usize, Error> {
+    fn seal_record(&mut self, kind: u8, content: &[u8], output: &mut [u8]) -> usize {
         let record_size = content.len() + RECORD_OVERHEAD;
         let [high, low] = ((record_size - RECORD_HEADER_SIZE) as u16).to_be_bytes();
         let header = [APPLICATION_DATA, 3, 3, high, low];
         output[..RECORD_HEADER_SIZE].copy_from_slice(&header);
         let body = &mut output[RECORD_HEADER_SIZE..record_size];
-        let (ciphertext, trailer) = body.split_at_mut(content.len());
-        let (nonce, header) = (self.key.take_nonce(), Aad::from(header));
-        (self.key.key)
-            .seal_out_of_place_scatter(nonce, header, content, ciphertext, &[kind], trailer)
-            .map_err(|_| Error::EncryptError)?;
-        Ok(record_size)
+        let nonce = self.key.take_nonce();
+        (self.key.key).seal_into(nonce, &header, content, &[kind], body);
+        record_size
     }
 }
 
@@ -219,21 +215,23 @@ impl Opener {
         record: &Record<'_>,
         output: &mut [u8],
     ) -> Result<usize, ConnectionError> {
-        let (ciphertext, tag) = record.body.split_at(record.get_plaintext_size());
-        let (nonce, header) = (self.key.take_nonce(), Aad::from(record.header));
+        let nonce = self.key.take_nonce();
         (self
             .key
             .key
-            .open_separate_gather(nonce, header, ciphertext, tag, output))
+            .open_into(nonce, &record.header, record.body, output))
         .map_err(|_| Error::DecryptError)?;
         self.handle_plaintext(output)
     }
 
     /// Decrypts `record` and returns its application data.
     pub fn open_in_place<'a>(&mut self, record: Record<'a>) -> Result<&'a [u8], ConnectionError> {
-        let (nonce, header) = (self.key.take_nonce(), Aad::from(record.header));
-        let plaintext = (self.key.key.open_in_place(nonce, header, record.body))
-            .map_err(|_| Error::DecryptError)?;
+        let nonce = self.key.take_nonce();
+        let plaintext = (self
+            .key
+            .key
+            .open_in_place(nonce, &record.header, record.body))
+        .map_err(|_| Error::DecryptError)?;
         let size = self.handle_plaintext(plaintext)?;
         Ok(&plaintext[..size])
     }
