@@ -184,11 +184,16 @@ fn build_runtime(priority: Priority, worker_count: usize) -> io::Result<Runtime>
     builder.build()
 }
 
-/// The scheduler compares nice values only among the threads of one cgroup or autogroup.
+/// Gives the calling thread the `SCHED_IDLE` policy. Unlike a thread with a high nice value, it is
+/// preempted at once by a thread that wakes, and its core counts as idle (journal/performance.md).
+/// The scheduler applies this only among the threads of one cgroup or autogroup.
+#[allow(unsafe_code)]
 fn lower_thread_priority() {
-    const BACKGROUND_NICE: i32 = 19;
-    let thread_id = rustix::thread::gettid();
-    if let Err(error) = rustix::process::setpriority_process(Some(thread_id), BACKGROUND_NICE) {
-        tracing::warn!(%error, "cannot set a background thread's nice value to {BACKGROUND_NICE}");
+    const CALLING_THREAD: libc::pid_t = 0;
+    let parameters = libc::sched_param { sched_priority: 0 };
+    // SAFETY: the call only reads `parameters`, which outlives it.
+    if unsafe { libc::sched_setscheduler(CALLING_THREAD, libc::SCHED_IDLE, &parameters) } != 0 {
+        let error = io::Error::last_os_error();
+        tracing::warn!(%error, "cannot set a background thread's policy to SCHED_IDLE");
     }
 }

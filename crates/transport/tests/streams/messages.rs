@@ -6,6 +6,7 @@ use coravel_transport::{
     ThreadModel, TransportError,
 };
 use futures::FutureExt;
+use procfs::{FromRead, process::Stat};
 
 fn build_options(receive_window: u32) -> StreamOptions {
     StreamOptions {
@@ -196,7 +197,12 @@ async fn background_streams_have_their_own_connection_and_low_priority_threads()
         assert_eq!(fixture.open_pair(options).await.1.get_priority(), priority);
     }
     assert_eq!(fixture.server.get_connection_count(), 2);
-    let get_nice = async { rustix::process::getpriority_process(Some(rustix::thread::gettid())) };
-    let task = (fixture.server.get_executors()).spawn(Priority::Background, get_nice);
-    assert_eq!(task.await.unwrap(), Ok(19));
+    for (priority, expected) in [
+        (Priority::Foreground, libc::SCHED_OTHER),
+        (Priority::Background, libc::SCHED_IDLE),
+    ] {
+        let get_policy = async { Stat::from_file("/proc/thread-self/stat").unwrap().policy };
+        let task = fixture.server.get_executors().spawn(priority, get_policy);
+        assert_eq!(task.await.unwrap(), Some(expected as u32));
+    }
 }
