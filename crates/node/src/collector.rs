@@ -164,6 +164,7 @@ async fn release_groups(
     let map = context.view.get_map();
     let mut released = context.checkpointer.state.lock().groups.clone();
     released.retain(|group, record| is_released(&map, context.id, slot, *group, *record));
+    drop(map);
     emptied.retain(|group| released.contains_key(group));
     for (group, record) in released {
         if !emptied.contains(&group)

@@ -52,6 +52,7 @@ async fn follow_map(context: &NodeContext) -> StoreError {
         {
             context.wakeups.checkpoint.notify_one();
         }
+        drop(map);
         if let Some(slot) = slot {
             match context.store.bind_slot(slot).await {
                 Ok(()) => {}

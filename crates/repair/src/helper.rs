@@ -111,6 +111,7 @@ impl PartialSum {
         let plan =
             CertifiedPlan::certify_plan(request.plan, &map, |id| view.get_certified_node(id))
                 .map_err(refuse_plan)?;
+        drop(map);
         let position = plan
             .authorize_caller(context.node, stream.get_peer())
             .map_err(refuse_plan)?;

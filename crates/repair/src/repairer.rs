@@ -192,11 +192,9 @@ impl Repairer {
             let (_, is_urgent) = self.select_source(&view.get_map(), &segment, slot, &history)?;
             let (priority, permit) = context.admission.admit_attempt(size, is_urgent).await;
             // The wait for a permit can be long, so the choice is made again.
-            let map = view.get_map();
-            let (source, _) = self.select_source(&map, &segment, slot, &history)?;
+            let (source, _) = self.select_source(&view.get_map(), &segment, slot, &history)?;
             let attempt = Attempt {
                 context: context.clone(),
-                map,
                 segment: segment.descriptor,
                 slot,
                 priority,

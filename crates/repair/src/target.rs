@@ -9,9 +9,7 @@ use crate::selection::Source;
 use coravel_projection_store::StoreError;
 use coravel_protocol::node::{HelperFault, NodeRequest, RepairPlan, TermRequest};
 use coravel_transport::Priority;
-use coravel_types::{
-    ClusterMap, NodeId, ProjectionDigests, ProjectionHasher, SegmentDescriptor, Slot,
-};
+use coravel_types::{NodeId, ProjectionDigests, ProjectionHasher, SegmentDescriptor, Slot};
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -25,7 +23,6 @@ pub(crate) enum AttemptError {
 
 pub(crate) struct Attempt {
     pub context: Arc<RepairContext>,
-    pub map: Arc<ClusterMap>,
     pub segment: SegmentDescriptor,
     pub slot: Slot,
     pub priority: Priority,
@@ -47,7 +44,7 @@ impl Attempt {
         let request = NodeRequest::ReadProjection {
             header,
             stripes,
-            map_version: self.map.version,
+            map_version: nodes.get_view().get_map().version,
         };
         let sender = Sender {
             node,
@@ -70,18 +67,20 @@ impl Attempt {
             ..
         } = &*self.context;
         let parties = std::array::from_fn(|position| *helpers.get(position).unwrap_or(node));
+        let map = nodes.get_view().get_map();
         let request = TermRequest {
             plan: RepairPlan {
                 segment: self.segment,
                 parties,
                 nonce: rand::random(),
             },
-            map_version: self.map.version,
+            map_version: map.version,
             window_size: config.get_window_size(),
         };
         let certify_node = |id| nodes.get_view().get_certified_node(id);
-        let plan = CertifiedPlan::certify_plan(request.plan, &self.map, certify_node)
+        let plan = CertifiedPlan::certify_plan(request.plan, &map, certify_node)
             .map_err(AttemptError::Plan)?;
+        drop(map);
         let masks = self
             .context
             .derive_masks(&plan, TARGET_POSITION)

@@ -6,7 +6,8 @@ use coravel_protocol::catalog::ClusterUpdate;
 use coravel_protocol::status::ClusterHints;
 use coravel_transport::{Endpoint, Priority};
 use coravel_types::{
-    ClusterMap, Identity, MapVersion, MaskPublicKey, NodeId, NodeRecord, OperatorId, Slot,
+    ClusterMap, DeltaMismatch, Identity, MapDelta, MapVersion, MaskPublicKey, NodeId, NodeRecord,
+    OperatorId, Slot,
 };
 use parking_lot::RwLock;
 use std::collections::HashMap;
@@ -101,6 +102,7 @@ impl ClusterView {
         self.0.catalog.get_endpoint()
     }
 
+    /// Do not keep the result across a long wait: a change meanwhile has to copy the map.
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.0.map.borrow().clone()
     }
@@ -218,29 +220,39 @@ impl MapWatcher {
         loop {
             match timeout(UPDATE_TIMEOUT, stream.receive_message()).await?? {
                 ClusterUpdate::Map(map) => self.publish_map(*map),
-                ClusterUpdate::Delta(delta) => {
-                    // A replica that lags behind this process sends deltas that it already has.
-                    if !self.map.borrow().version.includes_version(delta.version) {
-                        let mut map = ClusterMap::clone(&self.map.borrow());
-                        map.apply_delta(*delta)?;
-                        self.publish_map(map);
-                    }
-                }
+                ClusterUpdate::Delta(delta) => self.apply_delta(*delta)?,
                 ClusterUpdate::Hints(hints) => drop(self.hints.send_replace(Arc::new(hints))),
             }
         }
     }
 
     fn publish_map(&self, map: ClusterMap) {
-        let current = self.map.borrow().clone();
-        if current.version.includes_version(map.version) {
-            return;
+        if !self.map.borrow().version.includes_version(map.version) {
+            self.apply_membership(&map);
+            self.map.send_replace(Arc::new(map));
         }
+    }
+
+    /// Copies the map, which can be megabytes, only if another task holds it.
+    fn apply_delta(&self, delta: MapDelta) -> Result<(), DeltaMismatch> {
+        // A replica that lags behind this process sends deltas that it already has.
+        if self.map.borrow().version.includes_version(delta.version) {
+            return Ok(());
+        }
+        let mut result = Ok(());
+        self.map.send_if_modified(|map| {
+            result = Arc::make_mut(map).apply_delta(delta);
+            self.apply_membership(map);
+            result.is_ok()
+        });
+        result
+    }
+
+    fn apply_membership(&self, map: &ClusterMap) {
         (self.catalog.get_endpoint()).set_revocations(map.membership.revocations.clone());
         self.catalog
             .get_router()
             .lock()
             .add_addresses(&map.membership.catalog_addresses);
-        self.map.send_replace(Arc::new(map));
     }
 }

@@ -18,6 +18,8 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(40);
+/// The first probe of a node costs a TLS handshake, so the same nodes are probed for this long.
+const SOURCE_ROTATION_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Throttle {
@@ -47,11 +49,19 @@ async fn control_rate(context: Arc<RepairContext>) {
     let mut controller =
         RateController::new(config.target_read_delay, config.min_bytes_per_second.get());
     let (mut updated_at, mut previous_bytes) = (Instant::now(), metrics.received_bytes.get());
+    let (mut sources, mut rotation_due_at) = (Vec::new(), Instant::now());
     loop {
         sleep(PROBE_INTERVAL).await;
-        let Some(source) = select_source(&context) else {
+        let Some(latest_sources) = get_latest_sources(&context) else {
             return;
         };
+        if Instant::now() >= rotation_due_at {
+            (sources, rotation_due_at) =
+                (latest_sources, Instant::now() + SOURCE_ROTATION_INTERVAL);
+        }
+        let source = *sources
+            .choose(&mut rand::rng())
+            .expect("an attempt has a source");
         let probe = timeout(config.silence_timeout, probe_source(&context, source));
         let Ok(Some(delay)) = probe.await else {
             continue;
@@ -67,15 +77,15 @@ async fn control_rate(context: Arc<RepairContext>) {
     }
 }
 
-/// Returns a node to probe, or else removes the limit and marks the probing task as ended.
-fn select_source(context: &RepairContext) -> Option<NodeId> {
+/// If no attempt is in flight, removes the limit, marks the probing task as ended and returns `None`.
+fn get_latest_sources(context: &RepairContext) -> Option<Vec<NodeId>> {
     let mut sources = context.throttle.sources.lock();
     if context.metrics.in_flight.get() == 0 {
         apply_limit(context, None);
         context.metrics.read_delay.set(0.0);
         sources.clear();
     }
-    sources.choose(&mut rand::rng()).copied()
+    (!sources.is_empty()).then(|| sources.clone())
 }
 
 fn apply_limit(context: &RepairContext, bytes_per_second: Option<u64>) {
