@@ -12,7 +12,7 @@ use bytes::Bytes;
 use coravel_protocol::node::NodeFailure;
 use coravel_transport::StreamOptions;
 use coravel_types::{NodeId, ROW_COUNT, SegmentDescriptor, SlotSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::ops::Range;
 use std::task::{Context, Poll};
@@ -34,6 +34,8 @@ pub(super) struct SegmentReader {
     sources: Vec<Source>,
     decoder: SubsetDecoder,
     failure_counts: BTreeMap<NodeId, u32>,
+    /// Nodes that answered with a failure at the current stripe, since `retry_failed_nodes`.
+    retry_targets: BTreeSet<SlotNode>,
     last_failure: String,
     /// Whether a block of the current stripe has arrived since the last attempt to decode it.
     has_new_block: bool,
@@ -71,6 +73,7 @@ impl SegmentReader {
             stripes,
             sources: Vec::with_capacity(ROW_COUNT + 1),
             failure_counts: BTreeMap::new(),
+            retry_targets: BTreeSet::new(),
             last_failure: String::new(),
             has_new_block: false,
         }
@@ -155,6 +158,7 @@ impl SegmentReader {
         } else if now >= wait.long_hedge_at {
             wait.long_hedge_at = now + wait.long_delay;
             self.hedge_missing_sources(Tier::Unresponsive);
+            self.retry_failed_nodes();
         }
         let sole_missing = self.find_sole_missing();
         let timer_at = wait
@@ -235,6 +239,16 @@ impl SegmentReader {
         }
     }
 
+    /// Ignores `MAX_FAILURE_COUNT`: while the read waits for silent nodes, a node that lacked the
+    /// projection may have restored it.
+    fn retry_failed_nodes(&mut self) {
+        for target in std::mem::take(&mut self.retry_targets) {
+            if self.sources.iter().all(|source| source.target != target) {
+                self.start_source(target, Duration::ZERO);
+            }
+        }
+    }
+
     /// Adds a source if fewer than four slots have one that is not being replaced.
     fn add_missing_source(&mut self) -> bool {
         let covered = self.collect_slots(|source| !source.is_hedged);
@@ -279,13 +293,18 @@ impl SegmentReader {
         let Some((target, failure_count)) = best else {
             return false;
         };
-        if failure_count >= MAX_FAILURE_COUNT || self.sources.len() >= MAX_SOURCE_COUNT {
+        let delay = RETRY_DELAY_STEP * failure_count.saturating_sub(1);
+        failure_count < MAX_FAILURE_COUNT && self.start_source(target, delay)
+    }
+
+    /// Returns false if there are `MAX_SOURCE_COUNT` sources already.
+    fn start_source(&mut self, target: SlotNode, delay: Duration) -> bool {
+        if self.sources.len() >= MAX_SOURCE_COUNT {
             return false;
         }
-        let delay = RETRY_DELAY_STEP * failure_count.saturating_sub(1);
         let stripes = self.stripes.clone();
         let source = Source::new(
-            monitor.clone(),
+            self.client.0.monitor.clone(),
             target,
             self.descriptor,
             stripes,
@@ -308,9 +327,11 @@ impl SegmentReader {
             Some(NodeFailure::NotFound | NodeFailure::Corrupt)
         );
         *self.failure_counts.entry(target.node).or_default() += if lacks_data { 2 } else { 1 };
-        let observation = match error.is_unreachable() {
-            true => Observation::Unreachable,
-            false => Observation::LackedData,
+        let observation = if error.is_unreachable() {
+            Observation::Unreachable
+        } else {
+            self.retry_targets.insert(target);
+            Observation::LackedData
         };
         state.monitor.record_observation(target, observation);
         if lacks_data {
@@ -377,6 +398,7 @@ impl SegmentReader {
         self.failure_counts
             .values_mut()
             .for_each(|count| *count = 1);
+        self.retry_targets.clear();
         self.stripes.start += 1;
     }
 

@@ -5,6 +5,7 @@ mod damage;
 mod garbage;
 mod histories;
 mod membership;
+mod reads;
 mod resources;
 mod support;
 mod writes;
