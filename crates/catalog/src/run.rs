@@ -210,6 +210,7 @@ async fn start_replica(
     tasks.spawn(consensus::run_rejoin(replica.clone()));
     tasks.spawn(consensus::run_activation(replica.clone()));
     tasks.spawn(consensus::run_election_timer(replica.clone()));
+    tasks.spawn(consensus::watch_apply_progress(replica.clone()));
     tasks.spawn(consensus::run_compaction(replica.clone(), snapshot_count));
     tasks.spawn(service::run_proposer(replica.clone(), proposal_receiver));
     tasks.spawn(service::run_read_rounds(replica.clone(), read_receiver));

@@ -1,4 +1,4 @@
-//! Decides when to start an election, and hands leadership over at shutdown.
+//! Decides when to start an election, and hands leadership over at shutdown or on a slow disk.
 //!
 //! openraft's own timer knows neither the restart rule nor the disk: on a disk that takes longer
 //! to store a vote than the timeout, it would start election after election.
@@ -8,14 +8,21 @@ use crate::ReplicaError;
 use crate::raft_types::{LeaderId, Vote};
 use crate::replica::Replica;
 use crate::restart::Epoch;
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::watch::WatchReceiver;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// An election stores four votes in sequence before the first heartbeat is acknowledged.
 const VOTE_WRITES_PER_ELECTION: u32 = 4;
 /// The timeout doubles after each failed election, up to this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// Ten checks take one election timeout. Checks are counted instead of time, so that a pause of
+/// this process is not a stall.
+const MAX_STALLED_CHECK_COUNT: u32 = 20;
+/// Bounds the leader changes when every replica's disk is slow.
+const MIN_HANDOVER_INTERVAL: Duration = Duration::from_secs(300);
 
 /// Returns how long `vote` stands without word from a leader.
 fn sample_timeout(replica: &Replica, vote: &Vote, failure_count: u32) -> Duration {
@@ -84,6 +91,32 @@ async fn start_pre_vote(replica: &Replica, vote: &Vote) {
         .permits_vote(&candidate, replica.log.get_last_log_id());
     if is_permitted && !replica.view.borrow().is_leader {
         let _ = replica.raft.trigger().elect(true).await;
+    }
+}
+
+/// Hands leadership over when committed entries wait for the state machine, as they do behind a
+/// checkpoint on a slow disk. Heartbeats need no disk, so no follower would start an election.
+pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let election_timeout = replica.config.replication.election_timeout;
+    let (mut previous_index, mut stalled_count) = (None, 0);
+    loop {
+        sleep(election_timeout / 10).await;
+        let committed = replica.raft.metrics().borrow_watched().local_committed;
+        let applied_index = replica.applied.borrow().index();
+        let is_stalled = replica.view.borrow().is_leader
+            && applied_index == previous_index
+            && applied_index < committed.index();
+        previous_index = applied_index;
+        stalled_count = if is_stalled { stalled_count + 1 } else { 0 };
+        if stalled_count >= MAX_STALLED_CHECK_COUNT {
+            tracing::warn!(
+                applied_index,
+                "the state machine is stalled, probably by its disk; transferring leadership"
+            );
+            let _ = timeout(election_timeout, transfer_leadership(&replica)).await;
+            sleep(MIN_HANDOVER_INTERVAL).await;
+            stalled_count = 0;
+        }
     }
 }
 

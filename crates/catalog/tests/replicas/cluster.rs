@@ -15,11 +15,13 @@ use coravel_types::{CatalogHostId, GatewayId, HospitalId, Identity, LeaseId};
 use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{fs, time::Duration};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +30,7 @@ pub const GATEWAY: Identity = Identity::Gateway(GatewayId {
     hospital: HospitalId(1),
     index: 0,
 });
+const BLOCKING_THREAD_COUNT: usize = 128;
 const WAIT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A replica on a runtime of its own, so that ending the runtime stops it as a crash does.
@@ -156,6 +159,7 @@ impl Cluster {
     pub fn spawn_host(&mut self, host: u32) {
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
+            .max_blocking_threads(BLOCKING_THREAD_COUNT)
             .enable_all()
             .build()
             .unwrap();
@@ -244,6 +248,19 @@ impl Cluster {
             });
         paused.await.unwrap();
         resume
+    }
+
+    /// Occupies the threads on which the replica uses its state machine, as a slow disk does, until
+    /// the guard is dropped. Its log and its network continue.
+    pub async fn stall_state_machine(&self, host: u32) -> OwnedRwLockWriteGuard<()> {
+        let lock = Arc::new(RwLock::new(()));
+        let guard = lock.clone().write_owned().await;
+        let runtime = self.processes[&host].runtime.as_ref().unwrap();
+        for _ in 0..BLOCKING_THREAD_COUNT {
+            let lock = lock.clone();
+            runtime.spawn_blocking(move || drop(lock.blocking_read()));
+        }
+        guard
     }
 
     pub fn wipe_disk(&self, host: u32) {

@@ -68,6 +68,18 @@ async fn write_error_stops_the_replica_and_loses_nothing() {
 }
 
 #[tokio::test]
+async fn leader_with_a_stalled_state_machine_hands_over() {
+    let cluster = Cluster::start().await;
+    cluster.create_bucket("first").await;
+    let leader = cluster.find_leader().await;
+    let stall = cluster.stall_state_machine(leader).await;
+    cluster.create_bucket("second").await;
+    assert_ne!(cluster.find_leader().await, leader);
+    drop(stall);
+    cluster.assert_buckets(&["first", "second"]).await;
+}
+
+#[tokio::test]
 async fn interrupted_log_write_is_discarded() {
     let mut cluster = Cluster::start().await;
     cluster.create_bucket("first").await;
