@@ -1,6 +1,7 @@
 //! Verification against the Trust's root key.
 
 use crate::certificate::{CertificateFields, parse_certificate};
+use crate::signature_cache::CACHED_ED25519;
 use crate::{PkiError, Subject};
 use aws_lc_rs::{digest, signature};
 use bytes::Bytes;
@@ -131,7 +132,7 @@ impl TrustAnchor {
         let leaf = webpki::EndEntityCert::try_from(&leaf)?;
         let unix_time = time.duration_since(SystemTime::UNIX_EPOCH);
         let path = leaf.verify_for_usage(
-            &[webpki::aws_lc_rs::ED25519],
+            &[&CACHED_ED25519],
             &anchors,
             &intermediates,
             UnixTime::since_unix_epoch(unix_time.unwrap_or_default()),

@@ -19,6 +19,7 @@ mod credentials;
 pub mod directory;
 mod error;
 mod keys;
+mod signature_cache;
 mod subject;
 #[cfg(feature = "test-support")]
 mod test_cluster;
