@@ -1,14 +1,14 @@
 //! A helper's part of the chain.
 
-use crate::link::{InboundLink, compute_message_size};
+use crate::link::{Blame, InboundLink, compute_message_size};
 use crate::mask::Masks;
 use crate::plan::{CertifiedPlan, PlanError, TARGET_POSITION};
 use crate::repairer::RepairContext;
 use coravel_projection_store::ProjectionReader;
-use coravel_protocol::node::{NodeFailure, NodeReply, TermRequest};
+use coravel_protocol::node::{HelperFault, NodeFailure, NodeReply, TermRequest};
 use coravel_reprojection::TermFilter;
 use coravel_transport::{Buffer, Stream, TransportError};
-use coravel_types::{ProjectionDigests, ProjectionHeader};
+use coravel_types::{NodeId, ProjectionDigests, ProjectionHeader};
 use std::ops::Range;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -47,6 +47,7 @@ async fn send_partial_sum(
             .await;
     };
     let _in_flight = context.metrics.track_helper_stream();
+    let parties = request.plan.parties;
     let mut sum = match PartialSum::start(context, stream, request).await {
         Ok(sum) => sum,
         Err(failure) => return stream.send_message(&NodeReply::<()>::Err(failure)).await,
@@ -56,25 +57,43 @@ async fn send_partial_sum(
             sum.reader.get_digests(),
         ))
         .await?;
-    loop {
-        match sum.compute_next_blocks().await {
-            Ok(Some(blocks)) => {
-                let Ok(result) = timeout(SEND_TIMEOUT, stream.send_bytes(&blocks)).await else {
-                    return Ok(());
-                };
-                result?;
-                context
-                    .metrics
-                    .helper_sent_bytes
-                    .inc_by(blocks.len() as u64);
-            }
+    let failure = loop {
+        let blocks = match sum.compute_next_blocks().await {
+            Ok(Some(blocks)) => blocks,
             Ok(None) => return Ok(()),
-            Err(failure) => {
-                stream.send_bytes(&[]).await?;
-                return stream.send_message(&failure).await;
-            }
+            Err(failure) => break failure,
+        };
+        tokio::select! {
+            biased;
+            result = timeout(SEND_TIMEOUT, stream.send_bytes(&blocks)) => match result {
+                Ok(result) => result?,
+                Err(_) => return Ok(()),
+            },
+            blame = sum.input.wait_until_failed() => break blame.into(),
         }
+        (context.metrics.helper_sent_bytes).inc_by(blocks.len() as u64);
+    };
+    report_failure(stream, &parties, failure).await
+}
+
+/// An unreachable helper is reported by aborting the stream with its position in the plan. A
+/// message would wait for credit, and then behind blocks that are of no use any more.
+async fn report_failure(
+    stream: &mut Stream,
+    parties: &[NodeId],
+    failure: NodeFailure,
+) -> Result<(), TransportError> {
+    if let NodeFailure::Upstream {
+        node,
+        fault: HelperFault::Unreachable,
+    } = failure
+        && let Some(position) = parties.iter().position(|party| *party == node)
+    {
+        stream.abort_stream(position as u32);
+        return Ok(());
     }
+    stream.send_bytes(&[]).await?;
+    stream.send_message(&failure).await
 }
 
 /// Where a helper's input comes from.
@@ -82,6 +101,21 @@ enum Input {
     /// The first helper starts from zeros, in batches of these stripes.
     Zeros(Box<dyn Iterator<Item = Range<usize>> + Send>),
     Predecessor(Box<InboundLink>),
+}
+
+impl Input {
+    fn wait_until_failed(&self) -> impl Future<Output = Blame> + Send {
+        let link = match self {
+            Self::Zeros(_) => None,
+            Self::Predecessor(link) => Some(link),
+        };
+        async move {
+            match link {
+                Some(link) => link.wait_until_failed().await,
+                None => std::future::pending().await,
+            }
+        }
+    }
 }
 
 struct PartialSum {

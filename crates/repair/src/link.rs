@@ -4,7 +4,7 @@ use crate::config::RepairConfig;
 use crate::plan::{CertifiedPlan, TARGET_POSITION};
 use coravel_protocol::node::{HelperFault, NodeFailure, NodeRequest, TermRequest};
 use coravel_rpc::{NodeClient, NodeError, receive_reply};
-use coravel_transport::{Buffer, Priority, Stream, StreamOptions};
+use coravel_transport::{AbortReason, Buffer, Priority, Stream, StreamOptions, TransportError};
 use coravel_types::{NodeId, ProjectionDigests, ProjectionHeader, Slot};
 use std::ops::Range;
 use std::time::Duration;
@@ -73,6 +73,16 @@ impl Sender {
             {
                 return Blame { node, fault };
             }
+            NodeError::Transport(TransportError::StreamAborted {
+                reason: AbortReason::Application(position),
+                ..
+            }) => match self.earlier_helpers.get(position as usize) {
+                Some(&node) => {
+                    let fault = HelperFault::Unreachable;
+                    return Blame { node, fault };
+                }
+                None => HelperFault::Refused,
+            },
             NodeError::Failed(NodeFailure::NotFound | NodeFailure::Corrupt) => {
                 HelperFault::NoProjection
             }
@@ -160,9 +170,9 @@ impl InboundLink {
         self.sender.blame_sender(fault)
     }
 
-    /// Completes if the sender goes silent or disconnects, even while blocks wait to be received.
-    pub async fn wait_until_failed(&self) {
-        self.stream.wait_until_failed().await;
+    /// Completes if a helper goes silent or disconnects, even while blocks wait to be received.
+    pub async fn wait_until_failed(&self) -> Blame {
+        (self.sender).attribute_error(self.stream.wait_until_failed().await.into())
     }
 
     /// Returns the next whole blocks and their stripes, or `None` after the last block. A stream

@@ -1,5 +1,6 @@
 //! Counts the blocks that one attempt receives, and applies the rate ceiling to them.
 
+use crate::link::Blame;
 use crate::metrics::GaugeGuard;
 use crate::repairer::RepairContext;
 use coravel_protocol::query::LiveSegment;
@@ -35,7 +36,11 @@ impl AttemptProgress {
     /// Counts `size` received bytes, and waits until they fit under the ceiling. The wait ends
     /// early if the segment becomes urgent or `link_failure` completes: many attempts can share
     /// the ceiling, and each would otherwise notice a paused helper only several turns later.
-    pub async fn record_blocks(&mut self, size: u64, link_failure: impl Future<Output = ()>) {
+    pub async fn record_blocks(
+        &mut self,
+        size: u64,
+        link_failure: impl Future<Output = Blame>,
+    ) -> Result<(), Blame> {
         let metrics = &self.context.metrics;
         self.receiving
             .get_or_insert_with(|| metrics.track_receiving_attempt());
@@ -45,11 +50,12 @@ impl AttemptProgress {
         if self.context.admission.is_rate_limited() {
             tokio::select! {
                 biased;
+                blame = link_failure => return Err(blame),
                 () = self.wait_until_urgent() => {}
-                () = link_failure => {}
                 () = self.context.admission.pace_bytes(size) => {}
             }
         }
+        Ok(())
     }
 
     async fn wait_until_urgent(&self) {

@@ -131,7 +131,8 @@ impl Attempt {
                 .map_err(AttemptError::Store)?;
             self.progress
                 .record_blocks(size, link.wait_until_failed())
-                .await;
+                .await
+                .map_err(AttemptError::Helper)?;
         }
         drop(link);
         if hasher.compute_digest() != digests.get_digest(self.slot) {

@@ -52,6 +52,8 @@ pub enum AbortReason {
     Refused,
     #[error("a send was cancelled in the middle of a message")]
     Truncated,
+    #[error("the application gave code {0}")]
+    Application(u32),
 }
 
 /// The failure of a whole connection.

@@ -44,6 +44,7 @@ const CLOSE_REASONS: [Option<AbortReason>; 4] = [
     Some(AbortReason::Refused),
     Some(AbortReason::Truncated),
 ];
+const APPLICATION_CLOSE_CODE: u32 = CLOSE_REASONS.len() as u32;
 
 impl Frame {
     pub fn encode_header(self) -> [u8; HEADER_SIZE] {
@@ -51,6 +52,9 @@ impl Frame {
             Self::Open(id, window) => (1, id, window, 0),
             Self::Data(id, chunk) => (2, id, chunk.size as u32, chunk.following_size as u32),
             Self::Credit(id, increment) => (3, id, increment, 0),
+            Self::Close(id, Some(AbortReason::Application(code))) => {
+                (4, id, APPLICATION_CLOSE_CODE, code)
+            }
             Self::Close(id, reason) => {
                 let code = CLOSE_REASONS.iter().take_while(|known| **known != reason);
                 (4, id, code.count() as u32, 0)
@@ -75,6 +79,9 @@ impl Frame {
             (2, 1.., size, following_size) => Chunk::new(size as usize, following_size as usize)
                 .map(|chunk| Self::Data(id, chunk)),
             (3, 1.., increment, 0) => Some(Self::Credit(id, increment)),
+            (4, 1.., APPLICATION_CLOSE_CODE, code) => {
+                Some(Self::Close(id, Some(AbortReason::Application(code))))
+            }
             (4, 1.., code, 0) => {
                 (CLOSE_REASONS.get(code as usize)).map(|reason| Self::Close(id, *reason))
             }

@@ -2,7 +2,7 @@
 
 use crate::connection::Connection;
 use crate::frame::{Chunk, INITIAL_WINDOW, MAX_CHUNK_SIZE, StreamId};
-use crate::{Buffer, MAX_MESSAGE_SIZE, Priority, TransportError};
+use crate::{AbortReason, Buffer, MAX_MESSAGE_SIZE, Priority, TransportError};
 use coravel_types::Identity;
 use serde::{Serialize, de::DeserializeOwned};
 use std::{fmt, future::poll_fn, sync::Arc, time::Duration};
@@ -179,11 +179,17 @@ impl Stream {
     }
 
     /// Like `wait_until_closed`, but never completes if the peer ended the stream regularly.
-    pub async fn wait_until_failed(&self) {
+    pub async fn wait_until_failed(&self) -> TransportError {
         let end = poll_fn(|context| self.connection.state.lock().poll_end(self.id, context));
-        if let TransportError::StreamClosed { .. } = end.await {
-            std::future::pending().await
+        match end.await {
+            TransportError::StreamClosed { .. } => std::future::pending().await,
+            error => error,
         }
+    }
+
+    /// Fails the stream at both ends with `AbortReason::Application(code)`. Needs no credit.
+    pub fn abort_stream(&mut self, code: u32) {
+        (self.connection.state.lock()).abort_stream(self.id, AbortReason::Application(code));
     }
 }
 

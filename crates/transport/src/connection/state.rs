@@ -158,13 +158,17 @@ impl State {
     /// Ends the stream if an earlier send was cancelled between two chunks.
     pub fn abort_truncated_stream(&mut self, id: StreamId) {
         if self.get_stream(id).is_sending_message {
-            let (peer, reason) = (self.peer, AbortReason::Truncated);
-            self.end_stream(
-                id,
-                Some(reason),
-                TransportError::StreamAborted { peer, reason },
-            );
+            self.abort_stream(id, AbortReason::Truncated);
         }
+    }
+
+    pub fn abort_stream(&mut self, id: StreamId, reason: AbortReason) {
+        let peer = self.peer;
+        self.end_stream(
+            id,
+            Some(reason),
+            TransportError::StreamAborted { peer, reason },
+        );
     }
 
     pub fn poll_credit(

@@ -206,3 +206,21 @@ async fn background_streams_have_their_own_connection_and_low_priority_threads()
         assert_eq!(task.await.unwrap(), Some(expected as u32));
     }
 }
+
+#[tokio::test]
+async fn abort_needs_no_credit_and_overtakes_unread_messages() {
+    let mut fixture = Fixture::start();
+    let (mut client, mut server) = fixture.open_pair(build_options(1)).await;
+    server.send_bytes(b"first").await.unwrap();
+    assert!(server.send_bytes(b"second").now_or_never().is_none());
+    server.abort_stream(7);
+    let TransportError::StreamAborted { reason, .. } = client.wait_until_failed().await else {
+        panic!("the stream did not end with `StreamAborted`");
+    };
+    assert_eq!(reason, AbortReason::Application(7));
+    assert_eq!(
+        &client.receive_bytes().await.unwrap().unwrap()[..],
+        b"first"
+    );
+    assert!(client.receive_bytes().await.is_err());
+}
