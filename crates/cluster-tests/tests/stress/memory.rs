@@ -1,14 +1,16 @@
-//! The memory of a cluster's nodes, in their processes and in their sockets.
+//! The memory of a cluster's nodes, in their processes and in the kernel's socket buffers.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use coravel_cluster_tests::TestCluster;
 use coravel_devcluster::Role;
-use std::collections::HashSet;
+
+/// Over all five parties.
+const MAX_KIBIBYTES_PER_REPAIR: f64 = 1024.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct NodeMemory {
     pub resident_bytes: u64,
-    /// The send and receive queues at both ends of every connection to a node.
+    /// The pages charged to TCP on the whole machine, so an upper bound for the cluster.
     socket_bytes: u64,
 }
 
@@ -17,27 +19,33 @@ impl NodeMemory {
         std::cmp::max_by_key(self, other, |it| it.resident_bytes + it.socket_bytes)
     }
 
-    pub fn print_per_repair(self, idle_bytes: u64, repair_count: usize) {
-        let to_kibibytes = |size: u64| size as f64 / 1024.0 / repair_count as f64;
+    pub fn check_size_per_repair(self, idle_bytes: u64, repair_count: usize) -> Result<()> {
+        let [resident, sockets] = [
+            self.resident_bytes.saturating_sub(idle_bytes),
+            self.socket_bytes,
+        ]
+        .map(|size| size as f64 / 1024.0 / repair_count as f64);
         eprintln!(
-            "  peak memory per repair: {:.0} KiB resident and {:.1} KiB in sockets",
-            to_kibibytes(self.resident_bytes.saturating_sub(idle_bytes)),
-            to_kibibytes(self.socket_bytes)
+            "  peak memory per repair: {resident:.0} KiB resident and {sockets:.1} KiB in sockets"
         );
+        ensure!(
+            resident + sockets < MAX_KIBIBYTES_PER_REPAIR,
+            "a repair takes {:.0} KiB, expected less than {MAX_KIBIBYTES_PER_REPAIR}",
+            resident + sockets
+        );
+        Ok(())
     }
 }
 
 pub fn measure_node_memory(cluster: &TestCluster) -> Result<NodeMemory> {
     let mut nodes = cluster.list_usage();
     nodes.retain(|(process, _)| process.role == Role::Node);
-    let addresses: HashSet<_> = nodes.iter().map(|(it, _)| it.listen_address).collect();
-    let sockets = procfs::net::tcp()?.into_iter().filter(|socket| {
-        addresses.contains(&socket.local_address) || addresses.contains(&socket.remote_address)
-    });
+    let statistics = std::fs::read_to_string("/proc/net/sockstat")?;
+    let page_count: u64 = (statistics.lines().find(|line| line.starts_with("TCP:")))
+        .and_then(|line| line.split_once(" mem ")?.1.parse().ok())
+        .context("/proc/net/sockstat has no TCP page count")?;
     Ok(NodeMemory {
         resident_bytes: nodes.iter().map(|(_, usage)| usage.rss_bytes).sum(),
-        socket_bytes: sockets
-            .map(|it| u64::from(it.rx_queue) + u64::from(it.tx_queue))
-            .sum(),
+        socket_bytes: page_count * procfs::page_size(),
     })
 }

@@ -243,7 +243,7 @@ impl HeldRebuild {
             &samples,
             self.scale.get_object_count() - blocked_count,
         );
-        peak_memory.print_per_repair(self.idle_bytes, held.receiving_count);
+        peak_memory.check_size_per_repair(self.idle_bytes, held.receiving_count)?;
 
         sleep_until(paused_at + self.scale.min_pause_duration).await;
         self.cluster.resume_processes(paused)?;

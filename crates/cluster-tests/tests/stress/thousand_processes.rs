@@ -1,4 +1,4 @@
-//! A cluster of 996 nodes on one machine: start, idle cost, a rebuild under load, and a restart.
+//! A cluster of 996 nodes on one machine: start, idle cost, a rebuild under load, and restarts.
 
 use crate::support::*;
 use anyhow::{Result, ensure};
@@ -40,7 +40,10 @@ async fn thousand_nodes_rebuild_an_operator_and_restart() -> Result<()> {
     cluster.wipe_processes(&cluster.list_node_names(OLD_OPERATOR)?)?;
     measure_cost(&cluster, "rebuild", rebuild).await?;
     cluster.wait_until_repaired().await?;
-    restart_all_nodes(&mut cluster).await?;
+    restart_all_nodes(&mut cluster, Shutdown::Graceful).await?;
+    // The nodes' checkpoints will not cover these writes.
+    run_under_load(&cluster, "rebuilt", async { Ok(()) }).await?;
+    restart_all_nodes(&mut cluster, Shutdown::Kill).await?;
     cluster
         .verify_objects(&(0..OBJECT_COUNT).map(format_key).collect::<Vec<_>>())
         .await?;
@@ -155,14 +158,23 @@ async fn run_under_load(
     Ok(())
 }
 
-async fn restart_all_nodes(cluster: &mut TestCluster) -> Result<()> {
+#[derive(Clone, Copy, Debug)]
+enum Shutdown {
+    Graceful,
+    Kill,
+}
+
+async fn restart_all_nodes(cluster: &mut TestCluster, shutdown: Shutdown) -> Result<()> {
     let (nodes, replicas) = (
         list_current_nodes(cluster)?,
         cluster.list_names(Role::Catalog),
     );
     let election_metric = ["catalog_leader_changes_total"];
     let initial_election_count = sum_metrics(cluster, &replicas, election_metric).await?;
-    cluster.stop_processes(&nodes)?;
+    match shutdown {
+        Shutdown::Graceful => cluster.stop_processes(&nodes)?,
+        Shutdown::Kill => cluster.kill_processes(&nodes)?,
+    }
     cluster
         .wait_for("a cluster without nodes", |it| !it.writable)
         .await?;
@@ -176,7 +188,7 @@ async fn restart_all_nodes(cluster: &mut TestCluster) -> Result<()> {
     }
     let projection_count = 6 * status.segment_count as usize;
     eprintln!(
-        "restart: redundant after {duration:.1?}; listed {listed_count} of {projection_count} projections"
+        "restart, {shutdown:?}: redundant after {duration:.1?}; listed {listed_count} of {projection_count} projections"
     );
     ensure!(
         listed_count < projection_count / 10,
