@@ -145,7 +145,7 @@ Each had a test already.
 | Limit | Reason or mitigation |
 |---|---|
 | Closed leases, groups owned before a restore, redb's unverified pages, s3s's `==` | As in the first pass. The docs state each. A version 2 signature cannot be compared outside s3s without a second verifier |
-| Any other panic in s3s aborts the gateway | Its `unwrap`, `expect` and slice expressions outside generated code and form uploads were listed, and no other reachable one was found |
+| Any other panic in s3s ends its connection; it aborted the gateway until panics were isolated per connection | Its `unwrap`, `expect` and slice expressions outside generated code and form uploads were listed, and no other reachable one was found |
 | An operator can hold 2 GiB and all connections of another's node | Revoke it |
 | 44 slow large uploads use a gateway's whole write budget | `write_memory_bytes`; in `docs/client.md` |
 | A node that changes its `host` can leave two owners of a group on one host | Only if no other node can take the group |

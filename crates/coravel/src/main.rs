@@ -118,6 +118,7 @@ fn run_in_runtime(command: Command) -> Result<()> {
 }
 
 fn main() -> ExitCode {
+    coravel_service::install_panic_hook();
     let Err(error) = run_in_runtime(Arguments::parse().command) else {
         return ExitCode::SUCCESS;
     };

@@ -5,6 +5,7 @@ mod error;
 mod logging;
 mod metrics;
 mod monitoring;
+mod panics;
 mod process;
 mod renewal;
 
@@ -13,6 +14,7 @@ pub use error::ServiceError;
 pub use logging::{LogConfig, LogFormat, initialize_logging};
 pub use metrics::MetricsRegistry;
 pub use monitoring::serve_monitoring;
+pub use panics::{install_panic_hook, isolate_panics};
 pub use process::{TerminationSignals, raise_open_file_limit};
 pub use renewal::CredentialsReloader;
 pub use tokio_util::sync::CancellationToken;

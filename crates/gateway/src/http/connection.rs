@@ -5,6 +5,7 @@ use super::rate_guard::{GuardedSocket, RateGuard};
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayError, LimitsConfig};
 use arc_swap::ArcSwap;
+use coravel_service::isolate_panics;
 use coravel_transport::{Executors, Priority, configure_socket};
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
@@ -114,11 +115,12 @@ impl HttpServer {
         abort: CancellationToken,
     ) {
         self.metrics.connections.inc();
-        let result = abort
-            .run_until_cancelled(self.serve_socket(socket, address))
-            .await;
-        if let Some(Err(error)) = result {
-            tracing::debug!(%error, %address, "a connection failed");
+        // One client's input must not stop the gateway, even if a parser panics on it.
+        let serving = isolate_panics(self.serve_socket(socket, address));
+        match abort.run_until_cancelled(serving).await {
+            Some(Some(Err(error))) => tracing::debug!(%error, %address, "a connection failed"),
+            Some(None) => tracing::error!(%address, "a panic ended a connection"),
+            _ => {}
         }
         self.metrics.connections.dec();
     }
