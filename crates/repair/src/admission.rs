@@ -7,13 +7,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// Attempts that may run at foreground priority to hold the minimum rate.
 const FLOOR_PERMIT_COUNT: usize = 4;
 /// A pacer's schedule stays within this interval of the present, which bounds a burst.
 const MAX_PACER_OFFSET: Duration = Duration::from_millis(250);
 const UNLIMITED_RATE: u64 = u64::MAX;
+/// Background attempts that together receive less than this share of the minimum rate are starved.
+const STARVED_RATE_RATIO: f64 = 0.25;
+const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One semaphore per priority.
 pub(crate) struct Permits {
@@ -94,6 +97,10 @@ pub(crate) struct Admission {
     routine_queue: tokio::sync::Mutex<()>,
     /// Due whenever background attempts have restored less than the minimum rate.
     floor: Pacer,
+    /// Includes the bytes of attempts that are in flight.
+    background_received_bytes: AtomicU64,
+    /// Longer than `silence_timeout`, so that a paused helper does not look like starvation.
+    starvation_interval: Duration,
     /// Runs at the lower of `max_bytes_per_second` and the adaptive limit.
     ceiling: Pacer,
     max_bytes_per_second: u64,
@@ -114,6 +121,8 @@ impl Admission {
             routine_queue: tokio::sync::Mutex::default(),
             ceiling_queue: tokio::sync::Mutex::default(),
             floor: Pacer::new(config.min_bytes_per_second.get()),
+            background_received_bytes: AtomicU64::new(0),
+            starvation_interval: config.silence_timeout.saturating_mul(3) / 2,
             ceiling: Pacer::new(max_bytes_per_second),
             max_bytes_per_second,
             starts: Pacer::new(UNLIMITED_RATE),
@@ -144,20 +153,62 @@ impl Admission {
                 return (Priority::Background, permit);
             }
         }
-        let acquire_floor_permit = async {
-            if !is_urgent {
-                self.floor.wait_until_due().await;
-            }
-            let permit = self.permits.acquire(Priority::Foreground).await;
-            if !is_urgent {
-                self.floor.add_bytes(size);
-            }
-            permit
-        };
         tokio::select! {
             biased;
-            permit = acquire_floor_permit => permit,
+            permit = self.acquire_floor_permit(size, is_urgent) => permit,
             permit = self.permits.acquire(Priority::Background) => permit,
+        }
+    }
+
+    async fn acquire_floor_permit(
+        &self,
+        size: u64,
+        is_urgent: bool,
+    ) -> (Priority, OwnedSemaphorePermit) {
+        if !is_urgent {
+            self.floor.wait_until_due().await;
+        }
+        let permit = self.permits.acquire(Priority::Foreground).await;
+        if !is_urgent {
+            self.floor.add_bytes(size);
+        }
+        permit
+    }
+
+    /// Returns a foreground permit for restarting a background attempt, once those attempts are
+    /// starved and no waiting segment is left to hold the minimum rate.
+    pub async fn promote_starved_attempt(&self, size: u64) -> (Priority, OwnedSemaphorePermit) {
+        let min_bytes_per_second = self.floor.bytes_per_second.load(Ordering::Relaxed);
+        if self.max_bytes_per_second < min_bytes_per_second {
+            return std::future::pending().await;
+        }
+        let min_size = min_bytes_per_second as f64
+            * STARVED_RATE_RATIO
+            * self.starvation_interval.as_secs_f64();
+        let get_received_bytes = || self.background_received_bytes.load(Ordering::Relaxed);
+        let mut initial_bytes = get_received_bytes();
+        sleep(self.starvation_interval).await;
+        loop {
+            let is_starved = ((get_received_bytes() - initial_bytes) as f64) < min_size;
+            initial_bytes = get_received_bytes();
+            let started_at = Instant::now();
+            while started_at.elapsed() < self.starvation_interval {
+                if is_starved && self.routine_queue.try_lock().is_ok() {
+                    return self.acquire_floor_permit(size, false).await;
+                }
+                sleep(if is_starved {
+                    QUEUE_POLL_INTERVAL
+                } else {
+                    self.starvation_interval
+                })
+                .await;
+            }
+        }
+    }
+
+    pub fn record_received_bytes(&self, priority: Priority, size: u64) {
+        if priority == Priority::Background {
+            (self.background_received_bytes).fetch_add(size, Ordering::Relaxed);
         }
     }
 
@@ -216,6 +267,27 @@ mod tests {
             );
         }
         assert_eq!(start.elapsed().as_secs(), 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_starved_attempt_without_waiting_segments_is_promoted() {
+        for (bytes_per_second, has_waiting_segment, is_expected) in
+            [(200, false, true), (400, false, false), (200, true, false)]
+        {
+            let admission = build_admission();
+            let _queue_head = has_waiting_segment.then(|| admission.routine_queue.try_lock());
+            let receive_blocks = async {
+                for _ in 0..100 {
+                    admission.record_received_bytes(Priority::Background, bytes_per_second / 10);
+                    sleep(Duration::from_millis(100)).await;
+                }
+            };
+            let is_promoted = tokio::select! {
+                _ = admission.promote_starved_attempt(1000) => true,
+                () = receive_blocks => false,
+            };
+            assert_eq!(is_promoted, is_expected, "{bytes_per_second} bytes/s");
+        }
     }
 
     #[tokio::test(start_paused = true)]

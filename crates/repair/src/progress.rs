@@ -4,6 +4,7 @@ use crate::link::Blame;
 use crate::metrics::GaugeGuard;
 use crate::repairer::RepairContext;
 use coravel_protocol::query::LiveSegment;
+use coravel_transport::Priority;
 use coravel_types::Slot;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,17 +18,24 @@ pub(crate) struct AttemptProgress {
     context: Arc<RepairContext>,
     segment: LiveSegment,
     slot: Slot,
+    priority: Priority,
     /// `Some` from the first block on.
     receiving: Option<GaugeGuard>,
     received_bytes: i64,
 }
 
 impl AttemptProgress {
-    pub fn new(context: Arc<RepairContext>, segment: LiveSegment, slot: Slot) -> Self {
+    pub fn new(
+        context: Arc<RepairContext>,
+        segment: LiveSegment,
+        slot: Slot,
+        priority: Priority,
+    ) -> Self {
         Self {
             context,
             segment,
             slot,
+            priority,
             receiving: None,
             received_bytes: 0,
         }
@@ -47,6 +55,7 @@ impl AttemptProgress {
         self.received_bytes += size as i64;
         metrics.uncommitted_bytes.inc_by(size as i64);
         metrics.received_bytes.inc_by(size);
+        (self.context.admission).record_received_bytes(self.priority, size);
         if self.context.admission.is_rate_limited() {
             tokio::select! {
                 biased;

@@ -188,9 +188,13 @@ impl Repairer {
             order_seed: context.order_seed.load(Ordering::Relaxed),
             ..AttemptHistory::default()
         };
+        let mut promotion = None;
         while history.attempt_count < MAX_ATTEMPT_COUNT {
             let (_, is_urgent) = self.select_source(&view.get_map(), &segment, slot, &history)?;
-            let (priority, permit) = context.admission.admit_attempt(size, is_urgent).await;
+            let (priority, permit) = match promotion.take() {
+                Some(admission) => admission,
+                None => context.admission.admit_attempt(size, is_urgent).await,
+            };
             // The wait for a permit can be long, so the choice is made again.
             let (source, _) = self.select_source(&view.get_map(), &segment, slot, &history)?;
             let attempt = Attempt {
@@ -198,7 +202,7 @@ impl Repairer {
                 segment: segment.descriptor,
                 slot,
                 priority,
-                progress: AttemptProgress::new(context.clone(), segment, slot),
+                progress: AttemptProgress::new(context.clone(), segment, slot, priority),
             };
             let guards = (permit, context.metrics.track_attempt());
             watch_sources(context, source.list_nodes());
@@ -210,10 +214,18 @@ impl Repairer {
                     attempt.restore_from(source).await
                 });
             history.attempt_count += 1;
-            match AbortOnDropHandle::new(task)
-                .await
-                .map_err(|_| RepairError::Cancelled)?
-            {
+            let result = tokio::select! {
+                biased;
+                result = AbortOnDropHandle::new(task) => result,
+                admission = context.admission.promote_starved_attempt(size),
+                    if priority == Priority::Background =>
+                {
+                    context.metrics.count_attempt("starved");
+                    promotion = Some(admission);
+                    continue;
+                }
+            };
+            match result.map_err(|_| RepairError::Cancelled)? {
                 Ok(()) => {
                     self.record_success(&history, source, priority, size);
                     return Ok(());
