@@ -164,11 +164,17 @@ impl Auditor {
                 .iter()
                 .map(|&owner| self.audit_projection(owner, descriptor));
             let findings = futures::future::join_all(audits).await;
-            for (owner, finding) in owners.into_iter().zip(findings) {
+            for (owner, mut finding) in owners.into_iter().zip(findings) {
+                if finding == Some(Finding::Absent) {
+                    if !self.is_settled_owner(owner, descriptor) {
+                        continue;
+                    }
+                    // The node may have restored the projection while the other audits ran.
+                    finding = self.audit_projection(owner, descriptor).await;
+                }
                 match finding {
                     None if !self.is_down(owner) => self.add_open_fault(owner, descriptor),
                     None | Some(Finding::Verified) => {}
-                    Some(Finding::Absent) if !self.is_settled_owner(owner, descriptor) => {}
                     Some(finding) => self.report_fault(owner, descriptor, finding).await?,
                 }
             }

@@ -61,6 +61,31 @@ async fn audit_names_an_operator_that_discards_data_while_it_reports_complete() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn audit_does_not_report_a_projection_that_arrived_while_it_waited() -> Result<()> {
+    let options = TestOptions::default().with_settings(&["gateway.client.audit.interval=100ms"]);
+    let mut cluster = TestCluster::start(&options).await?;
+    let objects = preload_objects(&cluster, "object", 1).await?;
+    let paths = cluster
+        .find_projection_files("op4-node0", "object0")
+        .await?;
+    let moved_path = cluster.get_directory().join("projection");
+    cluster.kill_processes(&["gateway0"])?;
+    // Each audit waits for the silence timeout of this node.
+    cluster.pause_processes(&["op0-node0"])?;
+    fs::rename(&paths[0], &moved_path)?;
+    cluster.start_and_wait(&["gateway0"]).await?;
+
+    let count_audits = async || cluster.read_metric("gateway0", "client_audited").await;
+    wait_until("five answers", async || Ok(count_audits().await? >= 5.0)).await?;
+    fs::rename(&moved_path, &paths[0])?;
+    cluster.resume_processes(&["op0-node0"])?;
+    wait_until("the next audit", async || Ok(count_audits().await? >= 12.0)).await?;
+    let failure_count = cluster.read_metric("gateway0", "client_audit_failures");
+    assert_eq!(failure_count.await?, 0.0);
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn audit_finding_ends_although_the_reporting_gateway_restarted() -> Result<()> {
     let options = TestOptions::default().with_settings(&["gateway.client.audit.interval=100ms"]);
     let mut cluster = TestCluster::start(&options).await?;
