@@ -9,6 +9,7 @@ mod disk;
 mod error;
 mod format;
 mod group;
+mod io_budget;
 mod io_pool;
 mod listing;
 mod offline;

@@ -4,7 +4,7 @@ use crate::disk::Disk;
 use crate::format::{self, Metadata};
 use crate::group::{DAMAGE_MARK, FILE_MODE, format_projection_path};
 use crate::{Corruption, ProjectionStore, StoreError};
-use coravel_transport::{Buffer, Priority};
+use coravel_transport::Buffer;
 use coravel_types::{
     ProjectionDigests, ProjectionHasher, ProjectionHeader, SegmentDescriptor, SegmentId,
 };
@@ -77,18 +77,20 @@ impl ProjectionReader {
         if may_block && (self.file.read_blocks(read_cached, &stripes, &mut blocks)).is_ok() {
             return Ok(blocks);
         }
-        let reads_ahead = may_block && self.store.priority == Priority::Background;
+        let reads_ahead = self.store.is_background_on_device();
+        let read_ahead_range = self.file.locate_read_ahead(stripes.start);
+        let transfer_size = read_ahead_range.end - read_ahead_range.start;
         let file = self.file.clone();
         let read = move |disk: &Disk| {
             if reads_ahead {
-                file.read_ahead(stripes.start);
+                file.read_ahead(read_ahead_range);
             }
             match file.read_blocks(File::read_exact_at, &stripes, &mut blocks) {
                 Ok(()) => Ok(blocks),
                 Err(error) => Err(file.record_error(disk, error)),
             }
         };
-        self.store.run_blocking(read).await
+        self.store.run_transfer(transfer_size, read).await
     }
 
     /// Reads every block, and checks the projection against the catalog's `descriptor`.
@@ -152,15 +154,21 @@ impl ProjectionFile {
         Ok(())
     }
 
-    /// Submits the rest of the file to the device at once, so that a spinning disk seeks once.
-    fn read_ahead(&self, first_stripe: usize) {
+    fn locate_read_ahead(&self, first_stripe: usize) -> Range<u64> {
         let start = format::get_file_offset(self.metadata.header, first_stripe);
-        let end = format::get_file_size(self.metadata.header).min(start + READ_AHEAD_SIZE);
-        for offset in (start..end).step_by(READ_AHEAD_REQUEST_SIZE as usize) {
+        start..format::get_file_size(self.metadata.header).min(start + READ_AHEAD_SIZE)
+    }
+
+    /// Submits `range` to the device at once, so that a spinning disk seeks once, and waits for
+    /// its last byte.
+    fn read_ahead(&self, range: Range<u64>) {
+        for offset in range.clone().step_by(READ_AHEAD_REQUEST_SIZE as usize) {
             let size = READ_AHEAD_REQUEST_SIZE.try_into().ok();
             // Advice has no effect on correctness.
             let _ = rustix::fs::fadvise(&self.file, offset, size, Advice::WillNeed);
         }
+        // An error recurs when the block is read.
+        let _ = self.file.read_at(&mut [0], range.end - 1);
     }
 
     fn record_error(&self, disk: &Disk, error: StoreError) -> StoreError {

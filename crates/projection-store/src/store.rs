@@ -2,6 +2,7 @@
 
 use crate::disk::Disk;
 use crate::group::{DAMAGE_MARK, format_projection_path};
+use crate::io_budget::IoBudget;
 use crate::io_pool::IoPool;
 use crate::{Checkpoint, DamageReports, DiskStatus, StoreError, format};
 use coravel_transport::Priority;
@@ -57,6 +58,7 @@ struct Shared {
     disk: Disk,
     foreground_pool: IoPool,
     background_pool: IoPool,
+    background_budget: IoBudget,
 }
 
 /// A handle to the projections in one data directory.
@@ -73,6 +75,7 @@ impl ProjectionStore {
             disk: Disk::open(config)?,
             foreground_pool: IoPool::new(Priority::Foreground, config.max_io_thread_count)?,
             background_pool: IoPool::new(Priority::Background, config.max_io_thread_count)?,
+            background_budget: IoBudget::default(),
         };
         Ok(Self {
             shared: Arc::new(shared),
@@ -221,6 +224,27 @@ impl ProjectionStore {
             return job(self.get_disk());
         }
         self.run_on_pool(job).await
+    }
+
+    /// Like `run_blocking`, for a job that waits until the device has transferred `size` bytes.
+    pub(crate) async fn run_transfer<T: Send + 'static>(
+        &self,
+        size: u64,
+        job: impl FnOnce(&Disk) -> T + Send + 'static,
+    ) -> T {
+        let permit = match self.is_background_on_device() {
+            true => Some(self.shared.background_budget.reserve_bytes(size).await),
+            false => None,
+        };
+        let job_with_permit = move |disk: &Disk| {
+            let _permit = permit;
+            job(disk)
+        };
+        self.run_blocking(job_with_permit).await
+    }
+
+    pub(crate) fn is_background_on_device(&self) -> bool {
+        self.priority == Priority::Background && !self.get_disk().is_memory_backed
     }
 
     async fn run_on_pool<T: Send + 'static>(

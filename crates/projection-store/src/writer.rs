@@ -124,7 +124,10 @@ impl ProjectionWriter {
                 .inspect(|_| disk.record_write_success())
                 .map_err(|error| disk.record_write_error(error))
         };
-        let is_linked = self.store.run_blocking(commit).await?;
+        let is_linked = (self
+            .store
+            .run_transfer(format::get_file_size(header), commit))
+        .await?;
         Ok((!is_linked).then_some(header))
     }
 
