@@ -1,0 +1,75 @@
+# The main job against its roofline
+
+Current figures are in [docs/performance.md](../docs/performance.md). This page has the search. Unless
+stated, objects are 60 MB on tmpfs, with 2 nodes per operator and 4 gateways, and a figure is one run.
+
+| Machine | What it is | Its noise |
+|---|---|---|
+| Zen 5 | 32 vCPUs, AVX-512 | Shared with compilers. It returns free memory to its host after 2 s, so a first write to tmpfs costs up to 14 more CPU-s per GB |
+| 12 cores | The same, confined to 12 reserved cores, at 3/8 of the load | Memory bandwidth and the host's threads are still shared |
+| Zen 3 | 32 vCPUs, AVX2 with VAES, idle | The foreground load alone fills about 80% of it |
+
+## Where the time goes
+
+A rebuild without load on 12 cores, as shares of 7 to 8 CPU-s per restored GB: kernel networking 23%,
+AES-GCM 15%, the user-space remainder 12%, masks 10%, the tmpfs write 9%, the page LRU lock 8%, `pread` 7%,
+the codec 3%, BLAKE3 3% and CRC 2%. The design's floor of 4.5 has four links and the kernels, and omits four
+page-cache reads and a page-cache write, about 2.3 here. So one core runs within 15% of the corrected floor.
+
+On all 32 cores the same work costs 9 to 11, and the LRU lock is 30% of it: tmpfs has 4 KiB pages, the first
+read of a page activates it, and all nodes share one lock. Separate machines do not share it.
+
+## Kept
+
+| Change | Machine | Before | After |
+|---|---|---|---|
+| The S3 listener gets the internal socket options (Reno on loopback, `TCP_NOTSENT_LOWAT`) | 12 cores: CPU-s per GB read | 1.94 | 1.55 to 1.60 |
+| | Zen 3: p99 of reads alone, ms | 157 | 119 |
+| Hedge delays grow up to 15 times with the debt | Overload: segment reads hedged | 146% | 10 to 18% |
+| ring's AES-GCM where there is VAES and no AVX-512 | Zen 3: CPU-s per GB read, open loop | 3.20, 3.07 | 2.81, 2.59 |
+| | per restored GB | 13.4, 12.8 | 13.1, 11.9 |
+| | per GB written | 7.69, 7.65 | 7.88, 7.50 |
+| `SCHED_IDLE` in place of nice 19 | 12 cores: read p50; p99 during a rebuild, ms | 63; 98 and 68; 125 | 48; 85 and 52; 120 |
+| | rate, GB/s | 0.78, 0.76 | 0.71, 0.59 |
+| | Zen 3: p99, ms | 516, 966 | 469, 403 |
+| At most 9 MiB of background I/O at a disk | Cold disk, floor of 10 MB/s: slowest of 60 reads, ms | 389, 302, 496 | 250, 277, 209 |
+| | the default floor | 313, 250, 303 | 384, 255, 365 |
+
+ring encrypts only in place, so it pays a copy per record; writes gained nothing measurable. `SCHED_IDLE`
+made the last attempts of a rebuild starve on a saturated host (10 MB/s against a floor of 20), until starved
+attempts were restarted at foreground priority.
+
+The disk budget shows no gain at the default floor, because there all 12 nodes share one device and the floor
+decides the load. It is kept for its bound: without it a rebuild starts by queueing about 100 MB at each
+helper, half a second of a spinning disk. No spinning disk was measured. My first cold-cache harness evicted
+files while they were being read ahead, which multiplied the device's reads and gave a p99 of 2 to 4 s for
+both versions.
+
+## Tried and rejected
+
+These were settings or temporary switches.
+
+| Change | Result |
+|---|---|
+| `mmap` in place of `pread`, to save a copy and the page activation | Worse. 12 cores: 1.81 against 1.65 CPU-s per GB read, and 8.8 against 7.9 per restored GB. Mapping 4 KiB pages costs more than copying them, and an I/O error would be a SIGBUS |
+| Thin link-time optimization | No change on Zen 3: 3.60 against 3.35 to 3.74 per GB read |
+| `TCP_NOTSENT_LOWAT` of 1 MiB; a fixed 4 MiB receive buffer | No change |
+| 16 repairs in flight, not 32; 2 background threads | No change on 12 cores |
+| 8 repairs in flight | Zen 3: p99 246 against 643 ms at the same loaded rate, but 13% slower without load. The adaptive limit is meant to get both |
+| 64 repairs in flight | No faster |
+| Segments of 8 MiB; a group per object | No change |
+| Segments of 64 MiB | 8.3 to 8.6 against 7.0 to 7.6 CPU-s per restored GB, and 0.45 to 0.52 against 0.7 to 0.94 GB/s under load |
+| A runtime per thread | 8.1 against 7.0 to 7.6 per restored GB |
+| A 256 KiB read window, to stay in cache | Worse on Zen 3 |
+
+Not built: `vmsplice` for sending, which would save about 9% of a read on loopback but needs to know when the
+peer has consumed a page; huge tmpfs pages through `MADV_COLLAPSE`, which no disk would gain from; and a third
+priority class that puts uploads behind reads.
+
+## Wrong guesses
+
+- That user-space copies and the codec were the gap. They are under 10% of every path.
+- That the lowest CPU priority makes repair free. On Zen 3, background threads took 25% of the machine while
+  the median read took over 300 ms: they share cores and memory bandwidth with the foreground, whatever their priority.
+- That a run on a fresh machine is representative. The first one on Zen 5 wrote at 1.6 GB/s for 19.6 CPU-s per GB
+  and had a loaded p99 of **3.5 s**, because every new page was a fault in the host. The next gave 5.0 GB/s and 102 ms.
