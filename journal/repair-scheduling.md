@@ -66,7 +66,7 @@ its first pause.
 
 The full form then passed in all six runs on a less loaded machine, one of them without the 30 s waits. It
 asserts progress, not times. The targets' logs showed all paused nodes excluded within 0.2 s of each other,
-and the interrupted attempts were within 7% of one per affected repair, so few pay the timeout twice.
+and the interrupted attempts were at most about 7% more than the chains through them, so few pay the timeout twice.
 
 One fault was real. A helper's report of a paused predecessor was a message, which needed credit and queued
 behind the failed attempt's blocks. A throttled target first received those blocks, and would learn of a pause

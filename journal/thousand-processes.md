@@ -56,4 +56,5 @@ every target is starved and moves its repairs to foreground priority, as the flo
 
 A p99 of about 1 s remains in every variant. The replacement changes all 16,384 groups in one delta, which 1,162
 nodes decode at once, and nearly every chain then pays for new connections. On separate machines each node does
-only its own part of that. The run that lost its catalog leader did not recur in 11 runs; its cause is not established.
+only its own part of that. All ten later rebuilds finished without a failed request. Why the early run lost its
+catalog leader is not established, and the test counts elections only during the restarts.
