@@ -1,12 +1,13 @@
-# Independent check of the promises, on one machine
+# Independent checks of the promises
 
 ## Problem
 
 The fault tests share their author's assumptions, their S3 client and their checker with the product.
-They use small objects and short timeouts. This check was written by a model that wrote none of the
-code, from the manual alone, and is not in the repository, so that it shares no code with it.
+They use small objects and short timeouts. The first check was written by a model that wrote none of the
+code, from the manual alone, and is not in the repository, so that it shares no code with it. A second
+check, by another model with a new harness, repeated it after the last fixes and on separate machines.
 
-## Method
+## First check
 
 Nine boto3 processes, with retries off, drive `coravel dev up` (release build, two gateways, tmpfs) and
 record every request. They put, copy, upload in parts, put conditionally, delete, delete in batches,
@@ -37,7 +38,7 @@ lost write, a refused write that appears, a mixed body, a short body, another ve
 stale listing, an acknowledgement in an outage and an ignored `If-None-Match`. The parity check found
 a planted bit flip.
 
-## Findings
+### Findings
 
 No run lost an acknowledged write or returned a wrong byte. Three behaviours were missing from the
 manual, and are now limits in `docs/promises.md`. The code is unchanged.
@@ -56,7 +57,7 @@ newer write (0 of 48 did); that a node restored in place, or without its `projec
 keep its watermark (both refilled); that corrupting a running leader's state file would give wrong
 answers (it did not in four tries, probably because the pages were cached; the limit stays documented).
 
-## Runs
+### Runs
 
 The load average from other work was between 1 and 490.
 
@@ -74,6 +75,50 @@ One scenario **failed** four times at a load average of about 250, three of them
 The harness restarted a killed process before its last thread had exited. It passed once the harness
 waited for the exit.
 
-## Not covered
+### Not covered
 
 Partitions, power loss, clock skew, real disks, a modified node, and more than 18 nodes with a slot.
+
+## Second check
+
+### Method
+
+Sixteen boto3 clients in six processes, with retries off, record every request to two gateways: PUT,
+multipart upload, DELETE, GET, ranged GET, HEAD and listing, on 4 hot keys, 600 keys of up to 0.3 MB,
+6 keys of up to 60 MB and write-once keys of boundary sizes. Two clients time out after 2 s. The harness
+is 700 lines of Python outside the repository.
+
+| Promise | Check |
+|---|---|
+| P1 | The disks are listed after all processes are killed under load. Each acknowledged segment of a sample of about 900 keys, and of every preloaded key, needs five files. At the end every key is read with two operators stopped. |
+| P2 | A linearizability search per key, with listings as reads. Each body or prefix must equal the version that its metadata names. |
+| P3 | No marker of a body, key or metadata value in any node's files or log. No file of another slot. The kernel's count of TCP bytes that each node receives during a rebuild. |
+| P4 | A segment's file in one slot never changes, across replacements too. The six files of sampled segments satisfy the parity equations of `docs/format.md`. `object verify` passes. |
+| P5 | With two or three operators off, every write that starts and ends in the outage gets 503. With two off, every read succeeds. |
+| Status | The disks are listed when `full_redundancy` turns true or `rebuilding` false, and must hold the same sample. |
+| Availability | No request fails while at most one operator and two replicas are affected. |
+
+Ten faults were planted in the record of run 1, one at a time, and the checker found each: a stale read,
+a lost write, a refused write that appears, wrong bytes, a short body, a stale listing, an acknowledgement
+in an outage, a failed read, a false `full_redundancy` and a segment with four files. In every run the
+parity check must find a planted bit flip, and the marker scan must find the key names on a catalog disk.
+
+### Runs on one machine
+
+Release builds on tmpfs, at a load average of 40 to 110 from other work.
+
+| Run | Code | Nodes per operator | Faults, all under load | Requests | Violations |
+|---|---|---|---|---|---|
+| 1 | 7df481b | 1 | Operator destroyed and replaced; paused; two and three killed or paused; all processes killed and an operator wiped; leader paused, wiped and stopped; an operator and two replicas rolled back | 29,203 | 0 |
+| 2 | 7df481b | 2 | Helpers paused for 30 s; nodes added and drained; certificates expiring after renewal; rebuild on saturated cores; 80 uploads at once with an operator paused; 3,948 files corrupted; two operators lost and a third paused; random kills and pauses | 78,808 | 0 |
+| 3 | 784f428 | 3 | Six of the above, with a 5 s grace period and sweep; a node marked out and in; a gateway paused beyond its lease | 47,659 | 0 |
+| 4 | 784f428 | 2 | Six of the above; an operator destroyed as another returns; a running operator replaced twice and paused; gateways paused | 45,457 | 0 |
+
+- **Paused helpers.** Run 2 had 4,107 attempts in flight on two targets (`max_in_flight = 2048`). Two helper
+  operators were paused, one for 10 s and one for 30 s. The rebuild finished on the other four, and no node's
+  resident set passed 95 MB. Overwrites and deletions ran during every rebuild under load.
+- **Traffic.** In an idle rebuild the target received 1.002 to 1.005 TCP bytes per byte that it stored, and
+  each other operator 0.50 to 0.66. Decoding needs 4.
+- **Saturated cores.** With the targets and one helper operator on two cores beside two busy loops, run 2's
+  rebuild took 49 s. Run 3's took 4.1 s. It had the restart of starved attempts, but also a fifth of the segments
+  and the default `max_in_flight`, so the two do not measure that change.
