@@ -13,6 +13,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 const FLOOR_PERMIT_COUNT: usize = 4;
 /// A pacer's schedule stays within this interval of the present, which bounds a burst.
 const MAX_PACER_OFFSET: Duration = Duration::from_millis(250);
+/// Under the adaptive limit, a target makes up for this much time in which helpers were late.
+/// Otherwise it would stay below the minimum rate (journal/separate-machines.md).
+const MAX_ADAPTIVE_LAG: Duration = Duration::from_secs(2);
 const UNLIMITED_RATE: u64 = u64::MAX;
 /// Background attempts that together receive less than this share of the minimum rate are starved.
 const STARVED_RATE_RATIO: f64 = 0.25;
@@ -69,12 +72,14 @@ impl Pacer {
 
     /// Adds `size` bytes to the schedule.
     fn add_bytes(&self, size: u64) {
+        self.add_bytes_with_lag(size, MAX_PACER_OFFSET);
+    }
+
+    /// Like `add_bytes`, for a schedule that may be up to `max_lag` behind the present.
+    fn add_bytes_with_lag(&self, size: u64, max_lag: Duration) {
         let mut due_at = self.due_at.lock();
         let now = Instant::now();
-        let start = now
-            .checked_sub(MAX_PACER_OFFSET)
-            .unwrap_or(now)
-            .max(*due_at);
+        let start = now.checked_sub(max_lag).unwrap_or(now).max(*due_at);
         let bytes_per_second = self.bytes_per_second.load(Ordering::Relaxed);
         *due_at = start + Duration::from_secs_f64(size as f64 / bytes_per_second as f64);
     }
@@ -149,7 +154,7 @@ impl Admission {
             }
             // At a limit equal to the minimum rate, the floor would otherwise take every attempt.
             if let Some(permit) = self.permits.try_acquire(Priority::Background) {
-                self.starts.add_bytes(size);
+                self.starts.add_bytes_with_lag(size, MAX_ADAPTIVE_LAG);
                 return (Priority::Background, permit);
             }
         }
@@ -222,6 +227,11 @@ impl Admission {
     /// Lowers the maximum rate to `bytes_per_second`, or with `None` restores the configured one.
     pub fn set_adaptive_limit(&self, bytes_per_second: Option<u64>) {
         let limit = bytes_per_second.unwrap_or(UNLIMITED_RATE);
+        if !self.starts.is_limited() {
+            // The time before the limit is no lag.
+            self.starts.add_bytes(0);
+            self.ceiling.add_bytes(0);
+        }
         self.starts.bytes_per_second.store(limit, Ordering::Relaxed);
         let limit = limit.min(self.max_bytes_per_second);
         (self.ceiling.bytes_per_second).store(limit, Ordering::Relaxed);
@@ -235,7 +245,11 @@ impl Admission {
     pub async fn pace_bytes(&self, size: u64) {
         let _queue_head = self.ceiling_queue.lock().await;
         self.ceiling.wait_until_due().await;
-        self.ceiling.add_bytes(size);
+        if self.starts.bytes_per_second.load(Ordering::Relaxed) < self.max_bytes_per_second {
+            self.ceiling.add_bytes_with_lag(size, MAX_ADAPTIVE_LAG);
+        } else {
+            self.ceiling.add_bytes(size);
+        }
     }
 }
 
@@ -342,6 +356,22 @@ mod tests {
         assert_eq!(start.elapsed().as_secs(), 10);
         let urgent_attempt = admission.admit_attempt(1000, true);
         assert!(timeout(Duration::ZERO, urgent_attempt).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn adaptive_limit_makes_up_for_late_helpers() {
+        let admission = build_admission();
+        sleep(Duration::from_secs(60)).await;
+        let start = Instant::now();
+        admission.set_adaptive_limit(Some(1000));
+        for index in 0..=100 {
+            let _permit = admission.admit_attempt(100, false).await;
+            if index % 20 == 5 {
+                sleep(Duration::from_secs(1)).await;
+            }
+            admission.pace_bytes(100).await;
+        }
+        assert_eq!(start.elapsed(), Duration::from_secs(10) - MAX_PACER_OFFSET);
     }
 
     #[tokio::test(start_paused = true)]
