@@ -14,6 +14,15 @@ items without a caller, and a list of every word in the source.
 | The first failing test binary hid all later ones. | Every binary and every stage runs. |
 | `mypy`, `pytest-xdist` and `requests` were installed and never used. | Removed. |
 
+The Rust suite then passed five runs on 18 to 20 shared cores or on two. A sixth, from a fresh clone at a load
+average of 70 to 110, failed both tests of `stress::overwrites`. Their two clusters stalled in the same 13 s, and
+one catalog logged a stalled state machine, so I attribute it to the shared disk. Requests got 503 and were retried.
+
+| Test | Cause | Result |
+|---|---|---|
+| `repairs_do_not_bring_back_collected_segments` | Every node had 2,223 projections for 2,200 objects, and 23 PUTs had got 503. Their segments are kept until the lease closes, so the test was wrong. | It closes the lease before it counts. The count is still exact. |
+| `superseded_and_current_projections_equal_their_own_version` | The repairs that it holds had finished early. My unconfirmed guess: during the elections, hints named live helpers as down, which exempts a segment from the ceiling. | **Open**, and unchanged. `scripts/test` now syncs the build's output first, which removes one source of stalls. |
+
 ## Following the manual
 
 The Debian package was installed with `dpkg` in a private mount and network namespace. Each machine had its

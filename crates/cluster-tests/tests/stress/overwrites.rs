@@ -134,7 +134,10 @@ async fn repairs_do_not_bring_back_collected_segments() -> Result<()> {
         "catalog.monitor.grace_period=200ms",
         "node.sweep_interval=2s",
     ];
-    let (cluster, _) = change_objects_during_repairs(&settings).await?;
+    let (mut cluster, _) = change_objects_during_repairs(&settings).await?;
+    // The segments of a PUT that got 503 are kept until its lease closes, which a shutdown does.
+    cluster.stop_processes(&["gateway0"])?;
+    cluster.start_and_wait(&["gateway0"]).await?;
     // Each live projection has been verified, so an equal count excludes any other file.
     let live_count = list_live_keys().len();
     for name in list_current_nodes(&cluster)? {
