@@ -113,12 +113,23 @@ Release builds on tmpfs, at a load average of 40 to 110 from other work.
 | 2 | 7df481b | 2 | Helpers paused for 30 s; nodes added and drained; certificates expiring after renewal; rebuild on saturated cores; 80 uploads at once with an operator paused; 3,948 files corrupted; two operators lost and a third paused; random kills and pauses | 78,808 | 0 |
 | 3 | 784f428 | 3 | Six of the above, with a 5 s grace period and sweep; a node marked out and in; a gateway paused beyond its lease | 47,659 | 0 |
 | 4 | 784f428 | 2 | Six of the above; an operator destroyed as another returns; a running operator replaced twice and paused; gateways paused | 45,457 | 0 |
+| 5 | 784f428 | 4 | Helpers paused for 30 s under 20,498 repairs; a running operator replaced twice | 70,526 | 0 |
+| 6 | cf2a677 | 2 | Six of the above | 35,269 | 0 |
 
-- **Paused helpers.** Run 2 had 4,107 attempts in flight on two targets (`max_in_flight = 2048`). Two helper
-  operators were paused, one for 10 s and one for 30 s. The rebuild finished on the other four, and no node's
-  resident set passed 95 MB. Overwrites and deletions ran during every rebuild under load.
-- **Traffic.** In an idle rebuild the target received 1.002 to 1.005 TCP bytes per byte that it stored, and
-  each other operator 0.50 to 0.66. Decoding needs 4.
+- **Paused helpers.** Run 5 had 20,498 attempts in flight on four targets (`max_in_flight = 5120`, 28,000 objects of
+  21 kB). Two helper operators were paused, one for 10 s and one for 30 s. The rebuild finished while the second was
+  still paused, and no node's resident set passed 130 MB. Overwrites and deletions ran during every rebuild under load.
+- **Traffic.** In an idle rebuild the target received 1.002 to 1.005 TCP bytes per byte that it stored (1.06 with
+  run 5's small objects), and each other operator 0.50 to 0.73. Decoding needs 4.
 - **Saturated cores.** With the targets and one helper operator on two cores beside two busy loops, run 2's
   rebuild took 49 s. Run 3's took 4.1 s. It had the restart of starved attempts, but also a fifth of the segments
   and the default `max_in_flight`, so the two do not measure that change.
+
+### The project's privacy tests
+
+Markers and byte counts cannot show that traffic is undecodable, so the tests in `tests/privacy` were read and run
+(8 passed, on ff71478). They capture the decrypted streams of unmodified nodes: 384 attempts on 32 segments. None of 68
+coalitions of up to three slots gained an equation. The controls are sound: the same solver opens all 32 segments for four
+slots, for one node without masks, and for three slots without any one mask. So they show P3 against linear attacks on
+the key stripe by nodes that follow the protocol, and refusal of the invalid plans that they list. They assume that
+AES-CTR and X25519 are secure, and the solver uses the product's own term filter and encoder.
