@@ -155,7 +155,7 @@ segments as unrecoverable for 100 s after the pause, while they waited for a per
 
 A saturated gateway started 1.5 to 2 hedges per segment read, against a budget of 0.1, because its sources
 lag by more than the longest hedge delay. In a network namespace with the nodes' traffic limited to 150 MB/s,
-4 readers got 131 MB/s with 0.4 hedges per segment, and 32 got 120 MB/s with 1.3. Not changed.
+4 readers got 131 MB/s with 0.4 hedges per segment, and 32 got 120 MB/s with 1.8. Not changed.
 
 ### Open: the first seconds after a replacement
 
