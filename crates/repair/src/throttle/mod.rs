@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
 pub(crate) use read_latency::ReadLatency;
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -93,7 +94,7 @@ fn apply_limit(context: &RepairContext, bytes_per_second: Option<u64>) {
     (context.metrics.rate_limit).set(bytes_per_second.unwrap_or(0) as i64);
 }
 
-/// Returns the network, CPU and disk queueing delay of a read from `source` or from this node, or
+/// Returns the network and disk queueing delay of a read from `source` or from this node, or
 /// `None` if `source` does not answer.
 async fn probe_source(context: &RepairContext, source: NodeId) -> Option<Duration> {
     let view = context.nodes.get_view();
@@ -105,14 +106,19 @@ async fn probe_source(context: &RepairContext, source: NodeId) -> Option<Duratio
     let sent_at = Instant::now();
     let source_load = receive_reply(&mut stream).await.ok()?;
     let round_trip = sent_at.elapsed();
-    let path_delay = (context.throttle.base_round_trips.lock())
-        .entry(source.operator)
-        .or_default()
-        .measure_delay(round_trip);
+    let map = view.get_map();
+    let address = map.nodes.get(&source)?.registration.address.parse();
+    // Loopback has no queue. Its round trip measures only CPU load, to which repair already yields.
+    let network_delay = if address.is_ok_and(|address: SocketAddr| address.ip().is_loopback()) {
+        Duration::ZERO
+    } else {
+        let mut base_round_trips = context.throttle.base_round_trips.lock();
+        (base_round_trips.entry(source.operator).or_default()).measure_delay(round_trip)
+    };
     let own_load = context.read_latency.lock().compute_load(Instant::now());
     let [source_delay, own_delay] = [source_load, own_load].map(|load| match load {
         ForegroundLoad::Idle => Duration::ZERO,
-        ForegroundLoad::Reading { disk_delay } => path_delay.saturating_add(disk_delay),
+        ForegroundLoad::Reading { disk_delay } => network_delay.saturating_add(disk_delay),
     });
     Some(source_delay.max(own_delay))
 }
