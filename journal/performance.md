@@ -47,7 +47,7 @@ both versions.
 
 ## Tried and rejected
 
-These were settings or temporary switches.
+These were settings or temporary switches, unless a commit is named.
 
 | Change | Result |
 |---|---|
@@ -55,7 +55,8 @@ These were settings or temporary switches.
 | Thin link-time optimization | No change on Zen 3: 3.60 against 3.35 to 3.74 per GB read |
 | `TCP_NOTSENT_LOWAT` of 1 MiB; a fixed 4 MiB receive buffer | No change |
 | 16 repairs in flight, not 32; 2 background threads | No change on 12 cores |
-| 8 repairs in flight | Zen 3: p99 246 against 643 ms at the same loaded rate, but 13% slower without load. The adaptive limit is meant to get both |
+| 8 repairs in flight | Zen 3: p99 246 against 643 ms at the same loaded rate, but 13% slower without load |
+| Counting a loopback probe's round trip as read delay (commit b0cadca, since reverted) | Zen 3: p99 346 against 643 ms, at 0.16 against 0.23 GB/s, so still over the limit. Zen 5: 0.45 and 0.69 against 0.83 and 0.85 GB/s, at a p99 of 173 and 197 against 170 and 161 ms. I had landed it on the evidence of 12 cores, where it cost nothing |
 | 64 repairs in flight | No faster |
 | Segments of 8 MiB; a group per object | No change |
 | Segments of 64 MiB | 8.3 to 8.6 against 7.0 to 7.6 CPU-s per restored GB, and 0.45 to 0.52 against 0.7 to 0.94 GB/s under load |
@@ -68,8 +69,19 @@ priority class that puts uploads behind reads.
 
 ## Wrong guesses
 
+- That the final code had regressed, when reads cost 2.3 CPU-s per GB and had cost 1.9 ninety minutes earlier. The earlier
+  binary cost 2.2 when it ran again. Only alternating runs on this host compare.
 - That user-space copies and the codec were the gap. They are under 10% of every path.
 - That the lowest CPU priority makes repair free. On Zen 3, background threads took 25% of the machine while
   the median read took over 300 ms: they share cores and memory bandwidth with the foreground, whatever their priority.
 - That a run on a fresh machine is representative. The first one on Zen 5 wrote at 1.6 GB/s for 19.6 CPU-s per GB
   and had a loaded p99 of **3.5 s**, because every new page was a fault in the host. The next gave 5.0 GB/s and 102 ms.
+
+## Results that the manual omits
+
+- The rebuild without load is no faster than the baseline's. Every gain that was kept is on the read path or in
+  how repair yields.
+- A first run of the codec comparison, beside compilers and not pinned, gave ISA-L 37.2 and 48.1 GB/s and, a minute
+  later, Mojette 35.5 and 49.6. The pinned, alternating runs give a ratio of 2, and the host changes both by half.
+- On 12 cores, 0.3 MB PUTs ran at 2.1 times MinIO's rate, against 1.6 on 32, where 32 clients leave a third of
+  the machine idle.
