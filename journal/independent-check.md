@@ -125,6 +125,32 @@ Release builds on tmpfs, at a load average of 40 to 110 from other work.
   rebuild took 49 s. Run 3's took 4.1 s. It had the restart of starved attempts, but also a fifth of the segments
   and the default `max_in_flight`, so the two do not measure that change.
 
+### Run on separate machines
+
+Code cf2a677 on 22 virtual machines: five replicas, two gateways, two one-core nodes for each of six operators and a
+replacement, and the clients. Data was on virtual disks, with a round trip of 2 ms and 3.5 GB preloaded. One run had 83,704
+requests and **no violation of P1 to P5 or of status**.
+
+| Fault, under load | Clients saw |
+|---|---|
+| One operator: power loss; partitioned; each direction of its packets dropped; paused for 30 s | No failure; at most 0.8 s |
+| The catalog leader's disk at 20 IOPS | No failure; at most 1.4 s. The leader changed |
+| One-way partitions of two replicas, three times, two of them with the leader | No failure; at most 0.9 s |
+| A gateway with the leader and one other replica against the rest for 6 s, twice | Requests waited for the end, and those with a 2 s timeout failed. No stale read |
+| Two operators partitioned; their packets to the gateways dropped for 22 s | Every write got 503, and no read failed |
+| Power loss on every server; again with one operator partitioned, restarting without another and a replica | Nothing lost. Before the restart, each sampled segment had five intact files |
+| An operator replaced, with power loss on the target and a helper partitioned | No failure; rebuilt in 18 s. The 4,215 segments on both the old and the new disks were identical |
+
+Status was sampled 1,641 times. Each of the 154 answers with `full_redundancy` was checked against the files' creation times.
+As a control, the nodes then ran with `fsync` disabled: a power loss destroyed all 200 acknowledged objects, and the checker
+reported each.
+
+**The availability check flagged four GETs**, whose connections closed without a response 70 to 103 s after the first power loss.
+They probably used pooled connections to the gateways' previous processes. Three came in the second when threads that the
+power loss had blocked timed out and resumed, and the gateways' audit logs have no record of those three. No packet capture
+confirmed it. A check of the record while clients were still running also reported two listings, whose writes had not been
+recorded yet; the complete record passes.
+
 ### The project's privacy tests
 
 Markers and byte counts cannot show that traffic is undecodable, so the tests in `tests/privacy` were read and run
@@ -133,3 +159,8 @@ coalitions of up to three slots gained an equation. The controls are sound: the 
 slots, for one node without masks, and for three slots without any one mask. So they show P3 against linear attacks on
 the key stripe by nodes that follow the protocol, and refusal of the invalid plans that they list. They assume that
 AES-CTR and X25519 are secure, and the solver uses the product's own term filter and encoder.
+
+### Not covered
+
+Clock skew, HTTPS, copies and conditional writes, a modified node, directory syncs (the simulated power loss keeps renames once any
+file is synced), and more than 24 nodes with a slot. The three limits that the first check found remain.
