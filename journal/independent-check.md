@@ -105,7 +105,7 @@ parity check must find a planted bit flip, and the marker scan must find the key
 
 ### Runs on one machine
 
-Release builds on tmpfs, at a load average of 40 to 110 from other work.
+Release builds on tmpfs, at a load average of up to 110 from other work.
 
 | Run | Code | Nodes per operator | Faults, all under load | Requests | Violations |
 |---|---|---|---|---|---|
@@ -115,12 +115,13 @@ Release builds on tmpfs, at a load average of 40 to 110 from other work.
 | 4 | 784f428 | 2 | Six of the above; an operator destroyed as another returns; a running operator replaced twice and paused; gateways paused | 45,457 | 0 |
 | 5 | 784f428 | 4 | Helpers paused for 30 s under 20,498 repairs; a running operator replaced twice | 70,526 | 0 |
 | 6 | cf2a677 | 2 | Six of the above | 35,269 | 0 |
+| 7 to 10 | 08d2264 | 2 to 4 | All 19 kinds again, with 20,499 repairs in flight at the pause | 155,761 | 0 |
 
 - **Paused helpers.** Run 5 had 20,498 attempts in flight on four targets (`max_in_flight = 5120`, 28,000 objects of
   21 kB). Two helper operators were paused, one for 10 s and one for 30 s. The rebuild finished while the second was
   still paused, and no node's resident set passed 130 MB. Overwrites and deletions ran during every rebuild under load.
-- **Traffic.** In an idle rebuild the target received 1.002 to 1.005 TCP bytes per byte that it stored (1.06 with
-  run 5's small objects), and each other operator 0.50 to 0.73. Decoding needs 4.
+- **Traffic.** In an idle rebuild the target received 1.002 to 1.005 TCP bytes per byte that it stored (1.06 and 1.08 with
+  objects of 21 kB), and each other operator 0.50 to 0.73. Decoding needs 4.
 - **Saturated cores.** With the targets and one helper operator on two cores beside two busy loops, run 2's
   rebuild took 49 s. Run 3's took 4.1 s. It had the restart of starved attempts, but also a fifth of the segments
   and the default `max_in_flight`, so the two do not measure that change.
@@ -137,7 +138,7 @@ requests and **no violation of P1 to P5 or of status**.
 | The catalog leader's disk at 20 IOPS | No failure; at most 1.4 s. The leader changed |
 | One-way partitions of two replicas, three times, two of them with the leader | No failure; at most 0.9 s |
 | A gateway with the leader and one other replica against the rest for 6 s, twice | Requests waited for the end, and those with a 2 s timeout failed. No stale read |
-| Two operators partitioned; their packets to the gateways dropped for 22 s | Every write got 503, and no read failed |
+| Two operators partitioned; their packets to the gateways dropped for 22 s | Every write that ended during the fault got 503, and no read failed |
 | Power loss on every server; again with one operator partitioned, restarting without another and a replica | Nothing lost. Before the restart, each sampled segment had five intact files |
 | An operator replaced, with power loss on the target and a helper partitioned | No failure; rebuilt in 18 s. The 4,215 segments on both the old and the new disks were identical |
 
