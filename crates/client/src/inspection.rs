@@ -8,6 +8,7 @@ use bytes::Bytes;
 use coravel_protocol::command::ObjectName;
 use coravel_protocol::node::NodeFailure;
 use coravel_segment::{SegmentDecoder, SegmentEncoder, SegmentError};
+use coravel_transport::StreamOptions;
 use coravel_types::{
     Digest, ManifestSegment, ProjectionDigests, SLOT_COUNT, SegmentDescriptor, Slot,
 };
@@ -281,13 +282,12 @@ impl Client {
         stripe_count: usize,
     ) -> Examination {
         let (monitor, stripes) = (&self.0.monitor, 0..stripe_count);
-        let opening = ProjectionStream::open(
-            monitor,
-            target,
-            descriptor,
-            vec![stripes],
-            monitor.get_options(),
-        );
+        // No other node can stand in for this one, so a short pause must not fail the examination.
+        let options = StreamOptions {
+            silence_timeout: self.0.config.stall_timeout,
+            ..monitor.get_options()
+        };
+        let opening = ProjectionStream::open(monitor, target, descriptor, vec![stripes], options);
         let (stream, state) = match limit_transfer(self.0.config.stall_timeout, opening).await {
             Err(error) => (None, error.into()),
             Ok(stream) if stream.get_digests().compute_root() == descriptor.digest_root => {

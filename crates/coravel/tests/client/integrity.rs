@@ -192,6 +192,21 @@ async fn node_that_refuses_every_audit_ends_full_redundancy() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn verification_waits_for_a_node_beyond_the_silence_timeout() {
+    const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+    let fixture = Fixture::start(1, |config| config.silence_timeout = SILENCE_TIMEOUT).await;
+    store_object(&fixture, &generate_content(SEGMENT_SIZE, 4)).await;
+    let (name, nodes) = (build_name("key"), fixture.list_nodes(&[3]));
+    fixture.cluster.pause_processes(&nodes).unwrap();
+    let resume_later = async {
+        tokio::time::sleep(2 * SILENCE_TIMEOUT).await;
+        fixture.cluster.resume_processes(&nodes).unwrap();
+    };
+    let (report, ()) = tokio::join!(fixture.client.verify_object(&name), resume_later);
+    assert!(report.unwrap().is_intact());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn commands_inspect_verify_and_salvage_an_object() {
     let mut fixture = Fixture::start(1, |_| {}).await;
     let content = generate_content(2 * SEGMENT_SIZE + 1, 3);
