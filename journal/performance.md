@@ -85,3 +85,16 @@ priority class that puts uploads behind reads.
   later, Mojette 35.5 and 49.6. The pinned, alternating runs give a ratio of 2, and the host changes both by half.
 - On 12 cores, 0.3 MB PUTs ran at 2.1 times MinIO's rate, against 1.6 on 32, where 32 clients leave a third of
   the machine idle.
+
+## The final code against the baseline on Zen 3
+
+200 objects, 18 s of load, three alternating runs. The VM waited 112 to 441 s per run for its host's CPUs, so
+the offered 5 GB/s of reads were close to its whole capacity, and only the CPU time is comparable with other runs.
+
+| | Baseline | 05cf3cd |
+|---|---|---|
+| CPU-s per GB read | 3.75, 3.57, 3.75 | 3.06, 3.06, 3.02 |
+| CPU-s per GB written | 14.7, 7.74, 9.18 | 8.28, 7.57, 7.81 |
+| Rebuild without load, GB/s | 1.16, 1.37, 1.47 | 1.11, 1.16, 1.56 |
+| Rebuild under load, GB/s | 0.12, 0.16, 0.13 | 0.13, 0.18, 0.15 |
+| Read p99 during it, s | 161 requests failed; 4.3; 14.8 | 18.4, 1.6, 1.1 |
