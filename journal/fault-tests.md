@@ -75,7 +75,7 @@ product, one at a time, and not committed.
 
 ## Runs
 
-On tmpfs, on 32 cores with a load average of 55 to 110 from other work. In the last run a seed took 12 to
+On tmpfs, on 32 cores with a load average of 55 to 110 from other work. At 7937d3c a seed took 12 to
 34 s, with a median of 19 s.
 
 | Code | Nemesis | Seeds | Passed |
@@ -85,6 +85,13 @@ On tmpfs, on 32 cores with a load average of 55 to 110 from other work. In the l
 | 2aa660c | adds drains, expiring leases, a gateway beside a deposed leader | 1 to 240 | 240 |
 | 65a1206 | adds nodes that lose only their callers or only the catalog | 1 to 300 | 300 |
 | 7937d3c | the same | 301 to 500 | 200 |
+| 08d2264 | the same, beside a cold build | 1 to 200 | **199** |
+| f4ae00b | the same, beside the long stress tests | 1 to 200 | 200 |
+
+Seed 32 failed in its last step, with no violation in its history: `object verify` called an intact projection
+unavailable, because its node was silent for 1 s on the overloaded machine. Verification used the silence timeout of
+reads, which have other sources; it now waits for the stall timeout. The seeds are unchanged, and a new test with a
+paused node fails without the fix.
 
 The scenarios and four seeds took 130 to 135 s on two of those cores and a real disk.
 
