@@ -1,10 +1,10 @@
 //! The life cycle that the three server roles share.
 
 use anyhow::{Context, Result, bail};
-use coravel_deployment::{ConfigFile, Role};
+use coravel_admin::{ConfigFile, Role};
+use coravel_runtime::{Executors, Priority};
 use coravel_service::{CredentialsReloader, ServiceContext, TerminationSignals};
 use coravel_service::{initialize_logging, serve_monitoring};
-use coravel_transport::{Executors, Priority};
 use serde::de::DeserializeOwned;
 use std::error::Error;
 use std::path::Path;

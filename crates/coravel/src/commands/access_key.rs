@@ -5,7 +5,7 @@ use crate::terminal::print_line;
 use anyhow::Result;
 use clap::{ArgGroup, Subcommand};
 use coravel_client::Client;
-use coravel_gateway::{AccessKey, Grants, create_access_key, list_access_keys, revoke_access_key};
+use coravel_s3::{AccessKey, Grants, create_access_key, list_access_keys, revoke_access_key};
 use serde_json::{Value, json};
 use std::time::{Duration, UNIX_EPOCH};
 

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use clap::Args;
-use coravel_deployment::{AdminConfig, Administrator};
+use coravel_admin::{AdminConfig, Administrator};
 use coravel_types::{NodeId, OperatorId};
 use std::path::PathBuf;
 use std::str::FromStr;

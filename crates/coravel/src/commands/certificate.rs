@@ -3,7 +3,7 @@
 use crate::terminal::print_line;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand, ValueEnum};
-use coravel_deployment::{issue_into_directory, read_text_file, write_private_file};
+use coravel_admin::{issue_into_directory, read_text_file, write_private_file};
 use coravel_pki::{Authority, CertificateBundle, DEFAULT_LEAF_VALIDITY};
 use coravel_pki::{SigningRequest, Subject, directory};
 use coravel_types::{CatalogHostId, GatewayId, Identity, NodeId};

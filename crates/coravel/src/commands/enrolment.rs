@@ -5,7 +5,7 @@ use super::certificate::read_request;
 use crate::terminal::print_line;
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use coravel_deployment::{Enrolment, write_private_file};
+use coravel_admin::{Enrolment, write_private_file};
 use coravel_pki::{CertificateBundle, SigningRequest};
 use coravel_types::Slot;
 use std::path::PathBuf;

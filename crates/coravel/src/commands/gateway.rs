@@ -3,11 +3,11 @@
 use crate::server::run_server;
 use anyhow::{Result, ensure};
 use clap::Args;
+use coravel_admin::{ConfigFile, Role};
 use coravel_client::Client;
-use coravel_deployment::{ConfigFile, Role};
-use coravel_gateway::GatewayConfig;
+use coravel_runtime::Executors;
+use coravel_s3::GatewayConfig;
 use coravel_service::ServiceContext;
-use coravel_transport::Executors;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ pub struct GatewayArguments {
 
 impl GatewayArguments {
     pub async fn run_command(self) -> Result<()> {
-        run_server(&self.config, Role::Gateway, coravel_gateway::run_gateway).await
+        run_server(&self.config, Role::Gateway, coravel_s3::run_gateway).await
     }
 
     /// Loads the gateway's configuration and credentials into this process.
@@ -36,7 +36,7 @@ impl GatewayArguments {
     /// use.
     pub async fn start_client(&self) -> Result<Client> {
         let (context, config) = self.create_context()?;
-        let client = coravel_gateway::start_client(&context, &config).await?;
+        let client = coravel_s3::start_client(&context, &config).await?;
         ensure!(
             tokio::time::timeout(READY_TIMEOUT, client.wait_until_ready())
                 .await

@@ -4,7 +4,7 @@ use super::admin::{AdminArguments, ProcessReference};
 use crate::{server::run_server, terminal::print_line};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use coravel_deployment::Role;
+use coravel_admin::Role;
 use coravel_protocol::command::AdminCommand;
 use std::path::PathBuf;
 

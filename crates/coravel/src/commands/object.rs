@@ -40,7 +40,7 @@ impl ObjectCommand {
     pub async fn run_command(self) -> Result<()> {
         let (Self::Inspect(arguments) | Self::Verify(arguments)) = &self;
         let (context, config) = arguments.gateway.create_context()?;
-        let client = coravel_gateway::start_client(&context, &config).await?;
+        let client = coravel_s3::start_client(&context, &config).await?;
         let report = match self {
             Self::Inspect(_) => client.inspect_object(&arguments.name).await?,
             Self::Verify(_) => client.verify_object(&arguments.name).await?,

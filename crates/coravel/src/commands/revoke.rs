@@ -4,7 +4,7 @@ use super::admin::{AdminArguments, ProcessReference};
 use crate::terminal::print_line;
 use anyhow::{Context, Error, Result};
 use clap::{Args, ValueEnum};
-use coravel_deployment::Administrator;
+use coravel_admin::Administrator;
 use coravel_protocol::command::AdminCommand;
 use coravel_types::{CatalogHostId, GatewayId, HospitalId, Identity, Revocation};
 

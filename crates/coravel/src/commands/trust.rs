@@ -4,7 +4,7 @@ use super::admin::AdminArguments;
 use crate::terminal::print_line;
 use anyhow::{Error, Result};
 use clap::Subcommand;
-use coravel_deployment::{CatalogAddresses, choose_group_count, initialize_trust};
+use coravel_admin::{CatalogAddresses, choose_group_count, initialize_trust};
 use coravel_protocol::command::AdminCommand;
 use std::path::PathBuf;
 

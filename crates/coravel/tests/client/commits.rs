@@ -1,8 +1,8 @@
 //! Unknown commit outcomes, lease rotation and a new catalog incarnation (I11, I13).
 
 use crate::support::*;
+use coravel_admin::Role;
 use coravel_client::{ErrorKind, ObjectWriter};
-use coravel_deployment::Role;
 use coravel_protocol::query::{GetVerdicts, Verdict};
 use coravel_rpc::CatalogClient;
 use coravel_types::SegmentId;

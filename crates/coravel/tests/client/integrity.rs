@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use coravel_client::ProjectionState;
-use coravel_projection_store::{ProjectionStore, StoreConfig};
+use coravel_store::{ProjectionStore, StoreConfig};
 use coravel_types::{Identity, SegmentDescriptor, SegmentId};
 use serde_json::Value;
 use std::ffi::OsStr;

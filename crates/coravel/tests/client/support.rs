@@ -1,14 +1,14 @@
 //! A cluster, and a client with small stripes and segments.
 
 use bytes::Bytes;
+use coravel_admin::{ConfigFile, Role};
 use coravel_client::{
     Client, ClientConfig, ClientError, ObjectName, ObjectWriter, Precondition, Refusal, Result,
 };
-use coravel_deployment::{ConfigFile, Role};
 use coravel_devcluster::{ClusterOptions, DevCluster};
-use coravel_gateway::GatewayConfig;
+use coravel_runtime::Executors;
+use coravel_s3::GatewayConfig;
 use coravel_service::ServiceContext;
-use coravel_transport::Executors;
 use rand::{RngCore, SeedableRng, rngs::StdRng};
 use std::num::NonZeroU16;
 use std::ops::Range;
@@ -87,9 +87,7 @@ impl Fixture {
         let context = service
             .create_context(Role::Gateway, Executors::from_current_runtime())
             .unwrap();
-        let client = coravel_gateway::start_client(&context, &gateway)
-            .await
-            .unwrap();
+        let client = coravel_s3::start_client(&context, &gateway).await.unwrap();
         client.create_bucket(BUCKET).await.unwrap();
         Self {
             cluster,

@@ -1,0 +1,33 @@
+//! File operations whose errors name the path.
+
+use crate::DeploymentError;
+use coravel_runtime::private_file::{ExistingFile, create_directory, write_file};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+pub fn read_text_file(path: &Path) -> Result<String, DeploymentError> {
+    fs::read_to_string(path).map_err(DeploymentError::with_path(path))
+}
+
+/// Creates `path` and its missing parents with mode 0700.
+pub fn create_private_directory(path: &Path) -> Result<(), DeploymentError> {
+    create_directory(path).map_err(DeploymentError::with_path(path))
+}
+
+/// Replaces `path` atomically and durably with a file of mode 0600.
+pub fn write_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<(), DeploymentError> {
+    write_file(path, content.as_ref(), ExistingFile::Replace)
+        .map_err(DeploymentError::with_path(path))
+}
+
+/// Waits for an exclusive lock on `path`, which is held until the returned file is dropped.
+pub fn lock_file(path: &Path) -> Result<File, DeploymentError> {
+    let open_and_lock = || -> io::Result<File> {
+        let file = (File::options().create(true).append(true).mode(0o600)).open(path)?;
+        file.lock()?;
+        Ok(file)
+    };
+    open_and_lock().map_err(DeploymentError::with_path(path))
+}

@@ -1,0 +1,67 @@
+//! The errors of a replica and of its data directory.
+
+use coravel_catalog_state::StateError;
+use coravel_types::{CatalogHostId, Identity};
+use std::path::{Path, PathBuf};
+use std::{io, net::SocketAddr};
+
+/// A condition that stops a replica, or an operation on its data directory.
+#[derive(Debug, thiserror::Error)]
+pub enum ReplicaError {
+    #[error("invalid catalog configuration: {reason}")]
+    InvalidConfig { reason: String },
+    #[error("the credentials are those of {identity}, expected those of a catalog host")]
+    WrongRole { identity: Identity },
+    #[error("cannot listen on {address}: {error}")]
+    Listen {
+        address: SocketAddr,
+        error: io::Error,
+    },
+    #[error("{path}: {error}")]
+    Io { path: PathBuf, error: io::Error },
+    #[error("{path} is corrupt: {reason}")]
+    Corrupt { path: PathBuf, reason: String },
+    #[error("{path} is not empty: a new catalog needs an empty data directory")]
+    NotEmpty { path: PathBuf },
+    #[error("{path} belongs to catalog host {actual}, expected host {expected}")]
+    WrongHost {
+        path: PathBuf,
+        actual: CatalogHostId,
+        expected: CatalogHostId,
+    },
+    #[error("{path} contains no catalog backup")]
+    NoBackup { path: PathBuf },
+    #[error("catalog state machine: {0}")]
+    State(#[from] StateError),
+    #[error("the catalog replica stopped: {reason}")]
+    Stopped { reason: String },
+}
+
+impl ReplicaError {
+    pub fn from_cause(cause: impl std::fmt::Display) -> Self {
+        Self::Stopped {
+            reason: cause.to_string(),
+        }
+    }
+
+    pub fn from_corruption(path: &Path, reason: impl std::fmt::Display) -> Self {
+        Self::Corrupt {
+            path: path.to_owned(),
+            reason: reason.to_string(),
+        }
+    }
+}
+
+/// Adds the path to an I/O error.
+pub trait PathContext<T> {
+    fn with_path(self, path: &Path) -> Result<T, ReplicaError>;
+}
+
+impl<T> PathContext<T> for io::Result<T> {
+    fn with_path(self, path: &Path) -> Result<T, ReplicaError> {
+        self.map_err(|error| ReplicaError::Io {
+            path: path.to_owned(),
+            error,
+        })
+    }
+}

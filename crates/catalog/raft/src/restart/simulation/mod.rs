@@ -1,0 +1,350 @@
+//! A seeded simulation of five Raft replicas that run `RestartState`.
+//!
+//! The Raft model orders votes as openraft does. It has no leases and no pre-vote, and a leader
+//! never lowers a match index, so it allows more than the real one. Messages are lost, delayed and
+//! reordered, the network partitions, and replicas crash and restart on any earlier disk image.
+
+mod model;
+
+use super::{Epoch, ProbeReply, ProbeRound, RestartState};
+use crate::types::{LeaderId, LogId, ReplicaId};
+use coravel_types::CatalogHostId;
+use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
+use std::collections::BTreeSet;
+
+const REPLICA_COUNT: usize = 5;
+const QUORUM: usize = 3;
+const FAULT_STEP_COUNT: usize = 1000;
+const MAX_RECOVERY_ROUND_COUNT: usize = 200;
+const MAX_MESSAGE_COUNT: usize = 150;
+
+/// A part of the rule, or of its assumptions, that a run leaves out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weakening {
+    /// Plain Raft: a restarted replica votes at once.
+    TrustEveryDisk,
+    /// The leader answers with an entry that it committed earlier.
+    ReuseCommittedEntry,
+    /// A replica in a new epoch votes for any log that reaches its own.
+    IgnoreMinLog,
+    /// Two replicas have old disks at the same time.
+    AllowTwoOldDisks,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Violation {
+    ConflictingCommit,
+    NoRecovery,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Coverage {
+    pub commit_count: usize,
+    pub rollback_count: usize,
+    pub fresh_entry_count: usize,
+    pub epoch_count: usize,
+}
+
+/// A log ID and a value that is unique in the run, which exposes a reused ID.
+type Entry = (LogId, u64);
+
+#[derive(Clone)]
+struct Disk {
+    vote: LeaderId,
+    promised_epoch: Epoch,
+    log: Vec<Entry>,
+}
+
+impl Disk {
+    fn get_last_log_id(&self) -> Option<LogId> {
+        self.log.last().map(|entry| entry.0)
+    }
+}
+
+enum Role {
+    Follower,
+    Candidate {
+        voters: BTreeSet<usize>,
+    },
+    Leader {
+        matched: [usize; REPLICA_COUNT],
+        joins: Vec<(Address, usize)>,
+    },
+}
+
+struct Process {
+    boot_id: u64,
+    rule: RestartState,
+    role: Role,
+    commit_count: usize,
+    round_id: u64,
+    rounds: [ProbeRound; 2],
+    next_promise: Epoch,
+}
+
+struct Host {
+    disk: Disk,
+    images: Vec<Disk>,
+    /// From a rollback until the replica is next active.
+    has_old_disk: bool,
+    process: Option<Process>,
+}
+
+/// A host and a boot ID: a reply reaches only the process that sent the request.
+type Address = (usize, u64);
+
+#[derive(Clone)]
+enum Body {
+    RequestVote(LeaderId, Option<LogId>),
+    GrantVote(LeaderId),
+    Append(LeaderId, Vec<Entry>, usize),
+    Acknowledge(LeaderId, usize),
+    Reject(LeaderId),
+    Probe(u64, Epoch),
+    AnswerProbe(u64, ProbeReply),
+    Join,
+    Admit(LogId),
+}
+
+struct Message {
+    sender: Address,
+    receiver: usize,
+    receiver_boot_id: Option<u64>,
+    body: Body,
+}
+
+pub struct Simulation {
+    random: SmallRng,
+    weakening: Option<Weakening>,
+    hosts: Vec<Host>,
+    messages: Vec<Message>,
+    /// By sender and receiver. Messages on a blocked link wait.
+    is_blocked: [[bool; REPLICA_COUNT]; REPLICA_COUNT],
+    committed: Vec<Entry>,
+    has_conflict: bool,
+    coverage: Coverage,
+}
+
+fn get_id(host: usize) -> ReplicaId {
+    ReplicaId::from_founding_host(CatalogHostId(host as u32))
+}
+
+impl Simulation {
+    pub fn run_seed(seed: u64, weakening: Option<Weakening>) -> Result<Coverage, Violation> {
+        let vote = Epoch::default().get_first_leader_id();
+        let disk = Disk {
+            vote,
+            promised_epoch: Epoch::default(),
+            log: vec![(LogId::new(vote, 0), 0)],
+        };
+        let build_host = |_| Host {
+            disk: disk.clone(),
+            images: vec![disk.clone()],
+            has_old_disk: false,
+            process: None,
+        };
+        let mut simulation = Self {
+            random: SmallRng::seed_from_u64(seed),
+            weakening,
+            hosts: (0..REPLICA_COUNT).map(build_host).collect(),
+            messages: Vec::new(),
+            is_blocked: Default::default(),
+            committed: disk.log.clone(),
+            has_conflict: false,
+            coverage: Coverage::default(),
+        };
+        // Each run has its own mix, so that some are mostly sequential and others mostly
+        // concurrent.
+        let fault_rate = simulation.random.random_range(0.01..0.1);
+        let max_delivery_count = simulation.random.random_range(6..40);
+        for _ in 0..FAULT_STEP_COUNT {
+            simulation.run_step(fault_rate);
+            let delivery_count = simulation.random.random_range(0..max_delivery_count);
+            let _ = (0..delivery_count).all(|_| simulation.deliver_message());
+        }
+        let has_recovered = simulation.recover_with_one_host_down();
+        match (simulation.has_conflict, has_recovered) {
+            (true, _) => Err(Violation::ConflictingCommit),
+            (false, false) => Err(Violation::NoRecovery),
+            (false, true) => Ok(simulation.coverage),
+        }
+    }
+
+    fn run_step(&mut self, fault_rate: f64) {
+        let host = self.random.random_range(0..REPLICA_COUNT);
+        if self.random.random_bool(fault_rate) {
+            return self.inject_fault(host);
+        }
+        match self.random.random_range(0..100) {
+            0..10 => self.start_process(host),
+            10..18 => self.start_election(host),
+            18..50 => (0..REPLICA_COUNT).for_each(|host| self.replicate_log(host)),
+            _ => self.finish_probe_round(host),
+        }
+    }
+
+    fn inject_fault(&mut self, host: usize) {
+        match self.random.random_range(0..26) {
+            0..4 => {
+                let sides: [bool; REPLICA_COUNT] = self.random.random();
+                self.is_blocked = sides.map(|side| sides.map(|other| side != other));
+            }
+            4..7 => {
+                self.is_blocked = self
+                    .is_blocked
+                    .map(|row| row.map(|_| self.random.random_bool(0.3)))
+            }
+            7..11 => self.is_blocked = Default::default(),
+            11 => self.hosts[host].process = None,
+            12 => {
+                for host in 0..REPLICA_COUNT {
+                    if self.random.random_bool(0.7) {
+                        self.hosts[host].process = None;
+                        self.start_process(host);
+                    }
+                }
+            }
+            13..21 => self.move_host(host),
+            21..24 => {
+                let host = &mut self.hosts[host];
+                host.images.push(host.disk.clone());
+            }
+            _ => self.roll_back_disk(host),
+        }
+    }
+
+    /// Gives `host` the links of a host that it cannot reach, and may roll it back on the way. That
+    /// lets it serve two leaders in turn.
+    fn move_host(&mut self, host: usize) {
+        let unreachable: Vec<_> = (0..REPLICA_COUNT)
+            .filter(|&other| self.is_blocked[host][other])
+            .collect();
+        let Some(&neighbor) = unreachable.choose(&mut self.random) else {
+            return;
+        };
+        for other in 0..REPLICA_COUNT {
+            self.is_blocked[host][other] = self.is_blocked[neighbor][other];
+            self.is_blocked[other][host] = self.is_blocked[other][neighbor];
+        }
+        for other in [host, neighbor] {
+            (self.is_blocked[host][other], self.is_blocked[other][host]) = (false, false);
+        }
+        if self.random.random_bool(0.7) {
+            self.roll_back_disk(host);
+        }
+    }
+
+    fn roll_back_disk(&mut self, index: usize) {
+        let max_count = if self.weakening == Some(Weakening::AllowTwoOldDisks) {
+            2
+        } else {
+            1
+        };
+        let other_count = (0..REPLICA_COUNT)
+            .filter(|&other| other != index && self.hosts[other].has_old_disk)
+            .count();
+        if other_count < max_count {
+            let host = &mut self.hosts[index];
+            host.disk = host
+                .images
+                .choose(&mut self.random)
+                .expect("an image exists")
+                .clone();
+            (host.has_old_disk, host.process) = (true, None);
+            self.coverage.rollback_count += 1;
+            self.start_process(index);
+        }
+    }
+
+    /// Heals the network, stops one host permanently, and requires the others to commit an entry.
+    fn recover_with_one_host_down(&mut self) -> bool {
+        let dead_host = self.random.random_range(0..REPLICA_COUNT);
+        self.hosts[dead_host].process = None;
+        self.is_blocked = Default::default();
+        let live_hosts: Vec<_> = (0..REPLICA_COUNT)
+            .filter(|&host| host != dead_host)
+            .collect();
+        live_hosts.iter().for_each(|&host| self.start_process(host));
+        let initial_count = self.committed.len();
+        for round in 0..MAX_RECOVERY_ROUND_COUNT {
+            // The first attempt only learns the current term, as a pre-vote would.
+            if round % 8 < 2 {
+                self.start_election(live_hosts[round / 8 % live_hosts.len()]);
+            }
+            for &host in &live_hosts {
+                while self.deliver_message() {}
+                self.replicate_log(host);
+                self.finish_probe_round(host);
+            }
+            let processes = self.hosts.iter().filter_map(|host| host.process.as_ref());
+            if processes
+                .clone()
+                .all(|process| process.rule.is_active() && process.commit_count > initial_count)
+            {
+                return true;
+            }
+        }
+        false
+    }
+
+    fn send_message(
+        &mut self,
+        sender: usize,
+        receiver: usize,
+        receiver_boot_id: Option<u64>,
+        body: Body,
+    ) {
+        if self.messages.len() >= MAX_MESSAGE_COUNT {
+            self.messages
+                .swap_remove(self.random.random_range(0..MAX_MESSAGE_COUNT));
+        }
+        let boot_id = self.hosts[sender]
+            .process
+            .as_ref()
+            .expect("the sender runs")
+            .boot_id;
+        self.messages.push(Message {
+            sender: (sender, boot_id),
+            receiver,
+            receiver_boot_id,
+            body,
+        });
+    }
+
+    fn broadcast_message(&mut self, sender: usize, body: Body) {
+        for receiver in (0..REPLICA_COUNT).filter(|&receiver| receiver != sender) {
+            self.send_message(sender, receiver, None, body.clone());
+        }
+    }
+
+    /// Returns false if no message can be delivered.
+    fn deliver_message(&mut self) -> bool {
+        let count = self.messages.len();
+        let start = self.random.random_range(0..count.max(1));
+        let is_deliverable =
+            |message: &Message| !self.is_blocked[message.sender.0][message.receiver];
+        let Some(index) = (start..count)
+            .chain(0..start)
+            .find(|&index| is_deliverable(&self.messages[index]))
+        else {
+            return false;
+        };
+        let Message {
+            sender,
+            receiver,
+            receiver_boot_id,
+            body,
+        } = self.messages.swap_remove(index);
+        let boot_id = self.hosts[receiver]
+            .process
+            .as_ref()
+            .map(|process| process.boot_id);
+        if boot_id.is_some()
+            && receiver_boot_id.is_none_or(|expected| boot_id == Some(expected))
+            && let Some(reply) = self.handle_message(receiver, sender, body)
+        {
+            self.send_message(receiver, sender.0, Some(sender.1), reply);
+        }
+        true
+    }
+}

@@ -1,0 +1,289 @@
+//! What a simulated replica does on each timer and message.
+
+use super::{
+    Address, Body, Disk, Host, Process, QUORUM, REPLICA_COUNT, Role, Simulation, Weakening, get_id,
+};
+use crate::restart::{Epoch, Phase, ProbeReply, RestartState, Step};
+use crate::types::{LeaderId, LogId};
+use rand::Rng;
+use std::collections::BTreeMap;
+
+impl Simulation {
+    pub(super) fn start_process(&mut self, index: usize) {
+        let host = &mut self.hosts[index];
+        let mut rule = RestartState::new(get_id(index), host.disk.promised_epoch);
+        if self.weakening == Some(Weakening::TrustEveryDisk) {
+            rule.confirm_disk();
+        }
+        host.process.get_or_insert(Process {
+            boot_id: self.random.random(),
+            rule,
+            role: Role::Follower,
+            commit_count: 0,
+            round_id: 0,
+            rounds: Default::default(),
+            next_promise: Epoch::default(),
+        });
+    }
+
+    fn permits_vote(&self, index: usize, candidate: &LeaderId, last_log_id: Option<LogId>) -> bool {
+        let rule = &self.hosts[index]
+            .process
+            .as_ref()
+            .expect("the voter runs")
+            .rule;
+        match (self.weakening, rule.get_phase()) {
+            (Some(Weakening::IgnoreMinLog), Phase::Electing { .. }) => {
+                rule.permits_replication(candidate)
+            }
+            _ => rule.permits_vote(candidate, last_log_id),
+        }
+    }
+
+    pub(super) fn start_election(&mut self, index: usize) {
+        let Host {
+            disk,
+            process: Some(process),
+            ..
+        } = &self.hosts[index]
+        else {
+            return;
+        };
+        let vote = LeaderId {
+            term: disk.vote.term + 1,
+            node_id: get_id(index),
+        };
+        let last_log_id = disk.get_last_log_id();
+        if !matches!(process.role, Role::Leader { .. })
+            && self.permits_vote(index, &vote, last_log_id)
+        {
+            let host = &mut self.hosts[index];
+            host.disk.vote = vote;
+            host.process.as_mut().expect("the candidate runs").role = Role::Candidate {
+                voters: [index].into(),
+            };
+            self.broadcast_message(index, Body::RequestVote(vote, last_log_id));
+        }
+    }
+
+    fn append_entry(&mut self, index: usize) {
+        let disk = &mut self.hosts[index].disk;
+        disk.log.push((
+            LogId::new(disk.vote, disk.log.len() as u64),
+            self.random.random(),
+        ));
+    }
+
+    pub(super) fn replicate_log(&mut self, index: usize) {
+        let Host {
+            disk,
+            process: Some(process),
+            ..
+        } = &self.hosts[index]
+        else {
+            return;
+        };
+        if matches!(process.role, Role::Leader { .. })
+            && process.rule.permits_replication(&disk.vote)
+        {
+            let commit_count = process.commit_count;
+            self.append_entry(index);
+            let disk = &self.hosts[index].disk;
+            self.broadcast_message(
+                index,
+                Body::Append(disk.vote, disk.log.clone(), commit_count),
+            );
+        }
+    }
+
+    /// Every replica probes, since any of them may have lost contact with its leader.
+    pub(super) fn finish_probe_round(&mut self, index: usize) {
+        let Host {
+            disk,
+            process: Some(process),
+            ..
+        } = &mut self.hosts[index]
+        else {
+            return;
+        };
+        let [previous, current] = std::mem::take(&mut process.rounds);
+        process.round_id += 1;
+        let step = process.rule.handle_probe_rounds(&previous, &current);
+        process.rounds[0] = current;
+        match step {
+            Step::Wait => {}
+            Step::RequestPromises(epoch) => process.next_promise = epoch,
+            Step::EnterEpoch(epoch) if disk.vote < epoch.get_first_leader_id() => {
+                (disk.vote, process.role) = (epoch.get_first_leader_id(), Role::Follower);
+                self.coverage.epoch_count += 1;
+            }
+            Step::EnterEpoch(_) => {}
+            Step::RequestFreshEntry(leader) => {
+                self.send_message(index, leader.host.0 as usize, None, Body::Join)
+            }
+        }
+        let process = self.hosts[index].process.as_mut().expect("the prober runs");
+        let probe = Body::Probe(process.round_id, std::mem::take(&mut process.next_promise));
+        self.send_message(index, index, None, probe.clone());
+        self.broadcast_message(index, probe);
+    }
+
+    /// Returns the reply.
+    pub(super) fn handle_message(
+        &mut self,
+        index: usize,
+        sender: Address,
+        body: Body,
+    ) -> Option<Body> {
+        let is_vote_permitted = match &body {
+            Body::RequestVote(vote, last_log_id) => self.permits_vote(index, vote, *last_log_id),
+            Body::GrantVote(vote) => {
+                self.permits_vote(index, vote, self.hosts[index].disk.get_last_log_id())
+            }
+            _ => false,
+        };
+        let Host { disk, process, .. } = &mut self.hosts[index];
+        let process = process.as_mut()?;
+        match body {
+            Body::RequestVote(vote, last_log_id) if is_vote_permitted => {
+                if vote < disk.vote || last_log_id < disk.get_last_log_id() {
+                    return Some(Body::Reject(disk.vote));
+                }
+                (disk.vote, process.role) = (vote, Role::Follower);
+                return Some(Body::GrantVote(vote));
+            }
+            Body::GrantVote(vote) if is_vote_permitted && vote == disk.vote => {
+                if let Role::Candidate { voters } = &mut process.role
+                    && voters.insert(sender.0)
+                    && voters.len() >= QUORUM
+                {
+                    process.role = Role::Leader {
+                        matched: [0; REPLICA_COUNT],
+                        joins: Vec::new(),
+                    };
+                    self.replicate_log(index);
+                }
+            }
+            Body::Append(vote, log, commit_count) if process.rule.permits_replication(&vote) => {
+                if vote < disk.vote {
+                    return Some(Body::Reject(disk.vote));
+                }
+                (disk.vote, process.role) = (vote, Role::Follower);
+                let common_count = disk
+                    .log
+                    .iter()
+                    .zip(&log)
+                    .take_while(|(own, sent)| own.0 == sent.0)
+                    .count();
+                if common_count < log.len() {
+                    disk.log
+                        .splice(common_count.., log[common_count..].iter().copied());
+                }
+                self.apply_entries(index, commit_count);
+                return Some(Body::Acknowledge(vote, log.len()));
+            }
+            Body::Acknowledge(vote, count)
+                if vote == disk.vote && process.rule.permits_replication(&vote) =>
+            {
+                self.handle_acknowledgement(index, sender.0, count);
+            }
+            Body::Reject(vote) if vote > disk.vote => {
+                (disk.vote, process.role) = (vote, Role::Follower)
+            }
+            Body::Probe(round_id, epoch) => {
+                disk.promised_epoch = disk.promised_epoch.max(epoch);
+                process.rule.promise_epoch(epoch);
+                return Some(Body::AnswerProbe(
+                    round_id,
+                    build_probe_reply(disk, process),
+                ));
+            }
+            Body::AnswerProbe(round_id, reply) if round_id == process.round_id => {
+                process.rounds[1].insert(get_id(sender.0), reply);
+            }
+            Body::Join => {
+                let Role::Leader { joins, .. } = &mut process.role else {
+                    return None;
+                };
+                if self.weakening == Some(Weakening::ReuseCommittedEntry) {
+                    return Some(Body::Admit(
+                        disk.log[process.commit_count.checked_sub(1)?].0,
+                    ));
+                }
+                joins.push((sender, disk.log.len()));
+                self.append_entry(index);
+            }
+            Body::Admit(fresh_entry) => {
+                process.rule.handle_fresh_entry(fresh_entry);
+                self.coverage.fresh_entry_count += 1;
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn handle_acknowledgement(&mut self, index: usize, follower: usize, count: usize) {
+        let Host {
+            disk,
+            process:
+                Some(Process {
+                    role: Role::Leader { matched, joins },
+                    ..
+                }),
+            ..
+        } = &mut self.hosts[index]
+        else {
+            return;
+        };
+        (matched[follower], matched[index]) = (matched[follower].max(count), disk.log.len());
+        let mut sorted = *matched;
+        sorted.sort_unstable();
+        let commit_count = sorted[REPLICA_COUNT - QUORUM];
+        if commit_count == 0 || disk.log[commit_count - 1].0.leader_id != disk.vote {
+            return;
+        }
+        let admitted = joins.extract_if(.., |(_, entry_index)| *entry_index < commit_count);
+        let admitted: BTreeMap<_, _> = admitted
+            .map(|(address, entry_index)| (address, disk.log[entry_index].0))
+            .collect();
+        self.apply_entries(index, commit_count);
+        for ((host, boot_id), fresh_entry) in admitted {
+            self.send_message(index, host, Some(boot_id), Body::Admit(fresh_entry));
+        }
+    }
+
+    /// The safety check: every replica applies a prefix of one sequence.
+    fn apply_entries(&mut self, index: usize, commit_count: usize) {
+        let host = &mut self.hosts[index];
+        let process = host.process.as_mut().expect("the replica runs");
+        process.commit_count = process
+            .commit_count
+            .max(commit_count)
+            .min(host.disk.log.len());
+        let applied = &host.disk.log[..process.commit_count];
+        self.has_conflict |= applied
+            .iter()
+            .zip(&self.committed)
+            .any(|(own, committed)| own != committed);
+        self.committed
+            .extend(applied.iter().skip(self.committed.len()));
+        self.coverage.commit_count = self.committed.len();
+        if let Some((log_id, _)) = applied.last() {
+            process.rule.handle_applied_entry(*log_id);
+            host.has_old_disk &= !process.rule.is_active();
+        }
+    }
+}
+
+fn build_probe_reply(disk: &Disk, process: &Process) -> ProbeReply {
+    let vote_epoch = Epoch::from_term(disk.vote.term);
+    ProbeReply {
+        boot_id: process.boot_id,
+        is_active: process.rule.is_active(),
+        is_leader: matches!(process.role, Role::Leader { .. }),
+        vote_epoch,
+        promised_epoch: disk.promised_epoch.max(vote_epoch),
+        last_log_id: disk.get_last_log_id(),
+        voter_sets: vec![(0..REPLICA_COUNT).map(get_id).collect()],
+    }
+}

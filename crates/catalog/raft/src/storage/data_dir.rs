@@ -1,0 +1,166 @@
+//! The layout of a data directory, and the creation of a catalog.
+
+use super::record::{append_record, create_directory, decode_record, replace_file, strip_magic};
+use super::state_store::AppliedState;
+use crate::error::{PathContext, ReplicaError};
+use crate::restart::Epoch;
+use crate::types::{RaftGroupId, ReplicaId, Vote, encode_value};
+use coravel_catalog_state::{Durability, StateMachine};
+use coravel_types::CatalogHostId;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+
+const RECORD_MAGIC: &[u8] = b"CVREPL01";
+const RECORD_NAME: &str = "replica";
+const STATE_NAME: &str = "state.redb";
+const LOG_NAME: &str = "log";
+const FOUNDING_GROUP: RaftGroupId = RaftGroupId(0);
+const OFFLINE_CACHE_SIZE_BYTES: usize = 256 << 20;
+
+/// The contents of the file `replica`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaRecord {
+    pub id: ReplicaId,
+    /// `None` until a leader admits a replica that started with an empty directory.
+    pub group: Option<RaftGroupId>,
+    pub vote: Option<Vote>,
+    pub promised_epoch: Epoch,
+}
+
+impl ReplicaRecord {
+    fn new(id: ReplicaId, group: Option<RaftGroupId>) -> Self {
+        Self {
+            id,
+            group,
+            vote: None,
+            promised_epoch: Epoch::default(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct DataDir(PathBuf);
+
+impl DataDir {
+    pub fn open(path: &Path) -> Result<Self, ReplicaError> {
+        create_directory(path)?;
+        Ok(Self(path.to_owned()))
+    }
+
+    /// Opens a directory for a new catalog.
+    pub fn open_empty(path: &Path) -> Result<Self, ReplicaError> {
+        let directory = Self::open(path)?;
+        if directory.contains_any(&[RECORD_NAME, STATE_NAME, LOG_NAME])? {
+            return Err(ReplicaError::NotEmpty { path: directory.0 });
+        }
+        Ok(directory)
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn get_log_path(&self) -> PathBuf {
+        self.0.join(LOG_NAME)
+    }
+
+    fn contains_any(&self, names: &[&str]) -> Result<bool, ReplicaError> {
+        for name in names {
+            let path = self.0.join(name);
+            if path.try_exists().with_path(&path)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Opens the state machine, whose file lock excludes other processes from the directory.
+    pub fn open_state(&self, cache_size_bytes: usize) -> Result<StateMachine, ReplicaError> {
+        Ok(StateMachine::open(
+            &self.0.join(STATE_NAME),
+            cache_size_bytes,
+        )?)
+    }
+
+    pub fn open_offline_state(&self) -> Result<StateMachine, ReplicaError> {
+        self.open_state(OFFLINE_CACHE_SIZE_BYTES)
+    }
+
+    /// Empties a directory whose creation failed, so that it can be tried again.
+    pub fn discard_state(&self) {
+        if let Ok(false) = self.contains_any(&[RECORD_NAME]) {
+            let _ = fs::remove_file(self.0.join(STATE_NAME));
+        }
+    }
+
+    /// Reads the record. An empty directory gets a new Raft ID that belongs to no group.
+    pub fn load_record(&self, host: CatalogHostId) -> Result<ReplicaRecord, ReplicaError> {
+        if !self.contains_any(&[RECORD_NAME, STATE_NAME, LOG_NAME])? {
+            self.save_record(&ReplicaRecord::new(ReplicaId::generate(host), None))?;
+        }
+        let path = self.0.join(RECORD_NAME);
+        let bytes = fs::read(&path).with_path(&path)?;
+        let bytes = strip_magic(&bytes, RECORD_MAGIC, &path)?;
+        let (record, _) = decode_record::<ReplicaRecord>(bytes, &path)?;
+        if record.id.host != host {
+            return Err(ReplicaError::WrongHost {
+                path: self.0.clone(),
+                actual: record.id.host,
+                expected: host,
+            });
+        }
+        Ok(record)
+    }
+
+    pub fn save_record(&self, record: &ReplicaRecord) -> Result<(), ReplicaError> {
+        let path = self.0.join(RECORD_NAME);
+        let mut bytes = RECORD_MAGIC.to_vec();
+        append_record(&mut bytes, record);
+        replace_file(&path, &bytes)
+    }
+
+    /// Makes the contents of `state` the first entry of `group`. The record is written last, so a
+    /// replica refuses a directory whose creation was interrupted.
+    pub fn create_group(
+        &self,
+        state: &StateMachine,
+        group: RaftGroupId,
+        id: ReplicaId,
+        voters: BTreeSet<ReplicaId>,
+    ) -> Result<(), ReplicaError> {
+        let metadata = encode_value(&AppliedState::from_voters(voters));
+        state.apply_batch(&[], &metadata, Durability::Immediate)?;
+        self.save_record(&ReplicaRecord::new(id, Some(group)))
+    }
+}
+
+/// Prepares the empty `data_dir` of `host` as an initial member of a new catalog.
+///
+/// Call it once on every host of `catalog_addresses`, when the cluster is created. A replica that
+/// has lost its data needs no initialization: it rejoins with an empty directory.
+pub fn initialize_data_dir(
+    data_dir: &Path,
+    host: CatalogHostId,
+    catalog_addresses: &BTreeMap<CatalogHostId, String>,
+) -> Result<(), ReplicaError> {
+    check_host_is_listed(host, catalog_addresses)?;
+    let directory = DataDir::open_empty(data_dir)?;
+    let get_id = |&host| ReplicaId::from_founding_host(host);
+    let voters = catalog_addresses.keys().map(get_id).collect();
+    let state = directory.open_offline_state()?;
+    directory.create_group(&state, FOUNDING_GROUP, get_id(&host), voters)
+}
+
+pub fn check_host_is_listed(
+    host: CatalogHostId,
+    catalog_addresses: &BTreeMap<CatalogHostId, String>,
+) -> Result<(), ReplicaError> {
+    if catalog_addresses.contains_key(&host) {
+        return Ok(());
+    }
+    Err(ReplicaError::InvalidConfig {
+        reason: format!("the catalog addresses do not list this host, {host}"),
+    })
+}

@@ -1,0 +1,421 @@
+//! The Raft log and vote: recent entries in memory, and one thread that writes in order.
+//!
+//! Appends that queue during one `fdatasync` share the next one.
+
+use super::{DataDir, LogFiles, ReplicaRecord, run_blocking};
+use crate::error::{PathContext, ReplicaError};
+use crate::types::{Entry, LogId, TypeConfig, Vote, estimate_entry_size};
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogIdOptionExt, LogState, RaftLogReader};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::ops::{Bound, Range, RangeBounds};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{fmt::Debug, io, thread};
+use tokio::sync::{mpsc, oneshot};
+
+/// Durable entries stay in memory up to this size.
+const CACHE_SIZE_BYTES: usize = 16 << 20;
+/// The size of the entries in one replication request, unless a single entry is larger.
+const MAX_READ_BYTES: usize = 2 << 20;
+const MAX_QUEUED_WRITE_COUNT: usize = 4096;
+
+type Job = Box<dyn FnOnce(&Shared) -> Result<(), ReplicaError> + Send>;
+
+enum Operation {
+    Append(Vec<Entry>, IOFlushed<TypeConfig>),
+    Run(Job),
+    Stop,
+}
+
+struct Memory {
+    record: ReplicaRecord,
+    last_purged: Option<LogId>,
+    last: Option<LogId>,
+    /// A suffix of the log that includes every entry that is not yet durable.
+    entries: VecDeque<Entry>,
+    size_bytes: usize,
+    /// How long the last write of the record took.
+    record_latency: Duration,
+}
+
+impl Memory {
+    fn get_first_cached_index(&self) -> u64 {
+        self.last.next_index() - self.entries.len() as u64
+    }
+
+    fn evict_entries(&mut self, end_index: u64, max_bytes: usize) {
+        while self.size_bytes > max_bytes
+            && let Some(entry) = self
+                .entries
+                .pop_front_if(|entry| entry.log_id.index < end_index)
+        {
+            self.size_bytes -= estimate_entry_size(&entry);
+        }
+    }
+}
+
+struct Shared {
+    directory: DataDir,
+    memory: Mutex<Memory>,
+    files: Mutex<LogFiles>,
+    /// The error that stopped the writer thread.
+    failure: Mutex<Option<String>>,
+}
+
+#[derive(Clone)]
+pub struct LogStore {
+    shared: Arc<Shared>,
+    operations: mpsc::Sender<Operation>,
+}
+
+impl LogStore {
+    /// Opens the log of a state machine that has durably applied `applied`.
+    pub fn open(
+        directory: DataDir,
+        record: ReplicaRecord,
+        applied: Option<LogId>,
+    ) -> Result<Self, ReplicaError> {
+        let path = directory.get_log_path();
+        let mut files = LogFiles::open(&path)?;
+        files.sync_entries()?;
+        let (last_purged, last) = reconcile_log(&mut files, &directory, applied)?;
+        let shared = Arc::new(Shared {
+            directory,
+            memory: Mutex::new(Memory {
+                record,
+                last_purged,
+                last,
+                entries: VecDeque::new(),
+                size_bytes: 0,
+                record_latency: Duration::ZERO,
+            }),
+            files: Mutex::new(files),
+            failure: Mutex::new(None),
+        });
+        let (operations, receiver) = mpsc::channel(MAX_QUEUED_WRITE_COUNT);
+        let writer = shared.clone();
+        let builder = thread::Builder::new().name("catalog-log".into());
+        builder
+            .spawn(move || writer.run_writer(receiver))
+            .with_path(&path)?;
+        Ok(Self { shared, operations })
+    }
+
+    /// Returns the durable record.
+    pub fn get_record(&self) -> ReplicaRecord {
+        self.shared.memory.lock().record
+    }
+
+    pub fn get_record_latency(&self) -> Duration {
+        self.shared.memory.lock().record_latency
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        self.shared.memory.lock().last
+    }
+
+    /// Returns after the changed record is durable.
+    pub async fn update_record(
+        &self,
+        update: impl FnOnce(&mut ReplicaRecord) + Send + 'static,
+    ) -> Result<(), ReplicaError> {
+        self.run_operation(|shared| {
+            let mut record = shared.memory.lock().record;
+            update(&mut record);
+            let start = Instant::now();
+            shared.directory.save_record(&record)?;
+            let mut memory = shared.memory.lock();
+            (memory.record, memory.record_latency) = (record, start.elapsed());
+            Ok(())
+        })
+        .await
+    }
+
+    /// Calls `inspect` when the writer thread is not using the files.
+    pub async fn inspect_files<T: Send + 'static>(
+        &self,
+        inspect: impl FnOnce(&LogFiles) -> T + Send + 'static,
+    ) -> Result<T, ReplicaError> {
+        let shared = self.shared.clone();
+        run_blocking(move || Ok::<_, ReplicaError>(inspect(&shared.files.lock()))).await
+    }
+
+    /// Returns a prefix of `indexes` of bounded size. It is empty if the first entry is absent.
+    pub async fn read_entries(&self, indexes: Range<u64>) -> Result<Vec<Entry>, ReplicaError> {
+        let uncached_indexes = {
+            let memory = self.shared.memory.lock();
+            let first_cached_index = memory.get_first_cached_index();
+            if indexes.start >= first_cached_index {
+                let skipped_count =
+                    (indexes.start - first_cached_index).min(memory.entries.len() as u64);
+                let mut size_bytes = 0;
+                let entries = memory
+                    .entries
+                    .range(skipped_count as usize..)
+                    .take_while(|entry| {
+                        let is_first = size_bytes == 0;
+                        size_bytes += estimate_entry_size(entry);
+                        entry.log_id.index < indexes.end
+                            && (is_first || size_bytes <= MAX_READ_BYTES)
+                    });
+                return Ok(entries.cloned().collect());
+            }
+            indexes.start..indexes.end.min(first_cached_index)
+        };
+        let shared = self.shared.clone();
+        run_blocking(move || {
+            let extent = shared
+                .files
+                .lock()
+                .locate_entries(uncached_indexes, MAX_READ_BYTES as u64)?;
+            extent.map_or(Ok(Vec::new()), |extent| extent.read_entries())
+        })
+        .await
+    }
+
+    /// Returns the error that stops the writer thread, when one does.
+    pub async fn wait_for_failure(&self) -> ReplicaError {
+        self.operations.closed().await;
+        self.get_failure()
+    }
+
+    /// Completes the queued writes and ends the writer thread.
+    pub async fn stop_writer(&self) {
+        if self.operations.send(Operation::Stop).await.is_ok() {
+            self.operations.closed().await;
+        }
+    }
+
+    fn get_failure(&self) -> ReplicaError {
+        let failure = self.shared.failure.lock();
+        ReplicaError::from_cause(failure.as_deref().unwrap_or("the log is closed"))
+    }
+
+    async fn queue_operation(&self, operation: Operation) -> Result<(), ReplicaError> {
+        self.operations
+            .send(operation)
+            .await
+            .map_err(|_| self.get_failure())
+    }
+
+    async fn run_operation(
+        &self,
+        operation: impl FnOnce(&Shared) -> Result<(), ReplicaError> + Send + 'static,
+    ) -> Result<(), ReplicaError> {
+        let (sender, receiver) = oneshot::channel();
+        let run = move |shared: &Shared| {
+            operation(shared)?;
+            let _ = sender.send(());
+            Ok(())
+        };
+        self.queue_operation(Operation::Run(Box::new(run))).await?;
+        match receiver.await {
+            Ok(()) => Ok(()),
+            Err(_) => Err(self.wait_for_failure().await),
+        }
+    }
+}
+
+/// Returns the last purged and the last log ID of a log that continues from `applied`.
+fn reconcile_log(
+    files: &mut LogFiles,
+    directory: &DataDir,
+    applied: Option<LogId>,
+) -> Result<(Option<LogId>, Option<LogId>), ReplicaError> {
+    let indexes = files.get_indexes();
+    let next_index = applied.next_index();
+    if indexes.start > next_index {
+        let reason = format!(
+            "it starts at entry {}, but the state machine needs entry {next_index}",
+            indexes.start
+        );
+        return Err(ReplicaError::from_corruption(
+            &directory.get_log_path(),
+            reason,
+        ));
+    }
+    let read_log_id =
+        |index| Ok::<_, ReplicaError>(files.read_entry(index)?.map(|entry| entry.log_id));
+    let last = read_log_id(indexes.end.saturating_sub(1))?;
+    if indexes.start == next_index && last.is_some() {
+        return Ok((applied, last));
+    }
+    if applied.is_some() && read_log_id(next_index - 1)? == applied {
+        // The ID before the first entry is not stored, so the first entry counts as purged.
+        return Ok((read_log_id(indexes.start)?, last));
+    }
+    // The state machine is ahead of the log or has replaced it with a snapshot.
+    files.truncate_from(0)?;
+    Ok((applied, applied))
+}
+
+impl Shared {
+    /// After an error nothing more is written: the state of the page cache is unknown.
+    fn run_writer(&self, mut receiver: mpsc::Receiver<Operation>) {
+        if let Err(error) = self.perform_operations(&mut receiver) {
+            *self.failure.lock() = Some(error.to_string());
+        }
+    }
+
+    fn perform_operations(
+        &self,
+        receiver: &mut mpsc::Receiver<Operation>,
+    ) -> Result<(), ReplicaError> {
+        let (mut operations, mut entries, mut callbacks) = (Vec::new(), Vec::new(), Vec::new());
+        while receiver.blocking_recv_many(&mut operations, MAX_QUEUED_WRITE_COUNT) > 0 {
+            for operation in operations.drain(..) {
+                match operation {
+                    Operation::Append(appended, callback) => {
+                        entries.extend(appended);
+                        callbacks.push(callback);
+                    }
+                    Operation::Run(run) => {
+                        self.flush_entries(&mut entries, &mut callbacks)?;
+                        run(self)?;
+                    }
+                    Operation::Stop => return self.flush_entries(&mut entries, &mut callbacks),
+                }
+            }
+            self.flush_entries(&mut entries, &mut callbacks)?;
+        }
+        Ok(())
+    }
+
+    fn flush_entries(
+        &self,
+        entries: &mut Vec<Entry>,
+        callbacks: &mut Vec<IOFlushed<TypeConfig>>,
+    ) -> Result<(), ReplicaError> {
+        self.files.lock().append_entries(entries)?;
+        for callback in callbacks.drain(..) {
+            callback.io_completed(Ok(()));
+        }
+        if let Some(last) = entries.last() {
+            self.memory
+                .lock()
+                .evict_entries(last.log_id.index + 1, CACHE_SIZE_BYTES);
+        }
+        entries.clear();
+        Ok(())
+    }
+}
+
+impl RaftLogReader<TypeConfig> for LogStore {
+    async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
+        &mut self,
+        range: R,
+    ) -> io::Result<Vec<Entry>> {
+        let start = match range.start_bound() {
+            Bound::Included(&index) => index,
+            Bound::Excluded(&index) => index + 1,
+            Bound::Unbounded => 0,
+        };
+        let end = match range.end_bound() {
+            Bound::Included(&index) => index.saturating_add(1),
+            Bound::Excluded(&index) => index,
+            Bound::Unbounded => u64::MAX,
+        };
+        let mut next_index = start.max(self.shared.memory.lock().last_purged.next_index());
+        let mut entries = Vec::new();
+        while next_index < end {
+            let page = self
+                .read_entries(next_index..end)
+                .await
+                .map_err(io::Error::other)?;
+            if page.is_empty() {
+                break;
+            }
+            next_index += page.len() as u64;
+            entries.extend(page);
+        }
+        Ok(entries)
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.read_entries(start..end)
+            .await
+            .map_err(io::Error::other)
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.get_record().vote)
+    }
+}
+
+impl RaftLogStorage<TypeConfig> for LogStore {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<TypeConfig>> {
+        let memory = self.shared.memory.lock();
+        Ok(LogState {
+            last_purged_log_id: memory.last_purged,
+            last_log_id: memory.last,
+        })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let vote = *vote;
+        self.update_record(move |record| record.vote = Some(vote))
+            .await
+            .map_err(io::Error::other)
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<TypeConfig>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries: Vec<Entry> = entries.into_iter().collect();
+        {
+            let mut memory = self.shared.memory.lock();
+            for entry in &entries {
+                memory.last = Some(entry.log_id);
+                memory.size_bytes += estimate_entry_size(entry);
+                memory.entries.push_back(entry.clone());
+            }
+        }
+        self.queue_operation(Operation::Append(entries, callback))
+            .await
+            .map_err(io::Error::other)
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        let end_index = last_log_id.next_index();
+        let truncate = move |shared: &Shared| {
+            shared.files.lock().truncate_from(end_index)?;
+            let mut memory = shared.memory.lock();
+            while let Some(entry) = memory
+                .entries
+                .pop_back_if(|entry| entry.log_id.index >= end_index)
+            {
+                memory.size_bytes -= estimate_entry_size(&entry);
+            }
+            if memory.last.next_index() > end_index {
+                memory.last = last_log_id.max(memory.last_purged);
+            }
+            Ok(())
+        };
+        self.run_operation(truncate).await.map_err(io::Error::other)
+    }
+
+    /// openraft purges only behind a checkpoint or an installed snapshot, and both are durable.
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        {
+            let mut memory = self.shared.memory.lock();
+            memory.evict_entries(log_id.index + 1, 0);
+            memory.last_purged = Some(log_id);
+            if memory.last.next_index() <= log_id.index + 1 {
+                memory.last = Some(log_id);
+            }
+        }
+        let purge = move |shared: &Shared| shared.files.lock().purge_before(log_id.index + 1);
+        self.queue_operation(Operation::Run(Box::new(purge)))
+            .await
+            .map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,125 @@
+//! Checksummed records and durable file operations.
+
+use crate::error::{PathContext, ReplicaError};
+use crate::types::encode_value;
+use serde::{Serialize, de::DeserializeOwned};
+use std::fs::{DirBuilder, File};
+use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use tempfile::NamedTempFile;
+
+/// The payload's size and the CRC-32C of that size and the payload, both little-endian `u32`.
+const HEADER_SIZE: usize = 8;
+
+fn compute_checksum(size_bytes: &[u8], payload: &[u8]) -> [u8; 4] {
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    digest.update(size_bytes);
+    digest.update(payload);
+    (digest.finalize() as u32).to_le_bytes()
+}
+
+pub fn append_record(output: &mut Vec<u8>, value: &impl Serialize) {
+    let payload = encode_value(value);
+    let size = u32::try_from(payload.len()).expect("a record is smaller than a message");
+    output.extend(size.to_le_bytes());
+    output.extend(compute_checksum(&size.to_le_bytes(), &payload));
+    output.extend(payload);
+}
+
+/// Returns the first record's payload and the remainder, unless it is incomplete or damaged.
+pub fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (header, remainder) = bytes.split_first_chunk::<HEADER_SIZE>()?;
+    let (size_bytes, checksum) = header.split_first_chunk::<4>()?;
+    let size = u32::from_le_bytes(*size_bytes) as usize;
+    let (payload, remainder) = remainder.split_at_checked(size)?;
+    (compute_checksum(size_bytes, payload) == checksum).then_some((payload, remainder))
+}
+
+/// Decodes the first record of `bytes`, which were read from `path`, and returns the remainder.
+pub fn decode_record<'a, T: DeserializeOwned>(
+    bytes: &'a [u8],
+    path: &Path,
+) -> Result<(T, &'a [u8]), ReplicaError> {
+    let (payload, remainder) = split_record(bytes)
+        .ok_or_else(|| ReplicaError::from_corruption(path, "a record fails its checksum"))?;
+    let value = postcard::from_bytes(payload)
+        .map_err(|error| ReplicaError::from_corruption(path, error))?;
+    Ok((value, remainder))
+}
+
+/// Returns what follows the format marker `magic` in the contents of `path`.
+pub fn strip_magic<'a>(
+    bytes: &'a [u8],
+    magic: &[u8],
+    path: &Path,
+) -> Result<&'a [u8], ReplicaError> {
+    bytes.strip_prefix(magic).ok_or_else(|| {
+        let reason = format!("expected the format marker {}", magic.escape_ascii());
+        ReplicaError::from_corruption(path, reason)
+    })
+}
+
+pub fn sync_directory(path: &Path) -> Result<(), ReplicaError> {
+    File::open(path)
+        .and_then(|file| file.sync_all())
+        .with_path(path)
+}
+
+fn get_parent(path: &Path) -> &Path {
+    let parent = path
+        .parent()
+        .filter(|parent| !parent.as_os_str().is_empty());
+    parent.unwrap_or(Path::new("."))
+}
+
+/// Durably creates `path` and its missing ancestors with mode 0700.
+pub fn create_directory(path: &Path) -> Result<(), ReplicaError> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    create_directory(get_parent(path))?;
+    DirBuilder::new()
+        .mode(0o700)
+        .recursive(true)
+        .create(path)
+        .with_path(path)?;
+    sync_directory(get_parent(path))
+}
+
+/// A file of mode 0600 that replaces its destination only when it is complete and durable.
+pub struct PendingFile {
+    file: NamedTempFile,
+    destination: PathBuf,
+}
+
+impl PendingFile {
+    pub fn create(destination: &Path) -> Result<Self, ReplicaError> {
+        let directory = get_parent(destination);
+        Ok(Self {
+            file: NamedTempFile::new_in(directory).with_path(directory)?,
+            destination: destination.to_owned(),
+        })
+    }
+
+    pub fn get_file(&self) -> &File {
+        self.file.as_file()
+    }
+
+    pub fn commit(self) -> Result<(), ReplicaError> {
+        let path = &self.destination;
+        self.get_file().sync_all().with_path(path)?;
+        self.file
+            .persist(path)
+            .map_err(|error| error.error)
+            .with_path(path)?;
+        sync_directory(get_parent(path))
+    }
+}
+
+/// Atomically and durably replaces the contents of `path`.
+pub fn replace_file(path: &Path, contents: &[u8]) -> Result<(), ReplicaError> {
+    let file = PendingFile::create(path)?;
+    file.get_file().write_all(contents).with_path(path)?;
+    file.commit()
+}

@@ -1,0 +1,242 @@
+//! The persistent state machine, as openraft sees it.
+//!
+//! What openraft calls building a snapshot is only a checkpoint here: it makes the applied state
+//! durable and copies nothing. A snapshot for another replica is a read transaction.
+
+use super::run_blocking;
+use crate::ReplicaError;
+use crate::restart::Epoch;
+use crate::types::{
+    Entry, LogId, ReplicaId, Snapshot, SnapshotMeta, StoredMembership, TypeConfig,
+    build_membership, encode_value,
+};
+use coravel_catalog_state::{Durability, StateMachine};
+use coravel_protocol::catalog::CommandOutcome;
+use futures::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, BufReader};
+use std::time::Duration;
+use tokio::sync::watch;
+
+/// A transaction has a fixed cost, and on a follower no writer waits for it.
+const FOLLOWER_APPLY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The Raft metadata that the state machine stores with every batch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AppliedState {
+    pub last_applied: Option<LogId>,
+    pub membership: StoredMembership,
+}
+
+impl AppliedState {
+    /// Returns the state after a group's first entry, which names `voters`.
+    pub fn from_voters(voters: BTreeSet<ReplicaId>) -> Self {
+        let log_id = Some(LogId::new(Epoch::default().get_first_leader_id(), 0));
+        Self {
+            last_applied: log_id,
+            membership: StoredMembership::new(log_id, build_membership(voters)),
+        }
+    }
+
+    pub fn decode(metadata: Option<&[u8]>) -> Result<Self, ReplicaError> {
+        metadata
+            .map_or(Ok(Self::default()), postcard::from_bytes)
+            .map_err(|error| {
+                ReplicaError::from_cause(format!(
+                    "cannot decode the state machine's Raft metadata: {error}"
+                ))
+            })
+    }
+
+    fn to_snapshot_meta(&self) -> SnapshotMeta {
+        SnapshotMeta {
+            last_log_id: self.last_applied,
+            last_membership: self.membership.clone(),
+        }
+    }
+}
+
+/// Applies `entries` in one transaction, and returns the outcomes of each entry's commands.
+pub fn apply_entries(
+    state: &StateMachine,
+    applied: &mut AppliedState,
+    entries: &[Entry],
+) -> Result<Vec<Vec<CommandOutcome>>, ReplicaError> {
+    let mut commands = Vec::new();
+    let mut command_counts = Vec::with_capacity(entries.len());
+    for entry in entries {
+        let log_id = entry.log_id;
+        applied.last_applied = Some(log_id);
+        command_counts.push(match &entry.payload {
+            EntryPayload::Blank => 0,
+            EntryPayload::Normal(batch) => {
+                batch.decode_commands(&mut commands).map_err(|error| {
+                    ReplicaError::from_cause(format!("cannot decode log entry {log_id}: {error}"))
+                })?
+            }
+            EntryPayload::Membership(membership) => {
+                applied.membership = StoredMembership::new(Some(log_id), membership.clone());
+                0
+            }
+        });
+    }
+    let outcomes = state.apply_batch(&commands, &encode_value(applied), Durability::Deferred)?;
+    let mut outcomes = outcomes.into_iter();
+    Ok(command_counts
+        .into_iter()
+        .map(|count| outcomes.by_ref().take(count).collect())
+        .collect())
+}
+
+pub enum SnapshotData {
+    /// The result of a checkpoint. openraft uses only its metadata.
+    Checkpoint,
+    /// A read transaction on the local state machine.
+    Local(Box<coravel_catalog_state::Snapshot>),
+    /// An unlinked file that holds the leader's export.
+    Received(File),
+}
+
+pub struct StateStore {
+    state: StateMachine,
+    applied: AppliedState,
+    /// The last entry that queries can see.
+    applied_sender: watch::Sender<Option<LogId>>,
+    /// The highest log index that a read waits for.
+    awaited_index: watch::Sender<u64>,
+}
+
+impl StateStore {
+    pub fn new(state: StateMachine) -> Result<Self, ReplicaError> {
+        let applied = AppliedState::decode(state.get_raft_metadata()?.as_deref())?;
+        let applied_sender = watch::Sender::new(applied.last_applied);
+        Ok(Self {
+            state,
+            applied,
+            applied_sender,
+            awaited_index: watch::Sender::new(0),
+        })
+    }
+
+    pub fn subscribe_applied(&self) -> watch::Receiver<Option<LogId>> {
+        self.applied_sender.subscribe()
+    }
+
+    pub fn get_awaited_index(&self) -> watch::Sender<u64> {
+        self.awaited_index.clone()
+    }
+
+    /// Lets entries accumulate for the next transaction, unless a read needs them.
+    async fn pause_applying(&self) {
+        let applied_index = self.applied.last_applied.map(|log_id| log_id.index);
+        let mut awaited_index = self.awaited_index.subscribe();
+        let is_awaited = awaited_index.wait_for(|&index| Some(index) > applied_index);
+        let _ = tokio::time::timeout(FOLLOWER_APPLY_INTERVAL, is_awaited).await;
+    }
+
+    fn publish_applied(&mut self, applied: AppliedState) {
+        self.applied_sender.send_replace(applied.last_applied);
+        self.applied = applied;
+    }
+}
+
+impl RaftStateMachine<TypeConfig> for StateStore {
+    type SnapshotData = SnapshotData;
+    type SnapshotBuilder = Checkpoint;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.applied.last_applied, self.applied.membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<TypeConfig>>> + Unpin + Send,
+    {
+        let (entries, responders): (Vec<_>, Vec<_>) = entries.try_collect().await?;
+        let (state, mut applied) = (self.state.clone(), self.applied.clone());
+        let apply = move || {
+            apply_entries(&state, &mut applied, &entries).map(|outcomes| (applied, outcomes))
+        };
+        let (applied, outcomes) = run_blocking(apply).await.map_err(io::Error::other)?;
+        self.publish_applied(applied);
+        if responders.iter().all(Option::is_none) {
+            self.pause_applying().await;
+        }
+        for (responder, outcomes) in responders.into_iter().zip(outcomes) {
+            if let Some(responder) = responder {
+                responder.send(outcomes);
+            }
+        }
+        Ok(())
+    }
+
+    /// The flush happens here, not in the builder, because it must not race with `apply`.
+    async fn get_snapshot_builder(&mut self) -> Checkpoint {
+        let (state, metadata) = (self.state.clone(), encode_value(&self.applied));
+        let result =
+            run_blocking(move || state.apply_batch(&[], &metadata, Durability::Immediate)).await;
+        Checkpoint(
+            result
+                .map(|_| self.applied.to_snapshot_meta())
+                .map_err(|error| error.to_string()),
+        )
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        snapshot: SnapshotData,
+    ) -> io::Result<()> {
+        let SnapshotData::Received(file) = snapshot else {
+            return Err(io::Error::other(
+                "only a received snapshot can be installed",
+            ));
+        };
+        let state = self.state.clone();
+        let import = move || {
+            state.import_snapshot(BufReader::new(file))?;
+            AppliedState::decode(state.get_raft_metadata()?.as_deref())
+        };
+        let applied = run_blocking(import).await.map_err(io::Error::other)?;
+        if applied.last_applied != meta.last_log_id {
+            let (actual, expected) = (applied.last_applied, meta.last_log_id);
+            return Err(io::Error::other(format!(
+                "the snapshot ends at {actual:?}, expected {expected:?}"
+            )));
+        }
+        self.publish_applied(applied);
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        if self.applied.last_applied.is_none() {
+            return Ok(None);
+        }
+        let state = self.state.clone();
+        let snapshot = run_blocking(move || state.open_snapshot())
+            .await
+            .map_err(io::Error::other)?;
+        Ok(Some(Snapshot {
+            meta: self.applied.to_snapshot_meta(),
+            snapshot: SnapshotData::Local(Box::new(snapshot)),
+        }))
+    }
+}
+
+/// The outcome of a flush of the state machine.
+pub struct Checkpoint(Result<SnapshotMeta, String>);
+
+impl RaftSnapshotBuilder<TypeConfig> for Checkpoint {
+    type SnapshotData = SnapshotData;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        Ok(Snapshot {
+            meta: self.0.clone().map_err(io::Error::other)?,
+            snapshot: SnapshotData::Checkpoint,
+        })
+    }
+}

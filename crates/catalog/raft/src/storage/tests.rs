@@ -1,0 +1,202 @@
+use super::{DataDir, LogFiles, LogStore};
+use crate::ReplicaError;
+use crate::types::{CommandBatch, Entry, LeaderId, LogId, encode_value};
+use coravel_fuzzing::generate_mutants;
+use coravel_types::CatalogHostId;
+use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
+use openraft::{EntryPayload, RaftLogReader};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::{fs, path::Path};
+
+fn build_log_id(term: u64, index: u64) -> LogId {
+    LogId::new(
+        LeaderId {
+            term,
+            node_id: Default::default(),
+        },
+        index,
+    )
+}
+
+fn build_entry(term: u64, index: u64, size: usize) -> Entry {
+    let payload = EntryPayload::Normal(CommandBatch(vec![index as u8; size].into()));
+    Entry {
+        log_id: build_log_id(term, index),
+        payload,
+    }
+}
+
+fn open_store(path: &Path, applied: Option<LogId>) -> Result<LogStore, ReplicaError> {
+    let directory = DataDir::open(path)?;
+    let record = directory.load_record(CatalogHostId(0))?;
+    LogStore::open(directory, record, applied)
+}
+
+/// Compares the store with a vector, across file boundaries, cache evictions and restarts.
+#[tokio::test]
+async fn store_matches_a_model_under_random_operations() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut store = open_store(directory.path(), None).unwrap();
+    let mut purged: Option<LogId> = None;
+    let mut expected: Vec<Entry> = Vec::new();
+    for term in 1..150 {
+        let start = purged.map_or(0, |log_id| log_id.index + 1);
+        let end = start + expected.len() as u64;
+        let cut = random.random_range(0..=expected.len());
+        let before_cut = cut
+            .checked_sub(1)
+            .map(|index| expected[index].log_id)
+            .or(purged);
+        match random.random_range(0..20) {
+            0..2 => {
+                store.truncate_after(before_cut).await.unwrap();
+                expected.truncate(cut);
+            }
+            2..4 if cut > 0 => {
+                purged = before_cut;
+                store.purge(before_cut.unwrap()).await.unwrap();
+                expected.drain(..cut);
+            }
+            4 => {
+                // A snapshot that is ahead of the log.
+                purged = Some(build_log_id(term, end + random.random_range(0..3)));
+                store.purge(purged.unwrap()).await.unwrap();
+                expected.clear();
+            }
+            5..8 => {
+                store.stop_writer().await;
+                store = open_store(directory.path(), purged).unwrap();
+            }
+            _ => {
+                let entries: Vec<_> = (end..end + 4)
+                    .map(|index| build_entry(term, index, random.random_range(0..1 << 20)))
+                    .collect();
+                store.blocking_append(entries.clone()).await.unwrap();
+                expected.extend(entries);
+            }
+        }
+        let start = purged.map_or(0, |log_id| log_id.index + 1);
+        assert!(
+            store.try_get_log_entries(start..).await.unwrap() == expected,
+            "term {term}"
+        );
+        assert_eq!(
+            store.get_last_log_id(),
+            expected.last().map(|entry| entry.log_id).or(purged),
+            "term {term}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn log_is_reconciled_with_the_state_machine() {
+    let open_with_applied = |applied| {
+        let directory = tempfile::tempdir().unwrap();
+        open_store(directory.path(), None).unwrap();
+        let entries = [5, 6, 7].map(|index| build_entry(1, index, 10));
+        LogFiles::open(&directory.path().join("log"))
+            .unwrap()
+            .append_entries(&entries)
+            .unwrap();
+        open_store(directory.path(), Some(applied)).map(|store| store.get_last_log_id().unwrap())
+    };
+    for (applied, expected) in [
+        ((1, 4), (1, 7)),
+        ((1, 6), (1, 7)),
+        ((2, 6), (2, 6)),
+        ((1, 9), (1, 9)),
+    ] {
+        assert_eq!(
+            open_with_applied(build_log_id(applied.0, applied.1)).unwrap(),
+            build_log_id(expected.0, expected.1)
+        );
+    }
+    let error = open_with_applied(build_log_id(1, 3))
+        .unwrap_err()
+        .to_string();
+    assert!(
+        error.ends_with("it starts at entry 5, but the state machine needs entry 4"),
+        "{error}"
+    );
+}
+
+#[test]
+fn damage_before_the_last_file_is_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut files = LogFiles::open(directory.path()).unwrap();
+    for index in 0..3 {
+        files
+            .append_entries(&[build_entry(1, index, 8 << 20)])
+            .unwrap();
+    }
+    let path = directory.path().join(format!("{:020}.log", 1));
+    let get_open_error = || LogFiles::open(directory.path()).err().unwrap().to_string();
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[1000] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    assert!(get_open_error().ends_with("entry 1 fails its checksum"));
+    assert!(files.read_entry(1).is_err());
+    fs::remove_file(&path).unwrap();
+    assert!(get_open_error().ends_with("it starts at entry 2, expected entry 1"));
+}
+
+#[test]
+fn every_prefix_of_the_last_file_opens_as_a_prefix_of_the_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let entries = [0, 1, 2].map(|index| build_entry(1, index, 5));
+    LogFiles::open(directory.path())
+        .unwrap()
+        .append_entries(&entries)
+        .unwrap();
+    let path = directory.path().join(format!("{:020}.log", 0));
+    let bytes = fs::read(&path).unwrap();
+    let record_size = (bytes.len() - 8) / 3;
+    for size in 8..=bytes.len() {
+        // A crash can leave zeros where the file had grown.
+        fs::write(&path, [&bytes[..size], &[0xff], &[0; 16]].concat()).unwrap();
+        let count = (size - 8) / record_size;
+        assert_eq!(
+            LogFiles::open(directory.path()).unwrap().get_indexes(),
+            0..count as u64,
+            "size {size}"
+        );
+    }
+}
+
+#[test]
+fn fuzzed_log_file_opens_as_a_prefix_of_the_log_or_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let entries = [0, 1, 2].map(|index| build_entry(1, index, 5));
+    let mut files = LogFiles::open(directory.path()).unwrap();
+    files.append_entries(&entries).unwrap();
+    let path = directory.path().join(format!("{:020}.log", 0));
+    for mutant in generate_mutants(&fs::read(&path).unwrap()) {
+        fs::write(&path, mutant).unwrap();
+        let Ok(files) = LogFiles::open(directory.path()) else {
+            continue;
+        };
+        for index in files.get_indexes() {
+            if let Ok(entry) = files.read_entry(index) {
+                assert!(
+                    entry.as_ref() == entries.get(index as usize),
+                    "index={index}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn fuzzed_replica_record_is_unchanged_or_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let data_dir = DataDir::open(directory.path()).unwrap();
+    let expected = encode_value(&data_dir.load_record(CatalogHostId(0)).unwrap());
+    let path = directory.path().join("replica");
+    for mutant in generate_mutants(&fs::read(&path).unwrap()) {
+        fs::write(&path, mutant).unwrap();
+        if let Ok(record) = data_dir.load_record(CatalogHostId(0)) {
+            assert_eq!(encode_value(&record), expected);
+        }
+    }
+}

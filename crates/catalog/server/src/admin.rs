@@ -1,0 +1,111 @@
+//! The administrator's requests about the catalog's own replicas.
+
+use crate::consensus::receive_export;
+use crate::error::{RequestError, build_unavailable};
+use crate::internal::{Addresses, AdminRequest, Dialer, InternalRequest, ReplicaDescription};
+use coravel_catalog_raft::storage::{PendingFile, run_blocking};
+use coravel_protocol::catalog::CommandOutcome;
+use coravel_protocol::command::CatalogPosition;
+use coravel_runtime::Priority;
+use coravel_transport::{Endpoint, Stream};
+use coravel_types::CatalogHostId;
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct CatalogAdmin(Dialer);
+
+impl CatalogAdmin {
+    /// `endpoint` has an administrator's credentials.
+    pub fn new(endpoint: Endpoint, catalog_addresses: Addresses) -> Self {
+        Self(Dialer::new(endpoint, catalog_addresses))
+    }
+
+    /// Asks every host about itself. This works without a quorum.
+    pub async fn describe_replicas(
+        &self,
+    ) -> BTreeMap<CatalogHostId, Result<ReplicaDescription, RequestError>> {
+        let request = &InternalRequest::Admin(AdminRequest::Describe);
+        let describe_host = async |host| {
+            (
+                host,
+                self.call_host(host, request).await.map(|(reply, _)| reply),
+            )
+        };
+        join_all(self.0.list_hosts().into_iter().map(describe_host))
+            .await
+            .into_iter()
+            .collect()
+    }
+
+    /// Puts `new` in the cluster map instead of `old`. The replica of `new` starts with an empty
+    /// directory, and takes over the vote of `old` when it has caught up.
+    pub async fn replace_host(
+        &self,
+        old: CatalogHostId,
+        new: CatalogHostId,
+        address: String,
+    ) -> Result<(), RequestError> {
+        let request = AdminRequest::ReplaceHost { old, new, address };
+        Ok(self.call_any_host::<CommandOutcome>(request).await?.0?)
+    }
+
+    /// Asserts that the disk of `host` has not been rolled back, so that it votes at once. A false
+    /// assertion can lose acknowledged commands.
+    pub async fn confirm_disk(&self, host: CatalogHostId) -> Result<(), RequestError> {
+        let request = InternalRequest::Admin(AdminRequest::ConfirmDisk);
+        Ok(self.call_host::<CommandOutcome>(host, &request).await?.0?)
+    }
+
+    /// Writes a backup with every command acknowledged before the call. `path` is replaced only by
+    /// a complete backup.
+    pub async fn write_backup(&self, path: &Path) -> Result<CatalogPosition, RequestError> {
+        let file = PendingFile::create(path)?;
+        let (position, mut stream) = self.call_any_host(AdminRequest::Backup).await?;
+        receive_export(&mut stream, file.get_file(), path).await?;
+        run_blocking(move || file.commit()).await?;
+        Ok(position)
+    }
+
+    async fn call_host<T: DeserializeOwned>(
+        &self,
+        host: CatalogHostId,
+        request: &InternalRequest,
+    ) -> Result<(T, Stream), RequestError> {
+        let priority = match request {
+            InternalRequest::Admin(AdminRequest::Backup) => Priority::Background,
+            _ => Priority::Foreground,
+        };
+        timeout(ATTEMPT_TIMEOUT, self.0.call_host(host, priority, request)).await?
+    }
+
+    /// Tries the hosts in turn. The request must be idempotent.
+    async fn call_any_host<T: DeserializeOwned>(
+        &self,
+        request: AdminRequest,
+    ) -> Result<(T, Stream), RequestError> {
+        let request = InternalRequest::Admin(request);
+        let deadline = Instant::now() + REQUEST_TIMEOUT;
+        loop {
+            let mut errors = Vec::new();
+            for host in self.0.list_hosts() {
+                match self.call_host(host, &request).await {
+                    Ok(reply) => return Ok(reply),
+                    Err(error) => errors.push(format!("catalog {host}: {error}")),
+                }
+            }
+            if Instant::now() >= deadline {
+                return Err(build_unavailable(errors.join("; ")).into());
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Checkpoints the state machine, and purges the log behind the checkpoint.
+
+use super::{membership::list_replicas, network::SnapshotCounter};
+use crate::replica::Replica;
+use coravel_catalog_raft::ReplicaError;
+use openraft::async_runtime::watch::WatchReceiver;
+use std::sync::{Arc, atomic::Ordering};
+use tokio::time::sleep;
+
+/// Returns once everything applied before the call is durable, or Raft has stopped.
+pub async fn write_checkpoint(replica: &Replica) {
+    let applied = replica.raft.metrics().borrow_watched().last_applied;
+    let mut progress = replica.raft.watch_snapshot_progress();
+    // A trigger is ignored while an earlier checkpoint is in progress.
+    while progress.get() < applied {
+        if replica.raft.trigger().snapshot().await.is_err() || progress.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+pub async fn run_compaction(
+    replica: Arc<Replica>,
+    snapshots: Arc<SnapshotCounter>,
+) -> Result<(), ReplicaError> {
+    let config = &replica.config.storage;
+    let (retained_bytes, max_bytes) = (config.retained_log_bytes, config.max_log_bytes);
+    loop {
+        // The jitter keeps a quorum from flushing at the same time.
+        sleep(
+            config
+                .checkpoint_interval
+                .mul_f32(rand::random_range(0.75..1.0)),
+        )
+        .await;
+        write_checkpoint(&replica).await;
+        let inspection = replica.log.inspect_files(move |files| {
+            (
+                files.get_size(),
+                files.find_suffix_start(max_bytes),
+                files.find_suffix_start(retained_bytes),
+            )
+        });
+        let (size_bytes, min_start, max_start) = inspection.await?;
+        replica.metrics.log_bytes.set(size_bytes as i64);
+        let start = find_first_needed_index(&replica, &snapshots)
+            .min(max_start)
+            .max(min_start);
+        if let Some(last_purged_index) = start.checked_sub(1) {
+            // openraft limits the purge to the checkpoint.
+            let _ = replica.raft.trigger().purge_log(last_purged_index).await;
+        }
+    }
+}
+
+/// A replica that receives a snapshot needs the log from the start of the transfer. Without it, a
+/// large snapshot would be followed by another, indefinitely.
+fn find_first_needed_index(replica: &Replica, snapshots: &SnapshotCounter) -> u64 {
+    if snapshots.has_transfers() {
+        return 0;
+    }
+    let members = list_replicas(replica)
+        .into_values()
+        .filter(|member| member.is_up);
+    let archive_index = replica.archive_next_index.load(Ordering::Relaxed);
+    members
+        .map(|member| member.next_index)
+        .fold(archive_index, u64::min)
+}

@@ -1,0 +1,142 @@
+//! Decides when to start an election, and hands leadership over at shutdown or on a slow disk.
+//!
+//! openraft's own timer knows neither the restart rule nor the disk: on a disk that takes longer
+//! to store a vote than the timeout, it would start election after election.
+
+use super::membership::list_replicas;
+use crate::replica::Replica;
+use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::restart::Epoch;
+use coravel_catalog_raft::types::{LeaderId, Vote};
+use openraft::LogIdOptionExt;
+use openraft::async_runtime::watch::WatchReceiver;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+/// An election stores four votes in sequence before the first heartbeat is acknowledged.
+const VOTE_WRITES_PER_ELECTION: u32 = 4;
+/// The timeout doubles after each failed election, up to this many times.
+const MAX_BACKOFF_EXPONENT: u32 = 3;
+/// Ten checks take one election timeout. Checks are counted instead of time, so that a pause of
+/// this process is not a stall.
+const MAX_STALLED_CHECK_COUNT: u32 = 20;
+/// Bounds the leader changes when every replica's disk is slow.
+const MIN_HANDOVER_INTERVAL: Duration = Duration::from_secs(300);
+
+/// Returns how long `vote` stands without word from a leader.
+fn sample_timeout(replica: &Replica, vote: &Vote, failure_count: u32) -> Duration {
+    let timeout = replica.config.replication.election_timeout;
+    if vote.is_committed() {
+        return timeout.mul_f32(rand::random_range(1.0..1.25));
+    }
+    if vote.leader_id == Epoch::from_term(vote.leader_id.term).get_first_leader_id() {
+        return timeout.mul_f32(rand::random_range(0.02..0.25));
+    }
+    let backoff = timeout * (1 << failure_count.min(MAX_BACKOFF_EXPONENT));
+    backoff.mul_f32(rand::random_range(0.5..1.0))
+        + replica.log.get_record_latency() * VOTE_WRITES_PER_ELECTION
+}
+
+pub async fn run_election_timer(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let mut views = replica.view.subscribe();
+    let mut vote = views.borrow().vote;
+    let mut failure_count = 0;
+    let mut timeout = sample_timeout(&replica, &vote, failure_count);
+    let mut deadline = Instant::now() + timeout;
+    loop {
+        tokio::select! {
+            () = sleep_until(deadline) => {}
+            _ = views.changed() => {}
+        }
+        // The view lacks a vote that is still being stored.
+        let state = replica
+            .raft
+            .with_raft_state(|state| *state.vote_ref())
+            .await;
+        let Ok(current_vote) = state else {
+            return std::future::pending().await; // `follow_raft_state` reports the cause.
+        };
+        let now = Instant::now();
+        if current_vote != vote {
+            let has_failed = !vote.is_committed()
+                && !current_vote.is_committed()
+                && current_vote.leader_id.term == vote.leader_id.term + 1;
+            failure_count = if current_vote.is_committed() {
+                0
+            } else {
+                failure_count + u32::from(has_failed)
+            };
+            vote = current_vote;
+            timeout = sample_timeout(&replica, &vote, failure_count);
+            deadline = now + timeout;
+        }
+        deadline = deadline.max(*replica.last_contact.lock() + timeout);
+        if now >= deadline {
+            start_pre_vote(&replica, &vote).await;
+            let election_timeout = replica.config.replication.election_timeout;
+            deadline = now + election_timeout.mul_f32(rand::random_range(0.15..0.3));
+        }
+    }
+}
+
+async fn start_pre_vote(replica: &Replica, vote: &Vote) {
+    let candidate = LeaderId {
+        term: vote.leader_id.term + 1,
+        node_id: replica.id,
+    };
+    let is_permitted = replica
+        .restart
+        .borrow()
+        .permits_vote(&candidate, replica.log.get_last_log_id());
+    if is_permitted && !replica.view.borrow().is_leader {
+        let _ = replica.raft.trigger().elect(true).await;
+    }
+}
+
+/// Hands leadership over when committed entries wait for the state machine, as they do behind a
+/// checkpoint on a slow disk. Heartbeats need no disk, so no follower would start an election.
+pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let election_timeout = replica.config.replication.election_timeout;
+    let (mut previous_index, mut stalled_count) = (None, 0);
+    loop {
+        sleep(election_timeout / 10).await;
+        let committed = replica.raft.metrics().borrow_watched().local_committed;
+        let applied_index = replica.applied.borrow().index();
+        let is_stalled = replica.view.borrow().is_leader
+            && applied_index == previous_index
+            && applied_index < committed.index();
+        previous_index = applied_index;
+        stalled_count = if is_stalled { stalled_count + 1 } else { 0 };
+        if stalled_count >= MAX_STALLED_CHECK_COUNT {
+            tracing::warn!(
+                applied_index,
+                "the state machine is stalled, probably by its disk; transferring leadership"
+            );
+            let _ = timeout(election_timeout, transfer_leadership(&replica)).await;
+            sleep(MIN_HANDOVER_INTERVAL).await;
+            stalled_count = 0;
+        }
+    }
+}
+
+/// If this replica leads, returns once the most up-to-date other voter has taken over.
+pub async fn transfer_leadership(replica: &Replica) {
+    let successor = list_replicas(replica)
+        .into_iter()
+        .filter(|(id, status)| *id != replica.id && status.is_voter && status.is_up)
+        .min_by_key(|(_, status)| status.lag);
+    if let Some((successor, _)) = successor
+        && replica
+            .raft
+            .trigger()
+            .transfer_leader(successor)
+            .await
+            .is_ok()
+    {
+        let mut views = replica.view.subscribe();
+        let _ = views
+            .wait_for(|view| view.leader.is_some_and(|id| id != replica.id))
+            .await;
+    }
+}

@@ -1,0 +1,217 @@
+//! The leader's membership changes: one voter for each catalog host of the cluster map.
+
+use crate::error::build_unavailable;
+use crate::replica::Replica;
+use coravel_catalog_raft::types::{LogId, ReplicaId};
+use coravel_protocol::{catalog::CatalogFailure, status::ReplicaStatus};
+use coravel_types::CatalogHostId;
+use openraft::async_runtime::watch::WatchReceiver;
+use openraft::{ChangeMembers, EmptyNode, Instant, LogIdOptionExt, LogIndexOptionExt};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A learner becomes a voter when it lacks at most this many entries.
+const MAX_PROMOTION_LAG: u64 = 256;
+
+pub struct MemberProgress {
+    pub is_voter: bool,
+    pub is_up: bool,
+    /// The first log index that the member is not known to have.
+    pub next_index: u64,
+    pub lag: u64,
+}
+
+impl MemberProgress {
+    pub fn to_status(&self, host: CatalogHostId) -> ReplicaStatus {
+        ReplicaStatus {
+            host,
+            is_voter: self.is_voter,
+            is_up: self.is_up,
+            lag: self.lag,
+        }
+    }
+}
+
+/// Returns the leader's knowledge of every member, and nothing on another replica.
+pub fn list_replicas(replica: &Replica) -> BTreeMap<ReplicaId, MemberProgress> {
+    let metrics = replica.raft.metrics().borrow_watched().clone();
+    let (Some(replication), Some(heartbeats)) = (&metrics.replication, &metrics.heartbeat) else {
+        return BTreeMap::new();
+    };
+    let voters: BTreeSet<_> = metrics.membership_config.voter_ids().collect();
+    let silence_timeout = replica.config.replication.election_timeout;
+    let describe_member = |(id, matched): (&ReplicaId, &Option<LogId>)| {
+        let last_reply_time = heartbeats.get(id).copied().flatten();
+        let progress = MemberProgress {
+            is_voter: voters.contains(id),
+            is_up: *id == replica.id
+                || last_reply_time.is_some_and(|time| time.elapsed() < silence_timeout),
+            next_index: matched.next_index(),
+            lag: metrics
+                .last_log_index
+                .next_index()
+                .saturating_sub(matched.next_index()),
+        };
+        (*id, progress)
+    };
+    replication.iter().map(describe_member).collect()
+}
+
+fn list_hosts(replica: &Replica) -> BTreeSet<CatalogHostId> {
+    replica
+        .state
+        .get_map()
+        .membership
+        .catalog_addresses
+        .keys()
+        .copied()
+        .collect()
+}
+
+/// Makes `id` its host's only learner unless it is a voter, then commits a fresh entry.
+pub async fn admit_replica(replica: &Replica, id: ReplicaId) -> Result<LogId, CatalogFailure> {
+    replica.check_leader()?;
+    if !list_hosts(replica).contains(&id.host) {
+        return Err(build_unavailable(format!(
+            "host {} is not a catalog host of the cluster map",
+            id.host
+        )));
+    }
+    let list_changes = || {
+        let membership = replica.get_view().membership;
+        let learners = membership.membership().non_write_voter_ids();
+        let abandoned: BTreeSet<_> = learners
+            .filter(|other| other.host == id.host && *other != id)
+            .collect();
+        let removal = (!abandoned.is_empty()).then_some(ChangeMembers::RemoveNodes(abandoned));
+        let is_member = membership.membership().get_node(&id).is_some();
+        let addition = (!is_member).then(|| ChangeMembers::AddNodes([(id, EmptyNode {})].into()));
+        removal.into_iter().chain(addition).collect::<Vec<_>>()
+    };
+    if !list_changes().is_empty() {
+        let _guard = replica.membership_lock.lock().await;
+        for change in list_changes() {
+            change_membership(replica, change).await?;
+        }
+    }
+    let fresh_entry = replica
+        .raft
+        .write_blank()
+        .await
+        .map_err(build_unavailable)?
+        .log_id;
+    let _ = replica.raft.trigger().reset_backoff([id]).await;
+    Ok(fresh_entry)
+}
+
+async fn change_membership(
+    replica: &Replica,
+    change: ChangeMembers<ReplicaId, EmptyNode>,
+) -> Result<(), CatalogFailure> {
+    tracing::info!(%change, "changing the catalog's membership");
+    replica
+        .raft
+        .change_membership(change, false)
+        .await
+        .map_err(build_unavailable)?;
+    Ok(())
+}
+
+/// Returns the voters that the catalog should have. A learner that has caught up replaces its
+/// host's voter. A host that has left the map stays a voter until every host in it has one.
+fn choose_voters(
+    hosts: &BTreeSet<CatalogHostId>,
+    voters: &BTreeSet<ReplicaId>,
+    current_learners: impl Iterator<Item = ReplicaId>,
+) -> BTreeSet<ReplicaId> {
+    let promoted = current_learners.filter(|id| hosts.contains(&id.host));
+    let mut chosen: BTreeMap<_, _> = voters
+        .iter()
+        .copied()
+        .chain(promoted)
+        .map(|id| (id.host, id))
+        .collect();
+    if hosts.iter().all(|host| chosen.contains_key(host)) {
+        chosen.retain(|host, _| hosts.contains(host));
+    }
+    chosen.into_values().collect()
+}
+
+/// Makes at most one change, and completes one that an earlier leader left unfinished.
+pub async fn reconcile_membership(replica: &Replica) -> Result<(), CatalogFailure> {
+    let _guard = replica.membership_lock.lock().await;
+    let hosts = list_hosts(replica);
+    let stored = replica.get_view().membership;
+    let voter_sets = stored.membership().get_joint_config();
+    let Some(voters) = voter_sets.last().filter(|_| !hosts.is_empty()) else {
+        return Ok(());
+    };
+    let is_current = |progress: &MemberProgress| {
+        progress.is_up
+            && progress.next_index >= stored.log_id().next_index()
+            && progress.lag <= MAX_PROMOTION_LAG
+    };
+    let members = list_replicas(replica);
+    let learners = members.iter().filter(|(_, progress)| !progress.is_voter);
+    let current_learners = learners
+        .clone()
+        .filter(|(_, progress)| is_current(progress))
+        .map(|(id, _)| *id);
+    let chosen = match voter_sets.len() {
+        1 => choose_voters(&hosts, voters, current_learners),
+        _ => voters.clone(),
+    };
+    if voter_sets.len() > 1 || chosen != *voters {
+        return change_membership(replica, ChangeMembers::ReplaceAllVoters(chosen)).await;
+    }
+    let unlisted: BTreeSet<_> = learners
+        .map(|(id, _)| *id)
+        .filter(|id| !hosts.contains(&id.host))
+        .collect();
+    if !unlisted.is_empty() {
+        return change_membership(replica, ChangeMembers::RemoveNodes(unlisted)).await;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn choose_ids(
+        hosts: &[u32],
+        voters: &[(u32, u64)],
+        learners: &[(u32, u64)],
+    ) -> Vec<(u32, u64)> {
+        let build_id = |&(host, disk): &(u32, u64)| ReplicaId {
+            host: CatalogHostId(host),
+            disk,
+        };
+        let hosts = hosts.iter().copied().map(CatalogHostId).collect();
+        let chosen = choose_voters(
+            &hosts,
+            &voters.iter().map(build_id).collect(),
+            learners.iter().map(build_id),
+        );
+        chosen.iter().map(|id| (id.host.0, id.disk)).collect()
+    }
+
+    #[test]
+    fn learner_replaces_the_voter_of_its_host() {
+        assert_eq!(
+            choose_ids(&[0, 1], &[(0, 1), (1, 9)], &[(1, 7), (5, 3)]),
+            [(0, 1), (1, 7)]
+        );
+    }
+
+    #[test]
+    fn replaced_host_votes_until_its_successor_has_caught_up() {
+        assert_eq!(
+            choose_ids(&[0, 2], &[(0, 1), (1, 1)], &[]),
+            [(0, 1), (1, 1)]
+        );
+        assert_eq!(
+            choose_ids(&[0, 2], &[(0, 1), (1, 1)], &[(2, 7)]),
+            [(0, 1), (2, 7)]
+        );
+    }
+}

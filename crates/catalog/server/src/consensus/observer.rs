@@ -1,0 +1,96 @@
+//! Derives the replica's view and readiness from openraft's metrics.
+
+use crate::replica::{RaftView, Replica};
+use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::types::Raft;
+use coravel_service::{CancellationToken, Readiness};
+use openraft::async_runtime::watch::WatchReceiver;
+use openraft::{Instant as _, LogIdOptionExt};
+use std::sync::Arc;
+use tokio::time::{Instant, sleep};
+
+/// A replica without a leader for this many election timeouts is disconnected.
+const DISCONNECTION_TIMEOUT_FACTOR: u32 = 4;
+
+pub fn read_view(raft: &Raft) -> RaftView {
+    let receiver = raft.server_metrics();
+    let metrics = receiver.borrow_watched();
+    let is_leader = metrics.state.is_leader();
+    RaftView {
+        vote: metrics.vote,
+        // A restarted leader's vote still names it.
+        leader: metrics
+            .current_leader
+            .filter(|&id| is_leader || id != metrics.id),
+        is_leader,
+        membership: metrics.membership_config.clone(),
+    }
+}
+
+/// Publishes the view until openraft stops, and returns the cause.
+pub async fn follow_raft_state(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let mut receiver = replica.raft.server_metrics();
+    loop {
+        let view = read_view(&replica.raft);
+        if *replica.view.borrow() != view {
+            let previous = replica.view.send_replace(view.clone());
+            replica.metrics.is_leader.set(view.is_leader.into());
+            if let Some(leader) = view
+                .leader
+                .filter(|_| (previous.leader, previous.vote) != (view.leader, view.vote))
+            {
+                replica.metrics.leader_changes.inc();
+                tracing::info!(%leader, term = view.vote.leader_id.term, "catalog leader");
+            }
+        }
+        if receiver.changed().await.is_err() {
+            let state = replica
+                .raft
+                .metrics()
+                .borrow_watched()
+                .running_state
+                .clone();
+            let reason = state
+                .err()
+                .map_or("Raft has stopped".into(), |fatal| fatal.to_string());
+            return Err(ReplicaError::Stopped { reason });
+        }
+    }
+}
+
+pub async fn track_readiness(
+    replica: Arc<Replica>,
+    readiness: Readiness,
+    shutdown: CancellationToken,
+) -> Result<(), ReplicaError> {
+    let election_timeout = replica.config.replication.election_timeout;
+    let mut restart = replica.restart.subscribe();
+    loop {
+        let last_quorum_time = replica.raft.metrics().borrow_watched().last_quorum_acked;
+        let silence = {
+            let mut last_contact = replica.last_contact.lock();
+            if let Some(time) =
+                last_quorum_time.and_then(|time| Instant::now().checked_sub(time.elapsed()))
+            {
+                *last_contact = time.max(*last_contact);
+            }
+            last_contact.elapsed()
+        };
+        let is_connected =
+            replica.is_active() && silence < election_timeout * DISCONNECTION_TIMEOUT_FACTOR;
+        replica
+            .is_connected
+            .send_if_modified(|value| std::mem::replace(value, is_connected) != is_connected);
+        let is_ready = replica.is_ready() && !shutdown.is_cancelled();
+        readiness.set_ready(is_ready);
+        replica.metrics.is_ready.set(is_ready.into());
+        replica
+            .metrics
+            .applied_log_index
+            .set(replica.applied.borrow().index().unwrap_or(0) as i64);
+        tokio::select! {
+            () = sleep(election_timeout / 10) => {}
+            _ = restart.changed() => {}
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Moves an export of the state machine over a stream, in bounded memory.
+//!
+//! The export is a sequence of chunks. An empty message ends it, so a truncated transfer fails.
+
+use crate::error::{RequestError, build_unavailable};
+use coravel_catalog_raft::storage::run_blocking;
+use coravel_catalog_raft::{PathContext, ReplicaError};
+use coravel_catalog_state::Snapshot;
+use coravel_transport::Stream;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::{sync::mpsc, time::timeout};
+
+const CHUNK_SIZE_BYTES: usize = 1 << 20;
+const MAX_QUEUED_CHUNK_COUNT: usize = 4;
+/// A stalled transfer must end, because its read transaction keeps freed pages from reuse.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct ChunkWriter(mpsc::Sender<Vec<u8>>);
+
+impl Write for ChunkWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let size = bytes.len().min(CHUNK_SIZE_BYTES);
+        if size > 0 {
+            self.0
+                .blocking_send(bytes[..size].to_vec())
+                .map_err(|_| io::ErrorKind::BrokenPipe)?;
+        }
+        Ok(size)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+pub async fn send_export(stream: &mut Stream, snapshot: Snapshot) -> Result<(), RequestError> {
+    let (sender, mut chunks) = mpsc::channel(MAX_QUEUED_CHUNK_COUNT);
+    let export = run_blocking(move || {
+        let mut writer = BufWriter::with_capacity(CHUNK_SIZE_BYTES, ChunkWriter(sender));
+        snapshot.export_to_writer(&mut writer)?;
+        writer.flush().map_err(ReplicaError::from_cause)
+    });
+    let forward_chunks = async {
+        while let Some(chunk) = chunks.recv().await {
+            timeout(CHUNK_TIMEOUT, stream.send_bytes(&chunk)).await??;
+        }
+        Ok::<_, RequestError>(())
+    };
+    tokio::try_join!(async { Ok(export.await?) }, forward_chunks)?;
+    Ok(stream.send_bytes(&[]).await?)
+}
+
+/// Appends the export to `file`. `path` names the file in errors.
+pub async fn receive_export(
+    stream: &mut Stream,
+    file: &File,
+    path: &Path,
+) -> Result<(), RequestError> {
+    let output = Arc::new((file.try_clone().with_path(path)?, path.to_owned()));
+    loop {
+        let chunk = timeout(CHUNK_TIMEOUT, stream.receive_bytes()).await??;
+        let chunk = chunk.ok_or_else(|| build_unavailable("the export ended early"))?;
+        if chunk.is_empty() {
+            return Ok(());
+        }
+        let output = output.clone();
+        run_blocking(move || (&output.0).write_all(&chunk).with_path(&output.1)).await?;
+    }
+}

@@ -1,0 +1,253 @@
+//! What follows `CatalogRequest::Internal` on a stream, and the connection that sends it.
+//!
+//! A stream carries any number of requests in turn. Each is answered by one `CatalogReply` of the
+//! type that its variant names.
+
+use crate::RequestError;
+use coravel_catalog_raft::restart::{Epoch, ProbeReply};
+use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId, SnapshotMeta, TypeConfig, Vote};
+use coravel_protocol::catalog::{CatalogReply, CatalogRequest};
+use coravel_runtime::Priority;
+use coravel_transport::{Endpoint, Stream, StreamOptions};
+use coravel_types::{CatalogHostId, Identity};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
+    VoteRequest,
+};
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+pub type Addresses = BTreeMap<CatalogHostId, String>;
+
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Background threads can wait long for a CPU on a saturated machine.
+const BACKGROUND_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+pub const BULK_WINDOW_BYTES: u32 = 8 << 20;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum InternalRequest {
+    /// Replicas only. `group` is `None` until the sender has joined one.
+    Peer {
+        group: Option<RaftGroupId>,
+        request: PeerRequest,
+    },
+    /// Administrators only.
+    Admin(AdminRequest),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PeerRequest {
+    /// Refused unless `target` is the receiver's Raft ID.
+    Raft {
+        target: ReplicaId,
+        message: RaftMessage,
+    },
+    /// Reply: `HostProbe`, after `promise` is durable.
+    Probe { promise: Epoch },
+    /// Leader. Adds `id` as a learner if it is no member, then commits a fresh entry.
+    /// Reply: `(RaftGroupId, LogId)`.
+    Join { id: ReplicaId },
+    /// Leader. Reply: `u64`, a log index that covers every earlier commit.
+    GetReadIndex,
+    /// Leader. Reply: `()`, followed by an encoded `ClusterUpdate::Hints` at every change.
+    WatchHints,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RaftMessage {
+    /// Reply: `AppendReply`.
+    Append(AppendEntriesRequest<TypeConfig>),
+    /// Reply: `VoteResponse`.
+    Vote(VoteRequest<TypeConfig>),
+    /// Reply: `VoteResponse`.
+    PreVote(VoteRequest<TypeConfig>),
+    /// Reply: `TransferLeaderResponse`.
+    TransferLeader(TransferLeaderRequest<TypeConfig>),
+    /// Reply: `()`, if the receiver has granted no vote after this leader's.
+    ConfirmLeader(Vote),
+    /// Reply: `()`. The sender then transfers the export, and receives a `SnapshotResponse`.
+    Snapshot { vote: Vote, meta: SnapshotMeta },
+}
+
+/// openraft's `AppendResult`, which has no encoding of its own.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum AppendReply {
+    Matched(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl AppendReply {
+    pub fn from_result(result: AppendResult<TypeConfig>) -> Self {
+        match result {
+            Ok(log_id) => Self::Matched(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+
+    pub fn into_result(self) -> AppendResult<TypeConfig> {
+        match self {
+            Self::Matched(log_id) => Ok(log_id),
+            Self::Conflict(log_id, hint) => Err(AppendError::Conflict {
+                log_id,
+                hint: hint.map(ConflictHint::new),
+            }),
+            Self::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// Reply: `ReplicaDescription`.
+    Describe,
+    /// Leader. Reply: `CommandOutcome`.
+    ReplaceHost {
+        old: CatalogHostId,
+        new: CatalogHostId,
+        address: String,
+    },
+    /// Reply: `CatalogPosition`, followed by an export that includes every earlier commit.
+    Backup,
+    /// Reply: `CommandOutcome`.
+    ConfirmDisk,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct HostProbe {
+    pub id: ReplicaId,
+    pub group: Option<RaftGroupId>,
+    pub reply: ProbeReply,
+    /// Voters and learners.
+    pub members: BTreeSet<ReplicaId>,
+    /// The hosts of the cluster map, which the prober's old disk may lack.
+    pub addresses: Addresses,
+}
+
+/// What one replica knows about itself. It needs no quorum to answer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaDescription {
+    pub raft_id: String,
+    /// `probing`, `catching up`, `electing` or `active`.
+    pub phase: String,
+    pub is_ready: bool,
+    pub is_voter: bool,
+    pub leader: Option<CatalogHostId>,
+    pub term: u64,
+    pub last_log_index: Option<u64>,
+    pub applied_log_index: Option<u64>,
+}
+
+/// Opens streams to catalog hosts.
+#[derive(Clone)]
+pub struct Dialer {
+    endpoint: Endpoint,
+    addresses: Arc<RwLock<Addresses>>,
+}
+
+impl Dialer {
+    pub fn new(endpoint: Endpoint, addresses: Addresses) -> Self {
+        let addresses = Arc::new(RwLock::new(addresses));
+        Self {
+            endpoint,
+            addresses,
+        }
+    }
+
+    pub fn list_hosts(&self) -> Vec<CatalogHostId> {
+        self.addresses.read().keys().copied().collect()
+    }
+
+    /// A known address stays, because the route to a host can differ between sites.
+    pub fn add_addresses(&self, addresses: &Addresses) {
+        let mut known = self.addresses.write();
+        for (host, address) in addresses {
+            known.entry(*host).or_insert_with(|| address.clone());
+        }
+    }
+
+    pub async fn open_stream(
+        &self,
+        host: CatalogHostId,
+        priority: Priority,
+    ) -> Result<Stream, RequestError> {
+        let address = self.addresses.read().get(&host).cloned();
+        let address = address.ok_or(RequestError::UnknownHost { host })?;
+        let options = StreamOptions {
+            priority,
+            receive_window: BULK_WINDOW_BYTES,
+            silence_timeout: get_silence_timeout(priority),
+        };
+        let mut stream = self
+            .endpoint
+            .open_stream(Identity::Catalog(host), &address, options)
+            .await?;
+        stream.send_message(&CatalogRequest::Internal).await?;
+        Ok(stream)
+    }
+
+    /// Sends `request` on a new stream, and returns the reply and the stream.
+    pub async fn call_host<T: DeserializeOwned>(
+        &self,
+        host: CatalogHostId,
+        priority: Priority,
+        request: &InternalRequest,
+    ) -> Result<(T, Stream), RequestError> {
+        let mut stream = self.open_stream(host, priority).await?;
+        stream.send_message(request).await?;
+        Ok((receive_reply(&mut stream).await?, stream))
+    }
+}
+
+pub fn get_silence_timeout(priority: Priority) -> Duration {
+    match priority {
+        Priority::Foreground => SILENCE_TIMEOUT,
+        Priority::Background => BACKGROUND_SILENCE_TIMEOUT,
+    }
+}
+
+pub async fn receive_reply<T: DeserializeOwned>(stream: &mut Stream) -> Result<T, RequestError> {
+    Ok(stream.receive_message::<CatalogReply<T>>().await??)
+}
+
+/// Sends requests to one host in turn, on a stream that it keeps between them.
+pub struct Connection {
+    pub dialer: Dialer,
+    pub host: CatalogHostId,
+    stream: Option<Stream>,
+}
+
+impl Connection {
+    pub fn new(dialer: Dialer, host: CatalogHostId) -> Self {
+        Self {
+            dialer,
+            host,
+            stream: None,
+        }
+    }
+
+    /// A failed or cancelled call discards the stream, so no later call can receive its reply.
+    pub async fn send_request<T: DeserializeOwned>(
+        &mut self,
+        request: &InternalRequest,
+    ) -> Result<T, RequestError> {
+        let mut stream = match self.stream.take() {
+            Some(stream) => stream,
+            None => {
+                self.dialer
+                    .open_stream(self.host, Priority::Foreground)
+                    .await?
+            }
+        };
+        stream.send_message(request).await?;
+        let reply = receive_reply(&mut stream).await?;
+        self.stream = Some(stream);
+        Ok(reply)
+    }
+}

@@ -1,0 +1,26 @@
+//! The replicated catalog: Raft, the restart rule, backup and restore.
+//!
+//! `run_catalog` runs one replica. `consensus` connects openraft to the other replicas under the
+//! restart rule of `coravel-catalog-raft`, and `service` answers clients from the state
+//! machine of `coravel-catalog-state`.
+
+mod admin;
+mod backup;
+mod clock;
+mod config;
+mod consensus;
+mod error;
+mod internal;
+mod metrics;
+mod replica;
+mod run;
+mod service;
+
+pub use admin::CatalogAdmin;
+pub use backup::{RestoreSummary, restore_data_dir};
+pub use config::{ArchiveConfig, CatalogConfig, ReplicationConfig, StorageConfig};
+pub use coravel_catalog_raft::ReplicaError;
+pub use coravel_catalog_raft::storage::initialize_data_dir;
+pub use error::RequestError;
+pub use internal::ReplicaDescription;
+pub use run::run_catalog;

@@ -1,0 +1,125 @@
+//! The state that a running replica's tasks share.
+
+use crate::CatalogConfig;
+use crate::error::build_unavailable;
+use crate::internal::{Addresses, Dialer, InternalRequest, PeerRequest};
+use crate::metrics::CatalogMetrics;
+use crate::service::{ClusterFeed, Leadership, ProposalQueue, ReadQueue};
+use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::restart::RestartState;
+use coravel_catalog_raft::storage::{DataDir, LogStore};
+use coravel_catalog_raft::types::{LogId, Raft, ReplicaId, StoredMembership, Vote};
+use coravel_catalog_state::StateMachine;
+use coravel_protocol::catalog::CatalogFailure;
+use coravel_transport::Endpoint;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::Instant;
+
+/// The parts of openraft's state that change rarely.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RaftView {
+    pub vote: Vote,
+    pub leader: Option<ReplicaId>,
+    pub is_leader: bool,
+    pub membership: Arc<StoredMembership>,
+}
+
+pub struct Replica {
+    pub id: ReplicaId,
+    pub boot_id: u64,
+    pub config: CatalogConfig,
+    pub configured_addresses: Addresses,
+    pub directory: DataDir,
+    pub endpoint: Endpoint,
+    pub dialer: Dialer,
+    pub raft: Raft,
+    pub log: LogStore,
+    pub state: StateMachine,
+    pub restart: watch::Sender<RestartState>,
+    pub view: watch::Sender<RaftView>,
+    /// The last entry that queries can see.
+    pub applied: watch::Receiver<Option<LogId>>,
+    /// The highest log index that a read waits for.
+    pub awaited_index: watch::Sender<u64>,
+    /// The time of the last message from a leader or, on the leader, from a quorum.
+    pub last_contact: Mutex<Instant>,
+    /// Whether the replica is active and in recent contact with a leader.
+    pub is_connected: watch::Sender<bool>,
+    pub leadership: watch::Sender<Option<Arc<Leadership>>>,
+    pub proposals: ProposalQueue,
+    pub reads: ReadQueue,
+    /// Serializes membership changes.
+    pub membership_lock: tokio::sync::Mutex<()>,
+    /// One permit: a snapshot or backup transfer that uses this replica's disk.
+    pub transfer_permits: Semaphore,
+    pub feed: ClusterFeed,
+    /// The first log index that the archive lacks; `u64::MAX` without an archive.
+    pub archive_next_index: AtomicU64,
+    pub metrics: CatalogMetrics,
+    pub failures: mpsc::Sender<ReplicaError>,
+}
+
+impl Replica {
+    pub fn get_view(&self) -> RaftView {
+        self.view.borrow().clone()
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.restart.borrow().is_active()
+    }
+
+    pub async fn wait_until_active(&self) {
+        drop((self.restart.subscribe().wait_for(|rule| rule.is_active())).await);
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.view
+            .borrow()
+            .membership
+            .voter_ids()
+            .any(|id| id == self.id)
+    }
+
+    /// Returns whether the first leader has started the catalog's first incarnation.
+    pub fn is_started(&self) -> bool {
+        !self.state.get_map().membership.catalog_addresses.is_empty()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        *self.is_connected.borrow() && self.is_voter() && self.is_started()
+    }
+
+    pub fn check_active(&self) -> Result<(), CatalogFailure> {
+        if self.is_active() {
+            return Ok(());
+        }
+        Err(build_unavailable("it has not caught up since its restart"))
+    }
+
+    /// Fails unless openraft considers this replica the leader. That is no proof of leadership.
+    pub fn check_leader(&self) -> Result<(), CatalogFailure> {
+        self.check_active()?;
+        let view = self.view.borrow();
+        if view.is_leader {
+            return Ok(());
+        }
+        Err(CatalogFailure::NotLeader {
+            leader: view.leader.map(|id| id.host),
+        })
+    }
+
+    pub fn wrap_request(&self, request: PeerRequest) -> InternalRequest {
+        let group = self.log.get_record().group;
+        InternalRequest::Peer { group, request }
+    }
+
+    /// Stops the replica with `error`, and returns the failure for the request that met it.
+    pub fn stop_with_error(&self, error: ReplicaError) -> CatalogFailure {
+        let failure = build_unavailable(&error);
+        let _ = self.failures.try_send(error);
+        failure
+    }
+}

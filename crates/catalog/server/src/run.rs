@@ -1,0 +1,228 @@
+//! Starts a replica's tasks, and stops them in order.
+
+use crate::consensus::{self, NetworkFactory};
+use crate::internal::Dialer;
+use crate::metrics::CatalogMetrics;
+use crate::replica::Replica;
+use crate::service::{self, ClusterFeed, ProposalQueue, ReadQueue};
+use crate::{CatalogConfig, backup};
+use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::restart::RestartState;
+use coravel_catalog_raft::storage::{DataDir, LogStore, StateStore, run_blocking};
+use coravel_catalog_raft::types::Raft;
+use coravel_catalog_state::StateMachine;
+use coravel_service::ServiceContext;
+use coravel_types::{CatalogHostId, Identity};
+use openraft::{Config, SnapshotPolicy};
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Tasks = JoinSet<Result<(), ReplicaError>>;
+
+/// Runs one catalog replica until `context.shutdown` is cancelled or its storage fails.
+///
+/// An empty data directory joins the existing catalog; `initialize_data_dir` creates a new one.
+pub async fn run_catalog(
+    context: ServiceContext,
+    config: CatalogConfig,
+) -> Result<(), ReplicaError> {
+    config.validate_settings()?;
+    let identity = context.endpoint.get_identity();
+    let Identity::Catalog(host) = identity else {
+        return Err(ReplicaError::WrongRole { identity });
+    };
+    let storage = {
+        let config = config.clone();
+        run_blocking(move || Storage::open(&config, host)).await?
+    };
+    // Listening starts late, so that clients are refused at once during a long recovery.
+    let address = config.listen_address;
+    let listener =
+        TcpListener::bind(address).map_err(|error| ReplicaError::Listen { address, error })?;
+    let (failure_sender, mut failures) = mpsc::channel(1);
+    let mut tasks = Tasks::new();
+    let replica = start_replica(&context, config, storage, failure_sender, &mut tasks).await?;
+    let stopped = CancellationToken::new();
+    let stop_guard = stopped.clone().drop_guard();
+    let handlers = TaskTracker::new();
+    tasks.spawn(service::serve_listener(
+        replica.clone(),
+        listener,
+        stopped,
+        handlers.clone(),
+    ));
+    tracing::info!(id = %replica.id, %address, "catalog replica started");
+
+    let result = tokio::select! {
+        biased;
+        error = replica.log.wait_for_failure() => Err(error),
+        Some(error) = failures.recv() => Err(error),
+        Some(result) = tasks.join_next() => result.unwrap_or_else(|error| Err(ReplicaError::from_cause(error))),
+        () = context.shutdown.cancelled() => Ok(()),
+    };
+    context.readiness.set_ready(false);
+    if result.is_ok() {
+        let _ = timeout(
+            SHUTDOWN_STEP_TIMEOUT,
+            consensus::transfer_leadership(&replica),
+        )
+        .await;
+        let _ = timeout(
+            SHUTDOWN_STEP_TIMEOUT,
+            replica.proposals.wait_until_drained(),
+        )
+        .await;
+        let _ = timeout(SHUTDOWN_STEP_TIMEOUT, consensus::write_checkpoint(&replica)).await;
+    }
+    drop(stop_guard);
+    tasks.shutdown().await;
+    handlers.close();
+    let _ = timeout(SHUTDOWN_STEP_TIMEOUT, handlers.wait()).await;
+    let _ = timeout(SHUTDOWN_STEP_TIMEOUT, replica.raft.shutdown()).await;
+    let _ = timeout(SHUTDOWN_STEP_TIMEOUT, replica.log.stop_writer()).await;
+    result
+}
+
+struct Storage {
+    directory: DataDir,
+    state: StateMachine,
+    state_store: StateStore,
+    log: LogStore,
+}
+
+impl Storage {
+    fn open(config: &CatalogConfig, host: CatalogHostId) -> Result<Self, ReplicaError> {
+        let directory = DataDir::open(&config.data_dir)?;
+        directory.load_record(host)?;
+        let state = directory.open_state(config.storage.cache_size_bytes)?;
+        // Read again under the state machine's lock: a predecessor may have voted in between.
+        let record = directory.load_record(host)?;
+        let state_store = StateStore::new(state.clone())?;
+        let applied = *state_store.subscribe_applied().borrow();
+        let log = LogStore::open(directory.clone(), record, applied)?;
+        Ok(Self {
+            directory,
+            state,
+            state_store,
+            log,
+        })
+    }
+}
+
+fn build_raft_config(election_timeout: Duration) -> Result<Config, ReplicaError> {
+    let timeout_ms = election_timeout.as_millis() as u64;
+    let config = Config {
+        cluster_name: "coravel-catalog".into(),
+        heartbeat_interval: timeout_ms / 10,
+        // `consensus::election` starts elections. The maximum is also how long a follower refuses
+        // votes after the leader's last heartbeat, so it must be below that module's timeout.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        enable_pre_vote: Some(true),
+        election_timeout_min: timeout_ms * 8 / 10,
+        election_timeout_max: timeout_ms * 9 / 10,
+        // Safe only under the restart rule, which keeps a reverted follower out of elections.
+        allow_log_reversion: Some(true),
+        // `consensus::compaction` triggers checkpoints and purges.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX / 2,
+        max_payload_entries: 1024,
+        backoff: Some("50ms 50ms 50ms".into()),
+        ..Config::default()
+    };
+    config
+        .validate()
+        .map_err(|error| ReplicaError::InvalidConfig {
+            reason: error.to_string(),
+        })
+}
+
+async fn start_replica(
+    context: &ServiceContext,
+    config: CatalogConfig,
+    storage: Storage,
+    failures: mpsc::Sender<ReplicaError>,
+    tasks: &mut Tasks,
+) -> Result<Arc<Replica>, ReplicaError> {
+    let Storage {
+        directory,
+        state,
+        state_store,
+        log,
+    } = storage;
+    let record = log.get_record();
+    let restart = watch::Sender::new(RestartState::new(record.id, record.promised_epoch));
+    let dialer = Dialer::new(context.endpoint.clone(), context.catalog_addresses.clone());
+    let applied = state_store.subscribe_applied();
+    let awaited_index = state_store.get_awaited_index();
+    let network = NetworkFactory::new(dialer.clone(), log.clone(), restart.subscribe());
+    let snapshot_count = network.get_snapshot_counter();
+    let raft_config = Arc::new(build_raft_config(config.replication.election_timeout)?);
+    let raft = Raft::new(record.id, raft_config, network, log.clone(), state_store).await;
+    let raft = raft.map_err(ReplicaError::from_cause)?;
+    let (proposals, proposal_receiver) = ProposalQueue::new();
+    let (reads, read_receiver) = ReadQueue::new();
+    let replica = Arc::new(Replica {
+        id: record.id,
+        boot_id: rand::random(),
+        configured_addresses: context.catalog_addresses.clone(),
+        directory,
+        endpoint: context.endpoint.clone(),
+        dialer,
+        view: watch::Sender::new(consensus::read_view(&raft)),
+        raft,
+        log,
+        feed: ClusterFeed::new(state.get_map()),
+        state,
+        restart,
+        applied,
+        last_contact: Instant::now().into(),
+        is_connected: watch::Sender::new(false),
+        leadership: watch::Sender::new(None),
+        proposals,
+        reads,
+        awaited_index,
+        membership_lock: Default::default(),
+        transfer_permits: Semaphore::new(1),
+        archive_next_index: AtomicU64::new(if config.archive.directory.is_some() {
+            0
+        } else {
+            u64::MAX
+        }),
+        metrics: CatalogMetrics::register(&context.metrics),
+        failures,
+        config,
+    });
+    service::apply_map(&replica, &replica.state.get_map());
+    tasks.spawn(consensus::follow_raft_state(replica.clone()));
+    tasks.spawn(consensus::track_readiness(
+        replica.clone(),
+        context.readiness.clone(),
+        context.shutdown.clone(),
+    ));
+    tasks.spawn(consensus::run_rejoin(replica.clone()));
+    tasks.spawn(consensus::run_activation(replica.clone()));
+    tasks.spawn(consensus::run_election_timer(replica.clone()));
+    tasks.spawn(consensus::watch_apply_progress(replica.clone()));
+    tasks.spawn(consensus::run_compaction(replica.clone(), snapshot_count));
+    tasks.spawn(service::run_proposer(replica.clone(), proposal_receiver));
+    tasks.spawn(service::run_read_rounds(replica.clone(), read_receiver));
+    tasks.spawn(service::follow_map(replica.clone()));
+    tasks.spawn(service::follow_role(replica.clone()));
+    tasks.spawn(service::export_status(
+        replica.clone(),
+        context.metrics.clone(),
+    ));
+    if let Some(archive_directory) = replica.config.archive.directory.clone() {
+        tasks.spawn(backup::run_archiver(replica.clone(), archive_directory));
+    }
+    Ok(replica)
+}

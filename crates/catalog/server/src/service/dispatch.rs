@@ -1,0 +1,118 @@
+//! Accepts streams, checks the caller's role and routes each request.
+
+use super::{commands, feed, internal_server, leadership, reads};
+use crate::error::{RequestError, build_unavailable};
+use crate::replica::Replica;
+use coravel_catalog_raft::ReplicaError;
+use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest};
+use coravel_transport::Stream;
+use coravel_types::Identity;
+use serde::Serialize;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Serves until dropped. `stopped` ends the handlers, which `handlers` tracks.
+pub async fn serve_listener(
+    replica: Arc<Replica>,
+    listener: TcpListener,
+    stopped: CancellationToken,
+    handlers: TaskTracker,
+) -> Result<(), ReplicaError> {
+    let (endpoint, address) = (replica.endpoint.clone(), replica.config.listen_address);
+    // The transport may keep this closure after the replica has stopped.
+    let weak_replica = Arc::downgrade(&replica);
+    let handle_stream = move |stream| {
+        let (replica, stopped) = (weak_replica.upgrade(), stopped.clone());
+        handlers.track_future(async move {
+            if let Some(replica) = replica {
+                stopped
+                    .run_until_cancelled(serve_stream(&replica, stream))
+                    .await;
+            }
+        })
+    };
+    let result = endpoint.serve_streams(listener, handle_stream).await;
+    result.map_err(|error| ReplicaError::Listen { address, error })
+}
+
+async fn serve_stream(replica: &Replica, mut stream: Stream) {
+    match route_request(replica, &mut stream).await {
+        Ok(()) => {}
+        // Handlers fail in this way only in place of a reply, and a failure's encoding does not
+        // depend on the reply's type.
+        Err(RequestError::Failed(failure)) => {
+            let _ = stream.send_message(&CatalogReply::<()>::Err(failure)).await;
+        }
+        Err(error) => tracing::debug!(peer = %stream.get_peer(), %error, "a catalog stream ended"),
+    }
+}
+
+pub async fn send_reply(stream: &mut Stream, reply: impl Serialize) -> Result<(), RequestError> {
+    Ok(stream.send_message(&Ok::<_, CatalogFailure>(reply)).await?)
+}
+
+async fn route_request(replica: &Replica, stream: &mut Stream) -> Result<(), RequestError> {
+    let request: CatalogRequest = timeout(REQUEST_TIMEOUT, stream.receive_message()).await??;
+    let start = Instant::now();
+    let metrics = &replica.metrics;
+    let count_failure = |failure: &CatalogFailure| {
+        if !matches!(failure, CatalogFailure::NotLeader { .. }) {
+            metrics.failed_requests.inc();
+        }
+    };
+    match (request, stream.get_peer()) {
+        (CatalogRequest::Query(query), caller) => {
+            let outcome = reads::run_query(replica, caller, query)
+                .await
+                .inspect_err(count_failure)?;
+            metrics
+                .query_duration_seconds
+                .observe(start.elapsed().as_secs_f64());
+            send_reply(stream, outcome).await
+        }
+        (CatalogRequest::Command(command), caller) => {
+            let outcome = commands::run_command(replica, caller, command)
+                .await
+                .inspect_err(count_failure)?;
+            metrics
+                .command_duration_seconds
+                .observe(start.elapsed().as_secs_f64());
+            send_reply(stream, outcome).await
+        }
+        // The long-lived handlers are boxed to keep the task of a query or command small.
+        (CatalogRequest::WatchCluster { known_version }, _) => {
+            Box::pin(feed::serve_watch(replica, stream, known_version)).await
+        }
+        (CatalogRequest::ReportNode, Identity::Node(node)) => {
+            Box::pin(leadership::serve_reports(replica, stream, node)).await
+        }
+        (CatalogRequest::GetStatus, Identity::Admin) => {
+            let status = Box::pin(leadership::compute_status(replica)).await?;
+            send_reply(stream, status).await
+        }
+        (CatalogRequest::ReportFault(report), Identity::Gateway(gateway)) => {
+            Box::pin(leadership::record_fault(replica, gateway, report)).await?;
+            send_reply(stream, ()).await
+        }
+        (CatalogRequest::ListFindings, Identity::Gateway(gateway)) => {
+            let findings = Box::pin(leadership::list_findings(replica, gateway)).await?;
+            send_reply(stream, findings).await
+        }
+        (CatalogRequest::Internal, Identity::Catalog(_) | Identity::Admin) => {
+            Box::pin(internal_server::serve_internal_stream(replica, stream)).await
+        }
+        (_, caller) => Err(build_role_failure(caller)),
+    }
+}
+
+pub fn build_role_failure(caller: Identity) -> RequestError {
+    build_unavailable(format!(
+        "permission denied: {caller} may not send this request"
+    ))
+    .into()
+}

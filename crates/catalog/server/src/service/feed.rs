@@ -1,0 +1,216 @@
+//! Pushes the cluster map and the leader's hints to watchers. Each update is encoded once.
+
+use super::{dispatch::send_reply, leadership::get_leadership, reads::prepare_read};
+use crate::error::RequestError;
+use crate::internal::PeerRequest;
+use crate::replica::Replica;
+use bytes::Bytes;
+use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::types::encode_value;
+use coravel_protocol::{catalog::ClusterUpdate, status::ClusterHints};
+use coravel_runtime::Priority;
+use coravel_transport::Stream;
+use coravel_types::{CatalogHostId, ClusterMap, MapVersion};
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+const MAX_DELTA_COUNT: usize = 1024;
+const MAX_HISTORY_BYTES: usize = 16 << 20;
+/// Watchers expect an update every second.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(900);
+/// After an update, the next waits this long per watcher. That bounds the CPU spent on sending
+/// when changes come in bursts, and delays no change that comes alone.
+const PAUSE_PER_WATCHER: Duration = Duration::from_micros(100);
+const SEND_TIMEOUT: Duration = Duration::from_secs(60);
+
+struct PublishedMap {
+    map: Arc<ClusterMap>,
+    encoding: OnceLock<Bytes>,
+    /// Consecutive deltas that end at `map`, each with its base version.
+    deltas: VecDeque<(MapVersion, Bytes)>,
+}
+
+impl PublishedMap {
+    fn new(map: Arc<ClusterMap>, deltas: VecDeque<(MapVersion, Bytes)>) -> Arc<Self> {
+        Arc::new(Self {
+            map,
+            encoding: OnceLock::new(),
+            deltas,
+        })
+    }
+
+    fn advance_to(&self, map: Arc<ClusterMap>) -> Arc<Self> {
+        let delta = ClusterUpdate::Delta(Box::new(self.map.compute_delta(&map)));
+        let mut deltas = self.deltas.clone();
+        deltas.push_back((self.map.version, encode_value(&delta).into()));
+        let mut size_bytes: usize = deltas.iter().map(|(_, delta)| delta.len()).sum();
+        while (deltas.len() > MAX_DELTA_COUNT || size_bytes > MAX_HISTORY_BYTES)
+            && let Some((_, delta)) = deltas.pop_front()
+        {
+            size_bytes -= delta.len();
+        }
+        Self::new(map, deltas)
+    }
+
+    /// Returns the updates that bring a watcher from `known_version` to this map.
+    fn list_updates(&self, known_version: Option<MapVersion>) -> Vec<Bytes> {
+        if known_version == Some(self.map.version) {
+            return Vec::new();
+        }
+        if let Some(start) = self
+            .deltas
+            .iter()
+            .rposition(|(base, _)| Some(*base) == known_version)
+        {
+            return self
+                .deltas
+                .range(start..)
+                .map(|(_, delta)| delta.clone())
+                .collect();
+        }
+        let encode_map =
+            || encode_value(&ClusterUpdate::Map(Box::new(ClusterMap::clone(&self.map)))).into();
+        vec![self.encoding.get_or_init(encode_map).clone()]
+    }
+}
+
+pub struct ClusterFeed {
+    map: watch::Sender<Arc<PublishedMap>>,
+    /// An encoded `ClusterUpdate::Hints`.
+    hints: watch::Sender<Bytes>,
+}
+
+impl ClusterFeed {
+    pub fn new(map: Arc<ClusterMap>) -> Self {
+        Self {
+            map: watch::Sender::new(PublishedMap::new(map, VecDeque::new())),
+            hints: watch::Sender::new(encode_hints(ClusterHints::default())),
+        }
+    }
+
+    pub fn publish_hints(&self, hints: ClusterHints) -> bool {
+        self.publish_encoded_hints(encode_hints(hints))
+    }
+
+    fn publish_encoded_hints(&self, encoding: Bytes) -> bool {
+        self.hints
+            .send_if_modified(|current| std::mem::replace(current, encoding.clone()) != encoding)
+    }
+
+    pub fn get_publication_pause(&self) -> Duration {
+        PAUSE_PER_WATCHER * self.map.receiver_count() as u32
+    }
+}
+
+fn encode_hints(hints: ClusterHints) -> Bytes {
+    encode_value(&ClusterUpdate::Hints(hints)).into()
+}
+
+pub fn apply_map(replica: &Replica, map: &ClusterMap) {
+    replica
+        .dialer
+        .add_addresses(&map.membership.catalog_addresses);
+    replica
+        .endpoint
+        .set_revocations(map.membership.revocations.clone());
+}
+
+/// Publishes each new map of the state machine.
+pub async fn follow_map(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let mut applied = replica.applied.clone();
+    let mut published = replica.feed.map.borrow().clone();
+    loop {
+        let map = replica.state.get_map();
+        if map.version != published.map.version {
+            if map.membership != published.map.membership {
+                apply_map(&replica, &map);
+            }
+            published = published.advance_to(map);
+            replica.feed.map.send_replace(published.clone());
+            sleep(replica.feed.get_publication_pause()).await;
+        } else if applied.changed().await.is_err() {
+            return std::future::pending().await; // `follow_raft_state` reports the cause.
+        }
+    }
+}
+
+/// The stream ends if the replica loses its leader, so that the watcher moves to another.
+pub async fn serve_watch(
+    replica: &Replica,
+    stream: &mut Stream,
+    known_version: Option<MapVersion>,
+) -> Result<(), RequestError> {
+    prepare_read(replica).await?;
+    let min_version = replica.state.get_map().version;
+    let mut maps = replica.feed.map.subscribe();
+    let is_current = maps.wait_for(|published| published.map.version.includes_version(min_version));
+    drop(timeout(SEND_TIMEOUT, is_current).await?);
+    send_reply(stream, ()).await?;
+    replica.metrics.map_watchers.inc();
+    let result = push_updates(replica, stream, maps, known_version).await;
+    replica.metrics.map_watchers.dec();
+    result
+}
+
+async fn push_updates(
+    replica: &Replica,
+    stream: &mut Stream,
+    mut maps: watch::Receiver<Arc<PublishedMap>>,
+    mut known_version: Option<MapVersion>,
+) -> Result<(), RequestError> {
+    let mut hints = replica.feed.hints.subscribe();
+    let mut are_hints_due = true;
+    loop {
+        let published = maps.borrow_and_update().clone();
+        let mut updates = published.list_updates(known_version.replace(published.map.version));
+        drop(published);
+        if are_hints_due {
+            updates.push(hints.borrow_and_update().clone());
+        }
+        for update in updates {
+            timeout(SEND_TIMEOUT, stream.send_bytes(&update)).await??;
+        }
+        are_hints_due = tokio::select! {
+            _ = maps.changed() => false,
+            _ = hints.changed() => true,
+            () = sleep(KEEPALIVE_INTERVAL) => true,
+        };
+        if !*replica.is_connected.borrow() {
+            return Ok(());
+        }
+    }
+}
+
+/// Sends the leader's hints to another replica.
+pub async fn serve_hints(replica: &Replica, stream: &mut Stream) -> Result<(), RequestError> {
+    let leadership = get_leadership(replica)?;
+    send_reply(stream, ()).await?;
+    let mut hints = replica.feed.hints.subscribe();
+    loop {
+        let encoding = hints.borrow_and_update().clone();
+        timeout(SEND_TIMEOUT, stream.send_bytes(&encoding)).await??;
+        tokio::select! {
+            _ = hints.changed() => {}
+            () = stream.wait_until_closed() => return Ok(()),
+            () = leadership.ended.cancelled() => return Ok(()),
+        }
+    }
+}
+
+/// Republishes the hints of `leader` until its stream ends.
+pub async fn relay_hints(replica: &Replica, leader: CatalogHostId) -> Result<(), RequestError> {
+    let request = replica.wrap_request(PeerRequest::WatchHints);
+    let ((), mut stream) = replica
+        .dialer
+        .call_host(leader, Priority::Foreground, &request)
+        .await?;
+    while let Some(encoding) = stream.receive_bytes().await? {
+        replica
+            .feed
+            .publish_encoded_hints(Bytes::copy_from_slice(&encoding));
+    }
+    Ok(())
+}

@@ -1,0 +1,159 @@
+//! Serves the requests of other replicas and the administrator's requests about replicas.
+
+use super::dispatch::{build_role_failure, send_reply};
+use super::{commands, feed, reads};
+use crate::consensus::{admit_replica, answer_probe, send_export, serve_raft_message};
+use crate::error::{RequestError, build_unavailable};
+use crate::internal::{
+    AdminRequest, BULK_WINDOW_BYTES, InternalRequest, PeerRequest, ReplicaDescription,
+    get_silence_timeout,
+};
+use crate::replica::Replica;
+use coravel_catalog_raft::restart::Phase;
+use coravel_catalog_raft::storage::run_blocking;
+use coravel_catalog_raft::types::RaftGroupId;
+use coravel_protocol::{catalog::CommandOutcome, command::Refusal};
+use coravel_transport::Stream;
+use coravel_types::{CatalogHostId, Identity};
+use openraft::LogIdOptionExt;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub async fn serve_internal_stream(
+    replica: &Replica,
+    stream: &mut Stream,
+) -> Result<(), RequestError> {
+    stream.set_receive_window(BULK_WINDOW_BYTES);
+    stream.set_silence_timeout(get_silence_timeout(stream.get_priority()));
+    loop {
+        match (stream.receive_message().await?, stream.get_peer()) {
+            (InternalRequest::Peer { group, request }, Identity::Catalog(host)) => {
+                check_group(replica, group, &request)?;
+                let is_last = matches!(request, PeerRequest::WatchHints);
+                serve_peer_request(replica, stream, host, request).await?;
+                if is_last {
+                    return Ok(());
+                }
+            }
+            (InternalRequest::Admin(request), Identity::Admin) => {
+                serve_admin_request(replica, stream, request).await?
+            }
+            (_, caller) => return Err(build_role_failure(caller)),
+        }
+    }
+}
+
+/// A replica with an empty directory belongs to no group, and may only find a leader and join.
+fn check_group(
+    replica: &Replica,
+    group: Option<RaftGroupId>,
+    request: &PeerRequest,
+) -> Result<(), RequestError> {
+    let own_group = replica.log.get_record().group;
+    let is_accepted = match (group, request) {
+        (Some(_), _) => group == own_group,
+        (None, PeerRequest::Probe { promise }) => *promise == Default::default(),
+        (None, PeerRequest::Join { .. }) => true,
+        (None, _) => false,
+    };
+    if is_accepted {
+        return Ok(());
+    }
+    Err(build_unavailable(format!(
+        "the request is for Raft group {group:?}, expected {own_group:?}"
+    ))
+    .into())
+}
+
+async fn serve_peer_request(
+    replica: &Replica,
+    stream: &mut Stream,
+    host: CatalogHostId,
+    request: PeerRequest,
+) -> Result<(), RequestError> {
+    match request {
+        PeerRequest::Raft { target, message } => {
+            serve_raft_message(replica, stream, host, target, message).await
+        }
+        PeerRequest::Probe { promise } => {
+            send_reply(stream, answer_probe(replica, promise).await?).await
+        }
+        PeerRequest::Join { id } if id.host == host => {
+            let group = replica
+                .log
+                .get_record()
+                .group
+                .ok_or_else(|| build_unavailable("it has joined no group"))?;
+            let fresh_entry = timeout(ADMISSION_TIMEOUT, admit_replica(replica, id)).await??;
+            send_reply(stream, (group, fresh_entry)).await
+        }
+        PeerRequest::Join { .. } => Err(build_role_failure(Identity::Catalog(host))),
+        PeerRequest::GetReadIndex => {
+            replica.check_leader()?;
+            send_reply(stream, replica.reads.get_read_index().await?).await
+        }
+        PeerRequest::WatchHints => feed::serve_hints(replica, stream).await,
+    }
+}
+
+async fn serve_admin_request(
+    replica: &Replica,
+    stream: &mut Stream,
+    request: AdminRequest,
+) -> Result<(), RequestError> {
+    match request {
+        AdminRequest::Describe => send_reply(stream, describe_replica(replica)).await,
+        AdminRequest::ReplaceHost { old, new, address } => {
+            send_reply(
+                stream,
+                commands::replace_host(replica, old, new, address).await?,
+            )
+            .await
+        }
+        AdminRequest::Backup => {
+            let permit = replica.transfer_permits.try_acquire();
+            let _permit =
+                permit.map_err(|_| build_unavailable("another snapshot is in transit"))?;
+            reads::wait_for_commits(replica).await?;
+            let state = replica.state.clone();
+            let snapshot = run_blocking(move || state.open_snapshot()).await;
+            let snapshot = snapshot.map_err(|error| replica.stop_with_error(error))?;
+            send_reply(stream, snapshot.get_position()).await?;
+            send_export(stream, snapshot).await
+        }
+        AdminRequest::ConfirmDisk => send_reply(stream, confirm_disk(replica)).await,
+    }
+}
+
+fn confirm_disk(replica: &Replica) -> CommandOutcome {
+    if replica.log.get_last_log_id().is_none() {
+        let reason = format!("catalog host {} has no data", replica.id.host);
+        return Err(Refusal::InvalidRequest { reason });
+    }
+    tracing::warn!("an administrator confirmed that the disk has not been rolled back");
+    replica.restart.send_modify(|rule| rule.confirm_disk());
+    Ok(())
+}
+
+fn describe_replica(replica: &Replica) -> ReplicaDescription {
+    let view = replica.get_view();
+    let phase = match replica.restart.borrow().get_phase() {
+        Phase::Probing => "probing",
+        Phase::CatchingUp { .. } => "catching up",
+        Phase::Electing { .. } => "electing",
+        Phase::Active => "active",
+    };
+    let is_connected = *replica.is_connected.borrow();
+    ReplicaDescription {
+        raft_id: replica.id.to_string(),
+        phase: phase.into(),
+        is_ready: replica.is_ready(),
+        is_voter: replica.is_voter(),
+        leader: view.leader.filter(|_| is_connected).map(|id| id.host),
+        term: view.vote.leader_id.term,
+        last_log_index: replica.log.get_last_log_id().index(),
+        applied_log_index: replica.applied.borrow().index(),
+    }
+}

@@ -1,0 +1,315 @@
+//! The leader's tasks: node reports, hints, status and scheduled commands.
+
+use super::commands::run_internal_commands;
+use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
+use crate::clock::CatalogClock;
+use crate::consensus::{list_replicas, reconcile_membership};
+use crate::error::{RequestError, build_unavailable};
+use crate::replica::{RaftView, Replica};
+use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::storage::run_blocking;
+use coravel_catalog_state::{InternalCommand, Monitor, ReportStreamId, StateError, StateMachine};
+use coravel_protocol::catalog::CatalogFailure;
+use coravel_protocol::status::{CatalogStatus, ClusterStatus, FaultReport, NodeReport};
+use coravel_transport::Stream;
+use coravel_types::{CatalogIncarnation, GatewayId, NodeId, SegmentId};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tokio::sync::{Mutex, Notify};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Computing hints takes at most one part in this many of a core.
+const HINT_PAUSE_FACTOR: u32 = 10;
+
+/// The soft state of one term. It exists once the leader has applied every earlier commit.
+pub struct Leadership {
+    monitor: Arc<Mutex<Monitor>>,
+    /// Signals that a node has come up, gone down or changed its disk health.
+    node_change: Notify,
+    /// Serializes changes of the catalog's addresses.
+    pub address_lock: Mutex<()>,
+    pub clock: CatalogClock,
+    pub ended: CancellationToken,
+}
+
+impl Leadership {
+    /// Runs an operation that reads the disk or visits every placement group.
+    async fn run_on_monitor<T: Send + 'static>(
+        &self,
+        replica: &Replica,
+        operation: impl FnOnce(&mut Monitor, &StateMachine) -> Result<T, StateError> + Send + 'static,
+    ) -> Result<T, CatalogFailure> {
+        let mut monitor = self.monitor.clone().lock_owned().await;
+        let state = replica.state.clone();
+        let result = run_blocking(move || operation(&mut monitor, &state)).await;
+        result.map_err(|error| replica.stop_with_error(error))
+    }
+}
+
+pub fn get_leadership(replica: &Replica) -> Result<Arc<Leadership>, CatalogFailure> {
+    replica.check_leader()?;
+    let leadership = replica.leadership.borrow().clone();
+    leadership.ok_or_else(|| build_unavailable("the leader has not confirmed a quorum yet"))
+}
+
+/// Runs the tasks of a leader or a follower, and restarts them at each change of vote.
+pub async fn follow_role(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let mut views = replica.view.subscribe();
+    loop {
+        let view = views.borrow_and_update().clone();
+        let get_role = |view: &RaftView| (view.vote, view.leader, view.is_leader);
+        tokio::select! {
+            () = run_role_tasks(&replica, &view) => {}
+            () = async { drop(views.wait_for(|newer| get_role(newer) != get_role(&view)).await) } => {}
+        }
+        if let Some(leadership) = replica.leadership.send_replace(None) {
+            leadership.ended.cancel();
+        }
+    }
+}
+
+async fn run_role_tasks(replica: &Replica, view: &RaftView) {
+    replica.wait_until_active().await;
+    match view.leader {
+        Some(_) if view.is_leader => {
+            tokio::join!(maintain_membership(replica), run_monitor(replica));
+        }
+        Some(leader) => loop {
+            if let Err(error) = relay_hints(replica, leader.host).await {
+                tracing::debug!(%error, "the stream of hints ended");
+            }
+            sleep(RETRY_DELAY * 5).await;
+        },
+        None => std::future::pending().await,
+    }
+}
+
+async fn maintain_membership(replica: &Replica) {
+    loop {
+        if let Err(error) = reconcile_membership(replica).await {
+            tracing::info!(%error, "a membership change failed");
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Applies every earlier commit, and starts the first incarnation of a new catalog.
+async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
+    wait_for_commits(replica).await?;
+    // Report streams end while this is false, which it briefly is after a long election.
+    drop(
+        replica
+            .is_connected
+            .subscribe()
+            .wait_for(|is_connected| *is_connected)
+            .await,
+    );
+    if !replica.is_started() {
+        let commands = vec![
+            InternalCommand::StartIncarnation(CatalogIncarnation(rand::random_range(1..=u64::MAX))),
+            InternalCommand::SetCatalogAddresses(replica.configured_addresses.clone()),
+        ];
+        let clock = CatalogClock::resume_from(&replica.state);
+        run_internal_commands(replica, clock, commands).await??;
+    }
+    // A restored catalog starts with one voter, and must not acknowledge a command on one disk.
+    // It waits until a majority of the voters is a majority of the hosts.
+    let host_count = replica.state.get_map().membership.catalog_addresses.len();
+    let membership = replica.get_view().membership;
+    let voter_sets = membership.membership().get_joint_config();
+    if voter_sets
+        .iter()
+        .any(|voters| voters.len() / 2 < host_count / 2)
+    {
+        return Err(build_unavailable("too few catalog hosts have joined").into());
+    }
+    Ok(())
+}
+
+async fn run_monitor(replica: &Replica) {
+    while let Err(error) = prepare_leadership(replica).await {
+        tracing::debug!(%error, "the leader is not ready");
+        sleep(RETRY_DELAY).await;
+    }
+    let (config, state) = (replica.config.monitor.clone(), replica.state.clone());
+    let monitor = run_blocking(move || Monitor::new(config, &state, Instant::now())).await;
+    let Ok(monitor) = monitor.map_err(|error| replica.stop_with_error(error)) else {
+        return;
+    };
+    let leadership = Arc::new(Leadership {
+        monitor: Arc::new(Mutex::new(monitor)),
+        node_change: Notify::new(),
+        address_lock: Mutex::new(()),
+        clock: CatalogClock::resume_from(&replica.state),
+        ended: CancellationToken::new(),
+    });
+    replica.leadership.send_replace(Some(leadership.clone()));
+    tokio::join!(
+        publish_hints(replica, &leadership),
+        propose_due_commands(replica, &leadership)
+    );
+}
+
+/// A change of a node's state is published at once, and watermarks at each poll.
+async fn publish_hints(replica: &Replica, leadership: &Leadership) {
+    loop {
+        let computation = leadership.run_on_monitor(replica, |monitor, state| {
+            let start = Instant::now();
+            Ok((monitor.compute_hints(state, start), start.elapsed()))
+        });
+        if let Ok((hints, duration)) = computation.await {
+            let mut pause = duration * HINT_PAUSE_FACTOR;
+            if replica.feed.publish_hints(hints) {
+                pause += replica.feed.get_publication_pause();
+            }
+            sleep(pause.min(POLL_INTERVAL)).await;
+        }
+        let _ = timeout(POLL_INTERVAL, leadership.node_change.notified()).await;
+    }
+}
+
+async fn propose_due_commands(replica: &Replica, leadership: &Leadership) {
+    let clock = leadership.clock;
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let poll = leadership.run_on_monitor(replica, move |monitor, state| {
+            monitor.poll_commands(state, Instant::now(), clock.get_unix_ms())
+        });
+        if let Ok(commands) = poll.await
+            && !commands.is_empty()
+        {
+            let result = run_internal_commands(replica, clock, commands).await;
+            if result != Ok(Ok(())) {
+                tracing::debug!(?result, "an internal command failed");
+            }
+        }
+    }
+}
+
+pub async fn serve_reports(
+    replica: &Replica,
+    stream: &mut Stream,
+    node: NodeId,
+) -> Result<(), RequestError> {
+    let leadership = get_leadership(replica)?;
+    // A deposed leader that does not know it yet must not keep the node's reports.
+    wait_for_commits(replica).await?;
+    send_reply(stream, ()).await?;
+    let stream_id = leadership
+        .monitor
+        .lock()
+        .await
+        .handle_stream_opened(node, Instant::now());
+    let mut is_connected = replica.is_connected.subscribe();
+    let result = tokio::select! {
+        result = receive_reports(replica, &leadership, stream, node, stream_id) => result,
+        () = leadership.ended.cancelled() => Ok(()),
+        () = async { drop(is_connected.wait_for(|is_connected| !is_connected).await) } => Ok(()),
+    };
+    leadership
+        .monitor
+        .lock()
+        .await
+        .handle_stream_closed(node, stream_id, Instant::now());
+    leadership.node_change.notify_one();
+    result
+}
+
+async fn receive_reports(
+    replica: &Replica,
+    leadership: &Leadership,
+    stream: &mut Stream,
+    node: NodeId,
+    stream_id: ReportStreamId,
+) -> Result<(), RequestError> {
+    let mut disk_health = None;
+    loop {
+        let report: NodeReport = timeout(
+            replica.config.monitor.report_timeout,
+            stream.receive_message(),
+        )
+        .await??;
+        let has_changed = disk_health.replace(report.disk_health) != Some(report.disk_health);
+        leadership.monitor.lock().await.handle_report(
+            &replica.state,
+            node,
+            stream_id,
+            report,
+            Instant::now(),
+        );
+        if has_changed {
+            leadership.node_change.notify_one();
+        }
+    }
+}
+
+/// Returns once the finding survives an election.
+pub async fn record_fault(
+    replica: &Replica,
+    gateway: GatewayId,
+    report: FaultReport,
+) -> Result<(), CatalogFailure> {
+    let leadership = get_leadership(replica)?;
+    let record = leadership.run_on_monitor(replica, move |monitor, state| {
+        if let Err(refusal) = monitor.handle_fault_report(state, gateway, report)? {
+            tracing::debug!(%gateway, %refusal, "a fault report was refused");
+        }
+        monitor.build_findings_update(state)
+    });
+    if let Some(update) = record.await? {
+        // The state machine never refuses this command.
+        drop(run_internal_commands(replica, leadership.clock, vec![update]).await?);
+    }
+    Ok(())
+}
+
+pub async fn list_findings(
+    replica: &Replica,
+    gateway: GatewayId,
+) -> Result<Vec<(NodeId, SegmentId)>, CatalogFailure> {
+    let list = move |monitor: &mut Monitor, _: &_| Ok(monitor.list_findings(gateway.hospital));
+    get_leadership(replica)?.run_on_monitor(replica, list).await
+}
+
+pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogFailure> {
+    let leadership = get_leadership(replica)?;
+    wait_for_commits(replica).await?;
+    // The read index may have come from a successor.
+    if !Arc::ptr_eq(&leadership, &get_leadership(replica)?) {
+        return Err(build_unavailable("the leader changed"));
+    }
+    let members = list_replicas(replica);
+    let mut replicas: Vec<_> = members
+        .iter()
+        .map(|(id, member)| member.to_status(id.host))
+        .collect();
+    let member_hosts: BTreeSet<_> = members.keys().map(|id| id.host).collect();
+    for &host in replica.state.get_map().membership.catalog_addresses.keys() {
+        if !member_hosts.contains(&host) {
+            let lag = replica
+                .log
+                .get_last_log_id()
+                .map_or(0, |log_id| log_id.index + 1);
+            replicas.push(coravel_protocol::status::ReplicaStatus {
+                host,
+                is_voter: false,
+                is_up: false,
+                lag,
+            });
+        }
+    }
+    let catalog = CatalogStatus {
+        leader: replica.id.host,
+        commit_index: replica.state.get_position().index,
+        replicas,
+    };
+    leadership
+        .run_on_monitor(replica, |monitor, state| {
+            monitor.compute_status(state, catalog, Instant::now())
+        })
+        .await
+}

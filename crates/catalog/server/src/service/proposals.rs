@@ -1,0 +1,141 @@
+//! Batches commands into log entries.
+
+use crate::error::build_unavailable;
+use crate::replica::Replica;
+use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::types::CommandBatch;
+use coravel_catalog_state::LogCommand;
+use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
+use openraft::errors::{ClientWriteError, RaftError};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+const MAX_QUEUED_COUNT: usize = 16_384;
+const MAX_PENDING_BYTES: u32 = 128 << 20;
+/// An entry takes no more commands once it has this size.
+const BATCH_SIZE_BYTES: usize = 512 << 10;
+/// With the batch size, this keeps every entry below the transport's message limit.
+pub const MAX_COMMAND_BYTES: usize = 24 << 20;
+/// While this many entries are uncommitted, commands accumulate for the next one.
+const MAX_PENDING_ENTRY_COUNT: usize = 2;
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+
+type ProposalResult = Result<Vec<CommandOutcome>, CatalogFailure>;
+
+pub struct Proposal {
+    batch: CommandBatch,
+    command_count: usize,
+    reply: oneshot::Sender<ProposalResult>,
+    _memory: OwnedSemaphorePermit,
+}
+
+pub struct ProposalQueue {
+    sender: mpsc::Sender<Proposal>,
+    memory: Arc<Semaphore>,
+}
+
+impl ProposalQueue {
+    pub fn new() -> (Self, mpsc::Receiver<Proposal>) {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_COUNT);
+        let memory = Arc::new(Semaphore::new(MAX_PENDING_BYTES as usize));
+        (Self { sender, memory }, receiver)
+    }
+
+    /// Commits `commands` in one entry, and returns their outcomes.
+    pub async fn propose_commands(&self, commands: &[LogCommand]) -> ProposalResult {
+        let batch = CommandBatch::encode_commands(commands);
+        let size_bytes = batch.0.len();
+        if size_bytes > MAX_COMMAND_BYTES {
+            let reason =
+                format!("the command has {size_bytes} bytes, expected at most {MAX_COMMAND_BYTES}");
+            let refusal = coravel_protocol::command::Refusal::InvalidRequest { reason };
+            return Ok(vec![Err(refusal); commands.len()]);
+        }
+        let memory = self
+            .memory
+            .clone()
+            .try_acquire_many_owned(size_bytes as u32);
+        let (reply, receiver) = oneshot::channel();
+        let proposal = Proposal {
+            batch,
+            command_count: commands.len(),
+            reply,
+            _memory: memory
+                .map_err(|_| build_unavailable("too many bytes of commands are pending"))?,
+        };
+        self.sender
+            .try_send(proposal)
+            .map_err(|_| build_unavailable("too many commands are pending"))?;
+        receiver
+            .await
+            .unwrap_or_else(|_| Err(build_unknown_outcome("the replica is stopping")))
+    }
+
+    pub async fn wait_until_drained(&self) {
+        let _ = self.memory.acquire_many(MAX_PENDING_BYTES).await;
+    }
+}
+
+fn build_unknown_outcome(reason: impl ToString) -> CatalogFailure {
+    CatalogFailure::OutcomeUnknown {
+        reason: reason.to_string(),
+    }
+}
+
+pub async fn run_proposer(
+    replica: Arc<Replica>,
+    mut queue: mpsc::Receiver<Proposal>,
+) -> Result<(), ReplicaError> {
+    let mut commits = JoinSet::new();
+    while let Some(first) = queue.recv().await {
+        while commits.try_join_next().is_some() {}
+        if commits.len() >= MAX_PENDING_ENTRY_COUNT {
+            commits.join_next().await;
+        }
+        let mut size_bytes = first.batch.0.len();
+        let mut proposals = vec![first];
+        while size_bytes < BATCH_SIZE_BYTES
+            && let Ok(proposal) = queue.try_recv()
+        {
+            size_bytes += proposal.batch.0.len();
+            proposals.push(proposal);
+        }
+        proposals.retain(|proposal| !proposal.reply.is_closed());
+        if !proposals.is_empty() {
+            commits.spawn(commit_proposals(replica.clone(), proposals));
+        }
+    }
+    Ok(())
+}
+
+async fn commit_proposals(replica: Arc<Replica>, proposals: Vec<Proposal>) {
+    let encodings: Vec<&[u8]> = proposals
+        .iter()
+        .map(|proposal| &proposal.batch.0[..])
+        .collect();
+    let write = replica
+        .raft
+        .client_write(CommandBatch(encodings.concat().into()));
+    let mut result = match timeout(COMMIT_TIMEOUT, write).await {
+        Ok(Ok(response)) => Ok(response.data.into_iter()),
+        // The only error that openraft returns before it appends the entry.
+        Ok(Err(RaftError::APIError(ClientWriteError::ForwardToLeader(forward)))) => {
+            Err(CatalogFailure::NotLeader {
+                leader: forward.leader_id.map(|id| id.host),
+            })
+        }
+        Ok(Err(error)) => Err(build_unknown_outcome(error)),
+        Err(_) => Err(build_unknown_outcome(format!(
+            "no commit within {COMMIT_TIMEOUT:?}"
+        ))),
+    };
+    for proposal in proposals {
+        let _ = proposal.reply.send(match &mut result {
+            Ok(outcomes) => Ok(outcomes.take(proposal.command_count).collect()),
+            Err(failure) => Err(failure.clone()),
+        });
+    }
+}

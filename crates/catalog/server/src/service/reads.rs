@@ -1,0 +1,172 @@
+//! Linearizable reads on any replica.
+//!
+//! One round at a time obtains a read index for every reader that was waiting before the round
+//! started. On the leader a round is a confirmation by a quorum; elsewhere, a request to the leader.
+
+use crate::consensus::ReadIndexSource;
+use crate::error::build_unavailable;
+use crate::replica::Replica;
+use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::storage::run_blocking;
+use coravel_protocol::catalog::{CatalogFailure, QueryOutcome};
+use coravel_protocol::query::Query;
+use coravel_types::Identity;
+use openraft::LogIdOptionExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+
+const MAX_WAITING_COUNT: usize = 65_536;
+/// Covers an election, so that a read resumes as soon as there is a leader.
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(10);
+/// Queries on the blocking threads at the same time.
+const MAX_RUNNING_QUERY_COUNT: usize = 64;
+/// Point queries run on the caller's thread while they are this fast, which shows that they do
+/// not wait for the disk. Moving one to another thread costs more than answering it.
+const MAX_INLINE_TIME_US: u64 = 200;
+const AVERAGE_WINDOW: u64 = 16;
+
+type Waiter = oneshot::Sender<u64>;
+
+pub struct ReadQueue {
+    waiters: mpsc::Sender<Waiter>,
+    query_permits: Semaphore,
+    /// A moving average of the time that a point query occupies its thread.
+    blocking_time_us: AtomicU64,
+}
+
+impl ReadQueue {
+    pub fn new() -> (Self, mpsc::Receiver<Waiter>) {
+        let (sender, receiver) = mpsc::channel(MAX_WAITING_COUNT);
+        let queue = Self {
+            waiters: sender,
+            query_permits: Semaphore::new(MAX_RUNNING_QUERY_COUNT),
+            blocking_time_us: AtomicU64::new(0),
+        };
+        (queue, receiver)
+    }
+
+    /// Returns a log index that covers every entry committed before the call.
+    pub async fn get_read_index(&self) -> Result<u64, CatalogFailure> {
+        let (sender, receiver) = oneshot::channel();
+        self.waiters
+            .try_send(sender)
+            .map_err(|_| build_unavailable("too many reads are waiting"))?;
+        let index = timeout(READ_TIMEOUT, receiver)
+            .await
+            .ok()
+            .and_then(Result::ok);
+        index.ok_or_else(|| {
+            build_unavailable(format!(
+                "no leader confirmed a quorum within {READ_TIMEOUT:?}"
+            ))
+        })
+    }
+}
+
+pub async fn run_read_rounds(
+    replica: Arc<Replica>,
+    mut queue: mpsc::Receiver<Waiter>,
+) -> Result<(), ReplicaError> {
+    let mut views = replica.view.subscribe();
+    let mut source = ReadIndexSource::default();
+    let mut waiters = Vec::new();
+    loop {
+        if waiters.is_empty() {
+            queue.recv_many(&mut waiters, MAX_WAITING_COUNT).await;
+        }
+        while waiters.len() < MAX_WAITING_COUNT
+            && let Ok(waiter) = queue.try_recv()
+        {
+            waiters.push(waiter);
+        }
+        let view = views.borrow_and_update().clone();
+        let round = async {
+            let result = timeout(READ_TIMEOUT, source.fetch_read_index(&replica, &view)).await;
+            let index = result.ok().and_then(Result::ok);
+            if index.is_none() {
+                sleep(RETRY_DELAY).await;
+            }
+            index
+        };
+        let index = tokio::select! {
+            index = round => index,
+            _ = views.changed() => None,
+        };
+        match index {
+            Some(index) => waiters
+                .drain(..)
+                .for_each(|waiter| waiter.send(index).unwrap_or_default()),
+            None => waiters.retain(|waiter| !waiter.is_closed()),
+        }
+    }
+}
+
+/// Returns once the state machine includes every command that committed before the call.
+pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
+    replica.check_active()?;
+    let index = replica.reads.get_read_index().await?;
+    if replica.applied.borrow().index() >= Some(index) {
+        return Ok(());
+    }
+    replica
+        .awaited_index
+        .send_modify(|awaited| *awaited = index.max(*awaited));
+    let mut applied = replica.applied.clone();
+    let wait = timeout(
+        READ_TIMEOUT,
+        applied.wait_for(|applied| applied.index() >= Some(index)),
+    );
+    match wait.await {
+        Ok(Ok(_)) => Ok(()),
+        _ => Err(build_unavailable(format!(
+            "log entry {index} was not applied within {READ_TIMEOUT:?}"
+        ))),
+    }
+}
+
+/// Like `wait_for_commits`, and fails while the catalog has no incarnation.
+pub async fn prepare_read(replica: &Replica) -> Result<(), CatalogFailure> {
+    wait_for_commits(replica).await?;
+    if replica.is_started() {
+        return Ok(());
+    }
+    Err(build_unavailable("the catalog is being created"))
+}
+
+pub async fn run_query(
+    replica: &Replica,
+    caller: Identity,
+    query: Query,
+) -> Result<QueryOutcome, CatalogFailure> {
+    prepare_read(replica).await?;
+    let is_point_query = matches!(
+        query,
+        Query::GetPosition(_) | Query::GetBucket(_) | Query::LookupObject(_) | Query::GetSetting(_)
+    );
+    let state = replica.state.clone();
+    let run = move || {
+        let start = Instant::now();
+        state
+            .run_query(caller, &query)
+            .map(|outcome| (outcome, start.elapsed()))
+    };
+    let blocking_time_us = &replica.reads.blocking_time_us;
+    let result = if is_point_query && blocking_time_us.load(Relaxed) < MAX_INLINE_TIME_US {
+        run().map_err(ReplicaError::from)
+    } else {
+        let permit = timeout(READ_TIMEOUT, replica.reads.query_permits.acquire()).await;
+        let _permit = permit.map_err(|_| build_unavailable("too many queries are running"))?;
+        run_blocking(run).await
+    };
+    let (outcome, duration) = result.map_err(|error| replica.stop_with_error(error))?;
+    if is_point_query {
+        let sum_us =
+            blocking_time_us.load(Relaxed) * (AVERAGE_WINDOW - 1) + duration.as_micros() as u64;
+        blocking_time_us.store(sum_us / AVERAGE_WINDOW, Relaxed);
+    }
+    Ok(outcome)
+}

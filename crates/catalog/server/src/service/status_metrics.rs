@@ -1,0 +1,95 @@
+//! The cluster's status as Prometheus metrics. Only a leader that a quorum confirms exports them.
+
+use super::leadership::compute_status;
+use crate::replica::Replica;
+use coravel_catalog_raft::ReplicaError;
+use coravel_protocol::status::{ClusterStatus, OperatorStatus};
+use coravel_service::MetricsRegistry;
+use coravel_types::SLOT_COUNT;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::DescriptorEncoder;
+use prometheus_client::metrics::MetricType;
+use std::{fmt, sync::Arc, time::Duration};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+const REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A name, its help text and the function that reads its value.
+type GaugeDefinition<T> = (&'static str, &'static str, fn(&T) -> u64);
+
+#[rustfmt::skip]
+const CLUSTER_GAUGES: &[GaugeDefinition<ClusterStatus>] = &[
+    ("writable", "1 if five operators accept writes", |it| it.writable.into()),
+    ("full_redundancy", "1 if every live segment is on all six owners", |it| it.full_redundancy.into()),
+    ("objects", "Current objects", |it| it.object_count),
+    ("segments", "Live segments", |it| it.segment_count),
+    ("repair_pending_segments", "Projections to restore", |it| it.repair.pending_count),
+    ("repair_pending_bytes", "Size of the projections to restore", |it| it.repair.pending_bytes),
+    ("repair_bytes_per_second", "The rate of repair", |it| it.repair.bytes_per_second),
+    ("repair_unrecoverable_segments", "Pending projections without four helpers", |it| it.repair.unrecoverable_count),
+    ("unreachable_slots", "Slots whose operator has no node up", count_unreachable_slots),
+    ("catalog_voters_up", "Voting catalog replicas that answer the leader", count_voters_up),
+];
+
+#[rustfmt::skip]
+const OPERATOR_GAUGES: &[GaugeDefinition<OperatorStatus>] = &[
+    ("operator_nodes", "Registered nodes", |it| it.node_count.into()),
+    ("operator_nodes_up", "Nodes that report to the leader", |it| it.up_node_count.into()),
+    ("operator_rebuilding", "1 during the operator's rebuild", |it| it.rebuilding.into()),
+    ("operator_audit_failures", "Projections that gateways found absent or wrong", |it| it.audit_failure_count),
+];
+
+pub async fn export_status(
+    replica: Arc<Replica>,
+    registry: MetricsRegistry,
+) -> Result<(), ReplicaError> {
+    let (sender, receiver) = watch::channel(None);
+    registry.register_collector(StatusCollector(receiver));
+    loop {
+        let result = timeout(STATUS_TIMEOUT, compute_status(&replica)).await;
+        sender.send_replace(result.ok().and_then(Result::ok));
+        sleep(REFRESH_INTERVAL).await;
+    }
+}
+
+fn list_slot_holders(status: &ClusterStatus) -> impl Iterator<Item = &OperatorStatus> {
+    (status.operators.iter()).filter(|operator| operator.slot.is_some() && !operator.replaced)
+}
+
+fn count_unreachable_slots(status: &ClusterStatus) -> u64 {
+    let reachable_count = list_slot_holders(status).filter(|it| it.reachable).count();
+    SLOT_COUNT.saturating_sub(reachable_count) as u64
+}
+
+fn count_voters_up(status: &ClusterStatus) -> u64 {
+    let replicas = status.catalog.replicas.iter();
+    replicas.filter(|it| it.is_voter && it.is_up).count() as u64
+}
+
+#[derive(Debug)]
+struct StatusCollector(watch::Receiver<Option<ClusterStatus>>);
+
+impl Collector for StatusCollector {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Some(status) = &*self.0.borrow() else {
+            return Ok(());
+        };
+        for (name, help, get_value) in CLUSTER_GAUGES {
+            let name = format!("coravel_cluster_{name}");
+            let mut gauge = encoder.encode_descriptor(&name, help, None, MetricType::Gauge)?;
+            gauge.encode_gauge(&(get_value(status) as f64))?;
+        }
+        for (name, help, get_value) in OPERATOR_GAUGES {
+            let name = format!("coravel_cluster_{name}");
+            let mut family = encoder.encode_descriptor(&name, help, None, MetricType::Gauge)?;
+            for operator in list_slot_holders(status) {
+                // The encoder does not escape label values.
+                let labels = [("operator", operator.name.escape_default().to_string())];
+                (family.encode_family(&labels)?).encode_gauge(&(get_value(operator) as f64))?;
+            }
+        }
+        Ok(())
+    }
+}

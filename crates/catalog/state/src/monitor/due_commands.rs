@@ -1,0 +1,241 @@
+//! Decides which internal commands are due.
+
+use super::Monitor;
+use super::node_state::NodeObservation;
+use crate::apply::cleanup::CLEANUP_BATCH_SIZE;
+use crate::error::{StateError, StateResult};
+use crate::log_command::{InternalCommand, Release};
+use crate::machine::{StateMachine, View};
+use crate::tables::{DEAD_QUEUE, GRACE_QUEUE, MARKER_QUEUE, OPEN_LEASES, UPLOAD_QUEUE};
+use coravel_types::{DiskHealth, NodeId, NodeState, OperatorId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+const MAX_RELEASE_COUNT: usize = 4096;
+/// Bounds the cleanup of one poll. At four polls a second it allows 16,384 rows a second.
+const MAX_CLEANUP_COMMAND_COUNT: usize = 8;
+const MARK_OUT_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+impl Monitor {
+    /// Returns the commands that the leader should propose. `unix_ms` is the catalog's time.
+    pub fn poll_commands(
+        &mut self,
+        machine: &StateMachine,
+        now: Instant,
+        unix_ms: u64,
+    ) -> Result<Vec<InternalCommand>, StateError> {
+        let view = self.refresh_observations(machine, now);
+        self.remove_obsolete_findings(&view)?;
+        let mut commands = Vec::from_iter(self.find_expired_leases(&view, now)?);
+        commands.extend(self.build_findings_update(machine)?);
+        commands.extend(self.find_releases(&view));
+        commands.extend(self.find_finished_rebuilds(&view));
+        for &operator in view.state.map.membership.slot_operators.iter().flatten() {
+            commands.extend(self.find_node_to_mark_in(operator, &view, now));
+            commands.extend(self.find_node_to_mark_out(operator, &view, now));
+        }
+        commands.extend(self.find_cleanup(&view, unix_ms)?);
+        Ok(commands)
+    }
+
+    /// A finding ends when its segment is superseded or its node loses the group.
+    fn remove_obsolete_findings(&mut self, view: &View) -> StateResult<()> {
+        for node in self.nodes.values_mut() {
+            for segment in node.findings.clone() {
+                if node.find_group(segment.group).is_none()
+                    || view.find_live_record(segment)?.is_none()
+                {
+                    node.findings.remove(&segment);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Times each lease on this leader's monotonic clock, so a new leader grants a full timeout.
+    fn find_expired_leases(
+        &mut self,
+        view: &View,
+        now: Instant,
+    ) -> StateResult<Option<InternalCommand>> {
+        let mut renewals = BTreeMap::new();
+        let mut expired_leases = Vec::new();
+        for (_, open) in view.tables.list_all_rows(OPEN_LEASES)? {
+            let seen_at = match self.lease_renewals.get(&open.lease.id) {
+                Some(&(renewed_at, seen_at)) if renewed_at == open.renewed_at => seen_at,
+                _ => now,
+            };
+            renewals.insert(open.lease.id, (open.renewed_at, seen_at));
+            if now.saturating_duration_since(seen_at) >= self.config.lease_timeout {
+                expired_leases.push((open.lease.id, open.renewed_at));
+            }
+        }
+        self.lease_renewals = renewals;
+        expired_leases.truncate(CLEANUP_BATCH_SIZE);
+        Ok((!expired_leases.is_empty()).then_some(InternalCommand::ExpireLeases(expired_leases)))
+    }
+
+    /// I9. An owner with an unresolved audit finding releases nobody.
+    fn find_releases(&self, view: &View) -> Option<InternalCommand> {
+        let map = &view.state.map;
+        let releases = map.previous_owners.keys().filter_map(|&(group, slot)| {
+            let owner = map.get_owner(group, slot)?;
+            let node = self
+                .nodes
+                .get(&owner)
+                .filter(|node| node.findings.is_empty())?;
+            let owned = node
+                .find_group(group)
+                .filter(|owned| owned.watermark.is_some())?;
+            let release = Release {
+                group,
+                owner,
+                epoch: owned.epoch,
+                disk_incarnation: node.report.as_ref()?.disk_incarnation,
+            };
+            (owned.is_complete_through(owned.epoch, &view.state)).then_some(release)
+        });
+        let releases: Vec<_> = releases.take(MAX_RELEASE_COUNT).collect();
+        (!releases.is_empty()).then_some(InternalCommand::ReleasePreviousOwners(releases))
+    }
+
+    fn find_finished_rebuilds(&self, view: &View) -> impl Iterator<Item = InternalCommand> {
+        let operators = view.state.header.rebuilding_operators.into_iter().flatten();
+        operators.filter_map(|operator| {
+            let granted_at = view
+                .state
+                .map
+                .membership
+                .operators
+                .get(&operator)?
+                .granted_at;
+            (self.has_finished_rebuild(operator, granted_at, view)).then_some(
+                InternalCommand::FinishRebuild {
+                    operator,
+                    granted_at,
+                },
+            )
+        })
+    }
+
+    fn list_nodes_in_state(
+        &self,
+        operator: OperatorId,
+        state: NodeState,
+        view: &View,
+    ) -> impl Iterator<Item = (NodeId, &NodeObservation)> {
+        self.list_operator_nodes(operator).filter(move |(id, _)| {
+            (view.state.map.nodes.get(id)).is_some_and(|node| node.state == state)
+        })
+    }
+
+    fn find_node_to_mark_in(
+        &self,
+        operator: OperatorId,
+        view: &View,
+        now: Instant,
+    ) -> Option<InternalCommand> {
+        let mut nodes = self.list_nodes_in_state(operator, NodeState::Out, view);
+        nodes.find_map(|(id, node)| {
+            let healthy_time = now.saturating_duration_since(node.healthy_since?);
+            (healthy_time >= self.config.mark_in_delay).then_some(InternalCommand::MarkNodeIn(id))
+        })
+    }
+
+    /// Marks out at most one node per operator and poll, so that each decision sees the last.
+    fn find_node_to_mark_out(
+        &mut self,
+        operator: OperatorId,
+        view: &View,
+        now: Instant,
+    ) -> Option<InternalCommand> {
+        let (working, unavailable): (Vec<_>, Vec<_>) = self
+            .list_nodes_in_state(operator, NodeState::In, view)
+            .partition(|(_, node)| node.has_working_disk());
+        let node_count = working.len() + unavailable.len();
+        let max_down_count = node_count * usize::from(self.config.max_down_percent) / 100;
+        if working.is_empty() || unavailable.len() > max_down_count.max(1) {
+            return None;
+        }
+        let &(id, _) = unavailable.iter().find(|(_, node)| {
+            self.is_mark_out_due(node, now) && self.has_space_for_node(node, &working, view)
+        })?;
+        let unavailable_nodes: BTreeSet<_> = unavailable.iter().map(|&(id, _)| id).collect();
+        self.nodes.get_mut(&id)?.mark_out_proposed_at = Some(now);
+        Some(InternalCommand::MarkNodeOut {
+            node: id,
+            unavailable_nodes,
+        })
+    }
+
+    fn is_mark_out_due(&self, node: &NodeObservation, now: Instant) -> bool {
+        let retry_interval = MARK_OUT_RETRY_INTERVAL.min(self.config.mark_out_timeout);
+        let can_retry = (node.mark_out_proposed_at)
+            .is_none_or(|time| now.saturating_duration_since(time) >= retry_interval);
+        can_retry
+            && (node.get_disk_health() == Some(DiskHealth::Failed)
+                || node.get_silence(now) >= self.config.mark_out_timeout)
+    }
+
+    /// Counts data that `recipients` own and have yet to restore, such as an earlier node's.
+    fn has_space_for_node(
+        &self,
+        node: &NodeObservation,
+        recipients: &[(NodeId, &NodeObservation)],
+        view: &View,
+    ) -> bool {
+        let sum_live_bytes = |node: &NodeObservation| -> u128 {
+            let summaries = node
+                .groups
+                .iter()
+                .map(|owned| view.state.groups.get(owned.group));
+            summaries
+                .map(|summary| u128::from(summary.live_bytes))
+                .sum()
+        };
+        let (mut required_bytes, mut capacity_bytes) = (sum_live_bytes(node), 0);
+        for (_, recipient) in recipients {
+            if let Some(report) = &recipient.report {
+                required_bytes += sum_live_bytes(recipient).max(report.used_bytes.into());
+                capacity_bytes += u128::from(report.used_bytes) + u128::from(report.free_bytes);
+            }
+        }
+        required_bytes * 100 <= capacity_bytes * u128::from(self.config.max_fill_percent)
+    }
+
+    fn find_cleanup(&self, view: &View, unix_ms: u64) -> StateResult<Vec<InternalCommand>> {
+        let subtract_age = |age: Duration| unix_ms.checked_sub(age.as_millis().try_into().ok()?);
+        let max_count = MAX_CLEANUP_COMMAND_COUNT * CLEANUP_BATCH_SIZE;
+        let tables = &view.tables;
+        let mut commands = Vec::new();
+        let mut add_commands = |command: InternalCommand, row_count: usize| {
+            commands.extend(std::iter::repeat_n(
+                command,
+                row_count.div_ceil(CLEANUP_BATCH_SIZE),
+            ));
+        };
+        if let Some(through_unix_ms) = subtract_age(self.config.grace_period) {
+            let entries = tables.list_due_entries(GRACE_QUEUE, through_unix_ms, max_count)?;
+            add_commands(
+                InternalCommand::EndGracePeriods { through_unix_ms },
+                entries.len(),
+            );
+        }
+        if let Some(through_unix_ms) = subtract_age(self.config.upload_timeout) {
+            let entries = tables.list_due_entries(UPLOAD_QUEUE, through_unix_ms, 1)?;
+            add_commands(
+                InternalCommand::AbortUploads { through_unix_ms },
+                entries.len(),
+            );
+        }
+        if let Some(through_unix_ms) = subtract_age(self.config.tombstone_retention) {
+            let mut row_count = tables.list_expired_outcomes(1)?.len();
+            for queue in [DEAD_QUEUE, MARKER_QUEUE] {
+                let entries = tables.list_trimmable_entries(queue, through_unix_ms, max_count)?;
+                row_count = row_count.max(entries.len());
+            }
+            add_commands(InternalCommand::Trim { through_unix_ms }, row_count);
+        }
+        Ok(commands)
+    }
+}

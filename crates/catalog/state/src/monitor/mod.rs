@@ -1,0 +1,264 @@
+//! The leader's soft state. Each term starts with only the stored audit findings, and what the
+//! leader does not know is not complete.
+
+mod config;
+mod due_commands;
+mod node_state;
+mod status;
+mod stored_findings;
+
+pub use config::MonitorConfig;
+
+use crate::error::{RequestResult, StateError, extract_outcome};
+use crate::machine::{StateMachine, View};
+use crate::validation::{build_denial, check_not_revoked};
+use coravel_protocol::catalog::CommandOutcome;
+use coravel_protocol::status::{FaultReport, Finding, NodeReport};
+use coravel_types::{
+    ClusterMap, CommitIndex, DiskHealth, GatewayId, HospitalId, Identity, LeaseId, MapVersion,
+    NodeId, OperatorId, SegmentId,
+};
+use node_state::{NodeObservation, OwnedGroup};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+const MAX_FINDINGS_PER_NODE: usize = 256;
+const MAX_LISTED_FINDING_COUNT: usize = 256;
+const MAX_UNRECOVERABLE_SEGMENTS_PER_NODE: usize = 16;
+
+/// Tells a node's current report stream from an earlier one whose end is noticed late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReportStreamId(u64);
+
+/// Derives hints, status and internal commands from nodes' reports and the state machine.
+pub struct Monitor {
+    config: MonitorConfig,
+    started_at: Instant,
+    /// The map from which `nodes` has its owned groups.
+    map_version: Option<MapVersion>,
+    nodes: BTreeMap<NodeId, NodeObservation>,
+    stream_count: u64,
+    /// For each open lease, its last renewal and when the monitor first saw that renewal.
+    lease_renewals: BTreeMap<LeaseId, (CommitIndex, Instant)>,
+    audit_failure_counts: BTreeMap<OperatorId, u64>,
+}
+
+impl Monitor {
+    /// `machine` must have applied every command of earlier terms.
+    pub fn new(
+        config: MonitorConfig,
+        machine: &StateMachine,
+        now: Instant,
+    ) -> Result<Self, StateError> {
+        let mut monitor = Self {
+            config,
+            started_at: now,
+            map_version: None,
+            nodes: BTreeMap::new(),
+            stream_count: 0,
+            lease_renewals: BTreeMap::new(),
+            audit_failure_counts: BTreeMap::new(),
+        };
+        monitor.load_findings(machine)?;
+        Ok(monitor)
+    }
+
+    /// Replaces the node's earlier stream, whose reports no longer count.
+    pub fn handle_stream_opened(&mut self, node: NodeId, now: Instant) -> ReportStreamId {
+        self.stream_count += 1;
+        let stream = ReportStreamId(self.stream_count);
+        let observation = (self.nodes.entry(node)).or_insert_with(|| NodeObservation::new(now));
+        observation.stream = Some(stream);
+        observation.forget_report();
+        stream
+    }
+
+    pub fn handle_stream_closed(&mut self, node: NodeId, stream: ReportStreamId, now: Instant) {
+        if let Some(observation) = self.find_streaming_node(node, stream) {
+            if observation.is_up() {
+                observation.last_heard_at = now;
+            }
+            observation.stream = None;
+            observation.is_disconnected = true;
+            observation.forget_report();
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        machine: &StateMachine,
+        node: NodeId,
+        stream: ReportStreamId,
+        mut report: NodeReport,
+        now: Instant,
+    ) {
+        let view = machine.get_view();
+        let map = &view.state.map;
+        self.update_assignments(map, now);
+        let report_timeout = self.config.report_timeout;
+        let Some(observation) = self.find_streaming_node(node, stream) else {
+            return;
+        };
+        if check_not_revoked(map, Identity::Node(node)).is_err() {
+            return observation.forget_report();
+        }
+        report.groups.truncate(map.groups.len());
+        report.groups.shrink_to_fit();
+        report
+            .groups
+            .sort_unstable_by_key(|progress| progress.group);
+        // A watermark must not cover segments that are committed after the report.
+        for progress in &mut report.groups {
+            progress.complete_through = progress.complete_through.min(view.state.header.index);
+        }
+        report
+            .unrecoverable_segments
+            .truncate(MAX_UNRECOVERABLE_SEGMENTS_PER_NODE);
+        report.unrecoverable_segments.shrink_to_fit();
+        let was_heard = observation.get_silence(now) < report_timeout;
+        let healthy_since = observation
+            .healthy_since
+            .filter(|_| was_heard)
+            .unwrap_or(now);
+        observation.healthy_since =
+            (report.disk_health == DiskHealth::Healthy).then_some(healthy_since);
+        observation.is_disconnected = false;
+        observation.last_heard_at = now;
+        observation.restored_bytes = report.repair.restored_bytes;
+        observation.report = Some(report);
+        observation.update_watermarks(node, map);
+    }
+
+    /// Records or clears a gateway's finding about a current owner's projection of a live segment.
+    pub fn handle_fault_report(
+        &mut self,
+        machine: &StateMachine,
+        gateway: GatewayId,
+        report: FaultReport,
+    ) -> Result<CommandOutcome, StateError> {
+        let view = machine.get_view();
+        self.update_assignments(&view.state.map, self.get_last_activity());
+        extract_outcome(self.record_finding(&view, gateway, report))
+    }
+
+    /// Returns unresolved findings, so that any of the hospital's gateways can verify them again.
+    pub fn list_findings(&self, hospital: HospitalId) -> Vec<(NodeId, SegmentId)> {
+        let findings = self
+            .list_all_findings()
+            .filter(|(_, segment)| segment.hospital == hospital);
+        findings.take(MAX_LISTED_FINDING_COUNT).collect()
+    }
+
+    fn record_finding(
+        &mut self,
+        view: &View,
+        gateway: GatewayId,
+        FaultReport {
+            node,
+            segment,
+            finding,
+        }: FaultReport,
+    ) -> RequestResult<()> {
+        check_not_revoked(&view.state.map, Identity::Gateway(gateway))?;
+        if segment.hospital != gateway.hospital {
+            let reason = format!("segment {segment} does not belong to gateway {gateway}");
+            return Err(build_denial(reason).into());
+        }
+        let Some(observation) = self.nodes.get_mut(&node) else {
+            return Ok(());
+        };
+        if finding == Finding::Verified {
+            observation.findings.remove(&segment);
+            return Ok(());
+        }
+        let owned = observation.find_group(segment.group);
+        let is_fault =
+            (owned.zip(view.find_live_record(segment)?)).is_some_and(|(owned, record)| {
+                finding == Finding::DigestMismatch || owned.watermark >= Some(record.committed_at)
+            });
+        if is_fault && !observation.findings.contains(&segment) {
+            *self.audit_failure_counts.entry(node.operator).or_default() += 1;
+            if observation.findings.len() < MAX_FINDINGS_PER_NODE {
+                observation.findings.insert(segment);
+            }
+        }
+        Ok(())
+    }
+
+    fn get_last_activity(&self) -> Instant {
+        let report_times = self.nodes.values().map(|node| node.last_heard_at);
+        report_times.max().unwrap_or(self.started_at)
+    }
+
+    fn find_streaming_node(
+        &mut self,
+        node: NodeId,
+        stream: ReportStreamId,
+    ) -> Option<&mut NodeObservation> {
+        (self.nodes.get_mut(&node)).filter(|observation| observation.stream == Some(stream))
+    }
+
+    /// Returns the current view, after which `nodes` matches its map and has no overdue report.
+    fn refresh_observations(&mut self, machine: &StateMachine, now: Instant) -> Arc<View> {
+        let view = machine.get_view();
+        self.update_assignments(&view.state.map, now);
+        for observation in self.nodes.values_mut() {
+            if observation.is_up() && observation.get_silence(now) >= self.config.report_timeout {
+                observation.forget_report();
+            }
+        }
+        view
+    }
+
+    fn update_assignments(&mut self, map: &ClusterMap, now: Instant) {
+        if self.map_version.replace(map.version) == Some(map.version) {
+            return;
+        }
+        for &id in map.nodes.keys() {
+            self.nodes
+                .entry(id)
+                .or_insert_with(|| NodeObservation::new(now));
+        }
+        for observation in self.nodes.values_mut() {
+            observation.groups.clear();
+            observation.unreleased_group_count = 0;
+        }
+        for (group, assignments) in map.list_groups() {
+            for assignment in assignments {
+                if let Some(observation) = self.nodes.get_mut(&assignment.owner) {
+                    observation.groups.push(OwnedGroup {
+                        group,
+                        epoch: assignment.epoch,
+                        watermark: None,
+                    });
+                }
+            }
+        }
+        for id in map.previous_owners.values().flatten() {
+            if let Some(observation) = self.nodes.get_mut(id) {
+                observation.unreleased_group_count += 1;
+            }
+        }
+        for (&id, observation) in &mut self.nodes {
+            if check_not_revoked(map, Identity::Node(id)).is_err() {
+                observation.forget_report();
+            }
+            observation.update_watermarks(id, map);
+        }
+    }
+
+    fn list_operator_nodes(
+        &self,
+        operator: OperatorId,
+    ) -> impl Iterator<Item = (NodeId, &NodeObservation)> {
+        let [first, last] = [0, u32::MAX].map(|index| NodeId { operator, index });
+        self.nodes.range(first..=last).map(|(&id, node)| (id, node))
+    }
+
+    /// Returns whether `operator` is known to hold every live segment committed through `index`.
+    fn is_operator_complete(&self, operator: OperatorId, index: CommitIndex, view: &View) -> bool {
+        (self.list_operator_nodes(operator))
+            .all(|(_, node)| node.is_complete_through(index, &view.state))
+    }
+}

@@ -1,0 +1,114 @@
+//! What the leader has observed of one node.
+
+use super::ReportStreamId;
+use crate::machine::CachedState;
+use coravel_protocol::status::NodeReport;
+use coravel_types::{ClusterMap, CommitIndex, DiskHealth, GroupId, NodeId, SegmentId};
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+/// A group that the node owns in the current map.
+pub(super) struct OwnedGroup {
+    pub group: GroupId,
+    pub epoch: CommitIndex,
+    /// From the node's last report, if that names the current epoch.
+    pub watermark: Option<CommitIndex>,
+}
+
+impl OwnedGroup {
+    /// Returns whether the node is known to hold every live segment committed through `index`.
+    pub fn is_complete_through(&self, index: CommitIndex, state: &CachedState) -> bool {
+        let required_index = index.min(state.groups.get(self.group).last_live_at);
+        self.watermark.unwrap_or_default() >= required_index
+    }
+}
+
+pub(super) struct NodeObservation {
+    pub stream: Option<ReportStreamId>,
+    /// Whether the node's last stream has ended, which shows at once that it is down.
+    pub is_disconnected: bool,
+    /// The time of the last report, or at which the monitor learned of the node.
+    pub last_heard_at: Instant,
+    /// The last report, while the node is up. Its groups are sorted.
+    pub report: Option<NodeReport>,
+    pub healthy_since: Option<Instant>,
+    /// Outlives `report`, so that the cluster's total does not fall when a node goes down.
+    pub restored_bytes: u64,
+    /// Sorted by group.
+    pub groups: Vec<OwnedGroup>,
+    pub unreleased_group_count: u32,
+    /// Live segments whose projection a gateway found absent or wrong, and has not verified since.
+    pub findings: BTreeSet<SegmentId>,
+    /// Delays the next `MarkNodeOut` after one that the state machine may have refused.
+    pub mark_out_proposed_at: Option<Instant>,
+}
+
+impl NodeObservation {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            stream: None,
+            is_disconnected: false,
+            last_heard_at: now,
+            report: None,
+            healthy_since: None,
+            restored_bytes: 0,
+            groups: Vec::new(),
+            unreleased_group_count: 0,
+            findings: BTreeSet::new(),
+            mark_out_proposed_at: None,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.report.is_some()
+    }
+
+    pub fn get_disk_health(&self) -> Option<DiskHealth> {
+        self.report.as_ref().map(|report| report.disk_health)
+    }
+
+    pub fn has_working_disk(&self) -> bool {
+        (self.get_disk_health()).is_some_and(|health| health != DiskHealth::Failed)
+    }
+
+    pub fn get_silence(&self, now: Instant) -> Duration {
+        now.saturating_duration_since(self.last_heard_at)
+    }
+
+    pub fn find_group(&self, group: GroupId) -> Option<&OwnedGroup> {
+        let position = self
+            .groups
+            .binary_search_by_key(&group, |owned| owned.group);
+        position.ok().map(|position| &self.groups[position])
+    }
+
+    /// Returns whether the node is known to hold every live segment committed through `index`.
+    pub fn is_complete_through(&self, index: CommitIndex, state: &CachedState) -> bool {
+        (self.groups.iter()).all(|owned| owned.is_complete_through(index, state))
+    }
+
+    pub fn forget_report(&mut self) {
+        self.report = None;
+        self.healthy_since = None;
+        for owned in &mut self.groups {
+            owned.watermark = None;
+        }
+    }
+
+    /// A watermark counts only with the current catalog incarnation, disk and epoch (I13, I14).
+    pub fn update_watermarks(&mut self, id: NodeId, map: &ClusterMap) {
+        let registered_disk = (map.nodes.get(&id)).map(|node| node.registration.disk_incarnation);
+        let report = self.report.as_ref().filter(|report| {
+            report.map_version.incarnation == map.version.incarnation
+                && Some(report.disk_incarnation) == registered_disk
+                && report.disk_health != DiskHealth::Failed
+        });
+        let reported_groups = report.map_or(&[][..], |report| &report.groups);
+        for owned in &mut self.groups {
+            let position = reported_groups.binary_search_by_key(&owned.group, |item| item.group);
+            owned.watermark = (position.ok().map(|position| reported_groups[position]))
+                .filter(|progress| progress.epoch == owned.epoch)
+                .map(|progress| progress.complete_through);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! Hints and status.
+
+use super::Monitor;
+use super::node_state::NodeObservation;
+use crate::error::{StateError, StateResult};
+use crate::machine::{StateMachine, View};
+use crate::map_store::find_held_slot;
+use coravel_protocol::status::*;
+use coravel_types::{
+    CommitIndex, DiskHealth, NodeId, NodeRecord, OperatorId, OperatorRecord, WRITE_QUORUM,
+};
+use std::time::Instant;
+
+/// Bounds the table reads of one status request.
+const MAX_NAMED_SEGMENT_COUNT: usize = 64;
+
+impl Monitor {
+    pub fn compute_hints(&mut self, machine: &StateMachine, now: Instant) -> ClusterHints {
+        let view = self.refresh_observations(machine, now);
+        let mut hints = ClusterHints::default();
+        for (&id, node) in &self.nodes {
+            if node.is_disconnected || node.get_silence(now) >= self.config.report_timeout {
+                hints.down_nodes.insert(id);
+            } else if (node.get_disk_health()).is_some_and(|health| health != DiskHealth::Healthy) {
+                hints.unwritable_nodes.insert(id);
+            }
+        }
+        hints.slot_watermarks = view.state.map.membership.slot_operators.map(|operator| {
+            (operator.into_iter())
+                .flat_map(|operator| self.list_operator_nodes(operator))
+                .filter(|(_, node)| node.is_up())
+                .flat_map(|(_, node)| &node.groups)
+                .map(|owned| owned.watermark.unwrap_or_default())
+                .min()
+                .unwrap_or_default()
+        });
+        hints
+    }
+
+    pub fn compute_status(
+        &mut self,
+        machine: &StateMachine,
+        catalog: CatalogStatus,
+        now: Instant,
+    ) -> Result<ClusterStatus, StateError> {
+        let view = self.refresh_observations(machine, now);
+        let (header, map) = (&view.state.header, &view.state.map);
+        let is_complete = |node: &NodeObservation| {
+            node.findings.is_empty() && node.is_complete_through(header.index, &view.state)
+        };
+        Ok(ClusterStatus {
+            writable: self.has_writable_group(&view),
+            full_redundancy: !map.groups.is_empty() && self.nodes.values().all(is_complete),
+            operators: (map.membership.operators.iter())
+                .map(|(&id, record)| self.build_operator_status(id, record, &view))
+                .collect(),
+            nodes: (map.nodes.iter())
+                .map(|(&id, record)| build_node_status(id, record, &self.nodes[&id]))
+                .collect(),
+            repair: self.sum_repair_progress(&view),
+            unrecoverable_objects: self.list_unrecoverable_objects(&view)?,
+            catalog,
+            object_count: header.object_count,
+            segment_count: header.segment_count,
+        })
+    }
+
+    fn has_writable_group(&self, view: &View) -> bool {
+        let mut owner_counts = vec![0u8; view.state.map.groups.len()];
+        let healthy_nodes = (self.nodes.values())
+            .filter(|node| node.get_disk_health() == Some(DiskHealth::Healthy));
+        healthy_nodes.flat_map(|node| &node.groups).any(|owned| {
+            let owner_count = &mut owner_counts[usize::from(owned.group.0)];
+            *owner_count += 1;
+            usize::from(*owner_count) >= WRITE_QUORUM
+        })
+    }
+
+    fn build_operator_status(
+        &self,
+        id: OperatorId,
+        record: &OperatorRecord,
+        view: &View,
+    ) -> OperatorStatus {
+        let slot = record.grant.as_ref().map(|grant| grant.slot);
+        let nodes: Vec<_> = (self.list_operator_nodes(id))
+            .filter(|(id, _)| view.state.map.nodes.contains_key(id))
+            .collect();
+        let up_node_count = nodes.iter().filter(|(_, node)| node.is_up()).count() as u32;
+        OperatorStatus {
+            name: record.name.clone(),
+            slot,
+            replaced: slot.is_some() && find_held_slot(&view.state.map, id).is_none(),
+            reachable: up_node_count > 0,
+            rebuilding: view.state.header.rebuilding_operators.contains(&Some(id))
+                && !self.has_finished_rebuild(id, record.granted_at, view),
+            node_count: nodes.len() as u32,
+            up_node_count,
+            audit_failure_count: self.audit_failure_counts.get(&id).copied().unwrap_or(0),
+        }
+    }
+
+    pub(super) fn has_finished_rebuild(
+        &self,
+        operator: OperatorId,
+        granted_at: CommitIndex,
+        view: &View,
+    ) -> bool {
+        self.is_operator_complete(operator, granted_at, view)
+            && (self.list_operator_nodes(operator)).all(|(_, node)| node.findings.is_empty())
+    }
+
+    /// Every live segment of a group without a current watermark counts as pending. The sums
+    /// saturate, because reports are not trusted.
+    fn sum_repair_progress(&self, view: &View) -> RepairProgress {
+        let mut total = RepairProgress::default();
+        let add = |sum: &mut u64, value: u64| *sum = sum.saturating_add(value);
+        for node in self.nodes.values() {
+            add(&mut total.restored_bytes, node.restored_bytes);
+            let has_watermark = node.groups.iter().any(|owned| owned.watermark.is_some());
+            if let Some(report) = node.report.as_ref().filter(|_| has_watermark) {
+                let repair = &report.repair;
+                add(&mut total.pending_count, repair.pending_count);
+                add(&mut total.pending_bytes, repair.pending_bytes);
+                add(&mut total.in_flight_count, repair.in_flight_count);
+                add(&mut total.bytes_per_second, repair.bytes_per_second);
+                add(&mut total.unrecoverable_count, repair.unrecoverable_count);
+            }
+            for owned in node.groups.iter().filter(|owned| owned.watermark.is_none()) {
+                let summary = view.state.groups.get(owned.group);
+                add(&mut total.pending_count, summary.live_count);
+                add(&mut total.pending_bytes, summary.live_bytes);
+            }
+        }
+        total
+    }
+
+    fn list_unrecoverable_objects(&self, view: &View) -> StateResult<Vec<AffectedObject>> {
+        let segments = (self.nodes.values().flat_map(|node| &node.report))
+            .flat_map(|report| &report.unrecoverable_segments);
+        let mut objects = Vec::new();
+        for &segment in segments.take(MAX_NAMED_SEGMENT_COUNT) {
+            if let Some(object) = view.find_object_name(segment)?
+                && !objects.contains(&object)
+            {
+                objects.push(object);
+            }
+        }
+        Ok(objects)
+    }
+}
+
+fn build_node_status(id: NodeId, record: &NodeRecord, node: &NodeObservation) -> NodeStatus {
+    let report = node.report.as_ref();
+    NodeStatus {
+        id,
+        state: record.state,
+        disk_health: node.get_disk_health(),
+        group_count: node.groups.len() as u32,
+        unreleased_group_count: node.unreleased_group_count,
+        used_bytes: report.map_or(0, |report| report.used_bytes),
+        free_bytes: report.map_or(0, |report| report.free_bytes),
+    }
+}

@@ -1,0 +1,259 @@
+//! A process's copy of the cluster map, and the verification of its signed claims.
+
+use crate::CatalogClient;
+use coravel_pki::PkiError;
+use coravel_protocol::catalog::ClusterUpdate;
+use coravel_protocol::status::ClusterHints;
+use coravel_runtime::Priority;
+use coravel_transport::Endpoint;
+use coravel_types::{
+    ClusterMap, DeltaMismatch, Identity, MapDelta, MapVersion, MaskPublicKey, NodeId, NodeRecord,
+    OperatorId, Slot,
+};
+use parking_lot::RwLock;
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A replica sends an update every second. The first one can be a whole map.
+const UPDATE_TIMEOUT: Duration = Duration::from_secs(15);
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+
+/// A node whose slot and mask key are bound to it by signatures that lead to the root key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CertifiedNode {
+    pub id: NodeId,
+    pub slot: Slot,
+    pub mask_public_key: MaskPublicKey,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CertificationError {
+    #[error("node {0} is not in the cluster map")]
+    UnknownNode(NodeId),
+    #[error("node {0} is revoked")]
+    Revoked(NodeId),
+    #[error("operator {0} has no slot grant")]
+    NoGrant(OperatorId),
+    #[error("the map's certificate for node {expected} is that of node {actual}")]
+    WrongCertificate { expected: NodeId, actual: NodeId },
+    #[error("node {node} is certified for slot {actual}, not slot {expected}")]
+    WrongSlot {
+        node: NodeId,
+        expected: Slot,
+        actual: Slot,
+    },
+    #[error(transparent)]
+    Signature(#[from] PkiError),
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "the cluster map is at {current:?}, and {expected:?} did not arrive in {VERSION_TIMEOUT:?}"
+)]
+pub struct StaleMap {
+    pub current: MapVersion,
+    pub expected: MapVersion,
+}
+
+/// Follows the cluster map until the last clone is dropped. The map starts empty.
+#[derive(Clone)]
+pub struct ClusterView(Arc<ViewState>);
+
+struct ViewState {
+    catalog: CatalogClient,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    hints: watch::Receiver<Arc<ClusterHints>>,
+    /// Never changes for an operator, whatever later maps claim.
+    slots: RwLock<HashMap<OperatorId, Slot>>,
+    mask_keys: RwLock<HashMap<NodeId, (Arc<NodeRecord>, MaskPublicKey)>>,
+    _watcher: AbortOnDropHandle<()>,
+}
+
+impl ClusterView {
+    pub fn start(catalog: CatalogClient) -> Self {
+        let (map_sender, map) = watch::channel(Arc::default());
+        let (hints_sender, hints) = watch::channel(Arc::default());
+        let watcher = MapWatcher {
+            catalog: catalog.clone(),
+            map: map_sender,
+            hints: hints_sender,
+        };
+        let executors = catalog.get_endpoint().get_executors();
+        let watcher = executors.spawn(Priority::Foreground, watcher.follow_catalog());
+        Self(Arc::new(ViewState {
+            catalog,
+            map,
+            hints,
+            slots: RwLock::default(),
+            mask_keys: RwLock::default(),
+            _watcher: AbortOnDropHandle::new(watcher),
+        }))
+    }
+
+    pub fn get_catalog(&self) -> &CatalogClient {
+        &self.0.catalog
+    }
+
+    pub fn get_endpoint(&self) -> &Endpoint {
+        self.0.catalog.get_endpoint()
+    }
+
+    /// Do not keep the result across a long wait: a change meanwhile has to copy the map.
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.0.map.borrow().clone()
+    }
+
+    pub fn get_hints(&self) -> Arc<ClusterHints> {
+        self.0.hints.borrow().clone()
+    }
+
+    /// Returns a receiver for which the current map counts as seen.
+    pub fn subscribe_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        let mut receiver = self.0.map.clone();
+        receiver.mark_unchanged();
+        receiver
+    }
+
+    /// Returns a map that includes `expected`.
+    pub async fn wait_for_version(
+        &self,
+        expected: MapVersion,
+    ) -> Result<Arc<ClusterMap>, StaleMap> {
+        let map = self.get_map();
+        if map.version.includes_version(expected) {
+            return Ok(map);
+        }
+        let mut receiver = self.subscribe_map();
+        let arrival = receiver.wait_for(|map| map.version.includes_version(expected));
+        match timeout(VERSION_TIMEOUT, arrival).await {
+            Ok(Ok(map)) => Ok(map.clone()),
+            _ => Err(StaleMap {
+                current: self.get_map().version,
+                expected,
+            }),
+        }
+    }
+
+    pub fn get_certified_slot(&self, operator: OperatorId) -> Result<Slot, CertificationError> {
+        if let Some(slot) = self.0.slots.read().get(&operator) {
+            return Ok(*slot);
+        }
+        let map = self.get_map();
+        let grant = (map
+            .get_grant(operator)
+            .filter(|grant| grant.operator == operator))
+        .ok_or(CertificationError::NoGrant(operator))?;
+        self.get_endpoint()
+            .get_credentials()
+            .get_trust_anchor()
+            .verify_slot_grant(grant)?;
+        Ok(*self.0.slots.write().entry(operator).or_insert(grant.slot))
+    }
+
+    pub fn get_certified_node(&self, id: NodeId) -> Result<CertifiedNode, CertificationError> {
+        let map = self.get_map();
+        if map.is_revoked(Identity::Node(id)) {
+            return Err(CertificationError::Revoked(id));
+        }
+        let record = map
+            .nodes
+            .get(&id)
+            .ok_or(CertificationError::UnknownNode(id))?;
+        let slot = self.get_certified_slot(id.operator)?;
+        Ok(CertifiedNode {
+            id,
+            slot,
+            mask_public_key: self.verify_mask_key(id, record)?,
+        })
+    }
+
+    fn verify_mask_key(
+        &self,
+        id: NodeId,
+        record: &Arc<NodeRecord>,
+    ) -> Result<MaskPublicKey, CertificationError> {
+        if let Some((verified_record, key)) = self.0.mask_keys.read().get(&id)
+            && Arc::ptr_eq(verified_record, record)
+        {
+            return Ok(*key);
+        }
+        let credentials = self.get_endpoint().get_credentials();
+        let chain = &record.registration.certificate_chain;
+        let (actual, key) = credentials.get_trust_anchor().verify_node_chain(chain)?;
+        if actual != id {
+            return Err(CertificationError::WrongCertificate {
+                expected: id,
+                actual,
+            });
+        }
+        self.0.mask_keys.write().insert(id, (record.clone(), key));
+        Ok(key)
+    }
+}
+
+struct MapWatcher {
+    catalog: CatalogClient,
+    map: watch::Sender<Arc<ClusterMap>>,
+    hints: watch::Sender<Arc<ClusterHints>>,
+}
+
+impl MapWatcher {
+    async fn follow_catalog(self) {
+        loop {
+            let Err(error) = self.follow_replica().await;
+            tracing::debug!(%error, "the cluster map stream ended");
+            self.catalog.get_router().lock().rotate_preferred();
+            sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    async fn follow_replica(
+        &self,
+    ) -> Result<std::convert::Infallible, Box<dyn std::error::Error + Send + Sync>> {
+        let version = self.map.borrow().version;
+        let known_version = (version != MapVersion::default()).then_some(version);
+        let mut stream = self.catalog.open_watch_stream(known_version).await?;
+        loop {
+            match timeout(UPDATE_TIMEOUT, stream.receive_message()).await?? {
+                ClusterUpdate::Map(map) => self.publish_map(*map),
+                ClusterUpdate::Delta(delta) => self.apply_delta(*delta)?,
+                ClusterUpdate::Hints(hints) => drop(self.hints.send_replace(Arc::new(hints))),
+            }
+        }
+    }
+
+    fn publish_map(&self, map: ClusterMap) {
+        if !self.map.borrow().version.includes_version(map.version) {
+            self.apply_membership(&map);
+            self.map.send_replace(Arc::new(map));
+        }
+    }
+
+    /// Copies the map, which can be megabytes, only if another task holds it.
+    fn apply_delta(&self, delta: MapDelta) -> Result<(), DeltaMismatch> {
+        // A replica that lags behind this process sends deltas that it already has.
+        if self.map.borrow().version.includes_version(delta.version) {
+            return Ok(());
+        }
+        let mut result = Ok(());
+        self.map.send_if_modified(|map| {
+            result = Arc::make_mut(map).apply_delta(delta);
+            self.apply_membership(map);
+            result.is_ok()
+        });
+        result
+    }
+
+    fn apply_membership(&self, map: &ClusterMap) {
+        (self.catalog.get_endpoint()).set_revocations(map.membership.revocations.clone());
+        self.catalog
+            .get_router()
+            .lock()
+            .add_addresses(&map.membership.catalog_addresses);
+    }
+}

@@ -1,0 +1,11 @@
+//! What every role needs from the machine: buffers, threads by priority, the clock and durable files.
+
+mod buffer;
+mod buffer_pool;
+mod clock;
+mod executors;
+pub mod private_file;
+
+pub use buffer::Buffer;
+pub use clock::read_wall_clock_ms;
+pub use executors::{Executors, Priority, ThreadModel};

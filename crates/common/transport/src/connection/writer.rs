@@ -1,0 +1,154 @@
+//! Encrypts and writes, and keeps what the socket has not taken yet.
+
+use crate::ConnectionError;
+use crate::tls::{Sealer, compute_sealed_size};
+use coravel_runtime::Buffer;
+use rustls::AlertDescription;
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, Write};
+use std::net::{Shutdown, TcpStream};
+use tokio::sync::OwnedSemaphorePermit;
+
+/// A chunk up to this size waits for the driver, so that it shares a system call and a wakeup of
+/// the peer with the frames that follow it (journal/small-objects.md).
+const MAX_DEFERRED_CHUNK_SIZE: usize = 128 << 10;
+const MAX_DEFERRED_SIZE: usize = 256 << 10;
+/// Outputs per system call.
+const MAX_SLICE_COUNT: usize = 16;
+
+pub(super) struct Writer {
+    /// `None` after a failure or `close`; all later output is discarded.
+    sealer: Option<Sealer>,
+    /// At most the deferred chunks, one batch of staged frames from the driver, and one more chunk.
+    backlog: VecDeque<Output>,
+    /// Whether the socket has refused a part of the backlog.
+    is_blocked: bool,
+}
+
+struct Output {
+    records: Buffer,
+    written_size: usize,
+    /// Released once the kernel has the whole chunk.
+    _permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Writer {
+    pub fn new(sealer: Sealer) -> Self {
+        Self {
+            sealer: Some(sealer),
+            backlog: VecDeque::new(),
+            is_blocked: false,
+        }
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.is_blocked
+    }
+
+    /// Returns whether a chunk of `size` bytes may be left for the driver to write.
+    pub fn can_defer(&self, size: usize) -> bool {
+        let deferred_size: usize = self.backlog.iter().map(|output| output.records.len()).sum();
+        !self.is_blocked
+            && size <= MAX_DEFERRED_CHUNK_SIZE
+            && deferred_size + size <= MAX_DEFERRED_SIZE
+    }
+
+    /// Encrypts `frames` and `payload` into separate records, which lets the receiver decrypt the
+    /// payload directly into its message buffer.
+    pub fn enqueue_output(
+        &mut self,
+        frames: &[u8],
+        payload: &[u8],
+        permit: Option<OwnedSemaphorePermit>,
+    ) {
+        let Some(sealer) = &mut self.sealer else {
+            return;
+        };
+        let capacity = compute_sealed_size(frames.len()) + compute_sealed_size(payload.len());
+        let mut records = Buffer::allocate(capacity);
+        let result = [frames, payload].into_iter().try_fold(0, |size, content| {
+            (sealer.seal_data(content, &mut records[size..])).map(|added_size| size + added_size)
+        });
+        match result {
+            Ok(size) => {
+                records.truncate(size);
+                self.backlog.push_back(Output {
+                    records,
+                    written_size: 0,
+                    _permit: permit,
+                });
+            }
+            Err(error) => {
+                tracing::error!(%error, "cannot encrypt a TLS record");
+                self.sealer = None;
+            }
+        }
+    }
+
+    /// Writes until the socket is full. Returns whether the backlog is empty.
+    ///
+    /// An error only shuts the socket down. The driver then delivers what the peer had already
+    /// sent, such as a reply that explains the failure, before it closes the connection.
+    pub fn write_backlog(&mut self, socket: &TcpStream) -> bool {
+        self.is_blocked = false;
+        while !self.backlog.is_empty() {
+            match self.send_outputs(socket) {
+                Ok(size) => self.advance_backlog(size),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.is_blocked = true;
+                    return false;
+                }
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                Err(_) => {
+                    self.sealer = None;
+                    break;
+                }
+            }
+        }
+        if self.sealer.is_none() {
+            self.backlog.clear();
+            socket.shutdown(Shutdown::Both).ok();
+        }
+        true
+    }
+
+    fn send_outputs(&self, mut socket: &TcpStream) -> io::Result<usize> {
+        let mut slices = [IoSlice::new(&[]); MAX_SLICE_COUNT];
+        for (slice, output) in slices.iter_mut().zip(&self.backlog) {
+            *slice = IoSlice::new(&output.records[output.written_size..]);
+        }
+        socket.write_vectored(&slices[..self.backlog.len().min(MAX_SLICE_COUNT)])
+    }
+
+    fn advance_backlog(&mut self, mut size: usize) {
+        while let Some(output) = self.backlog.front_mut() {
+            let unwritten_size = output.records.len() - output.written_size;
+            if size < unwritten_size {
+                output.written_size += size;
+                return;
+            }
+            size -= unwritten_size;
+            self.backlog.pop_front();
+        }
+    }
+
+    /// Sends an alert for `cause` if the socket takes it at once, and discards the backlog.
+    pub fn close(&mut self, mut socket: &TcpStream, cause: &ConnectionError) {
+        let alert = match cause {
+            ConnectionError::Revoked => AlertDescription::CertificateRevoked,
+            ConnectionError::Expired => AlertDescription::CertificateExpired,
+            ConnectionError::WrongPeer { .. } => AlertDescription::BadCertificate,
+            ConnectionError::LimitExceeded { .. } => AlertDescription::AccessDenied,
+            ConnectionError::Protocol(_) => AlertDescription::DecodeError,
+            ConnectionError::Tls(rustls::Error::DecryptError) => AlertDescription::BadRecordMac,
+            ConnectionError::Tls(_) => AlertDescription::UnexpectedMessage,
+            _ => AlertDescription::CloseNotify,
+        };
+        if let Some(mut sealer) = self.sealer.take()
+            && self.backlog.is_empty()
+        {
+            socket.write_all(&sealer.seal_alert(alert)).ok();
+        }
+        self.backlog.clear();
+    }
+}

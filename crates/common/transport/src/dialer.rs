@@ -1,0 +1,340 @@
+//! Pools of dialed connections, one for each identity, address and priority.
+//!
+//! A pool starts with one connection. While it carries bulk data it grows to one connection per
+//! thread, so that one peer is not limited by what one core can encrypt and decrypt.
+
+use crate::connection::{Connection, ConnectionOwner, MAX_TIMER_DELAY};
+use crate::endpoint::{EndpointContext, HANDSHAKE_TIMEOUT};
+use crate::socket::connect_socket;
+use crate::{ConnectionError, Stream, StreamOptions, TransportError, tls};
+use coravel_runtime::Priority;
+use coravel_types::Identity;
+use parking_lot::{Mutex, RwLock};
+use rustls::AlertDescription;
+use std::collections::BTreeMap;
+use std::{sync::Arc, time::Duration};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+/// A pool that transfers this much within one `LOAD_INTERVAL` may grow.
+const BUSY_TRANSFER_SIZE: u64 = 8 << 20;
+/// With sharded threads each stream counts as this many bytes, so that a high rate of small calls
+/// is busy too: a call on another thread's connection costs two more wakeups.
+const STREAM_LOAD_SIZE: u64 = 16 << 10;
+/// With work stealing, streams of a smaller mean size share one connection and its system calls,
+/// up to `MAX_SHARED_TRANSFER_SIZE` per `LOAD_INTERVAL` (journal/small-objects.md).
+const BULK_STREAM_SIZE: u64 = 256 << 10;
+const MAX_SHARED_TRANSFER_SIZE: u64 = 512 << 20;
+const LOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// No pool grows while the endpoint has this many connections.
+const MAX_CONNECTION_COUNT_FOR_GROWTH: usize = 4096;
+/// How long a pool does not dial a peer that refused this process as revoked. It is finite because
+/// a catalog restore can undo a revocation.
+const REVOKED_REDIAL_DELAY: Duration = Duration::from_secs(10);
+const REVOKED_ALERT: rustls::Error =
+    rustls::Error::AlertReceived(AlertDescription::CertificateRevoked);
+
+pub(crate) struct Dialer {
+    context: Arc<EndpointContext>,
+    pools: RwLock<BTreeMap<(Identity, Priority), PoolsByAddress>>,
+}
+
+type PoolsByAddress = Vec<Arc<Pool>>;
+
+struct Pool {
+    peer: Identity,
+    priority: Priority,
+    address: String,
+    state: Mutex<PoolState>,
+    /// Notified when a dial ends or a suspect connection recovers.
+    changes: Arc<Notify>,
+}
+
+struct PoolState {
+    /// By the index of the shard that drives each.
+    connections: BTreeMap<usize, Arc<Connection>>,
+    is_dialing: bool,
+    finished_dial_count: u64,
+    last_dial_error: Option<ConnectionError>,
+    /// When the peer last refused this process as revoked.
+    refused_at: Option<Instant>,
+    load_interval_start: Instant,
+    /// Bytes transferred since `load_interval_start`.
+    transferred_size: u64,
+    /// Streams opened since `load_interval_start`.
+    stream_count: u64,
+}
+
+impl Dialer {
+    pub fn new(context: Arc<EndpointContext>) -> Self {
+        Self {
+            context,
+            pools: RwLock::default(),
+        }
+    }
+
+    pub async fn open_stream(
+        &self,
+        peer: Identity,
+        address: &str,
+        options: StreamOptions,
+    ) -> Result<Stream, TransportError> {
+        let pool = self.get_pool(peer, address, options.priority);
+        let shard_index = self.context.executors.select_stream_shard(options.priority);
+        if let Some(stream) = pool.try_open_stream(&self.context, shard_index, options) {
+            return Ok(stream);
+        }
+        if self.context.registry.is_revoked(peer) {
+            return Err(TransportError::Revoked { peer });
+        }
+        // Boxed, because this rare path would otherwise enlarge every caller's future.
+        let mut stream = Box::pin(pool.wait_for_stream(&self.context, shard_index, options));
+        let timeout = options.silence_timeout;
+        loop {
+            let started_at = Instant::now();
+            if let Ok(result) = tokio::time::timeout(timeout, &mut stream).await {
+                return result;
+            }
+            // A late timer means that this process was paused, which says nothing of the peer.
+            if started_at.elapsed() <= timeout.saturating_add(MAX_TIMER_DELAY) {
+                return Err(TransportError::PeerSilent { peer, timeout });
+            }
+        }
+    }
+
+    fn get_pool(&self, peer: Identity, address: &str, priority: Priority) -> Arc<Pool> {
+        let find_pool = |pools: &PoolsByAddress| {
+            let pool = pools.iter().find(|pool| pool.address == address);
+            pool.cloned()
+        };
+        if let Some(pool) = self.pools.read().get(&(peer, priority)).and_then(find_pool) {
+            return pool;
+        }
+        let mut all_pools = self.pools.write();
+        let pools = all_pools.entry((peer, priority)).or_default();
+        find_pool(pools).unwrap_or_else(|| {
+            // Forgets the peer's former addresses.
+            pools.retain(|pool| Arc::strong_count(pool) > 1 || pool.has_open_connection());
+            let pool = Arc::new(Pool::new(peer, address, priority));
+            pools.push(pool.clone());
+            pool
+        })
+    }
+}
+
+impl Pool {
+    fn new(peer: Identity, address: &str, priority: Priority) -> Self {
+        Self {
+            peer,
+            priority,
+            address: address.to_owned(),
+            state: Mutex::new(PoolState {
+                connections: BTreeMap::new(),
+                is_dialing: false,
+                finished_dial_count: 0,
+                last_dial_error: None,
+                refused_at: None,
+                load_interval_start: Instant::now(),
+                transferred_size: 0,
+                stream_count: 0,
+            }),
+            changes: Arc::default(),
+        }
+    }
+
+    fn has_open_connection(&self) -> bool {
+        !self.state.lock().connections.is_empty()
+    }
+
+    /// Uses the connection of `shard_index`, or else any other that is responsive.
+    fn try_open_stream(
+        self: &Arc<Self>,
+        context: &Arc<EndpointContext>,
+        shard_index: usize,
+        options: StreamOptions,
+    ) -> Option<Stream> {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        let connections = &state.connections;
+        let mut candidates =
+            (connections.range(shard_index..)).chain(connections.range(..shard_index));
+        let (used_index, stream, transferred_size) =
+            candidates.find_map(|(index, connection)| {
+                let mut connection_state = connection.state.lock();
+                let id = connection_state.open_stream(options, now)?;
+                let stream = Stream::new(connection.clone(), id, now);
+                Some((*index, stream, connection_state.take_transferred_size()))
+            })?;
+        state.record_load(transferred_size, now);
+        let should_grow = used_index != shard_index
+            && state.is_busy(context.executors.is_sharded(self.priority))
+            && context.registry.get_connection_count() < MAX_CONNECTION_COUNT_FOR_GROWTH;
+        let dial_count = state.finished_dial_count;
+        drop(state);
+        if should_grow {
+            self.start_dial(context, shard_index, dial_count);
+        }
+        Some(stream)
+    }
+
+    /// Dials, and also uses a suspect connection as soon as it recovers.
+    async fn wait_for_stream(
+        self: &Arc<Self>,
+        context: &Arc<EndpointContext>,
+        shard_index: usize,
+        options: StreamOptions,
+    ) -> Result<Stream, TransportError> {
+        let initial_dial_count = self.state.lock().finished_dial_count;
+        loop {
+            let change = self.changes.notified();
+            let dial_count = self.state.lock().finished_dial_count;
+            if let Some(stream) = self.try_open_stream(context, shard_index, options) {
+                return Ok(stream);
+            }
+            let dial_error = {
+                let state = self.state.lock();
+                let has_finished_dial = state.finished_dial_count > initial_dial_count;
+                state.last_dial_error.clone().filter(|_| has_finished_dial)
+            };
+            match dial_error {
+                None | Some(ConnectionError::HandshakeTimeout(_)) => {}
+                Some(ConnectionError::Revoked) => {
+                    return Err(TransportError::Revoked { peer: self.peer });
+                }
+                Some(cause) => {
+                    return Err(TransportError::Connect {
+                        peer: self.peer,
+                        address: self.address.clone(),
+                        cause,
+                    });
+                }
+            }
+            self.start_dial(context, shard_index, dial_count);
+            change.await;
+        }
+    }
+
+    /// Dials in a task of its own, which outlives cancelled callers. Does nothing if a dial is
+    /// running, or has finished since the caller saw `dial_count` and decided to dial.
+    fn start_dial(
+        self: &Arc<Self>,
+        context: &Arc<EndpointContext>,
+        shard_index: usize,
+        dial_count: u64,
+    ) {
+        let mut state = self.state.lock();
+        if state.is_dialing || state.finished_dial_count != dial_count {
+            return;
+        }
+        state.is_dialing = true;
+        drop(state);
+        let (pool, task_context) = (self.clone(), context.clone());
+        let shard = context.executors.get_shard(self.priority, shard_index);
+        shard.spawn(async move {
+            let dial = tokio::time::timeout(HANDSHAKE_TIMEOUT, pool.dial_peer(&task_context));
+            let timeout_error = ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT);
+            let result = dial.await.unwrap_or(Err(timeout_error));
+            pool.state.lock().finish_dial(shard_index, result);
+            pool.changes.notify_waiters();
+        });
+    }
+
+    async fn dial_peer(
+        self: &Arc<Self>,
+        context: &EndpointContext,
+    ) -> Result<Arc<Connection>, ConnectionError> {
+        let refused_at = self.state.lock().refused_at;
+        if refused_at.is_some_and(|time| time.elapsed() < REVOKED_REDIAL_DELAY) {
+            return Err(REVOKED_ALERT.into());
+        }
+        let socket = connect_socket(&self.address).await?;
+        let config = context.get_tls_config();
+        let session = tls::connect_session(socket, &config, self.priority).await?;
+        if session.peer != self.peer {
+            return Err(ConnectionError::WrongPeer {
+                actual: session.peer,
+            });
+        }
+        let owner = ConnectionOwner::Pool(self.changes.clone());
+        let (connection, driver) = Connection::new(session, owner);
+        let registration = context.registry.register_connection(&connection)?;
+        let keepalives = connection.start_keepalives(&context.executors);
+        let pool = Arc::downgrade(self);
+        tokio::spawn(async move {
+            let cause = driver.await;
+            drop((keepalives, registration));
+            if let Some(pool) = pool.upgrade() {
+                let mut state = pool.state.lock();
+                state.remove_closed_connections();
+                if matches!(cause, ConnectionError::Tls(error) if error == REVOKED_ALERT) {
+                    state.refused_at = Some(Instant::now());
+                }
+            }
+        });
+        Ok(connection)
+    }
+}
+
+impl PoolState {
+    fn record_load(&mut self, transferred_size: u64, now: Instant) {
+        if now > self.load_interval_start + LOAD_INTERVAL {
+            (
+                self.load_interval_start,
+                self.transferred_size,
+                self.stream_count,
+            ) = (now, 0, 0);
+        }
+        self.transferred_size += transferred_size;
+        self.stream_count += 1;
+    }
+
+    /// Returns whether the pool is busy enough to grow.
+    fn is_busy(&self, is_sharded: bool) -> bool {
+        if is_sharded {
+            return self.transferred_size + self.stream_count * STREAM_LOAD_SIZE
+                >= BUSY_TRANSFER_SIZE;
+        }
+        let shared_size = MAX_SHARED_TRANSFER_SIZE * self.connections.len() as u64;
+        let min_size = (self.stream_count * BULK_STREAM_SIZE).min(shared_size);
+        self.transferred_size >= min_size.max(BUSY_TRANSFER_SIZE)
+    }
+
+    fn finish_dial(
+        &mut self,
+        shard_index: usize,
+        result: Result<Arc<Connection>, ConnectionError>,
+    ) {
+        self.is_dialing = false;
+        self.finished_dial_count += 1;
+        self.last_dial_error = result.as_ref().err().cloned();
+        let now = Instant::now();
+        // If the peer answers a new connection, a suspect one is in TCP's retransmission backoff.
+        self.connections.retain(|index, connection| {
+            let mut state = connection.state.lock();
+            let is_replaced = result.is_ok() && (*index == shard_index || state.is_suspect(now));
+            if is_replaced {
+                state.retire(now);
+            }
+            !is_replaced
+        });
+        match result {
+            Ok(connection) => drop(self.connections.insert(shard_index, connection)),
+            // Limits the rate at which a pool retries to grow.
+            Err(_) => (self.transferred_size, self.stream_count) = (0, 0),
+        }
+        self.remove_closed_connections();
+    }
+
+    /// Releases their file descriptors.
+    fn remove_closed_connections(&mut self) {
+        (self.connections).retain(|_, connection| !connection.state.lock().is_closed());
+    }
+}
+
+impl Drop for PoolState {
+    fn drop(&mut self) {
+        for connection in self.connections.values() {
+            connection.state.lock().retire(Instant::now());
+        }
+    }
+}

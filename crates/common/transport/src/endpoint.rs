@@ -1,0 +1,125 @@
+//! A process's identity, connections and listeners.
+
+use crate::dialer::Dialer;
+use crate::registry::Registry;
+use crate::tls::TlsConfig;
+use crate::{Stream, StreamOptions, TransportError, listener};
+use coravel_pki::Credentials;
+use coravel_runtime::Executors;
+use coravel_types::{Identity, Revocation};
+use parking_lot::RwLock;
+use std::{collections::BTreeSet, fmt, io, sync::Arc, time::Duration};
+
+/// Bounds name resolution, TCP and TLS together.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Opens and serves streams. Clones share their connections. A stream does not keep the
+/// executors running: it fails once the last clone of its `Executors` is dropped.
+#[derive(Clone)]
+pub struct Endpoint {
+    context: Arc<EndpointContext>,
+    dialer: Arc<Dialer>,
+}
+
+/// What dialing and accepting have in common.
+pub(crate) struct EndpointContext {
+    tls: RwLock<Arc<TlsConfig>>,
+    pub executors: Executors,
+    pub registry: Arc<Registry>,
+}
+
+impl EndpointContext {
+    pub fn get_tls_config(&self) -> Arc<TlsConfig> {
+        self.tls.read().clone()
+    }
+}
+
+impl Endpoint {
+    pub fn new(credentials: Credentials, executors: Executors) -> Result<Self, TransportError> {
+        let context = Arc::new(EndpointContext {
+            tls: RwLock::new(Arc::new(TlsConfig::new(credentials)?)),
+            executors,
+            registry: Arc::default(),
+        });
+        let dialer = Arc::new(Dialer::new(context.clone()));
+        Ok(Self { context, dialer })
+    }
+
+    pub fn get_credentials(&self) -> Arc<Credentials> {
+        self.context.tls.read().credentials.clone()
+    }
+
+    /// Presents `credentials` on new connections. Existing connections and streams continue.
+    /// The identity, the cluster and the mask key must stay the same.
+    pub fn replace_credentials(&self, credentials: Credentials) -> Result<(), TransportError> {
+        let expected = describe_credentials(&self.get_credentials());
+        let actual = describe_credentials(&credentials);
+        if expected != actual {
+            let reason = format!("expected {expected}, got {actual}");
+            return Err(TransportError::InvalidCredentials { reason });
+        }
+        *self.context.tls.write() = Arc::new(TlsConfig::new(credentials)?);
+        Ok(())
+    }
+
+    pub fn get_identity(&self) -> Identity {
+        self.context.tls.read().credentials.get_identity()
+    }
+
+    pub fn get_executors(&self) -> &Executors {
+        &self.context.executors
+    }
+
+    /// Returns the number of open connections, dialed and accepted.
+    pub fn get_connection_count(&self) -> usize {
+        self.context.registry.get_connection_count()
+    }
+
+    /// Closes the connections of revoked peers, and refuses new ones.
+    pub fn set_revocations(&self, revocations: BTreeSet<Revocation>) {
+        self.context.registry.set_revocations(revocations);
+    }
+
+    /// Opens a stream to `peer` at `address` (`host:port`). On a pooled connection this takes no
+    /// round trip. Otherwise it waits for at most `options.silence_timeout`.
+    pub async fn open_stream(
+        &self,
+        peer: Identity,
+        address: &str,
+        options: StreamOptions,
+    ) -> Result<Stream, TransportError> {
+        self.dialer.open_stream(peer, address, options).await
+    }
+
+    /// Runs `handler` for each incoming stream, as a task of the stream's priority. Dropping the
+    /// future closes the listener and every connection that it accepted.
+    pub async fn serve_streams<F>(
+        &self,
+        listener: std::net::TcpListener,
+        handler: impl Fn(Stream) -> F + Send + Sync + 'static,
+    ) -> io::Result<()>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let spawn_handler = Arc::new(move |stream| drop(tokio::spawn(handler(stream))));
+        listener::accept_connections(&self.context, listener, spawn_handler).await
+    }
+}
+
+fn describe_credentials(credentials: &Credentials) -> String {
+    let cluster = credentials.get_trust_anchor().get_cluster_id();
+    let subject = format!("{} in cluster {cluster}", credentials.get_identity());
+    match credentials.get_mask_secret() {
+        Some(secret) => format!(
+            "{subject} with mask key {}",
+            hex::encode(secret.get_public_key().0)
+        ),
+        None => subject,
+    }
+}
+
+impl fmt::Debug for Endpoint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Endpoint({})", self.get_identity())
+    }
+}

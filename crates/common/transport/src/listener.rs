@@ -1,0 +1,103 @@
+//! Accepts connections.
+
+use crate::connection::{Connection, ConnectionOwner, StreamHandler};
+use crate::endpoint::{EndpointContext, HANDSHAKE_TIMEOUT};
+use crate::socket::configure_socket;
+use crate::warning_limit::WarningLimit;
+use crate::{ConnectionError, tls};
+use coravel_runtime::Priority;
+use socket2::SockRef;
+use std::{io, sync::Arc, time::Duration};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+const MAX_HANDSHAKE_COUNT: usize = 2048;
+/// Lets a whole cluster reconnect at once; the standard library's backlog is 128.
+const LISTEN_BACKLOG: i32 = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+static REFUSAL_WARNINGS: WarningLimit = WarningLimit::new();
+
+pub(crate) async fn accept_connections(
+    context: &Arc<EndpointContext>,
+    listener: std::net::TcpListener,
+    handler: StreamHandler,
+) -> io::Result<()> {
+    configure_socket(SockRef::from(&listener), listener.local_addr()?)?;
+    SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+    listener.set_nonblocking(true)?;
+    let listener = TcpListener::from_std(listener)?;
+    let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    let shutdown = CancellationToken::new();
+    let _shutdown_guard = shutdown.clone().drop_guard();
+    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+        let (socket, address) = accept_socket(&listener).await;
+        let handshake =
+            start_connection(context.clone(), socket, handler.clone(), shutdown.clone());
+        let task = async move {
+            match handshake.await {
+                Ok(()) => {}
+                Err(cause @ (ConnectionError::Io(_) | ConnectionError::ClosedByPeer)) => {
+                    tracing::debug!(%address, %cause, "incoming handshake failed");
+                }
+                Err(cause) => {
+                    if let Some(suppressed_count) = REFUSAL_WARNINGS.admit_warning(Instant::now()) {
+                        tracing::warn!(%address, %cause, suppressed_count, "incoming connection refused");
+                    }
+                }
+            }
+            drop(permit);
+        };
+        let task = shutdown.clone().run_until_cancelled_owned(task);
+        context.executors.spawn(Priority::Foreground, task);
+    }
+    Ok(())
+}
+
+/// Retries after every error: a lack of file descriptors or memory ends when connections close.
+async fn accept_socket(listener: &TcpListener) -> (std::net::TcpStream, std::net::SocketAddr) {
+    let mut has_logged_error = false;
+    loop {
+        let result = listener
+            .accept()
+            .await
+            .and_then(|(socket, address)| Ok((socket.into_std()?, address)));
+        match result {
+            Ok(accepted) => return accepted,
+            Err(error) if !has_logged_error => {
+                tracing::warn!(%error, "cannot accept a connection; retrying");
+                has_logged_error = true;
+            }
+            Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
+        }
+    }
+}
+
+async fn start_connection(
+    context: Arc<EndpointContext>,
+    socket: std::net::TcpStream,
+    handler: StreamHandler,
+    shutdown: CancellationToken,
+) -> Result<(), ConnectionError> {
+    let config = context.get_tls_config();
+    let handshake = tls::accept_session(tokio::net::TcpStream::from_std(socket)?, &config);
+    let session = (tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await)
+        .map_err(|_| ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT))??;
+    let (connection, driver) = Connection::new(session, ConnectionOwner::Listener(handler));
+    let registration = context.registry.register_connection(&connection)?;
+    let keepalives = connection.start_keepalives(&context.executors);
+    let shard = context
+        .executors
+        .select_connection_shard(connection.priority);
+    shard.spawn(async move {
+        tokio::select! {
+            biased;
+            _ = driver => {}
+            () = shutdown.cancelled() => {}
+        }
+        drop((keepalives, registration));
+    });
+    Ok(())
+}

@@ -1,0 +1,207 @@
+//! One end of a stream of messages.
+
+use crate::connection::Connection;
+use crate::frame::{Chunk, INITIAL_WINDOW, MAX_CHUNK_SIZE, StreamId};
+use crate::{AbortReason, MAX_MESSAGE_SIZE, TransportError};
+use coravel_runtime::{Buffer, Priority};
+use coravel_types::Identity;
+use serde::{Serialize, de::DeserializeOwned};
+use std::{fmt, future::poll_fn, sync::Arc, time::Duration};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::Instant;
+
+/// A message up to this size is copied, and written together with other small frames.
+const MAX_STAGED_MESSAGE_SIZE: usize = 8 << 10;
+/// The chunk size of a message that needs several.
+const CHUNK_SIZE: usize = 256 << 10;
+/// Bytes sent per unit of tokio's cooperative budget, which is 128 units between yields.
+const BYTES_PER_BUDGET_UNIT: usize = 16 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StreamOptions {
+    pub priority: Priority,
+    /// The peer may start a message while fewer bytes than this are in transit or unread.
+    pub receive_window: u32,
+    /// The stream fails with `PeerSilent` when the peer's process sends nothing at all for this
+    /// long. It does not limit the time that a responsive peer takes to reply.
+    pub silence_timeout: Duration,
+}
+
+/// An accepted stream starts with the default window and timeout.
+impl Default for StreamOptions {
+    fn default() -> Self {
+        Self {
+            priority: Priority::Foreground,
+            receive_window: INITIAL_WINDOW,
+            silence_timeout: Duration::from_secs(10),
+        }
+    }
+}
+
+/// An ordered, bidirectional sequence of whole messages.
+///
+/// Dropping a stream ends it without closing the connection: the peer still receives what was
+/// sent, then `None`, and its sends fail.
+pub struct Stream {
+    connection: Arc<Connection>,
+    id: StreamId,
+    opened_at: Instant,
+}
+
+impl Stream {
+    pub(crate) fn new(connection: Arc<Connection>, id: StreamId, opened_at: Instant) -> Self {
+        Self {
+            connection,
+            id,
+            opened_at,
+        }
+    }
+
+    pub fn get_peer(&self) -> Identity {
+        self.connection.peer
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        self.connection.priority
+    }
+
+    /// Returns the time since the connection last received anything, or since the stream opened
+    /// if that is later. A responsive peer keeps it near or below a fifth of the silence timeout.
+    pub fn get_peer_silence(&self) -> Duration {
+        let state = self.connection.state.lock();
+        state.get_silence_start(self.opened_at).elapsed()
+    }
+
+    /// A smaller window takes effect once the peer has used the credit that it already has.
+    pub fn set_receive_window(&mut self, window: u32) {
+        (self.connection.state.lock()).set_receive_window(self.id, window);
+    }
+
+    /// Restarts the timeout.
+    pub fn set_silence_timeout(&mut self, timeout: Duration) {
+        (self.connection.state.lock()).set_silence_timeout(self.id, timeout, Instant::now());
+    }
+
+    /// Waits for credit and sends one message. If the future is dropped between two chunks of a
+    /// large message, the stream is aborted; the peer never sees part of a message.
+    pub async fn send_bytes(&mut self, message: &[u8]) -> Result<(), TransportError> {
+        let size = message.len();
+        if size > MAX_MESSAGE_SIZE {
+            return Err(TransportError::MessageTooLarge { size });
+        }
+        let (id, state) = (self.id, &self.connection.state);
+        for _ in 0..=size.min(MAX_CHUNK_SIZE) / BYTES_PER_BUDGET_UNIT {
+            tokio::task::coop::consume_budget().await;
+        }
+        poll_fn(|context| {
+            let mut state = state.lock();
+            state.abort_truncated_stream(id);
+            state.poll_credit(id, context)
+        })
+        .await?;
+        if size <= MAX_STAGED_MESSAGE_SIZE && state.lock().stage_message(id, message)? {
+            return Ok(());
+        }
+        let mut unsent = message;
+        while unsent.len() > MAX_CHUNK_SIZE {
+            let (payload, following) = unsent.split_at(CHUNK_SIZE);
+            self.send_chunk(payload, following.len()).await?;
+            unsent = following;
+            tokio::task::yield_now().await;
+        }
+        self.send_chunk(unsent, 0).await
+    }
+
+    async fn send_chunk(
+        &self,
+        payload: &[u8],
+        following_size: usize,
+    ) -> Result<(), TransportError> {
+        let chunk = Chunk {
+            size: payload.len(),
+            following_size,
+        };
+        let permit = self.acquire_write_permit().await?;
+        (self.connection).write_chunk(permit, payload, |state| {
+            state.stage_chunk_header(self.id, chunk)
+        })
+    }
+
+    async fn acquire_write_permit(&self) -> Result<OwnedSemaphorePermit, TransportError> {
+        let end = poll_fn(|context| self.connection.state.lock().poll_end(self.id, context));
+        tokio::select! {
+            biased;
+            Ok(permit) = self.connection.write_permit.clone().acquire_owned() => Ok(permit),
+            error = end => Err(error),
+        }
+    }
+
+    /// Returns the next message, or `None` once the peer has dropped the stream. Cancel-safe.
+    pub async fn receive_bytes(&mut self) -> Result<Option<Buffer>, TransportError> {
+        match self.receive_buffer().await {
+            Err(TransportError::StreamClosed { .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    async fn receive_buffer(&mut self) -> Result<Buffer, TransportError> {
+        let message =
+            poll_fn(|context| self.connection.state.lock().poll_message(self.id, context));
+        tokio::task::coop::cooperative(message).await
+    }
+
+    /// Sends `message` in postcard encoding.
+    pub async fn send_message<T: Serialize + ?Sized>(
+        &mut self,
+        message: &T,
+    ) -> Result<(), TransportError> {
+        let bytes = postcard::to_extend(message, Vec::with_capacity(256));
+        self.send_bytes(&bytes.map_err(TransportError::Encode)?)
+            .await
+    }
+
+    /// Decodes the next message. The end of the stream is `StreamClosed`. Cancel-safe.
+    pub async fn receive_message<T: DeserializeOwned>(&mut self) -> Result<T, TransportError> {
+        let buffer = self.receive_buffer().await?;
+        let error = match postcard::take_from_bytes(&buffer) {
+            Ok((message, [])) => return Ok(message),
+            Ok(_) => postcard::Error::DeserializeBadEncoding,
+            Err(error) => error,
+        };
+        let (peer, size) = (self.get_peer(), buffer.len());
+        Err(TransportError::Decode { peer, size, error })
+    }
+
+    /// Completes when either end drops the stream, or the peer goes silent or disconnects.
+    /// Messages may still be waiting to be received.
+    pub fn wait_until_closed(&self) -> impl Future<Output = ()> + Send + use<> {
+        let token = self.connection.state.lock().get_end_token(self.id);
+        token.cancelled_owned()
+    }
+
+    /// Like `wait_until_closed`, but never completes if the peer ended the stream regularly.
+    pub async fn wait_until_failed(&self) -> TransportError {
+        let end = poll_fn(|context| self.connection.state.lock().poll_end(self.id, context));
+        match end.await {
+            TransportError::StreamClosed { .. } => std::future::pending().await,
+            error => error,
+        }
+    }
+
+    /// Fails the stream at both ends with `AbortReason::Application(code)`. Needs no credit.
+    pub fn abort_stream(&mut self, code: u32) {
+        (self.connection.state.lock()).abort_stream(self.id, AbortReason::Application(code));
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        (self.connection.state.lock()).remove_stream(self.id, Instant::now());
+    }
+}
+
+impl fmt::Debug for Stream {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Stream({} with {})", self.id.0, self.get_peer())
+    }
+}

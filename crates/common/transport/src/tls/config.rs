@@ -1,0 +1,201 @@
+//! rustls configurations that authenticate both ends against the Trust's root.
+
+use crate::TransportError;
+use bytes::Bytes;
+use coravel_pki::{Credentials, PkiError, TrustAnchor, find_chain_expiry};
+use coravel_runtime::Priority;
+use coravel_types::{CertificateChain, Identity};
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{
+    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName,
+    OtherError, ServerConfig, SignatureScheme,
+};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+/// ALPN names: the wire format's version and the connection's priority.
+const PROTOCOLS: [(Priority, &[u8]); 2] = [
+    (Priority::Foreground, b"coravel/1/foreground"),
+    (Priority::Background, b"coravel/1/background"),
+];
+
+/// Keeps a connection usable if the peer accepts a certificate that has expired by the local clock.
+const MIN_LIFETIME: Duration = Duration::from_secs(1);
+
+pub(crate) struct TlsConfig {
+    pub credentials: Arc<Credentials>,
+    pub(super) server: Arc<ServerConfig>,
+    /// Indexed by priority.
+    pub(super) clients: [Arc<ClientConfig>; 2],
+}
+
+impl TlsConfig {
+    pub fn new(credentials: Credentials) -> Result<Self, TransportError> {
+        Self::build(credentials).map_err(|error| TransportError::InvalidCredentials {
+            reason: error.to_string(),
+        })
+    }
+
+    fn build(credentials: Credentials) -> Result<Self, rustls::Error> {
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..aws_lc_rs::default_provider()
+        });
+        let verifier = create_verifier(&credentials);
+        let chain = credentials.get_chain().0.into_iter();
+        let chain = chain.map(|der| der.to_vec().into()).collect();
+        let key = CertifiedKey::from_der(chain, credentials.get_tls_private_key(), &provider)?;
+        let resolver = Arc::new(SingleCertAndKey::from(key));
+        let versions = [&rustls::version::TLS13];
+
+        let mut server = ServerConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&versions)?
+            .with_client_cert_verifier(verifier.clone())
+            .with_cert_resolver(resolver.clone());
+        server.alpn_protocols = PROTOCOLS.map(|(_, name)| name.to_vec()).into();
+        server.enable_secret_extraction = true;
+        // Without resumption, every connection verifies a current certificate.
+        server.send_tls13_tickets = 0;
+        server.session_storage = Arc::new(rustls::server::NoServerSessionStorage {});
+
+        let mut client = ClientConfig::builder_with_provider(provider)
+            .with_protocol_versions(&versions)?
+            .dangerous()
+            .with_custom_certificate_verifier(verifier)
+            .with_client_cert_resolver(resolver);
+        client.enable_secret_extraction = true;
+        client.enable_sni = false;
+        client.resumption = rustls::client::Resumption::disabled();
+        Ok(Self {
+            credentials: Arc::new(credentials),
+            server: Arc::new(server),
+            clients: PROTOCOLS.map(|(_, name)| {
+                client.alpn_protocols = vec![name.to_vec()];
+                Arc::new(client.clone())
+            }),
+        })
+    }
+
+    /// Returns the peer, the priority and the time left to both ends' certificates, for a finished
+    /// handshake.
+    pub(super) fn identify_peer(
+        &self,
+        session: &CommonState,
+    ) -> Result<(Identity, Priority, Duration), rustls::Error> {
+        let (priority, _) = (PROTOCOLS.into_iter())
+            .find(|(_, name)| session.alpn_protocol() == Some(name))
+            .ok_or(rustls::Error::NoApplicationProtocol)?;
+        let chain = copy_chain(session.peer_certificates().unwrap_or_default());
+        let anchor = self.credentials.get_trust_anchor();
+        let now = SystemTime::now();
+        let peer = anchor.verify_chain(&chain, now).map_err(convert_error)?;
+        let peer_expiry = find_chain_expiry(&chain).map_err(convert_error)?;
+        let expiry = peer_expiry.min(self.credentials.get_expiry());
+        let lifetime = expiry.duration_since(now).unwrap_or_default();
+        Ok((peer, priority, lifetime.max(MIN_LIFETIME)))
+    }
+}
+
+fn copy_chain<'a>(chain: impl IntoIterator<Item = &'a CertificateDer<'a>>) -> CertificateChain {
+    let certificates = chain.into_iter().map(|der| Bytes::copy_from_slice(der));
+    CertificateChain(certificates.collect())
+}
+
+fn convert_error(error: PkiError) -> rustls::Error {
+    CertificateError::Other(OtherError(Arc::new(error))).into()
+}
+
+/// Accepts every identity of the cluster. The dialer then checks the exact one.
+#[derive(Debug)]
+pub(super) struct Verifier {
+    anchor: TrustAnchor,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+pub(super) fn create_verifier(credentials: &Credentials) -> Arc<Verifier> {
+    Arc::new(Verifier {
+        anchor: credentials.get_trust_anchor().clone(),
+        algorithms: aws_lc_rs::default_provider().signature_verification_algorithms,
+    })
+}
+
+impl Verifier {
+    fn verify_chain(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<Identity, rustls::Error> {
+        let chain = copy_chain([leaf].into_iter().chain(intermediates));
+        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(now.as_secs());
+        self.anchor
+            .verify_chain(&chain, time)
+            .map_err(convert_error)
+    }
+}
+
+/// The methods that rustls's two verifier traits have in common.
+macro_rules! define_signature_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _message: &[u8],
+            _certificate: &CertificateDer<'_>,
+            _signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOfferedOrEnabled.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            let algorithms = &self.algorithms;
+            rustls::crypto::verify_tls13_signature(message, certificate, signature, algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+    };
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _server_name: &ServerName<'_>,
+        _ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        self.verify_chain(leaf, intermediates, now)?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    define_signature_methods!();
+}
+
+impl ClientCertVerifier for Verifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        self.verify_chain(leaf, intermediates, now)?;
+        Ok(ClientCertVerified::assertion())
+    }
+
+    define_signature_methods!();
+}

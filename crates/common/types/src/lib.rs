@@ -1,0 +1,26 @@
+//! Identifiers, segment geometry, manifests and the cluster map.
+//!
+//! These types are stored and sent in postcard encoding, which is positional: the order of fields
+//! and of enum variants is part of the format.
+
+mod address;
+mod cluster_map;
+mod geometry;
+mod identity;
+mod ids;
+mod limits;
+mod manifest;
+mod projection;
+
+pub use address::HostAndPort;
+pub use cluster_map::*;
+pub use coravel_reprojection::{COLUMN_SIZE, ROW_COUNT, SLOT_COUNT, SYMBOL_SIZE, Slot};
+pub use geometry::*;
+pub use identity::*;
+pub use ids::*;
+pub use limits::*;
+pub use manifest::*;
+pub use projection::*;
+
+/// Durable projections per segment that acknowledge a write.
+pub const WRITE_QUORUM: usize = 5;

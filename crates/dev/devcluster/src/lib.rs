@@ -1,0 +1,23 @@
+//! A Coravel cluster of real processes on one machine.
+//!
+//! Every process is configured and secured as in production, through `coravel-deployment`.
+//! `coravel dev`, `coravel demo`, `coravel bench` and the fault tests are built on [`DevCluster`].
+
+mod cluster;
+mod description;
+mod error;
+mod options;
+mod ports;
+mod process;
+mod process_config;
+mod provisioning;
+mod startup;
+mod temporary;
+mod waiting;
+
+pub use cluster::DevCluster;
+pub use coravel_admin::Role;
+pub use description::{ClusterDescription, ProcessDescription, S3Access};
+pub use error::DevClusterError;
+pub use options::{ClusterOptions, ConfigOverride};
+pub use process::ResourceUsage;

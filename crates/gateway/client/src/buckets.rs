@@ -1,0 +1,81 @@
+//! Buckets, and the sealed settings that a hospital's gateways share.
+
+use crate::{Client, Result};
+use coravel_protocol::command::{Operation, SettingName};
+use coravel_protocol::query::{BucketEntry, GetBucket, GetSetting, ListBuckets};
+use coravel_runtime::read_wall_clock_ms;
+use coravel_segment::{open_document, seal_document};
+use coravel_types::CommitIndex;
+
+const SETTING_LABEL: &str = "setting";
+
+#[derive(Clone, PartialEq, Eq)]
+pub struct SettingDocument {
+    pub revision: CommitIndex,
+    pub content: Vec<u8>,
+}
+
+impl Client {
+    pub async fn create_bucket(&self, bucket: &str) -> Result<()> {
+        let operation = Operation::CreateBucket {
+            bucket: bucket.into(),
+            created_unix_ms: read_wall_clock_ms(),
+        };
+        self.run_mutation(operation).await
+    }
+
+    /// Refused while the bucket has objects. Aborts its uploads and removes its settings.
+    pub async fn delete_bucket(&self, bucket: &str) -> Result<()> {
+        self.run_mutation(Operation::DeleteBucket {
+            bucket: bucket.into(),
+        })
+        .await
+    }
+
+    pub async fn get_bucket(&self, bucket: &str) -> Result<BucketEntry> {
+        self.run_query(GetBucket {
+            bucket: bucket.into(),
+        })
+        .await
+    }
+
+    pub async fn list_buckets(&self) -> Result<Vec<BucketEntry>> {
+        self.run_query(ListBuckets {}).await
+    }
+
+    pub async fn get_setting(&self, name: &SettingName) -> Result<Option<SettingDocument>> {
+        let Some(setting) = self.run_query(GetSetting { name: name.clone() }).await? else {
+            return Ok(None);
+        };
+        let context = (self.0.hospital, name);
+        let content = open_document(
+            &self.get_keyring(),
+            SETTING_LABEL,
+            &context,
+            &setting.sealed,
+        )?;
+        Ok(Some(SettingDocument {
+            revision: setting.revision,
+            content,
+        }))
+    }
+
+    /// Replaces the setting, or removes it if `content` is `None`. Refused with
+    /// `PreconditionFailed` unless its revision is `expected_revision`; `None` expects no setting.
+    pub async fn set_setting(
+        &self,
+        name: &SettingName,
+        expected_revision: Option<CommitIndex>,
+        content: Option<&[u8]>,
+    ) -> Result<()> {
+        let (keyring, context) = (self.get_keyring(), (self.0.hospital, name));
+        let sealed =
+            content.map(|content| seal_document(&keyring, SETTING_LABEL, &context, content));
+        self.run_mutation(Operation::SetSetting {
+            name: name.clone(),
+            expected_revision,
+            sealed,
+        })
+        .await
+    }
+}

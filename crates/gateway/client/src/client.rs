@@ -1,0 +1,191 @@
+//! The client's shared state and its lifecycle.
+
+use crate::audit::{Auditor, SUSPICION_QUEUE_SIZE, Suspicion};
+use crate::health::NodeMonitor;
+use crate::lease::LeaseManager;
+use crate::memory::MemoryBudget;
+use crate::metrics::ClientMetrics;
+use crate::objects::{ManifestCache, create_manifest_cache};
+use crate::read::HedgePolicy;
+use crate::{ClientConfig, ClientError, Result};
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use coravel_protocol::query::TypedQuery;
+use coravel_rpc::{CatalogClient, ClusterView};
+use coravel_runtime::Priority;
+use coravel_segment::{Keyring, SealError, open_document, seal_document};
+use coravel_service::ServiceContext;
+use coravel_types::{HospitalId, Identity};
+use serde::{Serialize, de::DeserializeOwned};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+const STRAGGLER_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One hospital's access to a cluster. Clones share all state.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<ClientState>);
+
+pub(crate) struct ClientState {
+    pub config: ClientConfig,
+    pub hospital: HospitalId,
+    pub monitor: NodeMonitor,
+    pub leases: Arc<LeaseManager>,
+    pub manifests: ManifestCache,
+    pub hedge_policy: HedgePolicy,
+    pub metrics: Arc<ClientMetrics>,
+    /// Reads and writes have separate budgets, so that a copy, which needs both, cannot deadlock.
+    pub read_memory: MemoryBudget,
+    pub write_memory: MemoryBudget,
+    pub straggler_memory: MemoryBudget,
+    /// Sixth transfers that outlive their write.
+    pub stragglers: TaskTracker,
+    pub suspicions: mpsc::Sender<Suspicion>,
+    keyring: ArcSwap<Keyring>,
+    lease_maintenance: TaskTracker,
+    shutdown: CancellationToken,
+}
+
+impl Drop for ClientState {
+    fn drop(&mut self) {
+        self.shutdown.cancel();
+    }
+}
+
+impl Client {
+    /// Starts the background tasks. `context` must have a gateway's credentials. Its shutdown
+    /// token does not stop the client, so that requests can finish; call `shut_down` after them.
+    pub fn start(context: &ServiceContext, config: ClientConfig, keyring: Keyring) -> Result<Self> {
+        config.check_limits()?;
+        let hospital = match context.endpoint.get_identity() {
+            Identity::Gateway(gateway) => gateway.hospital,
+            identity => {
+                let (expected, value) = ("a gateway's".into(), format!("those of {identity}"));
+                return Err(ClientError::InvalidConfig {
+                    key: "credentials",
+                    expected,
+                    value,
+                });
+            }
+        };
+        let view = ClusterView::start(CatalogClient::new(
+            context.endpoint.clone(),
+            context.catalog_addresses.clone(),
+        ));
+        let metrics = Arc::new(ClientMetrics::default());
+        metrics.register_counters(&context.metrics);
+        let shutdown = CancellationToken::new();
+        let (suspicions, suspicion_receiver) = mpsc::channel(SUSPICION_QUEUE_SIZE);
+        let client = Self(Arc::new(ClientState {
+            hospital,
+            monitor: NodeMonitor::new(view.clone(), config.silence_timeout, shutdown.clone()),
+            leases: Arc::new(LeaseManager::new(view, hospital)),
+            manifests: create_manifest_cache(config.manifest_cache_bytes),
+            hedge_policy: HedgePolicy::new(config.hedge.clone()),
+            metrics,
+            read_memory: MemoryBudget::new(config.read_memory_bytes, config.memory_timeout),
+            write_memory: MemoryBudget::new(config.write_memory_bytes, config.memory_timeout),
+            straggler_memory: MemoryBudget::new(
+                config.write_memory_bytes / 4,
+                config.memory_timeout,
+            ),
+            stragglers: TaskTracker::new(),
+            suspicions,
+            keyring: ArcSwap::from_pointee(keyring),
+            lease_maintenance: TaskTracker::new(),
+            shutdown,
+            config,
+        }));
+        client.spawn_background_tasks(suspicion_receiver);
+        Ok(client)
+    }
+
+    /// The tasks hold no reference to the client, so dropping its last clone ends them.
+    fn spawn_background_tasks(&self, suspicions: mpsc::Receiver<Suspicion>) {
+        let state = &self.0;
+        let executors = state.monitor.get_view().get_endpoint().get_executors();
+        let (leases, shutdown) = (state.leases.clone(), state.shutdown.clone());
+        let maintenance = async move { leases.maintain_leases(shutdown).await };
+        executors.spawn(
+            Priority::Foreground,
+            state.lease_maintenance.track_future(maintenance),
+        );
+        let auditor = Auditor::new(
+            state.monitor.clone(),
+            state.metrics.clone(),
+            state.config.clone(),
+        );
+        let audits = state
+            .shutdown
+            .clone()
+            .run_until_cancelled_owned(auditor.run_audits(suspicions));
+        executors.spawn(Priority::Background, audits);
+    }
+
+    /// Waits, without a bound, until the cluster has placement groups and a lease is open.
+    pub async fn wait_until_ready(&self) {
+        while !(self.0.monitor.wait_for_placement().await
+            && self.0.leases.acquire_lease().await.is_ok())
+        {
+            tracing::info!("waiting for the catalog and its placement groups");
+        }
+        // The probes measure the round trip, from which the first read takes its window.
+        let monitor = self.0.monitor.clone();
+        self.0
+            .monitor
+            .spawn_task(async move { drop(monitor.confirm_operator_quorum().await) });
+    }
+
+    /// Waits briefly for sixth transfers, then closes the leases. Later writes fail.
+    pub async fn shut_down(&self) {
+        self.0.stragglers.close();
+        // Reconciliation restores any projection whose transfer is cut off.
+        let _ = tokio::time::timeout(STRAGGLER_DRAIN_TIMEOUT, self.0.stragglers.wait()).await;
+        self.0.shutdown.cancel();
+        self.0.lease_maintenance.close();
+        self.0.lease_maintenance.wait().await;
+    }
+
+    /// New segments and documents are sealed under the sealing key of `keyring`.
+    pub fn replace_keyring(&self, keyring: Keyring) {
+        self.0.keyring.store(Arc::new(keyring));
+    }
+
+    pub(crate) fn get_keyring(&self) -> Arc<Keyring> {
+        self.0.keyring.load_full()
+    }
+
+    pub(crate) async fn run_query<Q: TypedQuery>(&self, query: Q) -> Result<Q::Response> {
+        Ok(self
+            .0
+            .monitor
+            .get_view()
+            .get_catalog()
+            .run_query(query)
+            .await?)
+    }
+
+    pub(crate) fn seal_value(
+        &self,
+        label: &str,
+        context: &impl Serialize,
+        value: &impl Serialize,
+    ) -> Bytes {
+        let content =
+            postcard::to_stdvec(value).expect("postcard encodes every value of known length");
+        seal_document(&self.get_keyring(), label, context, &content)
+    }
+
+    pub(crate) fn open_value<T: DeserializeOwned>(
+        &self,
+        label: &str,
+        context: &impl Serialize,
+        sealed: &[u8],
+    ) -> Result<T> {
+        let content = open_document(&self.get_keyring(), label, context, sealed)?;
+        Ok(postcard::from_bytes(&content).map_err(SealError::from)?)
+    }
+}

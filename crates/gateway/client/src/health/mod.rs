@@ -1,0 +1,280 @@
+//! Requests to nodes, with a record of how each node answered.
+
+mod table;
+
+pub(crate) use table::{HealthTable, Observation, Reachability};
+
+use crate::{ClientError, Result};
+use coravel_protocol::node::{NodeFailure, NodeRequest};
+use coravel_rpc::{ClusterView, NodeClient, NodeError};
+use coravel_runtime::Priority;
+use coravel_transport::{Stream, StreamOptions};
+use coravel_types::{DiskIncarnation, NodeId, Slot, WRITE_QUORUM};
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use serde::de::DeserializeOwned;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+const FIRST_MAP_TIMEOUT: Duration = Duration::from_secs(3);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// An operator's next node is probed when the previous one has not answered in this time.
+const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const MAX_PROBES_PER_OPERATOR: usize = 8;
+
+/// A node in the slot that its operator must be certified for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SlotNode {
+    pub slot: Slot,
+    pub node: NodeId,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum TransferError {
+    #[error(transparent)]
+    Node(NodeError),
+    #[error("no progress within {0:?}")]
+    Stalled(Duration),
+    #[error("the stream ended before stripe {stripe_index}")]
+    Truncated { stripe_index: usize },
+    #[error("a data message of {size} bytes at stripe {stripe_index} does not hold whole blocks")]
+    WrongSize { size: usize, stripe_index: usize },
+    #[error("the projection's digests do not match the digest root")]
+    WrongDigests,
+}
+
+impl<E: Into<NodeError>> From<E> for TransferError {
+    fn from(error: E) -> Self {
+        Self::Node(error.into())
+    }
+}
+
+impl TransferError {
+    pub fn get_failure(&self) -> Option<&NodeFailure> {
+        match self {
+            Self::Node(NodeError::Failed(failure)) => Some(failure),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the node gave no answer at all.
+    pub fn is_unreachable(&self) -> bool {
+        matches!(
+            self,
+            Self::Stalled(_) | Self::Node(NodeError::Transport(_) | NodeError::Uncertified(_))
+        )
+    }
+}
+
+/// Fails `transfer` if it takes longer than `limit`.
+pub(crate) async fn limit_transfer<T>(
+    limit: Duration,
+    transfer: impl Future<Output = Result<T, TransferError>>,
+) -> Result<T, TransferError> {
+    timeout(limit, transfer)
+        .await
+        .unwrap_or(Err(TransferError::Stalled(limit)))
+}
+
+/// Sends requests to nodes, and probes the nodes that have failed until they answer again.
+#[derive(Clone)]
+pub(crate) struct NodeMonitor(Arc<MonitorState>);
+
+struct MonitorState {
+    nodes: NodeClient,
+    table: Mutex<HealthTable>,
+    options: StreamOptions,
+    shutdown: CancellationToken,
+}
+
+impl NodeMonitor {
+    pub fn new(view: ClusterView, silence_timeout: Duration, shutdown: CancellationToken) -> Self {
+        Self(Arc::new(MonitorState {
+            nodes: NodeClient::new(view),
+            table: Mutex::default(),
+            options: StreamOptions {
+                silence_timeout,
+                ..StreamOptions::default()
+            },
+            shutdown,
+        }))
+    }
+
+    pub fn get_view(&self) -> &ClusterView {
+        self.0.nodes.get_view()
+    }
+
+    pub fn get_table(&self) -> &Mutex<HealthTable> {
+        &self.0.table
+    }
+
+    pub fn get_options(&self) -> StreamOptions {
+        self.0.options
+    }
+
+    /// Runs `task` on the foreground executor until it ends or the client shuts down.
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let task = self.0.shutdown.clone().run_until_cancelled_owned(task);
+        self.get_view()
+            .get_endpoint()
+            .get_executors()
+            .spawn(Priority::Foreground, task);
+    }
+
+    pub async fn send_request(
+        &self,
+        target: SlotNode,
+        request: &NodeRequest,
+        options: StreamOptions,
+    ) -> Result<Stream, NodeError> {
+        self.0
+            .nodes
+            .send_request(target.node, target.slot, request, options)
+            .await
+    }
+
+    /// Sends a request that has a single, small reply, and records whether the node answered.
+    pub async fn call_node<T: DeserializeOwned>(
+        &self,
+        target: SlotNode,
+        request: &NodeRequest,
+        limit: Duration,
+    ) -> Result<T, TransferError> {
+        let started_at = Instant::now();
+        let call = self
+            .0
+            .nodes
+            .call_node(target.node, target.slot, request, self.0.options);
+        let result = limit_transfer(limit, async { Ok(call.await?) }).await;
+        let observation = match &result {
+            Err(error) if error.is_unreachable() => Observation::Unreachable,
+            _ => Observation::Answered(started_at.elapsed()),
+        };
+        self.record_observation(target, observation);
+        result
+    }
+
+    pub fn record_observation(&self, target: SlotNode, observation: Observation) {
+        let now = Instant::now();
+        if self
+            .0
+            .table
+            .lock()
+            .record_observation(target.node, observation, now)
+        {
+            self.spawn_task(Box::pin(self.clone().probe_until_reachable(target)));
+        }
+    }
+
+    async fn probe_until_reachable(self, target: SlotNode) {
+        let mut interval = MIN_PROBE_INTERVAL;
+        loop {
+            // `call_node` records the result.
+            let _ = self.probe_node(target).await;
+            let map = self.get_view().get_map();
+            // The nodes of a replaced operator stay in the map after their release.
+            let is_in_use = map
+                .membership
+                .slot_operators
+                .contains(&Some(target.node.operator))
+                || map
+                    .previous_owners
+                    .values()
+                    .any(|owners| owners.contains(&target.node));
+            drop(map);
+            if !self.0.table.lock().continue_probing(target.node, is_in_use) {
+                return;
+            }
+            sleep(interval).await;
+            interval = (2 * interval).min(MAX_PROBE_INTERVAL);
+        }
+    }
+
+    /// Succeeds if `target` can store projections.
+    pub async fn probe_node(&self, target: SlotNode) -> Result<DiskIncarnation, TransferError> {
+        let result = self
+            .call_node(target, &NodeRequest::Probe, PROBE_TIMEOUT)
+            .await;
+        if result.is_ok() {
+            self.record_observation(target, Observation::Writable);
+        }
+        result
+    }
+
+    /// Returns whether the map has placement groups, after a bounded wait for the first map.
+    pub async fn wait_for_placement(&self) -> bool {
+        let mut receiver = self.get_view().subscribe_map();
+        let arrival = receiver.wait_for(|map| !map.groups.is_empty());
+        timeout(FIRST_MAP_TIMEOUT, arrival)
+            .await
+            .is_ok_and(|result| result.is_ok())
+    }
+
+    /// Succeeds as soon as a node of each of five operators has answered a new probe (I10). A
+    /// full disk counts as an answer, so that objects can be deleted from a full cluster.
+    pub async fn confirm_operator_quorum(&self) -> Result<()> {
+        self.wait_for_placement().await;
+        let mut answers: FuturesUnordered<_> = Slot::ALL
+            .into_iter()
+            .map(|slot| self.probe_operator(slot))
+            .collect();
+        let mut count = 0;
+        while let Some(has_answered) = answers.next().await {
+            count += usize::from(has_answered);
+            if count == WRITE_QUORUM {
+                return Ok(());
+            }
+        }
+        Err(ClientError::TooFewOperators { count })
+    }
+
+    async fn probe_operator(&self, slot: Slot) -> bool {
+        let mut nodes = self
+            .rank_operator_nodes(slot)
+            .into_iter()
+            .take(MAX_PROBES_PER_OPERATOR);
+        let mut probes = FuturesUnordered::new();
+        loop {
+            probes.extend(
+                nodes
+                    .next()
+                    .map(|node| self.probe_node(SlotNode { slot, node })),
+            );
+            match timeout(PROBE_HEDGE_DELAY, probes.next()).await {
+                Ok(None) => return false,
+                Ok(Some(Ok(_))) => return true,
+                Ok(Some(Err(error))) if error.get_failure() == Some(&NodeFailure::DiskFull) => {
+                    return true;
+                }
+                Ok(Some(Err(_))) | Err(_) => {}
+            }
+        }
+    }
+
+    /// Returns the nodes of the slot's current operator, those most likely to answer first.
+    fn rank_operator_nodes(&self, slot: Slot) -> Vec<NodeId> {
+        let (map, hints) = (self.get_view().get_map(), self.get_view().get_hints());
+        let Some(operator) = map.membership.slot_operators[slot.to_index()] else {
+            return Vec::new();
+        };
+        let ids = NodeId { operator, index: 0 }..=NodeId {
+            operator,
+            index: u32::MAX,
+        };
+        let mut nodes: Vec<_> = map.nodes.range(ids).map(|(id, _)| *id).collect();
+        nodes.shuffle(&mut rand::rng());
+        let (table, now) = (self.0.table.lock(), Instant::now());
+        nodes.sort_by_cached_key(|node| {
+            (
+                table.get_condition(*node, now).reachability,
+                hints.down_nodes.contains(node),
+            )
+        });
+        nodes
+    }
+}

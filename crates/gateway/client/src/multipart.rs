@@ -1,0 +1,304 @@
+//! Multipart uploads.
+
+use crate::health::SlotNode;
+use crate::objects::convert_page;
+use crate::write::{ConfirmedSegment, VersionWriter, list_owners};
+use crate::{Client, ClientError, ObjectInfo, Result, Tags};
+use coravel_protocol::command::{Acknowledgement, ObjectName, Operation, Precondition, Refusal};
+use coravel_protocol::node::{NodeRequest, StoredProjections};
+use coravel_protocol::query::{ListPage, ListParts, ListRange, ListUploads, UploadEntry};
+use coravel_runtime::read_wall_clock_ms;
+use coravel_segment::{ObjectAttributes, SegmentRole, open_manifest};
+use coravel_types::{ManifestSegment, UploadId, WRITE_QUORUM};
+use futures::stream::{FuturesUnordered, StreamExt};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+const UPLOAD_LABEL: &str = "upload";
+const PART_PAGE_SIZE: u16 = 1000;
+/// Segments per `StatProjections` request.
+const STAT_BATCH_SIZE: usize = 1000;
+/// A sixth transfer or a repair may supply a missing projection between rounds.
+const CONFIRMATION_DELAYS: [Duration; 4] = [
+    Duration::ZERO,
+    Duration::from_millis(100),
+    Duration::from_millis(400),
+    Duration::from_millis(1500),
+];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UploadInfo {
+    pub key: String,
+    pub upload: UploadId,
+    pub created_unix_ms: u64,
+    pub attributes: ObjectAttributes,
+    pub tags: Tags,
+}
+
+#[derive(Clone, Debug)]
+pub struct PartList {
+    pub upload: UploadInfo,
+    pub parts: Vec<StoredPart>,
+    pub is_truncated: bool,
+}
+
+/// A part whose manifest has been authenticated for its upload and number.
+#[derive(Clone, Debug)]
+pub struct StoredPart {
+    pub part_number: u16,
+    pub info: ObjectInfo,
+    upload: UploadId,
+    segments: Vec<ManifestSegment>,
+}
+
+impl Client {
+    /// `attributes` and `tags` are returned in the upload's `UploadInfo`.
+    pub async fn create_upload(
+        &self,
+        name: &ObjectName,
+        attributes: &ObjectAttributes,
+        tags: &Tags,
+    ) -> Result<UploadId> {
+        let created_unix_ms = read_wall_clock_ms();
+        // The leading 48 bits make a key's uploads list in the order of their creation.
+        let id = u128::from(created_unix_ms) << 80 | rand::random::<u128>() >> 48;
+        let upload = UploadId(id.to_be_bytes());
+        let context = (self.0.hospital, name, upload);
+        let sealed_attributes = self.seal_value(UPLOAD_LABEL, &context, &(attributes, tags));
+        let operation = Operation::CreateUpload {
+            name: name.clone(),
+            upload,
+            created_unix_ms,
+            sealed_attributes,
+        };
+        self.run_object_mutation(operation).await?;
+        Ok(upload)
+    }
+
+    pub async fn abort_upload(&self, name: &ObjectName, upload: UploadId) -> Result<()> {
+        self.run_object_mutation(Operation::AbortUpload {
+            name: name.clone(),
+            upload,
+        })
+        .await
+    }
+
+    pub async fn list_uploads(
+        &self,
+        bucket: &str,
+        range: ListRange,
+        after_upload: Option<UploadId>,
+    ) -> Result<ListPage<UploadInfo>> {
+        let page = self
+            .run_query(ListUploads {
+                bucket: bucket.into(),
+                range,
+                after_upload,
+            })
+            .await?;
+        convert_page(page, |entry| {
+            let name = ObjectName {
+                bucket: bucket.into(),
+                key: entry.key.clone(),
+            };
+            self.open_upload(name, entry.upload, &entry)
+        })
+    }
+
+    fn open_upload(
+        &self,
+        name: ObjectName,
+        upload: UploadId,
+        entry: &UploadEntry,
+    ) -> Result<UploadInfo> {
+        let context = (self.0.hospital, &name, upload);
+        let (attributes, tags) =
+            self.open_value(UPLOAD_LABEL, &context, &entry.sealed_attributes)?;
+        Ok(UploadInfo {
+            key: name.key,
+            upload,
+            created_unix_ms: entry.created_unix_ms,
+            attributes,
+            tags,
+        })
+    }
+
+    pub async fn list_parts(
+        &self,
+        name: &ObjectName,
+        upload: UploadId,
+        after_part_number: u16,
+        max_count: u16,
+    ) -> Result<PartList> {
+        let page = self
+            .run_query(ListParts {
+                name: name.clone(),
+                upload,
+                after_part_number,
+                max_count,
+            })
+            .await?;
+        let keyring = self.get_keyring();
+        let parts = page.parts.into_iter().map(|(part_number, manifest)| {
+            let context = self.build_context(&name.bucket, &name.key, Some((upload, part_number)));
+            let attributes = open_manifest(&keyring, context, &manifest)?;
+            let info = ObjectInfo::from_summary(&manifest.summary, attributes);
+            Ok(StoredPart {
+                part_number,
+                info,
+                upload,
+                segments: manifest.segments,
+            })
+        });
+        Ok(PartList {
+            upload: self.open_upload(name.clone(), upload, &page.upload)?,
+            parts: parts.collect::<Result<_>>()?,
+            is_truncated: page.is_truncated,
+        })
+    }
+
+    pub async fn list_all_parts(&self, name: &ObjectName, upload: UploadId) -> Result<PartList> {
+        let mut list = self.list_parts(name, upload, 0, PART_PAGE_SIZE).await?;
+        while list.is_truncated
+            && let Some(last) = list.parts.last()
+        {
+            let page = self
+                .list_parts(name, upload, last.part_number, PART_PAGE_SIZE)
+                .await?;
+            list.is_truncated = page.is_truncated && !page.parts.is_empty();
+            list.parts.extend(page.parts);
+        }
+        Ok(list)
+    }
+
+    /// Makes the concatenation of `parts`, which must be in ascending order, the key's current
+    /// version. Five current owners must confirm each of their segments first (I10).
+    pub async fn complete_upload(
+        &self,
+        name: &ObjectName,
+        upload: UploadId,
+        parts: &[StoredPart],
+        attributes: &ObjectAttributes,
+        tags: &Tags,
+        precondition: Precondition,
+    ) -> Result<ObjectInfo> {
+        if let Some(part) = parts.iter().find(|part| part.upload != upload) {
+            return Err(Refusal::InvalidPart {
+                part_number: part.part_number,
+            }
+            .into());
+        }
+        let versions: Vec<_> = parts
+            .iter()
+            .map(|part| (part.part_number, part.info.version))
+            .collect();
+        let role = SegmentRole::Completion {
+            upload,
+            parts: versions.clone(),
+        };
+        let size = parts.iter().map(|part| part.info.size).sum();
+        let writer = VersionWriter::start(self, name, role, size, attributes.clone()).await?;
+        let segments: Vec<_> = parts
+            .iter()
+            .flat_map(|part| &part.segments)
+            .copied()
+            .collect();
+        let confirmed = self.confirm_segments(&segments).await?;
+        let sealed_tags = self.seal_tags(name, writer.get_version(), tags);
+        let build_operation = |object| Operation::CompleteUpload {
+            name: name.clone(),
+            upload,
+            parts: versions.clone(),
+            object,
+            sealed_tags: sealed_tags.clone(),
+            precondition,
+        };
+        writer.commit(attributes, confirmed, build_operation).await
+    }
+
+    pub(crate) async fn confirm_segments(
+        &self,
+        segments: &[ManifestSegment],
+    ) -> Result<Vec<ConfirmedSegment>> {
+        let mut confirmed: Vec<ConfirmedSegment> = segments
+            .iter()
+            .map(|segment| (*segment, Vec::new()))
+            .collect();
+        for delay in CONFIRMATION_DELAYS {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            if self.collect_confirmations(&mut confirmed).await? {
+                return Ok(confirmed);
+            }
+        }
+        match confirmed
+            .iter()
+            .find(|(_, acknowledgements)| acknowledgements.len() < WRITE_QUORUM)
+        {
+            None => Ok(confirmed),
+            Some((segment, acknowledgements)) => Err(ClientError::NoWriteQuorum {
+                segment: segment.descriptor.id,
+                reason: format!(
+                    "{} owners confirmed this segment of a part",
+                    acknowledgements.len()
+                ),
+            }),
+        }
+    }
+
+    /// Asks the owners of all `segments`, and returns true as soon as each has five confirmations.
+    async fn collect_confirmations(&self, segments: &mut [ConfirmedSegment]) -> Result<bool> {
+        let map = self.refresh_map().await?;
+        let mut indexes_by_owner = BTreeMap::<SlotNode, Vec<usize>>::new();
+        for (index, (segment, acknowledgements)) in segments.iter_mut().enumerate() {
+            acknowledgements.clear();
+            for owner in list_owners(&map, segment.descriptor.id.group) {
+                indexes_by_owner.entry(owner).or_default().push(index);
+            }
+        }
+        let mut replies = FuturesUnordered::new();
+        for (&owner, indexes) in &indexes_by_owner {
+            for indexes in indexes.chunks(STAT_BATCH_SIZE) {
+                let ids = indexes
+                    .iter()
+                    .map(|&index| segments[index].0.descriptor.id)
+                    .collect();
+                replies.push(async move {
+                    let request = NodeRequest::StatProjections { segments: ids };
+                    let reply = self.0.monitor.call_node::<StoredProjections>(
+                        owner,
+                        &request,
+                        self.0.config.stall_timeout,
+                    );
+                    (owner.node, indexes, reply.await)
+                });
+            }
+        }
+        let mut unconfirmed_count = segments.len();
+        while unconfirmed_count > 0
+            && let Some((node, indexes, reply)) = replies.next().await
+        {
+            let Ok(StoredProjections {
+                disk_incarnation,
+                is_stored,
+            }) = reply
+            else {
+                continue;
+            };
+            for (&index, _) in indexes
+                .iter()
+                .zip(is_stored)
+                .filter(|(_, is_stored)| *is_stored)
+            {
+                let (_, acknowledgements) = &mut segments[index];
+                acknowledgements.push(Acknowledgement {
+                    node,
+                    disk_incarnation,
+                });
+                unconfirmed_count -= usize::from(acknowledgements.len() == WRITE_QUORUM);
+            }
+        }
+        Ok(unconfirmed_count == 0)
+    }
+}

@@ -1,0 +1,269 @@
+//! Encodes one segment as its bytes arrive, and repeats it under a new ID if it loses its quorum.
+
+use super::placement::{GroupChoice, PlacementInput, list_owners};
+use super::transfer::{TransferProgress, TransferSet};
+use crate::health::NodeMonitor;
+use crate::lease::Lease;
+use crate::{Client, ClientError, Result};
+use coravel_runtime::Buffer;
+use coravel_segment::{RecoveryRecord, SegmentEncoder};
+use coravel_types::{
+    Geometry, GroupId, ManifestSegment, SLOT_COUNT, SegmentDescriptor, SegmentId, Slot,
+    WRITE_QUORUM,
+};
+use futures::stream::{FuturesUnordered, StreamExt};
+use std::ops::Range;
+use std::sync::Arc;
+use tokio::time::Instant;
+
+/// The most bytes in one data message, unless a single block is larger. With the default stripe
+/// size it holds four data blocks, the key block and a record block (journal/writes.md).
+pub(super) const MAX_BATCH_SIZE: usize = 272 << 10;
+const MAX_ATTEMPT_COUNT: u32 = 4;
+
+/// A segment that is durable on five or six nodes.
+pub(super) struct StoredSegment {
+    pub segment: ManifestSegment,
+    pub progress: TransferProgress,
+}
+
+pub(super) struct SegmentWriter {
+    client: Client,
+    lease: Arc<Lease>,
+    geometry: Geometry,
+    data_size: usize,
+    written_size: usize,
+    /// The plaintext of each stripe after the key stripe, kept for another attempt.
+    stripes: Vec<Buffer>,
+    attempt: Attempt,
+    attempt_count: u32,
+}
+
+/// One segment ID with its key stripe (I3).
+struct Attempt {
+    segment: SegmentId,
+    encoder: SegmentEncoder,
+    transfers: TransferSet,
+}
+
+impl SegmentWriter {
+    /// `record` gives the segment's size and bounds the size of its final record.
+    pub async fn start(
+        client: Client,
+        lease: Arc<Lease>,
+        record: &RecoveryRecord,
+        preferred_group: Option<GroupId>,
+    ) -> Result<Self> {
+        let (stripe_data_size, data_size) =
+            (client.0.config.stripe_data_size, record.data_size as usize);
+        let geometry =
+            Geometry::from_sizes(stripe_data_size, data_size, record.compute_max_size())?;
+        let attempt = Attempt::start(&client, &lease, geometry, preferred_group).await?;
+        let stripes = Vec::with_capacity(geometry.get_stripe_count());
+        Ok(Self {
+            client,
+            lease,
+            geometry,
+            data_size,
+            written_size: 0,
+            stripes,
+            attempt,
+            attempt_count: 1,
+        })
+    }
+
+    pub fn get_group(&self) -> GroupId {
+        self.attempt.segment.group
+    }
+
+    pub fn get_remaining_size(&self) -> usize {
+        self.data_size - self.written_size
+    }
+
+    /// `bytes` must not be longer than the remaining size.
+    pub async fn write_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
+        let stripe_size = self.geometry.get_stripe_data_size();
+        while !bytes.is_empty() {
+            let (index, offset) = (
+                self.written_size / stripe_size,
+                self.written_size % stripe_size,
+            );
+            if offset == 0 {
+                self.stripes
+                    .push(Buffer::allocate(stripe_size.min(self.get_remaining_size())));
+            }
+            let free_bytes = &mut self.stripes[index][offset..];
+            let (head, tail) = bytes.split_at(bytes.len().min(free_bytes.len()));
+            let is_stripe_complete = head.len() == free_bytes.len();
+            free_bytes[..head.len()].copy_from_slice(head);
+            self.written_size += head.len();
+            bytes = tail;
+            while is_stripe_complete
+                && let Err(error) = self.attempt.send_batches(&self.stripes).await
+            {
+                self.attempt = self.start_next_attempt(error).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends the record and the digests, and waits for five durable projections. No node keeps a
+    /// projection of a segment that is dropped before this call.
+    pub async fn finish(mut self, record: RecoveryRecord) -> Result<StoredSegment> {
+        assert_eq!(
+            self.written_size, self.data_size,
+            "written_size of a finished segment"
+        );
+        if self.data_size == 0 {
+            self.stripes.push(Buffer::allocate(0));
+        }
+        self.stripes
+            .push(Buffer::copy_from_bytes(&record.to_bytes()));
+        loop {
+            match self.attempt.finish(&self.stripes).await {
+                Ok((descriptor, progress)) => {
+                    self.client.0.metrics.segment_writes.inc();
+                    self.client
+                        .0
+                        .metrics
+                        .written_bytes
+                        .inc_by(self.data_size as u64);
+                    let segment = ManifestSegment {
+                        descriptor,
+                        data_size: record.data_size,
+                    };
+                    return Ok(StoredSegment { segment, progress });
+                }
+                Err(error) => {
+                    check_retry(&self.client, &mut self.attempt_count, error)?;
+                    self.attempt =
+                        Attempt::start(&self.client, &self.lease, self.geometry, None).await?;
+                }
+            }
+        }
+    }
+
+    async fn start_next_attempt(&mut self, error: ClientError) -> Result<Attempt> {
+        check_retry(&self.client, &mut self.attempt_count, error)?;
+        Attempt::start(&self.client, &self.lease, self.geometry, None).await
+    }
+}
+
+/// Returns `error` unless another attempt is permitted.
+fn check_retry(client: &Client, attempt_count: &mut u32, error: ClientError) -> Result<()> {
+    if *attempt_count == MAX_ATTEMPT_COUNT || !matches!(error, ClientError::NoWriteQuorum { .. }) {
+        return Err(error);
+    }
+    tracing::debug!(%error, "writing the segment again under a new ID");
+    client.0.metrics.segment_retries.inc();
+    *attempt_count += 1;
+    Ok(())
+}
+
+impl Attempt {
+    async fn start(
+        client: &Client,
+        lease: &Lease,
+        geometry: Geometry,
+        preferred_group: Option<GroupId>,
+    ) -> Result<Self> {
+        let choice = find_writable_group(&client.0.monitor, preferred_group).await?;
+        let segment = lease.allocate_segment_id(choice.group);
+        Ok(Self {
+            segment,
+            encoder: SegmentEncoder::new(&client.get_keyring(), segment, geometry),
+            transfers: TransferSet::start(client.clone(), segment, geometry, &choice.targets),
+        })
+    }
+
+    /// Encodes and sends every unsent batch whose plaintext is wholly in `stripes`.
+    async fn send_batches(&mut self, stripes: &[Buffer]) -> Result<()> {
+        let geometry = self.encoder.get_geometry();
+        let unsent = self.encoder.get_next_stripe()..geometry.get_stripe_count();
+        let batches =
+            geometry.split_into_batches(Slot::ALL[SLOT_COUNT - 1], unsent, MAX_BATCH_SIZE);
+        for batch in batches.take_while(|batch| batch.end <= stripes.len() + 1) {
+            let messages = self.encode_batch(batch, stripes)?;
+            self.transfers.send_batch(messages).await?;
+        }
+        Ok(())
+    }
+
+    fn encode_batch(
+        &mut self,
+        batch: Range<usize>,
+        stripes: &[Buffer],
+    ) -> Result<[Buffer; SLOT_COUNT]> {
+        let geometry = self.encoder.get_geometry();
+        let mut messages =
+            Slot::ALL.map(|slot| Buffer::allocate(geometry.get_range_size(slot, batch.clone())));
+        let mut unwritten = messages.each_mut().map(|message| &mut message[..]);
+        for stripe_index in batch {
+            let blocks = Slot::ALL.map(|slot| {
+                let size = geometry.get_block_size(slot, stripe_index);
+                unwritten[slot.to_index()]
+                    .split_off_mut(..size)
+                    .expect("the message holds the batch")
+            });
+            match stripe_index.checked_sub(1) {
+                None => self.encoder.encode_key_stripe(blocks),
+                Some(index) => self.encoder.encode_stripe(&stripes[index], blocks)?,
+            }
+        }
+        Ok(messages)
+    }
+
+    async fn finish(mut self, stripes: &[Buffer]) -> Result<(SegmentDescriptor, TransferProgress)> {
+        self.send_batches(stripes).await?;
+        let geometry = self.encoder.get_geometry();
+        let digests = self.encoder.finish();
+        let descriptor = SegmentDescriptor {
+            id: self.segment,
+            geometry,
+            digest_root: digests.compute_root(),
+        };
+        Ok((descriptor, self.transfers.finish(digests).await?))
+    }
+}
+
+/// Returns a group with at least five usable owners. Before it refuses, it probes the owners that
+/// earlier failures have excluded.
+async fn find_writable_group(
+    monitor: &NodeMonitor,
+    preferred: Option<GroupId>,
+) -> Result<GroupChoice> {
+    let choose_group = |preferred| {
+        let (map, hints) = (monitor.get_view().get_map(), monitor.get_view().get_hints());
+        let table = monitor.get_table().lock();
+        let input = PlacementInput {
+            map: &map,
+            hints: &hints,
+            table: &table,
+            now: Instant::now(),
+        };
+        input.choose_group(preferred, &mut rand::rng())
+    };
+    let no_groups = || ClientError::TooFewOperators { count: 0 };
+    let mut choice = match choose_group(preferred) {
+        Some(choice) => choice,
+        None => {
+            monitor.wait_for_placement().await;
+            choose_group(preferred).ok_or_else(no_groups)?
+        }
+    };
+    if choice.targets.len() >= WRITE_QUORUM {
+        return Ok(choice);
+    }
+    let map = monitor.get_view().get_map();
+    let excluded = list_owners(&map, choice.group).filter(|owner| !choice.targets.contains(owner));
+    let mut probes: FuturesUnordered<_> = excluded.map(|owner| monitor.probe_node(owner)).collect();
+    while probes.next().await.is_some() {
+        choice = choose_group(Some(choice.group)).ok_or_else(no_groups)?;
+        if choice.targets.len() >= WRITE_QUORUM {
+            return Ok(choice);
+        }
+    }
+    Err(ClientError::TooFewOperators {
+        count: choice.targets.len(),
+    })
+}

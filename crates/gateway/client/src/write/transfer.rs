@@ -1,0 +1,373 @@
+//! The transfers of one segment's projections, each in its own task, and their quorum.
+
+use crate::health::{NodeMonitor, Observation, SlotNode, TransferError, limit_transfer};
+use crate::{Client, ClientError, Result};
+use coravel_protocol::command::Acknowledgement;
+use coravel_protocol::node::{NodeFailure, NodeRequest};
+use coravel_rpc::receive_reply;
+use coravel_runtime::Buffer;
+use coravel_transport::{Stream, TransportError};
+use coravel_types::{
+    DiskIncarnation, Geometry, ProjectionDigests, ProjectionHeader, SLOT_COUNT, SegmentId,
+    WRITE_QUORUM,
+};
+use std::time::Duration;
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+use tokio_util::task::AbortOnDropHandle;
+
+/// The encoder waits until five transfers have at most this many unsent batches.
+const MAX_BACKLOG_COUNT: usize = 2;
+/// How long a sixth transfer may continue after the quorum.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+
+enum Message {
+    Blocks(Buffer),
+    Digests(ProjectionDigests),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum TransferState {
+    Sending { sent_count: usize },
+    Durable(Acknowledgement),
+    Failed(String),
+}
+
+/// The state of each transfer, in the order of the targets.
+#[derive(Clone)]
+pub(super) struct TransferProgress(watch::Receiver<Vec<TransferState>>);
+
+impl TransferProgress {
+    pub fn list_acknowledgements(&self) -> Vec<Acknowledgement> {
+        let get_acknowledgement = |state: &TransferState| match state {
+            TransferState::Durable(acknowledgement) => Some(*acknowledgement),
+            _ => None,
+        };
+        self.0
+            .borrow()
+            .iter()
+            .filter_map(get_acknowledgement)
+            .collect()
+    }
+}
+
+/// Returns whether five transfers have sent `min_sent_count` batches or are durable, or `None`
+/// while that is undecided.
+fn decide_quorum(states: &[TransferState], min_sent_count: usize) -> Option<bool> {
+    let (mut live_count, mut ready_count) = (0, 0);
+    for state in states {
+        let is_ready = match state {
+            TransferState::Failed(_) => continue,
+            TransferState::Sending { sent_count } => *sent_count >= min_sent_count,
+            TransferState::Durable(_) => true,
+        };
+        live_count += 1;
+        ready_count += usize::from(is_ready);
+    }
+    (ready_count >= WRITE_QUORUM || live_count < WRITE_QUORUM)
+        .then_some(ready_count >= WRITE_QUORUM)
+}
+
+struct Transfer {
+    target: SlotNode,
+    /// Holds at most the segment's projection, which the write has reserved.
+    queue: mpsc::UnboundedSender<Message>,
+    task: AbortOnDropHandle<()>,
+}
+
+/// Dropping the set before its quorum cancels the transfers, and the nodes discard their data.
+pub(super) struct TransferSet {
+    client: Client,
+    segment: SegmentId,
+    geometry: Geometry,
+    transfers: Vec<Transfer>,
+    progress: TransferProgress,
+    batch_count: usize,
+}
+
+impl TransferSet {
+    pub fn start(
+        client: Client,
+        segment: SegmentId,
+        geometry: Geometry,
+        targets: &[SlotNode],
+    ) -> Self {
+        let initial_state = TransferState::Sending { sent_count: 0 };
+        let (progress_sender, progress) = watch::channel(vec![initial_state; targets.len()]);
+        let start_transfer = |(index, &target): (usize, &SlotNode)| {
+            let (queue, messages) = mpsc::unbounded_channel();
+            let sender = ProjectionSender {
+                monitor: client.0.monitor.clone(),
+                target,
+                header: ProjectionHeader {
+                    segment,
+                    slot: target.slot,
+                    geometry,
+                },
+                progress: progress_sender.clone(),
+                index,
+            };
+            let task = AbortOnDropHandle::new(tokio::spawn(sender.run_transfer(messages)));
+            Transfer {
+                target,
+                queue,
+                task,
+            }
+        };
+        let transfers = targets.iter().enumerate().map(start_transfer).collect();
+        let progress = TransferProgress(progress);
+        Self {
+            client,
+            segment,
+            geometry,
+            transfers,
+            progress,
+            batch_count: 0,
+        }
+    }
+
+    /// Queues one data message per slot. The slowest of six nodes never delays the return.
+    pub async fn send_batch(&mut self, batch: [Buffer; SLOT_COUNT]) -> Result<()> {
+        let mut batch = batch.map(Some);
+        for transfer in &self.transfers {
+            if let Some(blocks) = batch[transfer.target.slot.to_index()].take() {
+                // A transfer that has failed has dropped its queue.
+                let _ = transfer.queue.send(Message::Blocks(blocks));
+            }
+        }
+        self.batch_count += 1;
+        self.wait_for_quorum(self.batch_count.saturating_sub(MAX_BACKLOG_COUNT))
+            .await
+    }
+
+    /// Returns when five projections are durable. The sixth transfer continues.
+    pub async fn finish(mut self, digests: ProjectionDigests) -> Result<TransferProgress> {
+        for transfer in &self.transfers {
+            let _ = transfer.queue.send(Message::Digests(digests));
+        }
+        self.wait_for_quorum(usize::MAX).await?;
+        let progress = self.progress.clone();
+        self.detach_last_transfer();
+        Ok(progress)
+    }
+
+    async fn wait_for_quorum(&mut self, min_sent_count: usize) -> Result<()> {
+        let stall_timeout = self.client.0.config.stall_timeout;
+        let receiver = &mut self.progress.0;
+        loop {
+            let decision = decide_quorum(&receiver.borrow_and_update(), min_sent_count);
+            match decision {
+                Some(true) => return Ok(()),
+                Some(false) => break,
+                None if matches!(timeout(stall_timeout, receiver.changed()).await, Ok(Ok(()))) => {}
+                None => {
+                    self.record_stalled_targets(min_sent_count);
+                    break;
+                }
+            }
+        }
+        Err(ClientError::NoWriteQuorum {
+            segment: self.segment,
+            reason: self.describe_failures(),
+        })
+    }
+
+    /// Makes the next attempt avoid the nodes that stay connected but accept or sync nothing.
+    fn record_stalled_targets(&self, min_sent_count: usize) {
+        for (state, transfer) in self.progress.0.borrow().iter().zip(&self.transfers) {
+            if matches!(state, TransferState::Sending { sent_count } if *sent_count < min_sent_count)
+            {
+                self.client
+                    .0
+                    .monitor
+                    .record_observation(transfer.target, Observation::RefusedWrite);
+            }
+        }
+    }
+
+    fn describe_failures(&self) -> String {
+        let states = self.progress.0.borrow();
+        let failures =
+            states
+                .iter()
+                .zip(&self.transfers)
+                .filter_map(|(state, transfer)| match state {
+                    TransferState::Failed(reason) => {
+                        Some(format!("node {}: {reason}", transfer.target.node))
+                    }
+                    _ => None,
+                });
+        match failures.collect::<Vec<_>>() {
+            failures if failures.len() + WRITE_QUORUM > states.len() => failures.join("; "),
+            _ => TransferError::Stalled(self.client.0.config.stall_timeout).to_string(),
+        }
+    }
+
+    /// Moves an unfinished transfer out of the write's reservation into the straggler budget, or
+    /// cancels it if that budget is spent. The node's reconciliation then restores the projection.
+    fn detach_last_transfer(self) {
+        let (state, progress) = (&self.client.0, self.progress);
+        let unfinished =
+            progress
+                .0
+                .borrow()
+                .iter()
+                .zip(self.transfers)
+                .find_map(|pair| match pair {
+                    (TransferState::Sending { sent_count }, transfer) => {
+                        Some((*sent_count, transfer))
+                    }
+                    _ => None,
+                });
+        let lingering = unfinished.and_then(|(sent_count, transfer)| {
+            let projection_size = self.geometry.get_projection_size(transfer.target.slot);
+            let unsent_size = projection_size * (self.batch_count - sent_count) / self.batch_count;
+            Some((
+                transfer.task,
+                state.straggler_memory.try_reserve_bytes(unsent_size)?,
+            ))
+        });
+        let incomplete_transfers = state.metrics.incomplete_transfers.clone();
+        state.stragglers.spawn(async move {
+            if let Some((task, _reservation)) = lingering {
+                let _ = timeout(LINGER_TIMEOUT, task).await;
+            }
+            incomplete_transfers
+                .inc_by((SLOT_COUNT - progress.list_acknowledgements().len()) as u64);
+        });
+    }
+}
+
+struct ProjectionSender {
+    monitor: NodeMonitor,
+    target: SlotNode,
+    header: ProjectionHeader,
+    progress: watch::Sender<Vec<TransferState>>,
+    index: usize,
+}
+
+impl ProjectionSender {
+    async fn run_transfer(self, mut messages: mpsc::UnboundedReceiver<Message>) {
+        // The stream opens with the first batch, so a slow body holds nothing on the node.
+        let Some(first_message) = messages.recv().await else {
+            return;
+        };
+        let (observation, state) = match self.send_projection(first_message, messages).await {
+            Ok(None) => return,
+            Ok(Some(disk_incarnation)) => {
+                let acknowledgement = Acknowledgement {
+                    node: self.target.node,
+                    disk_incarnation,
+                };
+                (
+                    Some(Observation::Writable),
+                    TransferState::Durable(acknowledgement),
+                )
+            }
+            Err(error) => (
+                classify_failure(&error),
+                TransferState::Failed(error.to_string()),
+            ),
+        };
+        if let Some(observation) = observation {
+            self.monitor.record_observation(self.target, observation);
+        }
+        self.publish_state(state);
+    }
+
+    fn publish_state(&self, state: TransferState) {
+        self.progress
+            .send_modify(|states| states[self.index] = state);
+    }
+
+    /// Returns `None` if the write was abandoned.
+    async fn send_projection(
+        &self,
+        first_message: Message,
+        mut messages: mpsc::UnboundedReceiver<Message>,
+    ) -> Result<Option<DiskIncarnation>, TransferError> {
+        let map_version = self.monitor.get_view().get_map().version;
+        let request = NodeRequest::PutProjection {
+            header: self.header,
+            map_version,
+        };
+        let options = self.monitor.get_options();
+        let mut stream = self
+            .monitor
+            .send_request(self.target, &request, options)
+            .await?;
+        let (mut next_message, mut sent_count) = (Some(first_message), 0);
+        let result = loop {
+            match next_message {
+                None => return Ok(None),
+                Some(Message::Digests(digests)) => break stream.send_message(&digests).await,
+                Some(Message::Blocks(blocks)) => match stream.send_bytes(&blocks).await {
+                    Ok(()) => sent_count += 1,
+                    Err(error) => break Err(error),
+                },
+            }
+            self.publish_state(TransferState::Sending { sent_count });
+            next_message = messages.recv().await;
+        };
+        match result {
+            Ok(()) => Ok(Some(receive_reply(&mut stream).await?)),
+            Err(error) => Err(find_cause(&mut stream, error, options.silence_timeout).await),
+        }
+    }
+}
+
+/// A node that refuses a projection replies and closes the stream, which fails the next send.
+async fn find_cause(
+    stream: &mut Stream,
+    send_error: TransportError,
+    limit: Duration,
+) -> TransferError {
+    if !matches!(send_error, TransportError::StreamClosed { .. }) {
+        return send_error.into();
+    }
+    let reply = limit_transfer(limit, async {
+        Ok(receive_reply::<DiskIncarnation>(stream).await?)
+    });
+    reply.await.err().unwrap_or_else(|| send_error.into())
+}
+
+fn classify_failure(error: &TransferError) -> Option<Observation> {
+    match error.get_failure() {
+        None => Some(Observation::Unreachable),
+        Some(NodeFailure::DiskFull | NodeFailure::Unavailable { .. }) => {
+            Some(Observation::RefusedWrite)
+        }
+        Some(_) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::build_node;
+
+    #[test]
+    fn quorum_ignores_the_slowest_of_six_and_fails_at_the_second_loss() {
+        let build_sending = |sent_count| TransferState::Sending { sent_count };
+        let mut states = [9, 9, 9, 9, 7, 0].map(build_sending).to_vec();
+        assert_eq!(decide_quorum(&states, 7), Some(true));
+        assert_eq!(decide_quorum(&states, 8), None);
+        states[0] = TransferState::Failed(String::new());
+        assert_eq!(decide_quorum(&states, 7), None);
+        states[1] = TransferState::Failed(String::new());
+        assert_eq!(decide_quorum(&states, 0), Some(false));
+    }
+
+    #[test]
+    fn sent_data_does_not_count_as_durable() {
+        let acknowledgement = Acknowledgement {
+            node: build_node(0, 0),
+            disk_incarnation: DiskIncarnation(1),
+        };
+        let mut states = vec![TransferState::Durable(acknowledgement); 4];
+        states.push(TransferState::Sending { sent_count: 1000 });
+        assert_eq!(decide_quorum(&states, usize::MAX), None);
+        states.push(TransferState::Durable(acknowledgement));
+        assert_eq!(decide_quorum(&states, usize::MAX), Some(true));
+    }
+}

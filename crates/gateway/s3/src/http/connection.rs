@@ -1,0 +1,206 @@
+//! The listener and the lifetime of each connection.
+
+use super::RequestHandler;
+use super::rate_guard::{GuardedSocket, RateGuard};
+use crate::metrics::GatewayMetrics;
+use crate::{GatewayError, LimitsConfig};
+use arc_swap::ArcSwap;
+use coravel_runtime::{Executors, Priority};
+use coravel_service::isolate_panics;
+use coravel_transport::configure_socket;
+use hyper::header::{CONNECTION, HeaderValue};
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+use std::{io, pin::pin};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+const ACCEPT_BACKLOG: u32 = 8192;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_HEADER_SIZE: usize = 32 * 1024;
+const MAX_HEADER_COUNT: usize = 100;
+/// The largest read, and the number of queued response bytes at which hyper stops polling a body.
+const MAX_BUFFER_SIZE: usize = 512 * 1024;
+/// How long a refused request's body is discarded, so that the client can read the response.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long an idle connection stays open after a shutdown starts, for a request in transit.
+const IDLE_SHUTDOWN_DELAY: Duration = Duration::from_millis(200);
+
+pub(crate) fn bind_listener(listen_address: SocketAddr) -> Result<TcpListener, GatewayError> {
+    let bind_socket = || {
+        let socket = match listen_address {
+            SocketAddr::V4(_) => TcpSocket::new_v4()?,
+            SocketAddr::V6(_) => TcpSocket::new_v6()?,
+        };
+        socket.set_reuseaddr(true)?;
+        configure_socket((&socket).into(), listen_address)?;
+        socket.bind(listen_address)?;
+        socket.listen(ACCEPT_BACKLOG)
+    };
+    bind_socket().map_err(|cause| GatewayError::Listen {
+        listen_address,
+        cause,
+    })
+}
+
+pub(crate) struct HttpServer {
+    pub handler: RequestHandler,
+    pub tls_config: Option<Arc<ArcSwap<rustls::ServerConfig>>>,
+    pub limits: LimitsConfig,
+    pub metrics: Arc<GatewayMetrics>,
+    pub shutdown: CancellationToken,
+}
+
+impl HttpServer {
+    /// Returns after a shutdown, when every connection has ended.
+    pub async fn serve_connections(self, listener: TcpListener, executors: &Executors) {
+        let server = Arc::new(self);
+        let connections = TaskTracker::new();
+        let abort = CancellationToken::new();
+        let start_connection = |(socket, address)| {
+            if connections.len() >= server.limits.max_connection_count.get() {
+                server.metrics.refused_connections.inc();
+                return;
+            }
+            let task = server
+                .clone()
+                .run_connection(socket, address, abort.child_token());
+            executors.spawn(Priority::Foreground, connections.track_future(task));
+        };
+        while let Some(accepted) = server.shutdown.run_until_cancelled(listener.accept()).await {
+            // Deregistering lets the socket join the reactor of the executor that serves it.
+            match accepted.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
+                Ok(connection) => start_connection(connection),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            }
+        }
+        // Closing the listener would reset the connections in its backlog.
+        if let Ok(listener) = listener.into_std() {
+            let backlog = std::iter::from_fn(|| listener.accept().ok());
+            backlog
+                .take(ACCEPT_BACKLOG as usize)
+                .for_each(start_connection);
+        }
+        connections.close();
+        if timeout(server.limits.shutdown_timeout, connections.wait())
+            .await
+            .is_err()
+        {
+            let connection_count = connections.len();
+            tracing::warn!(
+                connection_count,
+                "aborting connections after shutdown_timeout"
+            );
+            abort.cancel();
+            connections.wait().await;
+        }
+    }
+
+    async fn run_connection(
+        self: Arc<Self>,
+        socket: std::net::TcpStream,
+        address: SocketAddr,
+        abort: CancellationToken,
+    ) {
+        self.metrics.connections.inc();
+        // One client's input must not stop the gateway, even if a parser panics on it.
+        let serving = isolate_panics(self.serve_socket(socket, address));
+        match abort.run_until_cancelled(serving).await {
+            Some(Some(Err(error))) => tracing::debug!(%error, %address, "a connection failed"),
+            Some(None) => tracing::error!(%address, "a panic ended a connection"),
+            _ => {}
+        }
+        self.metrics.connections.dec();
+    }
+
+    async fn serve_socket(
+        &self,
+        socket: std::net::TcpStream,
+        address: SocketAddr,
+    ) -> io::Result<()> {
+        socket.set_nonblocking(true)?;
+        let mut socket = TcpStream::from_std(socket)?;
+        let guarded = GuardedSocket {
+            socket: &mut socket,
+            guard: RateGuard::new(&self.limits),
+        };
+        let needs_linger = match &self.tls_config {
+            None => self.serve_http(guarded, address).await?,
+            Some(config) => {
+                let acceptor = TlsAcceptor::from(config.load_full());
+                let handshake = acceptor.accept_with(guarded, |connection| {
+                    connection.set_buffer_limit(Some(MAX_BUFFER_SIZE / 2));
+                });
+                let stream = tokio::select! {
+                    stream = timeout(self.limits.header_timeout, handshake) => stream??,
+                    () = self.wait_for_shutdown() => return Ok(()),
+                };
+                self.serve_http(stream, address).await?
+            }
+        };
+        if needs_linger {
+            // Closing with unread bytes sends a reset, which discards the response.
+            let mut sink = tokio::io::sink();
+            timeout(LINGER_TIMEOUT, tokio::io::copy(&mut socket, &mut sink)).await??;
+        }
+        Ok(())
+    }
+
+    async fn wait_for_shutdown(&self) {
+        // A child token has a lock of its own, which each poll of the connection takes.
+        self.shutdown.child_token().cancelled().await;
+        sleep(IDLE_SHUTDOWN_DELAY).await;
+    }
+
+    /// Returns whether the client may still be sending a request body.
+    async fn serve_http(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        address: SocketAddr,
+    ) -> io::Result<bool> {
+        let has_unread_body = AtomicBool::new(false);
+        let service = service_fn(|request| async {
+            let mut response = self.handler.handle_request(request, address).await;
+            if response.headers().contains_key(CONNECTION) {
+                has_unread_body.store(true, Ordering::Relaxed);
+            } else if self.shutdown.is_cancelled() {
+                response
+                    .headers_mut()
+                    .insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(response)
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(self.limits.header_timeout)
+            .max_header_size(MAX_HEADER_SIZE)
+            .max_headers(MAX_HEADER_COUNT)
+            .max_buf_size(MAX_BUFFER_SIZE)
+            .writev(true)
+            .serve_connection(TokioIo::new(stream), service);
+        let mut connection = pin!(connection);
+        let result = tokio::select! {
+            biased;
+            result = &mut connection => result,
+            () = self.wait_for_shutdown() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
+        };
+        result.map_err(io::Error::other)?;
+        Ok(has_unread_body.load(Ordering::Relaxed))
+    }
+}

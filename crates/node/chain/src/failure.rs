@@ -1,0 +1,26 @@
+//! What a peer learns about a failure of the store.
+
+use coravel_protocol::node::NodeFailure;
+use coravel_store::StoreError;
+
+pub fn convert_store_error(error: StoreError) -> NodeFailure {
+    match error {
+        StoreError::NotFound => NodeFailure::NotFound,
+        StoreError::Corrupt { .. } => NodeFailure::Corrupt,
+        StoreError::DiskFull => NodeFailure::DiskFull,
+        StoreError::WrongSlot { .. } => NodeFailure::PermissionDenied {
+            reason: error.to_string(),
+        },
+        StoreError::Conflict { .. } | StoreError::InvalidArgument { .. } => {
+            NodeFailure::InvalidRequest {
+                reason: error.to_string(),
+            }
+        }
+        StoreError::TooManyOpenFiles
+        | StoreError::Io(_)
+        | StoreError::DiskFailed { .. }
+        | StoreError::DataDirectory { .. } => NodeFailure::Unavailable {
+            reason: error.to_string(),
+        },
+    }
+}

@@ -1,0 +1,205 @@
+//! The receiving end of one link: blocks from a helper, or from a previous owner.
+
+use crate::config::RepairConfig;
+use crate::plan::{CertifiedPlan, TARGET_POSITION};
+use coravel_protocol::node::{HelperFault, NodeFailure, NodeRequest, TermRequest};
+use coravel_rpc::{NodeClient, NodeError, receive_reply};
+use coravel_runtime::{Buffer, Priority};
+use coravel_transport::{AbortReason, Stream, StreamOptions, TransportError};
+use coravel_types::{NodeId, ProjectionDigests, ProjectionHeader, Slot};
+use std::ops::Range;
+use std::time::Duration;
+use tokio::time::timeout;
+
+const MIN_WINDOW_SIZE: u32 = 8 << 10;
+const MAX_WINDOW_SIZE: u32 = 1 << 20;
+/// Four blocks of the default stripe, with a key stripe or a record stripe.
+const MAX_MESSAGE_SIZE: usize = 272 << 10;
+
+/// The node that an attempt's failure is attributed to. A scheduling hint, never proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Blame {
+    pub node: NodeId,
+    pub fault: HelperFault,
+}
+
+impl From<Blame> for NodeFailure {
+    fn from(Blame { node, fault }: Blame) -> Self {
+        Self::Upstream { node, fault }
+    }
+}
+
+/// Returns the size of the data messages that the first helper sends.
+pub(crate) fn compute_message_size(window_size: u32) -> usize {
+    (window_size as usize * 17 / 32).min(MAX_MESSAGE_SIZE)
+}
+
+pub(crate) fn build_stream_options(
+    config: &RepairConfig,
+    priority: Priority,
+    window_size: u32,
+) -> StreamOptions {
+    let receive_window = window_size.clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
+    StreamOptions {
+        priority,
+        receive_window,
+        silence_timeout: config.silence_timeout,
+    }
+}
+
+/// The other end of a link, and what it is expected to send.
+pub(crate) struct Sender {
+    pub node: NodeId,
+    pub slot: Slot,
+    /// The helpers before `node`, the only ones that it may blame.
+    pub earlier_helpers: Vec<NodeId>,
+    /// Gives the size of each block.
+    pub header: ProjectionHeader,
+    pub stall_timeout: Duration,
+}
+
+impl Sender {
+    fn blame_sender(&self, fault: HelperFault) -> Blame {
+        Blame {
+            node: self.node,
+            fault,
+        }
+    }
+
+    fn attribute_error(&self, error: NodeError) -> Blame {
+        tracing::debug!(node = %self.node, segment = %self.header.segment, %error, "link failed");
+        self.blame_sender(match error {
+            NodeError::Failed(NodeFailure::Upstream { node, fault })
+                if self.earlier_helpers.contains(&node) =>
+            {
+                return Blame { node, fault };
+            }
+            NodeError::Transport(TransportError::StreamAborted {
+                reason: AbortReason::Application(position),
+                ..
+            }) => match self.earlier_helpers.get(position as usize) {
+                Some(&node) => {
+                    let fault = HelperFault::Unreachable;
+                    return Blame { node, fault };
+                }
+                None => HelperFault::Refused,
+            },
+            NodeError::Failed(NodeFailure::NotFound | NodeFailure::Corrupt) => {
+                HelperFault::NoProjection
+            }
+            NodeError::Failed(NodeFailure::Busy) => HelperFault::Busy,
+            NodeError::Transport(_) => HelperFault::Unreachable,
+            NodeError::Failed(_) | NodeError::Uncertified(_) => HelperFault::Refused,
+        })
+    }
+
+    async fn run_step<T>(
+        &self,
+        step: impl Future<Output = Result<T, NodeError>>,
+    ) -> Result<T, Blame> {
+        match timeout(self.stall_timeout, step).await {
+            Ok(result) => result.map_err(|error| self.attribute_error(error)),
+            Err(_) => Err(self.blame_sender(HelperFault::Refused)),
+        }
+    }
+}
+
+pub(crate) struct InboundLink {
+    sender: Sender,
+    stream: Stream,
+    next_stripe: usize,
+}
+
+impl InboundLink {
+    /// Asks the predecessor of the party at `position` for its partial sum.
+    pub async fn request_term(
+        nodes: &NodeClient,
+        config: &RepairConfig,
+        plan: &CertifiedPlan,
+        position: usize,
+        request: TermRequest,
+        priority: Priority,
+    ) -> Result<(Self, ProjectionDigests), Blame> {
+        let predecessor = plan.get_party(position - 1);
+        let sender = Sender {
+            node: predecessor.id,
+            slot: predecessor.slot,
+            earlier_helpers: plan.get_plan().parties[..position - 1].to_vec(),
+            header: plan.get_header(TARGET_POSITION),
+            // The party next to a stalled helper times out first, so the others learn its name.
+            stall_timeout: config
+                .stall_timeout
+                .mul_f32(1.0 + (position - 1) as f32 / 8.0),
+        };
+        let options = build_stream_options(config, priority, request.window_size);
+        Self::open_link(
+            nodes,
+            sender,
+            &NodeRequest::ComputeTerm(Box::new(request)),
+            options,
+        )
+        .await
+    }
+
+    /// Returns the link and the six digests, which match the catalog's `digest_root` only if the
+    /// caller checks them.
+    pub async fn open_link(
+        nodes: &NodeClient,
+        sender: Sender,
+        request: &NodeRequest,
+        options: StreamOptions,
+    ) -> Result<(Self, ProjectionDigests), Blame> {
+        let exchange = async {
+            let mut stream = nodes
+                .send_request(sender.node, sender.slot, request, options)
+                .await?;
+            let digests = receive_reply(&mut stream).await?;
+            Ok((stream, digests))
+        };
+        let (stream, digests) = sender.run_step(exchange).await?;
+        Ok((
+            Self {
+                sender,
+                stream,
+                next_stripe: 0,
+            },
+            digests,
+        ))
+    }
+
+    pub fn blame_sender(&self, fault: HelperFault) -> Blame {
+        self.sender.blame_sender(fault)
+    }
+
+    /// Completes if a helper goes silent or disconnects, even while blocks wait to be received.
+    pub async fn wait_until_failed(&self) -> Blame {
+        (self.sender).attribute_error(self.stream.wait_until_failed().await.into())
+    }
+
+    /// Returns the next whole blocks and their stripes, or `None` after the last block. A stream
+    /// that ends early, or a message that is not whole blocks, is an error.
+    pub async fn receive_blocks(&mut self) -> Result<Option<(Range<usize>, Buffer)>, Blame> {
+        let ProjectionHeader { geometry, slot, .. } = self.sender.header;
+        if self.next_stripe == geometry.get_stripe_count() {
+            return Ok(None);
+        }
+        let stream = &mut self.stream;
+        let receive_data = async {
+            match stream.receive_bytes().await? {
+                Some(blocks) if blocks.is_empty() => {
+                    Err(NodeError::Failed(stream.receive_message().await?))
+                }
+                blocks => Ok(blocks),
+            }
+        };
+        let blocks = self.sender.run_step(receive_data).await?;
+        let batch = blocks.and_then(|blocks| {
+            let stripes = geometry.find_stripes(slot, self.next_stripe, blocks.len())?;
+            (stripes.len() == 1 || blocks.len() <= MAX_WINDOW_SIZE as usize)
+                .then_some((stripes, blocks))
+        });
+        let (stripes, blocks) = batch.ok_or(self.blame_sender(HelperFault::Refused))?;
+        self.next_stripe = stripes.end;
+        Ok(Some((stripes, blocks)))
+    }
+}

@@ -1,0 +1,83 @@
+//! Counts the blocks that one attempt receives, and applies the rate ceiling to them.
+
+use crate::link::Blame;
+use crate::metrics::GaugeGuard;
+use crate::repairer::RepairContext;
+use coravel_protocol::query::LiveSegment;
+use coravel_runtime::Priority;
+use coravel_types::Slot;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// Bounds the delay until a throttled attempt learns that the catalog reports a node as down.
+const URGENCY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Dropping it removes the attempt's bytes from the gauges.
+pub(crate) struct AttemptProgress {
+    context: Arc<RepairContext>,
+    segment: LiveSegment,
+    slot: Slot,
+    priority: Priority,
+    /// `Some` from the first block on.
+    receiving: Option<GaugeGuard>,
+    received_bytes: i64,
+}
+
+impl AttemptProgress {
+    pub fn new(
+        context: Arc<RepairContext>,
+        segment: LiveSegment,
+        slot: Slot,
+        priority: Priority,
+    ) -> Self {
+        Self {
+            context,
+            segment,
+            slot,
+            priority,
+            receiving: None,
+            received_bytes: 0,
+        }
+    }
+
+    /// Counts `size` received bytes, and waits until they fit under the ceiling. The wait ends
+    /// early if the segment becomes urgent or `link_failure` completes: many attempts can share
+    /// the ceiling, and each would otherwise notice a paused helper only several turns later.
+    pub async fn record_blocks(
+        &mut self,
+        size: u64,
+        link_failure: impl Future<Output = Blame>,
+    ) -> Result<(), Blame> {
+        let metrics = &self.context.metrics;
+        self.receiving
+            .get_or_insert_with(|| metrics.track_receiving_attempt());
+        self.received_bytes += size as i64;
+        metrics.uncommitted_bytes.inc_by(size as i64);
+        metrics.received_bytes.inc_by(size);
+        (self.context.admission).record_received_bytes(self.priority, size);
+        if self.context.admission.is_rate_limited() {
+            tokio::select! {
+                biased;
+                blame = link_failure => return Err(blame),
+                () = self.wait_until_urgent() => {}
+                () = self.context.admission.pace_bytes(size) => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn wait_until_urgent(&self) {
+        let mut exclusions = self.context.suspects.subscribe_exclusions();
+        while !self.context.is_segment_urgent(&self.segment, self.slot) {
+            drop(timeout(URGENCY_CHECK_INTERVAL, exclusions.changed()).await);
+        }
+    }
+}
+
+impl Drop for AttemptProgress {
+    fn drop(&mut self) {
+        let metrics = &self.context.metrics;
+        metrics.uncommitted_bytes.dec_by(self.received_bytes);
+    }
+}

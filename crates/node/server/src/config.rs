@@ -1,0 +1,92 @@
+//! The `[node]` configuration section.
+
+use coravel_chain::RepairConfig;
+use coravel_store::StoreConfig;
+use coravel_types::HostAndPort;
+use serde::{Deserialize, Serialize};
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroU64};
+use std::path::PathBuf;
+use std::time::Duration;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// A directory on the node's own disk.
+    pub data_dir: PathBuf,
+    pub listen_address: SocketAddr,
+    /// The `host:port` at which other processes reach the node. Default: `listen_address`.
+    pub advertised_address: Option<HostAndPort>,
+    /// The physical machine. Default: its host name.
+    pub host: Option<String>,
+    /// Limit on stored bytes, and the node's weight in placement. Default: the file system's size.
+    pub capacity_bytes: Option<u64>,
+    /// File system space that projections leave free.
+    #[serde(default = "get_default_reserve_bytes")]
+    pub reserve_bytes: u64,
+    /// Limit on the threads of each priority that wait for the disk.
+    #[serde(default = "get_default_max_io_threads")]
+    pub max_io_threads: NonZeroU32,
+    /// Reads of each priority beyond this number are answered with "busy".
+    #[serde(default = "get_default_max_concurrency")]
+    pub max_concurrent_reads: NonZeroU32,
+    /// Uploads beyond this number are answered with "busy".
+    #[serde(default = "get_default_max_concurrency")]
+    pub max_concurrent_uploads: NonZeroU32,
+    /// How often the node lists its disk to find uploads that were never committed.
+    #[serde(default = "get_default_sweep_interval", with = "humantime_serde")]
+    pub sweep_interval: Duration,
+    /// The time from the end of one background scrub to the start of the next.
+    #[serde(default = "get_default_scrub_interval", with = "humantime_serde")]
+    pub scrub_interval: Duration,
+    /// The read rate of the background scrub.
+    #[serde(default = "get_default_scrub_rate")]
+    pub scrub_bytes_per_second: NonZeroU64,
+    #[serde(default)]
+    pub repair: RepairConfig,
+}
+
+impl NodeConfig {
+    /// Returns a configuration with the default of every other key.
+    pub fn new(data_dir: PathBuf, listen_address: SocketAddr) -> Self {
+        Self {
+            data_dir,
+            listen_address,
+            advertised_address: None,
+            host: None,
+            capacity_bytes: None,
+            reserve_bytes: get_default_reserve_bytes(),
+            max_io_threads: get_default_max_io_threads(),
+            max_concurrent_reads: get_default_max_concurrency(),
+            max_concurrent_uploads: get_default_max_concurrency(),
+            sweep_interval: get_default_sweep_interval(),
+            scrub_interval: get_default_scrub_interval(),
+            scrub_bytes_per_second: get_default_scrub_rate(),
+            repair: RepairConfig::default(),
+        }
+    }
+}
+
+fn get_default_reserve_bytes() -> u64 {
+    StoreConfig::DEFAULT_RESERVE_BYTES
+}
+
+fn get_default_max_io_threads() -> NonZeroU32 {
+    const { NonZeroU32::new(StoreConfig::DEFAULT_MAX_IO_THREAD_COUNT as u32).unwrap() }
+}
+
+fn get_default_max_concurrency() -> NonZeroU32 {
+    const { NonZeroU32::new(1024).unwrap() }
+}
+
+fn get_default_sweep_interval() -> Duration {
+    Duration::from_hours(24)
+}
+
+fn get_default_scrub_interval() -> Duration {
+    Duration::from_hours(7 * 24)
+}
+
+fn get_default_scrub_rate() -> NonZeroU64 {
+    const { NonZeroU64::new(10_000_000).unwrap() }
+}

@@ -1,0 +1,165 @@
+//! The state that the node's tasks share.
+
+use crate::NodeConfig;
+use crate::checkpoint::Checkpointer;
+use crate::collector::ReleaseFence;
+use crate::error::MaintenanceError;
+use crate::metrics::NodeMetrics;
+use crate::planner::Planner;
+use crate::uploads::ActiveUploads;
+use coravel_chain::Repairer;
+use coravel_protocol::query::{GetPosition, GetVerdicts, Verdict};
+use coravel_rpc::ClusterView;
+use coravel_runtime::Priority;
+use coravel_store::{DiskStatus, ProjectionStore};
+use coravel_types::{DiskHealth, MapVersion, NodeId, SegmentId};
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use tokio::sync::Notify;
+use tokio_util::task::AbortOnDropHandle;
+
+/// Limit on the entries of one catalog query.
+pub const QUERY_BATCH_SIZE: usize = 512;
+
+pub type TaskHandle = AbortOnDropHandle<()>;
+
+pub struct NodeContext {
+    pub id: NodeId,
+    pub config: NodeConfig,
+    pub store: ProjectionStore,
+    pub background_store: ProjectionStore,
+    pub view: ClusterView,
+    pub repairer: Repairer,
+    pub metrics: NodeMetrics,
+    pub uploads: ActiveUploads,
+    pub checkpointer: Checkpointer,
+    pub release_fence: ReleaseFence,
+    /// Change it only through `update_planner`.
+    pub planner: Mutex<Planner<TaskHandle>>,
+    pub wakeups: Wakeups,
+    /// Whether a write probe is overdue.
+    pub is_disk_stalled: AtomicBool,
+}
+
+/// Each wakes one task.
+#[derive(Default)]
+pub struct Wakeups {
+    pub listing: Notify,
+    pub verdicts: Notify,
+    pub deferral: Notify,
+    pub report: Notify,
+    pub checkpoint: Notify,
+}
+
+impl NodeContext {
+    /// Applies `update`, and wakes the tasks that the change concerns.
+    pub fn update_planner<T>(&self, update: impl FnOnce(&mut Planner<TaskHandle>) -> T) -> T {
+        let mut planner = self.planner.lock();
+        let result = update(&mut planner);
+        let signals = planner.take_signals();
+        drop(planner);
+        for (is_set, wakeup) in [
+            (signals.needs_listing, &self.wakeups.listing),
+            (signals.needs_verdicts, &self.wakeups.verdicts),
+            (signals.has_deferred, &self.wakeups.deferral),
+            (signals.needs_report, &self.wakeups.report),
+            (signals.needs_checkpoint, &self.wakeups.checkpoint),
+        ] {
+            if is_set {
+                wakeup.notify_one();
+            }
+        }
+        result
+    }
+
+    /// Returns the store handle for a task on the executor of `priority`.
+    pub fn get_store(&self, priority: Priority) -> &ProjectionStore {
+        match priority {
+            Priority::Foreground => &self.store,
+            Priority::Background => &self.background_store,
+        }
+    }
+
+    /// Waits for a map that includes every change before this call.
+    pub async fn wait_for_current_map(&self) -> Result<(), MaintenanceError> {
+        let current = self.view.get_catalog().run_query(GetPosition {}).await?;
+        let map = self.view.wait_for_version(current.map_version).await;
+        map.map(drop).map_err(|_| MaintenanceError::StaleMap)
+    }
+
+    pub fn get_disk_status(&self) -> DiskStatus {
+        let mut status = self.store.get_status();
+        if self.is_disk_stalled.load(Ordering::Relaxed) {
+            status.health = DiskHealth::Failed;
+        }
+        status
+    }
+
+    /// Starts a task that ends when its handle is dropped.
+    pub fn spawn_task<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> AbortOnDropHandle<T> {
+        AbortOnDropHandle::new(
+            self.view
+                .get_endpoint()
+                .get_executors()
+                .spawn(priority, task),
+        )
+    }
+
+    /// Returns each of `segments` with the catalog's linearizable verdict.
+    pub async fn fetch_verdicts(
+        &self,
+        segments: &[SegmentId],
+    ) -> Result<Vec<(SegmentId, Verdict)>, MaintenanceError> {
+        let mut verdicts = Vec::with_capacity(segments.len());
+        for batch in segments.chunks(QUERY_BATCH_SIZE) {
+            let query = GetVerdicts {
+                segments: batch.to_vec(),
+            };
+            let response = self.view.get_catalog().run_query(query).await?;
+            let is_aligned = batch.iter().zip(&response).all(|pair| match pair {
+                (segment, Verdict::Live(live)) => live.descriptor.id == *segment,
+                _ => true,
+            });
+            if response.len() != batch.len() || !is_aligned {
+                return Err(MaintenanceError::VerdictMismatch {
+                    expected: batch.len(),
+                    actual: response.len(),
+                });
+            }
+            verdicts.extend(batch.iter().copied().zip(response));
+        }
+        Ok(verdicts)
+    }
+
+    /// Returns whether the catalog's current incarnation is known to have lost commits.
+    pub fn is_catalog_rolled_back(&self) -> bool {
+        let current = self.view.get_map().version;
+        let rolled_back = self
+            .checkpointer
+            .state
+            .lock()
+            .catalog
+            .rolled_back_incarnation;
+        rolled_back.is_some_and(|incarnation| {
+            incarnation == current.incarnation || current == MapVersion::default()
+        })
+    }
+
+    /// Deletes projections, for a `reason` that I13 permits. Returns the number that existed.
+    pub async fn delete_projections(
+        &self,
+        segments: Vec<SegmentId>,
+        reason: &'static str,
+    ) -> Result<u64, MaintenanceError> {
+        if segments.is_empty() || self.is_catalog_rolled_back() {
+            return Ok(0);
+        }
+        let count = self.background_store.delete_projections(segments).await?;
+        self.metrics.count_deletions(reason, count);
+        Ok(count)
+    }
+}

@@ -1,0 +1,52 @@
+//! The node's errors.
+
+use coravel_protocol::node::NodeFailure;
+use coravel_rpc::CatalogError;
+use coravel_store::StoreError;
+use coravel_types::Identity;
+use std::io;
+use std::net::SocketAddr;
+
+/// The reason why a node cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeRunError {
+    #[error("a node needs a node's credentials, got those of {0}")]
+    WrongIdentity(Identity),
+    #[error("advertised_address is required, because listen_address={0} is a wildcard")]
+    NoAdvertisedAddress(SocketAddr),
+    #[error("cannot listen on {address}: {error}")]
+    Listen {
+        address: SocketAddr,
+        error: io::Error,
+    },
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("a task of the node ended unexpectedly: {0}")]
+    Task(#[from] tokio::task::JoinError),
+}
+
+/// The reason why one step of reconciliation, collection or scrub failed. The step is retried.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum MaintenanceError {
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("the node's cluster map is not current")]
+    StaleMap,
+    #[error("the catalog has lost commits that this node had listed")]
+    CatalogRolledBack,
+    #[error("the catalog returned {actual} verdicts that do not match the {expected} segments")]
+    VerdictMismatch { expected: usize, actual: usize },
+}
+
+impl From<MaintenanceError> for NodeFailure {
+    fn from(error: MaintenanceError) -> Self {
+        match error {
+            MaintenanceError::Store(error) => coravel_chain::convert_store_error(error),
+            error => Self::Unavailable {
+                reason: error.to_string(),
+            },
+        }
+    }
+}

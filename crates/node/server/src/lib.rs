@@ -1,0 +1,26 @@
+//! The storage node: serves, reconciles, collects and scrubs projections.
+//!
+//! [`run_node`] serves requests (`requests`) and runs one task for each of these jobs:
+//! `registration`, `reconciler` (whose decisions are in `planner`), `checkpoint`, `reporter`,
+//! `disk_monitor`, `collector` and `scrub`. `docs/node.md` describes them.
+
+mod checkpoint;
+mod collector;
+mod config;
+mod context;
+mod disk_monitor;
+mod error;
+mod metrics;
+mod planner;
+mod reconciler;
+mod registration;
+mod reporter;
+mod requests;
+mod scrub;
+mod service;
+mod uploads;
+
+pub use config::NodeConfig;
+pub use coravel_chain::RepairConfig;
+pub use error::NodeRunError;
+pub use service::run_node;

@@ -1,0 +1,366 @@
+//! The I/O of reconciliation: follows the map and the index, and runs the planner's repairs.
+
+use crate::collector::delete_confirmed_dead;
+use crate::context::{NodeContext, TaskHandle};
+use crate::error::MaintenanceError;
+use crate::planner::{Listing, ListingScope, Planner, RepairFailure};
+use coravel_chain::RepairError;
+use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
+use coravel_runtime::Priority;
+use coravel_store::{Presence, ProjectionStore, StoreError};
+use coravel_types::{ClusterMap, CommitIndex, MapVersion, SegmentId, Slot};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Follows a failed step, and a page whose segments had to be deferred.
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+const VERDICT_INTERVAL: Duration = Duration::from_secs(1);
+/// Failures within this time share one query.
+const VERDICT_BATCH_DELAY: Duration = Duration::from_millis(20);
+/// How long a repair waits for an upload of its segment that is still arriving.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Limits the queries about absent projections. It also lets an audit reach the catalog while the
+/// node's watermark still covers the segment, so that the finding counts.
+const ABSENCE_CHECK_DELAY: Duration = Duration::from_secs(2);
+
+/// Returns only if the disk belongs to another slot.
+pub async fn run_reconciler(context: &Arc<NodeContext>) -> StoreError {
+    tokio::select! {
+        error = follow_map(context) => error,
+        never = follow_index(context) => match never {},
+        never = cancel_obsolete_repairs(context) => match never {},
+        never = handle_damage(context) => match never {},
+        never = handle_absences(context) => match never {},
+        never = retry_deferred_segments(context) => match never {},
+    }
+}
+
+async fn follow_map(context: &NodeContext) -> StoreError {
+    let mut maps = context.view.subscribe_map();
+    loop {
+        let map = maps.borrow_and_update().clone();
+        let slot = context.view.get_certified_slot(context.id.operator).ok();
+        apply_map(context, &map, slot);
+        if map.version != MapVersion::default()
+            && (context.checkpointer).record_revocations(&map.membership.revocations)
+        {
+            context.wakeups.checkpoint.notify_one();
+        }
+        drop(map);
+        if let Some(slot) = slot {
+            match context.store.bind_slot(slot).await {
+                Ok(()) => {}
+                Err(error @ StoreError::WrongSlot { .. }) => return error,
+                // The first write tries again.
+                Err(error) => tracing::warn!(%error, %slot, "cannot record the slot"),
+            }
+        }
+        // The sender lives as long as `context.view`.
+        drop(maps.changed().await);
+    }
+}
+
+fn apply_map(context: &NodeContext, map: &ClusterMap, slot: Option<Slot>) {
+    let epochs: BTreeMap<_, _> = (map.list_groups())
+        .filter_map(|(group, assignments)| Some((group, assignments[slot?.to_index()])))
+        .filter(|(_, assignment)| assignment.owner == context.id)
+        .map(|(group, assignment)| (group, assignment.epoch))
+        .collect();
+    context.update_planner(|planner| {
+        let saved = context.checkpointer.state.lock();
+        planner.apply_map(map.version, slot, &epochs, |group, epoch| {
+            saved.get_watermark(map.version.incarnation, group, epoch)
+        });
+    });
+}
+
+/// Lists every group once per `POLL_INTERVAL`, and groups that are behind whenever there is
+/// capacity.
+async fn follow_index(context: &Arc<NodeContext>) -> Infallible {
+    let mut next_poll = Instant::now();
+    let mut is_failing = false;
+    loop {
+        if context.planner.lock().is_deferring() {
+            sleep(RETRY_DELAY).await;
+        }
+        let is_poll_due = Instant::now() >= next_poll;
+        let scope = match is_poll_due {
+            true => ListingScope::AllGroups,
+            false => ListingScope::GroupsBehind,
+        };
+        let Some(listing) = context.update_planner(|planner| planner.plan_listing(scope)) else {
+            let wakeup = context.wakeups.listing.notified();
+            match is_poll_due {
+                true => wakeup.await,
+                false => drop(timeout_at(next_poll, wakeup).await),
+            }
+            continue;
+        };
+        match run_listing(context, &listing).await {
+            Ok(()) => is_failing = false,
+            Err(error) => {
+                if !std::mem::replace(&mut is_failing, true) {
+                    tracing::warn!(%error, "cannot reconcile; retrying");
+                }
+                sleep(RETRY_DELAY).await;
+            }
+        }
+        if is_poll_due {
+            next_poll = Instant::now() + POLL_INTERVAL;
+        }
+    }
+}
+
+async fn run_listing(
+    context: &Arc<NodeContext>,
+    listing: &Listing,
+) -> Result<(), MaintenanceError> {
+    let changes = context
+        .view
+        .get_catalog()
+        .run_query(listing.query.clone())
+        .await?;
+    if changes.position.incarnation != listing.query.incarnation {
+        return Err(MaintenanceError::StaleMap);
+    }
+    let mut cursors = listing.query.cursors.iter();
+    if cursors.any(|(_, cursor)| cursor.complete_through > changes.position.index) {
+        handle_rollback(context, changes.position);
+        return Err(MaintenanceError::CatalogRolledBack);
+    }
+    let (mut live, mut dead) = (Vec::new(), Vec::new());
+    for page in &changes.pages {
+        context.release_fence.wait_for_deletion(page.group).await;
+        for entry in &page.entries {
+            match *entry {
+                IndexEntry::Live(segment) => live.push(segment),
+                IndexEntry::Dead(segment) => dead.push(segment),
+            }
+        }
+    }
+    context.metrics.listed_segments.inc_by(live.len() as u64);
+    let missing = find_missing(&context.store, listing.slot, live).await?;
+    context.update_planner(|planner| {
+        planner.apply_listing(listing, &changes, &missing, |segment| {
+            start_repair(context, segment)
+        });
+    });
+    if let Err(error) = delete_confirmed_dead(context, &dead, "dead").await {
+        tracing::warn!(%error, "cannot delete a dead projection; the next sweep will");
+    }
+    Ok(())
+}
+
+/// A linearizable read went backwards, so the catalog has lost commits, which takes two old disks.
+/// It will reuse their indexes, and declare their segments dead when their leases close.
+fn handle_rollback(context: &NodeContext, position: CatalogPosition) {
+    tracing::error!(
+        ?position,
+        "the catalog has lost commits; deleting nothing until it is restored from a backup"
+    );
+    context.update_planner(|planner| {
+        let groups: Vec<_> = planner.list_owned_groups().collect();
+        for progress in groups {
+            planner.rewind_group(progress.group, CommitIndex(0));
+        }
+    });
+    context
+        .checkpointer
+        .state
+        .lock()
+        .catalog
+        .rolled_back_incarnation = Some(position.incarnation);
+    context.wakeups.checkpoint.notify_one();
+}
+
+/// Returns those of `segments` that are not stored durably.
+pub async fn find_missing(
+    store: &ProjectionStore,
+    slot: Slot,
+    segments: Vec<LiveSegment>,
+) -> Result<Vec<LiveSegment>, StoreError> {
+    if segments.is_empty() {
+        return Ok(segments);
+    }
+    let headers = segments
+        .iter()
+        .map(|segment| segment.descriptor.to_header(slot));
+    let presences = store.stat_projections(headers.collect()).await?;
+    let missing = (segments.into_iter().zip(presences))
+        .filter_map(|(segment, presence)| (presence != Presence::Stored).then_some(segment));
+    Ok(missing.collect())
+}
+
+pub fn add_damaged_segment(context: &Arc<NodeContext>, segment: LiveSegment) {
+    context.update_planner(|planner| {
+        planner.add_damaged_segment(segment, |segment| start_repair(context, segment));
+        // The planner has no groups before the first map.
+        let group = segment.descriptor.id.group;
+        if planner.get_watermark(group).is_none() {
+            context.checkpointer.clear_watermark(group);
+        }
+    });
+}
+
+fn start_repair(context: &Arc<NodeContext>, segment: LiveSegment) -> TaskHandle {
+    context.spawn_task(
+        Priority::Foreground,
+        repair_segment(context.clone(), segment),
+    )
+}
+
+/// Retries until the segment is stored, or the planner drops this task's handle.
+async fn repair_segment(context: Arc<NodeContext>, segment: LiveSegment) {
+    let id = segment.descriptor.id;
+    drop(timeout(UPLOAD_TIMEOUT, context.uploads.wait_for_upload(id)).await);
+    let mut attempt_count = 0u32;
+    while let Err(error) = restore_if_missing(&context, segment).await {
+        tracing::debug!(segment = %id, %error, attempt_count, "a repair failed");
+        let failure = match error {
+            RepairError::NoHelpers => RepairFailure::Unrecoverable,
+            _ => RepairFailure::Other,
+        };
+        context.update_planner(|planner| planner.record_failure(id, failure));
+        context.repairer.wait_before_retry(attempt_count).await;
+        attempt_count = attempt_count.saturating_add(1);
+    }
+    context.update_planner(|planner| planner.remove_pending(id));
+}
+
+async fn restore_if_missing(
+    context: &NodeContext,
+    segment: LiveSegment,
+) -> Result<(), RepairError> {
+    let slot = context.view.get_certified_slot(context.id.operator)?;
+    context
+        .release_fence
+        .wait_for_deletion(segment.descriptor.id.group)
+        .await;
+    match find_missing(&context.store, slot, vec![segment])
+        .await?
+        .is_empty()
+    {
+        true => Ok(()),
+        false => context.repairer.restore_projection(segment).await,
+    }
+}
+
+/// Asks for the verdicts of failed and of long-pending segments, and cancels those not live.
+async fn cancel_obsolete_repairs(context: &NodeContext) -> Infallible {
+    let mut next_round = Instant::now();
+    loop {
+        let wakeup = context.wakeups.verdicts.notified();
+        let has_pending = context.planner.lock().has_pending();
+        match has_pending {
+            true => drop(timeout_at(next_round, wakeup).await),
+            false => wakeup.await,
+        }
+        sleep(VERDICT_BATCH_DELAY).await;
+        let mut segments = context.update_planner(Planner::take_newly_parked);
+        if Instant::now() >= next_round {
+            next_round = Instant::now() + VERDICT_INTERVAL;
+            segments.extend(context.update_planner(Planner::plan_verdict_round));
+        }
+        let incarnation = context.planner.lock().get_map_version().incarnation;
+        match context.fetch_verdicts(&segments).await {
+            Ok(verdicts) => context.update_planner(|planner| {
+                for (segment, verdict) in verdicts {
+                    if planner.get_map_version().incarnation == incarnation
+                        && matches!(verdict, Verdict::Retained | Verdict::Dead)
+                    {
+                        planner.remove_pending(segment);
+                    }
+                }
+            }),
+            Err(error) => tracing::debug!(%error, "cannot check the pending segments"),
+        }
+    }
+}
+
+/// Lowers the watermarks for the damage that the store reports, and schedules its repair.
+async fn handle_damage(context: &Arc<NodeContext>) -> Infallible {
+    loop {
+        context.store.wait_for_damage().await;
+        let mut reports = context.store.take_damage_reports();
+        // The verdicts can take seconds, and a restart meanwhile must not forget the damage.
+        *context.checkpointer.damaged_groups.lock() = reports.list_groups();
+        context.wakeups.checkpoint.notify_one();
+        let segments: Vec<SegmentId> = reports.segments.into_iter().collect();
+        match context.fetch_verdicts(&segments).await {
+            Ok(verdicts) => {
+                for (_, verdict) in verdicts {
+                    if let Verdict::Live(segment) = verdict {
+                        add_damaged_segment(context, segment);
+                    }
+                }
+            }
+            // Without the commit indexes, no part of these groups is known to be complete.
+            Err(_) => reports
+                .groups
+                .extend(segments.iter().map(|segment| segment.group)),
+        }
+        for group in reports.groups {
+            context.update_planner(|planner| {
+                planner.rewind_group(group, CommitIndex(0));
+                // The planner has no groups before the first map.
+                context.checkpointer.clear_watermark(group);
+            });
+        }
+        context.checkpointer.damaged_groups.lock().clear();
+        context.wakeups.checkpoint.notify_one();
+        sleep(VERDICT_BATCH_DELAY).await;
+    }
+}
+
+/// Repairs the projections that were missing when a gateway or a helper's caller requested them.
+async fn handle_absences(context: &Arc<NodeContext>) -> Infallible {
+    loop {
+        let segments = Vec::from_iter(context.store.take_absent_segments().await);
+        sleep(ABSENCE_CHECK_DELAY).await;
+        if let Err(error) = repair_covered_segments(context, segments).await {
+            tracing::debug!(%error, "cannot check the absent projections");
+        }
+    }
+}
+
+/// Segments above the watermark are left to the listing of the index.
+async fn repair_covered_segments(
+    context: &Arc<NodeContext>,
+    mut segments: Vec<SegmentId>,
+) -> Result<(), MaintenanceError> {
+    let get_watermark = |segment: SegmentId| {
+        let watermark = context.planner.lock().get_watermark(segment.group);
+        watermark.unwrap_or_default()
+    };
+    let Some(slot) = context.store.get_slot() else {
+        return Ok(());
+    };
+    segments.retain(|&segment| get_watermark(segment) > CommitIndex(0));
+    let verdicts = context.fetch_verdicts(&segments).await?.into_iter();
+    let covered = verdicts.filter_map(|(segment, verdict)| match verdict {
+        Verdict::Live(live) if live.committed_at <= get_watermark(segment) => Some(live),
+        _ => None,
+    });
+    for segment in find_missing(&context.store, slot, covered.collect()).await? {
+        add_damaged_segment(context, segment);
+    }
+    Ok(())
+}
+
+async fn retry_deferred_segments(context: &NodeContext) -> Infallible {
+    loop {
+        context.wakeups.deferral.notified().await;
+        for pass_count in 2.. {
+            context.repairer.wait_before_retry(pass_count).await;
+            if !context.update_planner(Planner::retry_deferred) {
+                break;
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! The stream of reports to the catalog leader.
+
+use crate::context::NodeContext;
+use crate::registration::wait_until_registered;
+use coravel_protocol::status::{NodeReport, RepairProgress};
+use coravel_service::Readiness;
+use coravel_transport::Stream;
+use coravel_types::DiskHealth;
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::time::{Instant, sleep, timeout};
+
+const REPORT_INTERVAL: Duration = Duration::from_millis(950);
+/// Changes within this time of a report share the next report.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(20);
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+const SEND_TIMEOUT: Duration = Duration::from_secs(5);
+const RATE_WINDOW: Duration = Duration::from_secs(3);
+
+/// The node is ready from its first report on, unless its disk has failed.
+pub async fn send_reports(context: &NodeContext, readiness: Readiness) -> Infallible {
+    let mut rate = RateEstimator::default();
+    loop {
+        wait_until_registered(context).await;
+        match context.view.get_catalog().open_report_stream().await {
+            Ok(stream) => tokio::select! {
+                () = stream.wait_until_closed() => {}
+                () = report_on_stream(context, stream, &readiness, &mut rate) => {}
+            },
+            Err(error) => tracing::warn!(%error, "cannot report to the catalog leader"),
+        }
+        sleep(RECONNECT_DELAY.mul_f32(rand::random_range(0.5..1.5))).await;
+    }
+}
+
+/// Returns when a send fails.
+async fn report_on_stream(
+    context: &NodeContext,
+    mut stream: Stream,
+    readiness: &Readiness,
+    rate: &mut RateEstimator,
+) {
+    loop {
+        let report = build_report(context, rate);
+        if !matches!(
+            timeout(SEND_TIMEOUT, stream.send_message(&report)).await,
+            Ok(Ok(()))
+        ) {
+            return;
+        }
+        readiness.set_ready(report.disk_health != DiskHealth::Failed);
+        let sent_at = Instant::now();
+        drop(timeout(REPORT_INTERVAL, context.wakeups.report.notified()).await);
+        if let Some(delay) = MIN_REPORT_INTERVAL.checked_sub(sent_at.elapsed()) {
+            sleep(delay).await;
+        }
+    }
+}
+
+fn build_report(context: &NodeContext, rate: &mut RateEstimator) -> NodeReport {
+    let disk = context.get_disk_status();
+    let repairer = &context.repairer;
+    let planner = context.planner.lock();
+    let backlog = planner.summarize_backlog();
+    NodeReport {
+        map_version: planner.get_map_version(),
+        disk_incarnation: context.store.get_disk_incarnation(),
+        disk_health: disk.health,
+        used_bytes: disk.used_bytes,
+        free_bytes: disk.free_bytes,
+        groups: match disk.health {
+            DiskHealth::Failed => Vec::new(),
+            DiskHealth::Healthy | DiskHealth::Full => planner.list_reconciled_groups().collect(),
+        },
+        repair: RepairProgress {
+            in_flight_count: repairer.get_in_flight_count(),
+            restored_bytes: repairer.get_restored_bytes(),
+            // Concurrent repairs finish together, so an estimate needs the bytes before commit.
+            pending_bytes: (backlog
+                .pending_bytes
+                .saturating_sub(repairer.get_uncommitted_bytes()))
+            .max(backlog.pending_count),
+            bytes_per_second: rate.estimate_rate(Instant::now(), repairer.get_received_bytes()),
+            ..backlog
+        },
+        unrecoverable_segments: planner.sample_unrecoverable_segments(),
+    }
+}
+
+/// The samples of a counter within `RATE_WINDOW`, and the last one before it.
+#[derive(Default)]
+struct RateEstimator(VecDeque<(Instant, u64)>);
+
+impl RateEstimator {
+    /// Adds a sample, and returns the counter's increase per second.
+    fn estimate_rate(&mut self, now: Instant, total: u64) -> u64 {
+        self.0.push_back((now, total));
+        while self
+            .0
+            .get(1)
+            .is_some_and(|&(time, _)| now - time > RATE_WINDOW)
+        {
+            self.0.pop_front();
+        }
+        let (start, start_total) = self.0[0];
+        ((total - start_total) as f64 / (now - start).max(MIN_REPORT_INTERVAL).as_secs_f64()) as u64
+    }
+}

@@ -1,0 +1,278 @@
+//! Serves each `NodeRequest`.
+
+mod authorization;
+mod transfer;
+
+use crate::context::NodeContext;
+use crate::error::MaintenanceError;
+use crate::metrics::get_failure_label;
+use crate::scrub;
+use authorization::{check_hospital, deny_request};
+use coravel_chain::convert_store_error;
+use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest, StoredProjections};
+use coravel_runtime::Priority;
+use coravel_store::{Presence, StoreError};
+use coravel_transport::{Stream, TransportError};
+use coravel_types::{DiskHealth, Identity, MAX_SEGMENTS_PER_OBJECT, SegmentId};
+use serde::Serialize;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{error::Elapsed, timeout};
+use tokio_util::task::TaskTracker;
+
+/// Bounds the wait for a caller that answers keepalive frames but transfers no message.
+const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_CONCURRENT_CHECKS: usize = 32;
+const MAX_CONCURRENT_SCRUBS: usize = 2;
+/// Covers a projection of the default segment size, so that an upload does not wait for credit.
+const LARGE_UPLOAD_WINDOW: u32 = 5 << 20;
+/// Further concurrent uploads keep the transport's initial window, which bounds their memory.
+const MAX_LARGE_WINDOW_UPLOADS: usize = 16;
+/// Segments per disk job of `StatProjections`.
+const STAT_BATCH_SIZE: usize = 256;
+
+/// Why a request did not end with its reply and data.
+#[derive(Debug, thiserror::Error)]
+enum RequestError {
+    /// The caller receives the failure as the reply.
+    #[error(transparent)]
+    Refused(#[from] NodeFailure),
+    /// The reply has been sent, so the stream only ends early.
+    #[error(transparent)]
+    Interrupted(NodeFailure),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("the caller was idle for too long")]
+    Idle(#[from] Elapsed),
+}
+
+impl From<StoreError> for RequestError {
+    fn from(error: StoreError) -> Self {
+        Self::Refused(convert_store_error(error))
+    }
+}
+
+impl From<MaintenanceError> for RequestError {
+    fn from(error: MaintenanceError) -> Self {
+        Self::Refused(error.into())
+    }
+}
+
+pub struct RequestServer {
+    context: Arc<NodeContext>,
+    foreground_reads: Semaphore,
+    background_reads: Semaphore,
+    uploads: Semaphore,
+    checks: Semaphore,
+    scrubs: Semaphore,
+    /// Tracks the transfers that a shutdown waits for, and is closed by it.
+    transfers: TaskTracker,
+}
+
+impl RequestServer {
+    pub fn new(context: Arc<NodeContext>) -> Self {
+        let read_count = context.config.max_concurrent_reads.get() as usize;
+        Self {
+            foreground_reads: Semaphore::new(read_count),
+            background_reads: Semaphore::new(read_count),
+            uploads: Semaphore::new(context.config.max_concurrent_uploads.get() as usize),
+            checks: Semaphore::new(MAX_CONCURRENT_CHECKS),
+            scrubs: Semaphore::new(MAX_CONCURRENT_SCRUBS),
+            transfers: TaskTracker::new(),
+            context,
+        }
+    }
+
+    /// Refuses new requests, and waits for the uploads and reads in progress.
+    pub async fn drain_requests(&self) {
+        self.transfers.close();
+        self.transfers.wait().await;
+    }
+
+    pub async fn serve_stream(self: Arc<Self>, mut stream: Stream) {
+        let metrics = &self.context.metrics;
+        let request = match timeout(REQUEST_TIMEOUT, stream.receive_message()).await {
+            Ok(Ok(NodeRequest::ComputeTerm(request))) => {
+                metrics.count_request("compute_term", "delegated");
+                let repairer = &self.context.repairer;
+                return Box::pin(repairer.serve_term_request(stream, *request)).await;
+            }
+            Ok(Ok(request)) => request,
+            Ok(Err(_)) | Err(_) => return metrics.count_request("unknown", "aborted"),
+        };
+        let kind = get_kind_label(&request);
+        let Err(error) = self.serve_request(&mut stream, request).await else {
+            return metrics.count_request(kind, "ok");
+        };
+        tracing::debug!(kind, caller = %stream.get_peer(), %error, "a request failed");
+        let outcome = match &error {
+            RequestError::Refused(failure) | RequestError::Interrupted(failure) => {
+                get_failure_label(failure)
+            }
+            RequestError::Transport(_) | RequestError::Idle(_) => "aborted",
+        };
+        metrics.count_request(kind, outcome);
+        if let RequestError::Refused(failure) = error {
+            // The caller may have closed the stream.
+            drop(send_message(&mut stream, &NodeReply::<()>::Err(failure)).await);
+        }
+    }
+
+    async fn serve_request(
+        &self,
+        stream: &mut Stream,
+        request: NodeRequest,
+    ) -> Result<(), RequestError> {
+        let context = &self.context;
+        if self.transfers.is_closed() {
+            return Err(report_unavailable("the node is shutting down").into());
+        }
+        match request {
+            NodeRequest::Probe => match context.get_disk_status().health {
+                DiskHealth::Healthy => {
+                    send_reply(stream, context.store.get_disk_incarnation()).await
+                }
+                DiskHealth::Full => Err(NodeFailure::DiskFull.into()),
+                DiskHealth::Failed => Err(report_unavailable("the disk has failed").into()),
+            },
+            NodeRequest::PutProjection {
+                header,
+                map_version,
+            } => {
+                let _guards = (acquire_permit(&self.uploads)?, self.transfers.token());
+                let max_upload_count = context.config.max_concurrent_uploads.get() as usize;
+                if max_upload_count - self.uploads.available_permits() <= MAX_LARGE_WINDOW_UPLOADS {
+                    stream.set_receive_window(LARGE_UPLOAD_WINDOW);
+                }
+                transfer::receive_projection(context, stream, header, map_version).await
+            }
+            NodeRequest::ReadProjection {
+                header,
+                stripes,
+                map_version,
+            } => {
+                let _guards = (self.acquire_read_permit(stream)?, self.transfers.token());
+                transfer::send_projection(context, stream, header, &stripes, map_version).await
+            }
+            NodeRequest::StatProjections { segments } => {
+                let _guards = (self.acquire_read_permit(stream)?, self.transfers.token());
+                self.stat_projections(stream, &segments).await
+            }
+            NodeRequest::CheckProjection { segment } => {
+                check_hospital(stream.get_peer(), segment)?;
+                let _permit = acquire_permit(&self.checks)?;
+                Box::pin(scrub::check_projection(context, segment)).await?;
+                send_reply(stream, ()).await
+            }
+            NodeRequest::Scrub => self.serve_scrub(stream).await,
+            NodeRequest::GetForegroundLoad => match stream.get_peer() {
+                Identity::Node(_) => {
+                    send_reply(stream, context.repairer.get_foreground_load()).await
+                }
+                caller => Err(deny_request(format!("{caller} is not a node")).into()),
+            },
+            NodeRequest::ComputeTerm(_) => unreachable!("serve_stream delegates ComputeTerm"),
+        }
+    }
+
+    fn acquire_read_permit(&self, stream: &Stream) -> Result<SemaphorePermit<'_>, NodeFailure> {
+        acquire_permit(match stream.get_priority() {
+            Priority::Foreground => &self.foreground_reads,
+            Priority::Background => &self.background_reads,
+        })
+    }
+
+    async fn stat_projections(
+        &self,
+        stream: &mut Stream,
+        segments: &[SegmentId],
+    ) -> Result<(), RequestError> {
+        let (context, count) = (&self.context, segments.len());
+        if count > MAX_SEGMENTS_PER_OBJECT {
+            let reason =
+                format!("segments has {count} entries, more than {MAX_SEGMENTS_PER_OBJECT}");
+            return Err(NodeFailure::InvalidRequest { reason }.into());
+        }
+        for segment in segments {
+            check_hospital(stream.get_peer(), *segment)?;
+            context.release_fence.wait_for_deletion(segment.group).await;
+        }
+        let store = context.get_store(stream.get_priority());
+        let mut is_stored = Vec::with_capacity(count);
+        for batch in segments.chunks(STAT_BATCH_SIZE) {
+            let presences = store.stat_segments(batch.to_vec()).await?;
+            is_stored.extend(
+                presences
+                    .iter()
+                    .map(|presence| *presence == Presence::Stored),
+            );
+        }
+        let disk_incarnation = context.store.get_disk_incarnation();
+        send_reply(
+            stream,
+            StoredProjections {
+                disk_incarnation,
+                is_stored,
+            },
+        )
+        .await
+    }
+
+    /// The scrub continues if the caller goes away.
+    async fn serve_scrub(&self, stream: &mut Stream) -> Result<(), RequestError> {
+        let caller = stream.get_peer();
+        if caller != Identity::Admin {
+            return Err(deny_request(format!("{caller} is not an administrator")).into());
+        }
+        let _permit = acquire_permit(&self.scrubs)?;
+        let scrub = scrub::run_full_scrub(self.context.clone());
+        let task = self.context.spawn_task(Priority::Background, scrub);
+        let reply_result = send_reply(stream, ()).await;
+        let summary = match task.await {
+            Ok(result) => result.map_err(NodeFailure::from),
+            Err(error) => Err(report_unavailable(error)),
+        };
+        let summary = summary.inspect_err(|error| tracing::warn!(%error, "the scrub failed"));
+        reply_result?;
+        send_message(stream, &summary.map_err(RequestError::Interrupted)?).await
+    }
+}
+
+fn get_kind_label(request: &NodeRequest) -> &'static str {
+    match request {
+        NodeRequest::Probe => "probe",
+        NodeRequest::PutProjection { .. } => "put_projection",
+        NodeRequest::ReadProjection { .. } => "read_projection",
+        NodeRequest::StatProjections { .. } => "stat_projections",
+        NodeRequest::CheckProjection { .. } => "check_projection",
+        NodeRequest::ComputeTerm(_) => "compute_term",
+        NodeRequest::Scrub => "scrub",
+        NodeRequest::GetForegroundLoad => "get_foreground_load",
+    }
+}
+
+fn acquire_permit(permits: &Semaphore) -> Result<SemaphorePermit<'_>, NodeFailure> {
+    permits.try_acquire().map_err(|_| NodeFailure::Busy)
+}
+
+fn report_unavailable(reason: impl ToString) -> NodeFailure {
+    NodeFailure::Unavailable {
+        reason: reason.to_string(),
+    }
+}
+
+async fn send_reply(
+    stream: &mut Stream,
+    value: impl Serialize + Send + Sync,
+) -> Result<(), RequestError> {
+    send_message(stream, &NodeReply::Ok(value)).await
+}
+
+async fn send_message(
+    stream: &mut Stream,
+    message: &(impl Serialize + Sync),
+) -> Result<(), RequestError> {
+    Ok(timeout(IDLE_TIMEOUT, stream.send_message(message)).await??)
+}

@@ -1,0 +1,124 @@
+//! Uploads and reads of projections.
+
+use super::authorization::{check_hospital, check_recipient, deny_request};
+use super::{IDLE_TIMEOUT, RequestError, report_unavailable, send_reply};
+use crate::context::NodeContext;
+use coravel_chain::convert_store_error;
+use coravel_protocol::node::NodeFailure;
+use coravel_runtime::Priority;
+use coravel_transport::{Stream, TransportError};
+use coravel_types::{Identity, MapVersion, NodeId, ProjectionHeader};
+use std::ops::Range;
+use tokio::time::{Instant, timeout};
+
+/// Holds four blocks of the default stripe size in every slot.
+const MAX_DATA_MESSAGE_SIZE: usize = 264 << 10;
+
+pub async fn receive_projection(
+    context: &NodeContext,
+    stream: &mut Stream,
+    header: ProjectionHeader,
+    map_version: MapVersion,
+) -> Result<(), RequestError> {
+    let peer = stream.get_peer();
+    check_hospital(peer, header.segment)?;
+    let _upload = context.uploads.track_upload(header.segment);
+    authorize_recipient(context, context.id, header, map_version).await?;
+    context
+        .release_fence
+        .wait_for_deletion(header.segment.group)
+        .await;
+    let store = context.get_store(stream.get_priority());
+    let mut writer = store.create_projection(header).await?;
+    while !writer.is_complete() {
+        let blocks = timeout(IDLE_TIMEOUT, stream.receive_bytes()).await??;
+        let blocks = blocks.ok_or(TransportError::StreamClosed { peer })?;
+        context.metrics.received_bytes.inc_by(blocks.len() as u64);
+        writer.append_blocks(blocks).await?;
+    }
+    let digests = timeout(IDLE_TIMEOUT, stream.receive_message()).await??;
+    writer.commit_if_absent(digests).await?;
+    send_reply(stream, context.store.get_disk_incarnation()).await
+}
+
+pub async fn send_projection(
+    context: &NodeContext,
+    stream: &mut Stream,
+    header: ProjectionHeader,
+    ranges: &[Range<u16>],
+    map_version: MapVersion,
+) -> Result<(), RequestError> {
+    match stream.get_peer() {
+        Identity::Node(caller) => authorize_recipient(context, caller, header, map_version).await?,
+        // A gateway's right does not depend on the map, so its reads never wait for the catalog.
+        caller => check_hospital(caller, header.segment)?,
+    }
+    let store = context.get_store(stream.get_priority());
+    let mut batches = split_ranges(header, ranges)?;
+    let started_at = Instant::now();
+    let reader = store.open_projection(header.segment).await?;
+    // This also makes the stored slot equal to the slot that a calling node was checked against.
+    if reader.get_header() != header {
+        return Err(deny_request("the stored projection has another slot or geometry").into());
+    }
+    // An error in the first batch can still be the reply.
+    let mut next_blocks = match batches.next() {
+        Some(stripes) => Some(reader.read_blocks(stripes).await?),
+        None => None,
+    };
+    if matches!(stream.get_peer(), Identity::Gateway(_))
+        && stream.get_priority() == Priority::Foreground
+    {
+        context.repairer.record_read_latency(started_at.elapsed());
+    }
+    send_reply(stream, reader.get_digests()).await?;
+    while let Some(blocks) = next_blocks.take() {
+        timeout(IDLE_TIMEOUT, stream.send_bytes(&blocks)).await??;
+        context.metrics.sent_bytes.inc_by(blocks.len() as u64);
+        drop(blocks);
+        if let Some(stripes) = batches.next() {
+            let result = reader.read_blocks(stripes).await;
+            next_blocks = Some(
+                result.map_err(|error| RequestError::Interrupted(convert_store_error(error)))?,
+            );
+        }
+    }
+    Ok(())
+}
+
+/// Checks that `node` may receive the projection, in a map that includes `map_version`.
+async fn authorize_recipient(
+    context: &NodeContext,
+    node: NodeId,
+    header: ProjectionHeader,
+    map_version: MapVersion,
+) -> Result<(), NodeFailure> {
+    let map = (context.view.wait_for_version(map_version).await).map_err(report_unavailable)?;
+    let slot = (context.view.get_certified_slot(node.operator)).map_err(deny_request)?;
+    check_recipient(&map, node, slot, header)
+}
+
+/// Validates `ranges`, and yields the stripes of each data message.
+fn split_ranges(
+    header: ProjectionHeader,
+    ranges: &[Range<u16>],
+) -> Result<impl Iterator<Item = Range<usize>> + Send, NodeFailure> {
+    let ProjectionHeader { slot, geometry, .. } = header;
+    let (range_count, stripe_count) = (ranges.len(), geometry.get_stripe_count());
+    let ranges = ranges
+        .iter()
+        .map(|range| usize::from(range.start)..usize::from(range.end));
+    let is_invalid = |range: &Range<usize>| range.start > range.end || range.end > stripe_count;
+    let reason = match ranges.clone().find(is_invalid) {
+        Some(range) => format!("stripes={range:?} is not a range in 0..{stripe_count}"),
+        None if range_count > stripe_count => {
+            format!("stripes has {range_count} ranges, more than the {stripe_count} stripes")
+        }
+        None => {
+            let split =
+                move |range| geometry.split_into_batches(slot, range, MAX_DATA_MESSAGE_SIZE);
+            return Ok(ranges.flat_map(split));
+        }
+    };
+    Err(NodeFailure::InvalidRequest { reason })
+}

@@ -1,0 +1,263 @@
+//! Verifies the stored projections against the catalog's index and digests.
+
+use crate::checkpoint::{ScrubPosition, wait_until_due};
+use crate::collector::sweep_orphans;
+use crate::context::NodeContext;
+use crate::error::MaintenanceError;
+use crate::reconciler::{add_damaged_segment, find_missing};
+use coravel_protocol::node::ScrubSummary;
+use coravel_protocol::query::{IndexCursor, IndexEntry, ListGroupChanges, LiveSegment, Verdict};
+use coravel_store::{Presence, StoreError};
+use coravel_types::{GroupId, MapVersion, SegmentDescriptor, SegmentId, Slot};
+use std::convert::Infallible;
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tokio::time::{Instant, sleep};
+
+const PAGE_SIZE: u32 = 128;
+/// What a seek costs in the rate limit.
+const MIN_CHARGED_BYTES: u64 = 256 << 10;
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Damaged segments beyond this number count as unrepaired while the node has any backlog.
+const MAX_TRACKED_DAMAGE_COUNT: usize = 16_384;
+/// A requested scrub stops waiting for its repairs after this long without a restored byte.
+const REPAIR_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// One pass over the owned groups, in ascending order.
+struct Scrub<'a> {
+    context: &'a Arc<NodeContext>,
+    /// `None` at the end.
+    position: Option<ScrubPosition>,
+    bytes_per_second: Option<NonZeroU64>,
+    summary: ScrubSummary,
+    damaged: Vec<LiveSegment>,
+}
+
+/// Runs the rate-limited scrub, which resumes after a restart.
+pub async fn scrub_periodically(context: &Arc<NodeContext>) -> Infallible {
+    let state = &context.checkpointer.state;
+    loop {
+        let (last_end, saved_position) = {
+            let state = state.lock();
+            (state.last_scrub_end, state.scrub_position)
+        };
+        if saved_position.is_none() {
+            wait_until_due(last_end, context.config.scrub_interval).await;
+        }
+        let rate = context.config.scrub_bytes_per_second;
+        let mut scrub = Scrub::new(context, saved_position.unwrap_or_default(), Some(rate));
+        while scrub.position.is_some() {
+            if let Err(error) = scrub.scrub_page().await {
+                tracing::debug!(%error, "a step of the background scrub failed; retrying");
+                sleep(RETRY_DELAY).await;
+            }
+            state.lock().scrub_position = scrub.position;
+        }
+        state.lock().last_scrub_end = SystemTime::now();
+        context.metrics.scrub_passes.inc();
+        tracing::info!(summary = ?scrub.summary, "the background scrub ended");
+    }
+}
+
+/// Scrubs and sweeps the whole disk without a rate limit, and waits for the repairs.
+pub async fn run_full_scrub(context: Arc<NodeContext>) -> Result<ScrubSummary, MaintenanceError> {
+    context.wait_for_current_map().await?;
+    let mut scrub = Scrub::new(&context, ScrubPosition::default(), None);
+    while scrub.position.is_some() {
+        scrub.scrub_page().await?;
+    }
+    scrub.summary.deleted_count += sweep_orphans(&context, Duration::ZERO).await?;
+    let unrepaired_count = scrub.wait_for_repairs().await?;
+    scrub.summary.unrepaired_count += unrepaired_count;
+    context.metrics.scrub_passes.inc();
+    tracing::info!(summary = ?scrub.summary, "the requested scrub ended");
+    Ok(scrub.summary)
+}
+
+/// Schedules a repair if the projection of `segment` is absent or wrong.
+pub async fn check_projection(
+    context: &Arc<NodeContext>,
+    segment: SegmentId,
+) -> Result<(), MaintenanceError> {
+    if context
+        .background_store
+        .stat_segments(vec![segment])
+        .await?
+        != [Presence::Stored]
+    {
+        context.store.report_damage(segment);
+    } else if let [(_, Verdict::Live(live))] = context.fetch_verdicts(&[segment]).await?[..]
+        && !verify_projection(context, live.descriptor).await?
+    {
+        add_damaged_segment(context, live);
+    }
+    Ok(())
+}
+
+/// Returns whether the projection is on the device and matches `descriptor`.
+async fn verify_projection(
+    context: &NodeContext,
+    descriptor: SegmentDescriptor,
+) -> Result<bool, StoreError> {
+    let verify = async {
+        let reader = context
+            .background_store
+            .open_projection(descriptor.id)
+            .await?;
+        reader.evict_from_cache().await;
+        reader.verify_digest(descriptor).await?;
+        reader.evict_from_cache().await;
+        Ok(())
+    };
+    match verify.await {
+        Ok(()) => Ok(true),
+        Err(StoreError::NotFound | StoreError::Corrupt { .. }) => Ok(false),
+        Err(error) if error.is_media_error() => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+impl<'a> Scrub<'a> {
+    fn new(
+        context: &'a Arc<NodeContext>,
+        position: ScrubPosition,
+        bytes_per_second: Option<NonZeroU64>,
+    ) -> Self {
+        Self {
+            context,
+            position: Some(position),
+            bytes_per_second,
+            summary: ScrubSummary::default(),
+            damaged: Vec::new(),
+        }
+    }
+
+    /// Returns the slot and the first position of an owned group from `self.position` on.
+    fn find_position(&self) -> Result<Option<(Slot, ScrubPosition)>, MaintenanceError> {
+        let (map, id) = (self.context.view.get_map(), self.context.id);
+        if map.version == MapVersion::default() {
+            return Err(MaintenanceError::StaleMap);
+        }
+        let slot = self.context.view.get_certified_slot(id.operator).ok();
+        let Some((slot, saved)) = slot.zip(self.position) else {
+            return Ok(None);
+        };
+        let incarnation = map.version.incarnation;
+        let mut later_groups = map.list_groups().skip(saved.group.0.into());
+        let owned = later_groups.find(|(_, assignments)| assignments[slot.to_index()].owner == id);
+        Ok(owned.map(|(group, _)| {
+            let cursor = match (saved.incarnation, saved.group) == (incarnation, group) {
+                true => saved.cursor,
+                false => IndexCursor::default(),
+            };
+            (
+                slot,
+                ScrubPosition {
+                    incarnation,
+                    group,
+                    cursor,
+                },
+            )
+        }))
+    }
+
+    /// Checks one page of the index and advances the position.
+    async fn scrub_page(&mut self) -> Result<(), MaintenanceError> {
+        let Some((slot, position)) = self.find_position()? else {
+            self.position = None;
+            return Ok(());
+        };
+        let query = ListGroupChanges {
+            incarnation: position.incarnation,
+            cursors: vec![(position.group, position.cursor)],
+            max_count: PAGE_SIZE,
+        };
+        let mut changes = self.context.view.get_catalog().run_query(query).await?;
+        if changes.position.incarnation != position.incarnation {
+            return Err(MaintenanceError::StaleMap);
+        }
+        let page = changes.pages.pop();
+        for entry in page.iter().flat_map(|page| &page.entries) {
+            if let IndexEntry::Live(segment) = entry {
+                self.scrub_segment(slot, *segment).await?;
+            }
+        }
+        self.position = match page.filter(|page| page.is_truncated) {
+            Some(page) => Some(ScrubPosition {
+                cursor: page.next_cursor,
+                ..position
+            }),
+            None => position.group.0.checked_add(1).map(|next| ScrubPosition {
+                group: GroupId(next),
+                ..ScrubPosition::default()
+            }),
+        };
+        Ok(())
+    }
+
+    async fn scrub_segment(&mut self, slot: Slot, segment: LiveSegment) -> Result<(), StoreError> {
+        let size = segment.descriptor.geometry.get_projection_size(slot) as u64;
+        self.summary.checked_count += 1;
+        match verify_projection(self.context, segment.descriptor).await {
+            Ok(true) => {
+                self.summary.checked_bytes += size;
+                self.context.metrics.scrubbed_bytes.inc_by(size);
+            }
+            Ok(false) => {
+                add_damaged_segment(self.context, segment);
+                self.summary.damaged_count += 1;
+                if self.damaged.len() < MAX_TRACKED_DAMAGE_COUNT {
+                    self.damaged.push(segment);
+                }
+            }
+            // One file with wrong permissions must not stop the pass. The store logs the error.
+            Err(StoreError::Io(_)) => {
+                self.summary.damaged_count += 1;
+                self.summary.unrepaired_count += 1;
+            }
+            Err(error) => return Err(error),
+        }
+        if let Some(rate) = self.bytes_per_second {
+            let seconds = size.max(MIN_CHARGED_BYTES) as f64 / rate.get() as f64;
+            sleep(Duration::from_secs_f64(seconds)).await;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of damaged projections that were not restored.
+    async fn wait_for_repairs(&mut self) -> Result<u64, StoreError> {
+        let context = self.context;
+        let untracked_count =
+            self.summary.damaged_count - self.summary.unrepaired_count - self.damaged.len() as u64;
+        let mut progress = (context.repairer.get_restored_bytes(), Instant::now());
+        let untracked_backlog = loop {
+            let backlog_count = self.forget_covered_segments().min(untracked_count);
+            let restored_bytes = context.repairer.get_restored_bytes();
+            if restored_bytes != progress.0 {
+                progress = (restored_bytes, Instant::now());
+            }
+            let is_done = self.damaged.is_empty() && backlog_count == 0;
+            if is_done || progress.1.elapsed() > REPAIR_STALL_TIMEOUT {
+                break backlog_count;
+            }
+            sleep(REPAIR_POLL_INTERVAL).await;
+        };
+        let mut remaining = std::mem::take(&mut self.damaged);
+        if let Some(slot) = context.store.get_slot() {
+            remaining = find_missing(&context.background_store, slot, remaining).await?;
+        }
+        Ok(remaining.len() as u64 + untracked_backlog)
+    }
+
+    /// Forgets the damaged segments that a watermark covers again. Returns the node's backlog.
+    fn forget_covered_segments(&mut self) -> u64 {
+        let planner = self.context.planner.lock();
+        self.damaged.retain(|segment| {
+            let watermark = planner.get_watermark(segment.descriptor.id.group);
+            watermark.is_some_and(|watermark| watermark < segment.committed_at)
+        });
+        planner.summarize_backlog().pending_count
+    }
+}

@@ -1,0 +1,150 @@
+//! Startup and shutdown.
+
+use crate::checkpoint::{self, Checkpointer};
+use crate::context::NodeContext;
+use crate::metrics::NodeMetrics;
+use crate::planner::{Planner, PlannerLimits};
+use crate::requests::RequestServer;
+use crate::{NodeConfig, NodeRunError};
+use crate::{collector, disk_monitor, reconciler, registration, reporter, scrub};
+use coravel_chain::Repairer;
+use coravel_rpc::{CatalogClient, ClusterView, NodeClient};
+use coravel_runtime::Priority::{Background, Foreground};
+use coravel_service::ServiceContext;
+use coravel_store::{ProjectionStore, StoreConfig};
+use coravel_types::Identity;
+use parking_lot::Mutex;
+use std::net::TcpListener;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// Bounds each step of a graceful shutdown.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Runs a storage node until `service.shutdown` is cancelled.
+pub async fn run_node(service: ServiceContext, config: NodeConfig) -> Result<(), NodeRunError> {
+    let address = config.listen_address;
+    let to_listen_error = |error| NodeRunError::Listen { address, error };
+    let context = Arc::new(create_context(&service, config).await?);
+    let listener = TcpListener::bind(address).map_err(to_listen_error)?;
+    let bound_address = listener.local_addr().map_err(to_listen_error)?;
+    let advertised_address = match context.config.advertised_address.clone() {
+        Some(advertised_address) => advertised_address.0,
+        None if address.ip().is_unspecified() => {
+            return Err(NodeRunError::NoAdvertisedAddress(address));
+        }
+        None => bound_address.to_string(),
+    };
+    let disk = context.store.get_disk_incarnation();
+    tracing::info!(node = %context.id, address = %bound_address, %disk, "the node is listening");
+
+    let server = Arc::new(RequestServer::new(context.clone()));
+    let handler_server = server.clone();
+    let handle_stream = move |stream| handler_server.clone().serve_stream(stream);
+    let mut serving = pin!(service.endpoint.serve_streams(listener, handle_stream));
+    let result = tokio::select! {
+        result = &mut serving => result.map_err(to_listen_error),
+        result = run_tasks(&context, &service, advertised_address) => result,
+    };
+    service.readiness.set_ready(false);
+    context.checkpointer.record_watermarks(&context);
+    // Repair tasks refer to the context, so they must end for it to be dropped.
+    context.update_planner(Planner::cancel_repairs);
+    if result.is_ok() {
+        tokio::select! {
+            _ = serving => {}
+            _ = timeout(SHUTDOWN_TIMEOUT, server.drain_requests()) => {}
+        }
+    }
+    if (timeout(
+        SHUTDOWN_TIMEOUT,
+        context.checkpointer.write_checkpoint(&context),
+    )
+    .await)
+        .is_err()
+    {
+        tracing::warn!("the final checkpoint timed out");
+    }
+    result
+}
+
+async fn create_context(
+    service: &ServiceContext,
+    config: NodeConfig,
+) -> Result<NodeContext, NodeRunError> {
+    let endpoint = &service.endpoint;
+    let Identity::Node(id) = endpoint.get_identity() else {
+        return Err(NodeRunError::WrongIdentity(endpoint.get_identity()));
+    };
+    let store = ProjectionStore::open(&StoreConfig {
+        data_dir: config.data_dir.clone(),
+        cluster: endpoint
+            .get_credentials()
+            .get_trust_anchor()
+            .get_cluster_id(),
+        node: id,
+        capacity_bytes: config.capacity_bytes,
+        reserve_bytes: config.reserve_bytes,
+        max_io_thread_count: config.max_io_threads.get() as usize,
+    })?;
+    let background_store = store.with_priority(Background);
+    let checkpointer = Checkpointer::load_checkpoint(&store).await?;
+    endpoint.set_revocations(checkpointer.state.lock().catalog.revocations.clone());
+    let catalog = CatalogClient::new(endpoint.clone(), service.catalog_addresses.clone());
+    let view = ClusterView::start(catalog);
+    let repairer = Repairer::new(
+        config.repair.clone(),
+        background_store.clone(),
+        NodeClient::new(view.clone()),
+        &service.metrics,
+    );
+    let limits = PlannerLimits::from_max_in_flight(repairer.get_max_in_flight());
+    Ok(NodeContext {
+        id,
+        config,
+        checkpointer,
+        store,
+        background_store,
+        view,
+        repairer,
+        metrics: NodeMetrics::register_metrics(&service.metrics),
+        uploads: Default::default(),
+        release_fence: Default::default(),
+        planner: Mutex::new(Planner::new(limits)),
+        wakeups: Default::default(),
+        is_disk_stalled: Default::default(),
+    })
+}
+
+/// Runs the node's tasks until the shutdown, or until one of them fails.
+async fn run_tasks(
+    context: &Arc<NodeContext>,
+    service: &ServiceContext,
+    advertised_address: String,
+) -> Result<(), NodeRunError> {
+    let (node, readiness) = (context.clone(), service.readiness.clone());
+    let control = context.spawn_task(Foreground, async move {
+        tokio::select! {
+            error = reconciler::run_reconciler(&node) => error,
+            never = registration::maintain_registration(&node, advertised_address) => match never {},
+            never = reporter::send_reports(&node, readiness) => match never {},
+            never = checkpoint::write_checkpoints(&node) => match never {},
+            never = disk_monitor::monitor_disk(&node) => match never {},
+        }
+    });
+    let node = context.clone();
+    let maintenance = context.spawn_task(Background, async move {
+        tokio::select! {
+            never = collector::sweep_periodically(&node) => never,
+            never = collector::release_groups_on_map_changes(&node) => never,
+            never = scrub::scrub_periodically(&node) => never,
+        }
+    });
+    tokio::select! {
+        () = service.shutdown.cancelled() => Ok(()),
+        error = control => Err(error?.into()),
+        never = maintenance => match never? {},
+    }
+}

@@ -1,0 +1,102 @@
+//! The store's errors.
+
+use coravel_types::{InvalidHeader, SegmentId, Slot};
+use rustix::io::Errno;
+use std::io;
+use std::path::PathBuf;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StoreError {
+    /// The file does not exist. No other failure is reported as this one.
+    #[error("the projection is not stored")]
+    NotFound,
+    #[error("the projection of segment {segment} is corrupt: {cause}")]
+    Corrupt {
+        segment: SegmentId,
+        cause: Corruption,
+    },
+    #[error("the disk is full, or the node's capacity is used up")]
+    DiskFull,
+    #[error("the process has no free file descriptor; raise its open-file limit")]
+    TooManyOpenFiles,
+    #[error("disk I/O failed: {0}")]
+    Io(io::Error),
+    #[error("the disk accepts no writes until the node restarts: {reason}")]
+    DiskFailed { reason: String },
+    #[error("a different projection of segment {segment} is already stored")]
+    Conflict { segment: SegmentId },
+    #[error("the disk stores projections of slot {stored}, not of slot {requested}")]
+    WrongSlot { stored: Slot, requested: Slot },
+    #[error("invalid argument: {reason}")]
+    InvalidArgument { reason: String },
+    #[error("cannot use data directory {}: {reason}", path.display())]
+    DataDirectory { path: PathBuf, reason: String },
+}
+
+/// The check that a projection file failed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Corruption {
+    #[error("the file is truncated")]
+    Truncated,
+    #[error("the file does not start with the magic number")]
+    Magic,
+    #[error("the file has unsupported format version {0}")]
+    Version(u16),
+    #[error(transparent)]
+    Header(#[from] InvalidHeader),
+    #[error("the metadata checksum does not match")]
+    MetadataChecksum,
+    #[error("the file holds segment {0}")]
+    OtherSegment(SegmentId),
+    #[error("the file has {actual} bytes, expected {expected}")]
+    Size { expected: u64, actual: u64 },
+    #[error("the checksum of the block of stripe {0} does not match")]
+    BlockChecksum(usize),
+    #[error("the digest does not match")]
+    Digest,
+}
+
+impl StoreError {
+    /// Returns whether the device or the file system reported unreadable data.
+    pub fn is_media_error(&self) -> bool {
+        matches!(self, Self::Io(error) if matches!(
+            Errno::from_io_error(error),
+            Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN)
+        ))
+    }
+}
+
+impl From<io::Error> for StoreError {
+    fn from(error: io::Error) -> Self {
+        match Errno::from_io_error(&error) {
+            Some(Errno::NOSPC | Errno::DQUOT) => Self::DiskFull,
+            Some(Errno::MFILE | Errno::NFILE) => Self::TooManyOpenFiles,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+impl From<Errno> for StoreError {
+    fn from(errno: Errno) -> Self {
+        io::Error::from(errno).into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn system_errors_are_distinct_and_never_absence() {
+        assert!(matches!(Errno::NOSPC.into(), StoreError::DiskFull));
+        assert!(matches!(Errno::MFILE.into(), StoreError::TooManyOpenFiles));
+        assert!(StoreError::from(Errno::IO).is_media_error());
+        for errno in [Errno::IO, Errno::MFILE, Errno::NOENT, Errno::ACCESS] {
+            let error = StoreError::from(errno);
+            assert!(matches!(
+                error,
+                StoreError::Io(_) | StoreError::TooManyOpenFiles
+            ));
+        }
+    }
+}

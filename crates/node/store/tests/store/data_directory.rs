@@ -1,0 +1,86 @@
+//! The lock, the identity file and the checkpoint.
+
+use crate::fixture::{Fixture, Projection};
+use coravel_store::{ProjectionStore, StoreConfig};
+use coravel_types::DiskHealth;
+use std::fs;
+
+fn assert_refused(config: &StoreConfig, expected_cause: &str) {
+    let message = ProjectionStore::open(config).err().unwrap().to_string();
+    assert!(message.contains(expected_cause), "{message}");
+}
+
+#[tokio::test]
+async fn locked_foreign_or_unidentified_directory_is_refused() {
+    let Fixture {
+        config,
+        store,
+        directory: _directory,
+    } = Fixture::new();
+    Projection::generate(1, 0, 1)
+        .upload_to(&store)
+        .await
+        .unwrap();
+    assert_refused(&config, "another process has locked it");
+    drop(store);
+
+    let (mut other_node, mut other_cluster) = (config.clone(), config.clone());
+    other_node.node.index += 1;
+    other_cluster.cluster.0[0] += 1;
+    assert_refused(&other_node, "belongs to node 4.1");
+    assert_refused(&other_cluster, "belongs to node 4.1");
+    fs::write(config.data_dir.join("identity"), [0; 40]).unwrap();
+    assert_refused(&config, "corrupt");
+    fs::remove_file(config.data_dir.join("identity")).unwrap();
+    assert_refused(&config, "no file identity");
+}
+
+#[tokio::test]
+async fn deleted_directory_fails_the_disk_and_gets_a_new_incarnation() {
+    let fixture = Fixture::new();
+    let incarnation = fixture.store.get_disk_incarnation();
+    let fixture = fixture.reopen_store();
+    assert_eq!(fixture.store.get_disk_incarnation(), incarnation);
+    fixture.store.probe_write().await.unwrap();
+
+    fs::remove_dir_all(&fixture.config.data_dir).unwrap();
+    Projection::generate(1, 0, 1)
+        .upload_to(&fixture.store)
+        .await
+        .unwrap_err();
+    fixture.store.check_data_directory().await.unwrap_err();
+    assert_eq!(fixture.store.get_status().health, DiskHealth::Failed);
+    assert_ne!(
+        fixture.reopen_store().store.get_disk_incarnation(),
+        incarnation
+    );
+}
+
+#[tokio::test]
+async fn checkpoint_survives_a_restart_and_shows_a_copy() {
+    let fixture = Fixture::new();
+    assert_eq!(fixture.store.read_checkpoint().await.unwrap(), None);
+    fixture.store.write_checkpoint(vec![1, 2]).await.unwrap();
+    let fixture = fixture.reopen_store();
+    let checkpoint = fixture.store.read_checkpoint().await.unwrap().unwrap();
+    assert_eq!(
+        (checkpoint.payload, checkpoint.is_copy),
+        (vec![1, 2], false)
+    );
+
+    let path = fixture.config.data_dir.join("checkpoint");
+    let copy_path = fixture.directory.path().join("copy");
+    fs::copy(&path, &copy_path).unwrap();
+    fs::rename(&copy_path, &path).unwrap();
+    assert!(
+        fixture
+            .store
+            .read_checkpoint()
+            .await
+            .unwrap()
+            .unwrap()
+            .is_copy
+    );
+    fs::write(&path, []).unwrap();
+    assert_eq!(fixture.store.read_checkpoint().await.unwrap(), None);
+}
