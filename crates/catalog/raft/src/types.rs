@@ -4,6 +4,8 @@ use bytes::Bytes;
 use coravel_catalog_state::LogCommand;
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_types::CatalogHostId;
+use coravel_types::tagged;
+use minicbor::{Decode, Encode};
 use openraft::{EmptyNode, EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -29,11 +31,25 @@ pub type Snapshot = alias::SnapshotOf<TypeConfig, crate::storage::SnapshotData>;
 
 /// A Raft ID: one data directory of one host.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
 )]
 pub struct ReplicaId {
+    #[n(0)]
     pub host: CatalogHostId,
     /// 1 for an initial member, otherwise random. No replica has 0.
+    #[n(1)]
     pub disk: u64,
 }
 
@@ -57,8 +73,9 @@ impl fmt::Display for ReplicaId {
 }
 
 /// Distinguishes a restored catalog from its predecessors, whose replicas it must ignore.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RaftGroupId(pub u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct RaftGroupId(#[n(0)] pub u64);
 
 impl fmt::Display for RaftGroupId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -67,8 +84,9 @@ impl fmt::Display for RaftGroupId {
 }
 
 /// The payload of a log entry: the concatenated postcard encodings of `LogCommand`s.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CommandBatch(pub Bytes);
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct CommandBatch(#[cbor(n(0), with = "tagged::bytes")] pub Bytes);
 
 impl CommandBatch {
     pub fn encode_commands(commands: &[LogCommand]) -> Self {

@@ -9,8 +9,8 @@ use coravel_protocol::command::CatalogPosition;
 use coravel_runtime::Priority;
 use coravel_transport::{Endpoint, Stream};
 use coravel_types::CatalogHostId;
+use coravel_types::tagged::Tagged;
 use futures::future::join_all;
-use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
@@ -75,7 +75,7 @@ impl CatalogAdmin {
         Ok(position)
     }
 
-    async fn call_host<T: DeserializeOwned>(
+    async fn call_host<T: Tagged>(
         &self,
         host: CatalogHostId,
         request: &InternalRequest,
@@ -88,7 +88,7 @@ impl CatalogAdmin {
     }
 
     /// Tries the hosts in turn. The request must be idempotent.
-    async fn call_any_host<T: DeserializeOwned>(
+    async fn call_any_host<T: Tagged>(
         &self,
         request: AdminRequest,
     ) -> Result<(T, Stream), RequestError> {

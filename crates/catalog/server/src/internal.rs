@@ -9,13 +9,14 @@ use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId, SnapshotMeta, T
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest};
 use coravel_runtime::Priority;
 use coravel_transport::{Endpoint, Stream, StreamOptions};
+use coravel_types::tagged::{self, Tagged};
 use coravel_types::{CatalogHostId, Identity};
+use minicbor::{Decode, Encode};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
     VoteRequest,
 };
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,57 +28,95 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 const BACKGROUND_SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 pub const BULK_WINDOW_BYTES: u32 = 8 << 20;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
+#[cbor(flat)]
 pub enum InternalRequest {
     /// Replicas only. `group` is `None` until the sender has joined one.
+    #[n(0)]
     Peer {
+        #[n(0)]
         group: Option<RaftGroupId>,
+        #[n(1)]
         request: PeerRequest,
     },
     /// Administrators only.
-    Admin(AdminRequest),
+    #[n(1)]
+    Admin(#[n(0)] AdminRequest),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
+#[cbor(flat)]
 pub enum PeerRequest {
     /// Refused unless `target` is the receiver's Raft ID.
+    #[n(0)]
     Raft {
+        #[n(0)]
         target: ReplicaId,
+        #[n(1)]
         message: RaftMessage,
     },
     /// Reply: `HostProbe`, after `promise` is durable.
-    Probe { promise: Epoch },
+    #[n(1)]
+    Probe {
+        #[n(0)]
+        promise: Epoch,
+    },
     /// Leader. Adds `id` as a learner if it is no member, then commits a fresh entry.
-    /// Reply: `(RaftGroupId, LogId)`.
-    Join { id: ReplicaId },
+    /// Reply: `Named<(RaftGroupId, LogId)>`.
+    #[n(2)]
+    Join {
+        #[n(0)]
+        id: ReplicaId,
+    },
     /// Leader. Reply: `u64`, a log index that covers every earlier commit.
+    #[n(3)]
     GetReadIndex,
     /// Leader. Reply: `()`, followed by an encoded `ClusterUpdate::Hints` at every change.
+    #[n(4)]
     WatchHints,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
+#[cbor(flat)]
 pub enum RaftMessage {
     /// Reply: `AppendReply`.
-    Append(AppendEntriesRequest<TypeConfig>),
-    /// Reply: `VoteResponse`.
-    Vote(VoteRequest<TypeConfig>),
-    /// Reply: `VoteResponse`.
-    PreVote(VoteRequest<TypeConfig>),
-    /// Reply: `TransferLeaderResponse`.
-    TransferLeader(TransferLeaderRequest<TypeConfig>),
+    #[n(0)]
+    Append(#[cbor(n(0), with = "tagged::named")] AppendEntriesRequest<TypeConfig>),
+    /// Reply: `Named<VoteResponse>`.
+    #[n(1)]
+    Vote(#[cbor(n(0), with = "tagged::named")] VoteRequest<TypeConfig>),
+    /// Reply: `Named<VoteResponse>`.
+    #[n(2)]
+    PreVote(#[cbor(n(0), with = "tagged::named")] VoteRequest<TypeConfig>),
+    /// Reply: `Named<TransferLeaderResponse>`.
+    #[n(3)]
+    TransferLeader(#[cbor(n(0), with = "tagged::named")] TransferLeaderRequest<TypeConfig>),
     /// Reply: `()`, if the receiver has granted no vote after this leader's.
-    ConfirmLeader(Vote),
+    #[n(4)]
+    ConfirmLeader(#[cbor(n(0), with = "tagged::named")] Vote),
     /// Reply: `()`. The sender then transfers the export, and receives a `SnapshotResponse`.
-    Snapshot { vote: Vote, meta: SnapshotMeta },
+    #[n(5)]
+    Snapshot {
+        #[cbor(n(0), with = "tagged::named")]
+        vote: Vote,
+        #[cbor(n(1), with = "tagged::named")]
+        meta: SnapshotMeta,
+    },
 }
 
 /// openraft's `AppendResult`, which has no encoding of its own.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
+#[cbor(flat)]
 pub enum AppendReply {
-    Matched(Option<LogId>),
-    Conflict(LogId, Option<Vec<LogId>>),
-    HigherVote(Vote),
+    #[n(0)]
+    Matched(#[cbor(n(0), with = "tagged::named")] Option<LogId>),
+    #[n(1)]
+    Conflict(
+        #[cbor(n(0), with = "tagged::named")] LogId,
+        #[cbor(n(1), with = "tagged::named")] Option<Vec<LogId>>,
+    ),
+    #[n(2)]
+    HigherVote(#[cbor(n(0), with = "tagged::named")] Vote),
 }
 
 impl AppendReply {
@@ -103,44 +142,65 @@ impl AppendReply {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
+#[cbor(flat)]
 pub enum AdminRequest {
     /// Reply: `ReplicaDescription`.
+    #[n(0)]
     Describe,
     /// Leader. Reply: `CommandOutcome`.
+    #[n(1)]
     ReplaceHost {
+        #[n(0)]
         old: CatalogHostId,
+        #[n(1)]
         new: CatalogHostId,
+        #[n(2)]
         address: String,
     },
     /// Reply: `CatalogPosition`, followed by an export that includes every earlier commit.
+    #[n(2)]
     Backup,
     /// Reply: `CommandOutcome`.
+    #[n(3)]
     ConfirmDisk,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Encode, Decode)]
 pub struct HostProbe {
+    #[n(0)]
     pub id: ReplicaId,
+    #[n(1)]
     pub group: Option<RaftGroupId>,
+    #[n(2)]
     pub reply: ProbeReply,
     /// Voters and learners.
+    #[n(3)]
     pub members: BTreeSet<ReplicaId>,
     /// The hosts of the cluster map, which the prober's old disk may lack.
+    #[n(4)]
     pub addresses: Addresses,
 }
 
 /// What one replica knows about itself. It needs no quorum to answer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ReplicaDescription {
+    #[n(0)]
     pub raft_id: String,
     /// `probing`, `catching up`, `electing` or `active`.
+    #[n(1)]
     pub phase: String,
+    #[n(2)]
     pub is_ready: bool,
+    #[n(3)]
     pub is_voter: bool,
+    #[n(4)]
     pub leader: Option<CatalogHostId>,
+    #[n(5)]
     pub term: u64,
+    #[n(6)]
     pub last_log_index: Option<u64>,
+    #[n(7)]
     pub applied_log_index: Option<u64>,
 }
 
@@ -193,7 +253,7 @@ impl Dialer {
     }
 
     /// Sends `request` on a new stream, and returns the reply and the stream.
-    pub async fn call_host<T: DeserializeOwned>(
+    pub async fn call_host<T: Tagged>(
         &self,
         host: CatalogHostId,
         priority: Priority,
@@ -212,7 +272,7 @@ pub fn get_silence_timeout(priority: Priority) -> Duration {
     }
 }
 
-pub async fn receive_reply<T: DeserializeOwned>(stream: &mut Stream) -> Result<T, RequestError> {
+pub async fn receive_reply<T: Tagged>(stream: &mut Stream) -> Result<T, RequestError> {
     Ok(stream.receive_message::<CatalogReply<T>>().await??)
 }
 
@@ -233,7 +293,7 @@ impl Connection {
     }
 
     /// A failed or cancelled call discards the stream, so no later call can receive its reply.
-    pub async fn send_request<T: DeserializeOwned>(
+    pub async fn send_request<T: Tagged>(
         &mut self,
         request: &InternalRequest,
     ) -> Result<T, RequestError> {

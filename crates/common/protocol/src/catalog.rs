@@ -3,56 +3,85 @@
 use crate::command::{Command, Refusal};
 use crate::query::Query;
 use crate::status::{ClusterHints, FaultReport};
-use bytes::Bytes;
 use coravel_types::{CatalogHostId, ClusterMap, MapDelta, MapVersion};
-use serde::{Deserialize, Serialize};
+use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
 
 /// Each request is answered by one `CatalogReply` of the type that its variant names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
 pub enum CatalogRequest {
     /// Any replica; linearizable. Reply: `QueryOutcome`.
-    Query(Query),
+    #[n(0)]
+    Query(#[n(0)] Query),
     /// Leader. Reply: `CommandOutcome`.
-    Command(Command),
+    #[n(1)]
+    Command(#[n(0)] Command),
     /// Any replica. Reply: `()`, followed by a `ClusterUpdate` at every change and at least once
     /// per second. The first update is sent at once.
-    WatchCluster { known_version: Option<MapVersion> },
+    #[n(2)]
+    WatchCluster {
+        #[n(0)]
+        known_version: Option<MapVersion>,
+    },
     /// Leader; nodes only. Reply: `()`. The node then sends a `NodeReport` at every change of
     /// completeness and at least once per second. The node is down when the stream ends.
+    #[n(3)]
     ReportNode,
     /// Leader; administrators only. Reply: `ClusterStatus`.
+    #[n(4)]
     GetStatus,
     /// Leader; gateways only. Reply: `()`.
-    ReportFault(FaultReport),
+    #[n(5)]
+    ReportFault(#[n(0)] FaultReport),
     /// Replicas and administrators only. The catalog crate defines the rest of the stream.
+    #[n(6)]
     Internal,
     /// Leader; gateways only. Reply: `Vec<(NodeId, SegmentId)>`, some of the unresolved findings
     /// about the caller's hospital.
+    #[n(7)]
     ListFindings,
 }
 
 pub type CatalogReply<T> = Result<T, CatalogFailure>;
 /// The encoded `TypedQuery::Response`.
-pub type QueryOutcome = Result<Bytes, Refusal>;
+pub type QueryOutcome = Result<ByteVec, Refusal>;
 pub type CommandOutcome = Result<(), Refusal>;
 
 /// A replica's reason for not deciding a request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, thiserror::Error)]
+#[cbor(flat)]
 pub enum CatalogFailure {
     /// The request had no effect.
     #[error("the replica is not the leader")]
-    NotLeader { leader: Option<CatalogHostId> },
+    #[n(0)]
+    NotLeader {
+        #[n(0)]
+        leader: Option<CatalogHostId>,
+    },
     /// The request had no effect: the replica is rejoining, has no quorum or is overloaded.
     #[error("the replica is unavailable: {reason}")]
-    Unavailable { reason: String },
+    #[n(1)]
+    Unavailable {
+        #[n(0)]
+        reason: String,
+    },
     /// The command entered the log and may still commit.
     #[error("the command's outcome is unknown: {reason}")]
-    OutcomeUnknown { reason: String },
+    #[n(2)]
+    OutcomeUnknown {
+        #[n(0)]
+        reason: String,
+    },
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
+#[cbor(flat)]
 pub enum ClusterUpdate {
-    Map(Box<ClusterMap>),
-    Delta(Box<MapDelta>),
-    Hints(ClusterHints),
+    #[n(0)]
+    Map(#[n(0)] Box<ClusterMap>),
+    #[n(1)]
+    Delta(#[n(0)] Box<MapDelta>),
+    #[n(2)]
+    Hints(#[n(0)] ClusterHints),
 }

@@ -3,209 +3,334 @@
 //! Buckets and settings belong to the caller's hospital, which comes from its certificate.
 
 use bytes::Bytes;
+use coravel_types::tagged;
 use coravel_types::{
     CatalogIncarnation, CommitIndex, DiskIncarnation, LeaseId, Manifest, NodeId, NodeRegistration,
     OperatorId, Revocation, SegmentId, SlotGrant, UploadId, VersionId,
 };
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// Every command can be retried: it is idempotent or carries a request ID.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum Command {
     /// Gateways. Opens `lease`, or renews it if it is open. A closed lease never reopens.
+    #[n(0)]
     RenewLease {
+        #[n(0)]
         lease: LeaseId,
         /// The catalog's incarnation when the gateway chose `lease`. A restored catalog refuses
         /// it with `WrongIncarnation`, so that it cannot adopt a lease whose commits it has lost.
+        #[n(1)]
         incarnation: CatalogIncarnation,
     },
     /// Gateways. Segments of `lease` that are not committed become dead.
-    CloseLease { lease: LeaseId },
+    #[n(1)]
+    CloseLease {
+        #[n(0)]
+        lease: LeaseId,
+    },
     /// Gateways.
-    Mutate(Box<Mutation>),
+    #[n(2)]
+    Mutate(#[n(0)] Box<Mutation>),
     /// Nodes. Adds or updates the caller's record.
-    RegisterNode(Box<NodeRegistration>),
+    #[n(3)]
+    RegisterNode(#[n(0)] Box<NodeRegistration>),
     /// Administrators.
-    Administer(AdminCommand),
+    #[n(4)]
+    Administer(#[n(0)] AdminCommand),
 }
 
 /// A point in the catalog's history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct CatalogPosition {
+    #[n(0)]
     pub incarnation: CatalogIncarnation,
+    #[n(1)]
     pub index: CommitIndex,
 }
 
 /// The outcome of a request ID, a refusal included, is recorded until its lease closes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct RequestId {
+    #[n(0)]
     pub lease: LeaseId,
+    #[n(1)]
     pub sequence: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Mutation {
+    #[n(0)]
     pub request_id: RequestId,
     /// Read linearizably after the client's request arrived. A mutation does not displace one
     /// whose start is the same or later: it succeeds without effect, ordered before that one.
+    #[n(1)]
     pub start: CatalogPosition,
+    #[n(2)]
     pub operation: Operation,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct ObjectName {
+    #[n(0)]
     pub bucket: String,
+    #[n(1)]
     pub key: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum Precondition {
+    #[n(0)]
     None,
+    #[n(1)]
     Absent,
-    Version(VersionId),
+    #[n(2)]
+    Version(#[n(0)] VersionId),
 }
 
 /// A node's statement that it stored a projection durably.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Acknowledgement {
+    #[n(0)]
     pub node: NodeId,
+    #[n(1)]
     pub disk_incarnation: DiskIncarnation,
 }
 
 /// A manifest with the acknowledgements of each of its segments, in the same order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct StoredManifest {
+    #[n(0)]
     pub manifest: Manifest,
+    #[n(1)]
     pub acknowledgements: Vec<Vec<Acknowledgement>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum Operation {
+    #[n(0)]
     CreateBucket {
+        #[n(0)]
         bucket: String,
+        #[n(1)]
         created_unix_ms: u64,
     },
     /// Refused while the bucket has objects. Aborts its uploads and removes its settings.
+    #[n(1)]
     DeleteBucket {
+        #[n(0)]
         bucket: String,
     },
     /// Every segment is new and belongs to the request's lease.
+    #[n(2)]
     PutObject {
+        #[n(0)]
         name: ObjectName,
+        #[n(1)]
         object: StoredManifest,
+        #[cbor(n(2), with = "tagged::optional_bytes", has_nil)]
         sealed_tags: Option<Bytes>,
+        #[n(3)]
         precondition: Precondition,
     },
     /// Deleting an absent key succeeds.
+    #[n(3)]
     DeleteObjects {
+        #[n(0)]
         bucket: String,
+        #[n(1)]
         keys: Vec<String>,
+        #[n(2)]
         precondition: Precondition,
     },
+    #[n(4)]
     SetTags {
+        #[n(0)]
         name: ObjectName,
+        #[n(1)]
         version: VersionId,
+        #[cbor(n(2), with = "tagged::optional_bytes", has_nil)]
         sealed_tags: Option<Bytes>,
     },
+    #[n(5)]
     CreateUpload {
+        #[n(0)]
         name: ObjectName,
+        #[n(1)]
         upload: UploadId,
+        #[n(2)]
         created_unix_ms: u64,
+        #[cbor(n(3), with = "tagged::bytes")]
         sealed_attributes: Bytes,
     },
     /// Every segment is new and belongs to the request's lease; afterwards, to the upload.
+    #[n(6)]
     PutPart {
+        #[n(0)]
         name: ObjectName,
+        #[n(1)]
         upload: UploadId,
+        #[n(2)]
         part_number: u16,
+        #[n(3)]
         part: StoredManifest,
     },
     /// The manifest lists the segments of `parts` in order, then any new segments of the request's
     /// lease. Parts that are not listed become dead.
+    #[n(7)]
     CompleteUpload {
+        #[n(0)]
         name: ObjectName,
+        #[n(1)]
         upload: UploadId,
+        #[n(2)]
         parts: Vec<(u16, VersionId)>,
+        #[n(3)]
         object: StoredManifest,
+        #[cbor(n(4), with = "tagged::optional_bytes", has_nil)]
         sealed_tags: Option<Bytes>,
+        #[n(5)]
         precondition: Precondition,
     },
+    #[n(8)]
     AbortUpload {
+        #[n(0)]
         name: ObjectName,
+        #[n(1)]
         upload: UploadId,
     },
     /// Replaces or removes a sealed document, if its revision is `expected_revision`.
+    #[n(9)]
     SetSetting {
+        #[n(0)]
         name: SettingName,
+        #[n(1)]
         expected_revision: Option<CommitIndex>,
+        #[cbor(n(2), with = "tagged::optional_bytes", has_nil)]
         sealed: Option<Bytes>,
     },
 }
 
 /// Names a document that a hospital's gateways share, such as access keys or CORS rules.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct SettingName {
     /// `None` for a setting of the whole hospital.
+    #[n(0)]
     pub bucket: Option<String>,
+    #[n(1)]
     pub name: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum AdminCommand {
     /// Adds an operator, with a grant for a vacant slot or with none.
+    #[n(0)]
     EnrolOperator {
+        #[n(0)]
         operator: OperatorId,
+        #[n(1)]
         name: String,
+        #[n(2)]
         grant: Option<SlotGrant>,
     },
     /// Creates the placement groups over the registered nodes of the six slots.
+    #[n(1)]
     PlaceGroups {
+        #[n(0)]
         group_count: u32,
+        #[n(1)]
         allow_shared_hosts: bool,
     },
     /// Moves every group of `old` to the nodes of `grant.operator`.
+    #[n(2)]
     ReplaceOperator {
+        #[n(0)]
         old: OperatorId,
+        #[n(1)]
         grant: SlotGrant,
     },
+    #[n(3)]
     DrainNode {
+        #[n(0)]
         node: NodeId,
     },
     /// Lets a drained or marked-out node own groups again.
+    #[n(4)]
     MarkNodeIn {
+        #[n(0)]
         node: NodeId,
     },
-    Revoke(Revocation),
+    #[n(5)]
+    Revoke(#[n(0)] Revocation),
 }
 
 /// The catalog's decision not to perform a request. The request had no effect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, thiserror::Error)]
+#[cbor(flat)]
 pub enum Refusal {
     #[error("permission denied: {reason}")]
-    PermissionDenied { reason: String },
+    #[n(0)]
+    PermissionDenied {
+        #[n(0)]
+        reason: String,
+    },
     #[error("invalid request: {reason}")]
-    InvalidRequest { reason: String },
+    #[n(1)]
+    InvalidRequest {
+        #[n(0)]
+        reason: String,
+    },
     #[error("the bucket does not exist")]
+    #[n(2)]
     NoSuchBucket,
     #[error("the bucket already exists")]
+    #[n(3)]
     BucketExists,
     #[error("the bucket is not empty")]
+    #[n(4)]
     BucketNotEmpty,
     #[error("the key does not exist")]
+    #[n(5)]
     NoSuchKey,
     #[error("the multipart upload does not exist")]
+    #[n(6)]
     NoSuchUpload,
     #[error("part {part_number} does not exist or has been replaced")]
-    InvalidPart { part_number: u16 },
+    #[n(7)]
+    InvalidPart {
+        #[n(0)]
+        part_number: u16,
+    },
     #[error("the precondition does not hold")]
+    #[n(8)]
     PreconditionFailed,
     #[error("a conditional mutation that started later has committed")]
+    #[n(9)]
     Conflict,
     #[error("segment {segment} has {count} acknowledgements from current owners, fewer than 5")]
-    TooFewAcknowledgements { segment: SegmentId, count: u8 },
+    #[n(10)]
+    TooFewAcknowledgements {
+        #[n(0)]
+        segment: SegmentId,
+        #[n(1)]
+        count: u8,
+    },
     /// The outcomes of the lease's earlier requests are no longer known.
     #[error("the upload lease is not open")]
+    #[n(11)]
     LeaseClosed,
     #[error("the request started in another catalog incarnation")]
+    #[n(12)]
     WrongIncarnation,
 }

@@ -1,7 +1,6 @@
 //! The messages that Coravel's processes exchange.
 //!
-//! This crate performs no I/O. Messages are in postcard encoding, which is positional, so a
-//! released enum only gains variants at its end and a released struct never changes. The TLS
+//! This crate performs no I/O. Messages are in the encoding of `coravel_types::tagged`, and the TLS
 //! handshake negotiates the protocol version.
 
 pub mod catalog;

@@ -5,118 +5,186 @@
 use coravel_types::{
     DiskIncarnation, MapVersion, NodeId, ProjectionHeader, SegmentDescriptor, SegmentId,
 };
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
 
 /// Each request is answered by one `NodeReply` of the type that its variant names.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum NodeRequest {
     /// Every role. Reply: `DiskIncarnation`, or a failure if the node cannot store projections.
+    #[n(0)]
     Probe,
     /// The segment's hospital. Followed by data messages for every block, then
     /// `ProjectionDigests`. Reply, once the projection is durable: `DiskIncarnation`.
+    #[n(1)]
     PutProjection {
+        #[n(0)]
         header: ProjectionHeader,
+        #[n(1)]
         map_version: MapVersion,
     },
     /// The segment's hospital, or the group's current owner in this node's slot. Reply:
     /// `ProjectionDigests`, followed by data messages for each range in order. A data message
     /// does not span ranges. A read error ends the stream early.
+    #[n(2)]
     ReadProjection {
+        #[n(0)]
         header: ProjectionHeader,
+        #[n(1)]
         stripes: Vec<Range<u16>>,
+        #[n(2)]
         map_version: MapVersion,
     },
     /// The segments' hospital. Reply: `StoredProjections`.
-    StatProjections { segments: Vec<SegmentId> },
+    #[n(3)]
+    StatProjections {
+        #[n(0)]
+        segments: Vec<SegmentId>,
+    },
     /// The segment's hospital, after it read wrong or no data. The node verifies the projection
     /// against its digest and schedules a repair if needed. Reply: `()`.
-    CheckProjection { segment: SegmentId },
+    #[n(4)]
+    CheckProjection {
+        #[n(0)]
+        segment: SegmentId,
+    },
     /// The next party of the plan. Reply: `ProjectionDigests`, followed by data messages that hold
     /// the masked partial sum. After an error, an empty message and the `NodeFailure` end them.
-    ComputeTerm(Box<TermRequest>),
+    #[n(5)]
+    ComputeTerm(#[n(0)] Box<TermRequest>),
     /// Administrators. Starts a full scrub. Reply: `()`, followed by `ScrubSummary` at its end.
+    #[n(6)]
     Scrub,
     /// Nodes, to adapt their repair rate. Reply: `ForegroundLoad`.
+    #[n(7)]
     GetForegroundLoad,
 }
 
 /// A node's unverified report about its reads for gateways: a scheduling hint only.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
 pub enum ForegroundLoad {
     /// The node has served no read recently.
+    #[n(0)]
     Idle,
     /// `disk_delay` is the recent disk latency of a read, less its latency without repair.
-    Reading { disk_delay: Duration },
+    #[n(1)]
+    Reading {
+        #[n(0)]
+        disk_delay: Duration,
+    },
 }
 
 pub type NodeReply<T> = Result<T, NodeFailure>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, thiserror::Error)]
+#[cbor(flat)]
 pub enum NodeFailure {
     #[error("permission denied: {reason}")]
-    PermissionDenied { reason: String },
+    #[n(0)]
+    PermissionDenied {
+        #[n(0)]
+        reason: String,
+    },
     #[error("invalid request: {reason}")]
-    InvalidRequest { reason: String },
+    #[n(1)]
+    InvalidRequest {
+        #[n(0)]
+        reason: String,
+    },
     #[error("the node does not have the projection")]
+    #[n(2)]
     NotFound,
     #[error("the stored projection is corrupt")]
+    #[n(3)]
     Corrupt,
     #[error("the node is at its concurrency limit")]
+    #[n(4)]
     Busy,
     #[error("the node's disk is full")]
+    #[n(5)]
     DiskFull,
     #[error("the node is unavailable: {reason}")]
-    Unavailable { reason: String },
+    #[n(6)]
+    Unavailable {
+        #[n(0)]
+        reason: String,
+    },
     /// A helper's unverified report about an earlier helper of the chain: a scheduling hint only.
     #[error("helper {node} failed: {fault:?}")]
-    Upstream { node: NodeId, fault: HelperFault },
+    #[n(7)]
+    Upstream {
+        #[n(0)]
+        node: NodeId,
+        #[n(1)]
+        fault: HelperFault,
+    },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
 pub enum HelperFault {
     /// Down, paused or partitioned.
+    #[n(0)]
     Unreachable,
+    #[n(1)]
     Busy,
     /// The helper's projection is absent or corrupt.
+    #[n(2)]
     NoProjection,
     /// The helper refused the plan or violated the protocol.
+    #[n(3)]
     Refused,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct StoredProjections {
+    #[n(0)]
     pub disk_incarnation: DiskIncarnation,
     /// One value per requested segment, in order.
+    #[n(1)]
     pub is_stored: Vec<bool>,
 }
 
 /// One attempt to restore one whole projection. Every field is an input of the mask keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct RepairPlan {
+    #[n(0)]
     pub segment: SegmentDescriptor,
     /// The four helpers in chain order, then the target.
+    #[n(1)]
     pub parties: [NodeId; 5],
+    #[cbor(n(2), with = "minicbor::bytes")]
     pub nonce: [u8; 32],
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct TermRequest {
+    #[n(0)]
     pub plan: RepairPlan,
     /// The target's map, which a helper waits for before it checks the plan.
+    #[n(1)]
     pub map_version: MapVersion,
     /// The receive window of every link, in bytes.
+    #[n(2)]
     pub window_size: u32,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ScrubSummary {
+    #[n(0)]
     pub checked_count: u64,
+    #[n(1)]
     pub checked_bytes: u64,
     /// Live projections that were corrupt or absent.
+    #[n(2)]
     pub damaged_count: u64,
     /// Damaged projections that were not restored when the scrub ended.
+    #[n(3)]
     pub unrepaired_count: u64,
+    #[n(4)]
     pub deleted_count: u64,
 }

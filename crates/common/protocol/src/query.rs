@@ -2,41 +2,43 @@
 
 use crate::command::{CatalogPosition, ObjectName, SettingName};
 use bytes::Bytes;
+use coravel_types::tagged::{self, DecodeError, Tagged};
 use coravel_types::{
     CatalogIncarnation, CommitIndex, GroupId, Manifest, ManifestSummary, MapVersion,
     SegmentDescriptor, SegmentId, SlotSet, UploadId, VersionId,
 };
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use minicbor::bytes::ByteVec;
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
 
 /// A query and the type of its response.
 pub trait TypedQuery: Into<Query> {
-    type Response: Serialize + DeserializeOwned + Send;
+    type Response: Tagged + Send;
 
-    fn encode_response(response: &Self::Response) -> Bytes {
-        postcard::to_stdvec(response)
-            .expect("query responses are serializable")
-            .into()
+    fn encode_response(response: &Self::Response) -> ByteVec {
+        tagged::encode_value(response).into()
     }
 
-    fn decode_response(bytes: &[u8]) -> Result<Self::Response, postcard::Error> {
-        postcard::from_bytes(bytes)
+    fn decode_response(bytes: &[u8]) -> Result<Self::Response, DecodeError> {
+        tagged::decode_value(bytes)
     }
 }
 
 macro_rules! define_queries {
     ($($(#[$documentation:meta])*
-       $name:ident { $($(#[$field_documentation:meta])* $field:ident: $type:ty),* $(,)? }
+       $tag:literal: $name:ident { $($(#[$field_attribute:meta])* $field:ident: $type:ty),* $(,)? }
        -> $response:ty;)*) => {
-        #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+        #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+        #[cbor(flat)]
         pub enum Query {
-            $($name($name),)*
+            $(#[n($tag)] $name(#[n(0)] $name),)*
         }
 
         $(
             $(#[$documentation])*
-            #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+            #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
             pub struct $name {
-                $($(#[$field_documentation])* pub $field: $type,)*
+                $($(#[$field_attribute])* pub $field: $type,)*
             }
 
             impl From<$name> for Query {
@@ -54,165 +56,211 @@ macro_rules! define_queries {
 
 define_queries! {
     /// Every role.
-    GetPosition {} -> PositionResponse;
+    0: GetPosition {} -> PositionResponse;
     /// Gateways.
-    ListBuckets {} -> Vec<BucketEntry>;
+    1: ListBuckets {} -> Vec<BucketEntry>;
     /// Gateways.
-    GetBucket { bucket: String } -> BucketEntry;
+    2: GetBucket { #[n(0)] bucket: String } -> BucketEntry;
     /// Gateways.
-    LookupObject {
-        name: ObjectName,
+    3: LookupObject {
+        #[n(0)] name: ObjectName,
         /// The segment list is omitted if this is the current version.
-        cached_version: Option<VersionId>,
+        #[n(1)] cached_version: Option<VersionId>,
     } -> LookupResponse;
     /// Gateways.
-    ListObjects { bucket: String, range: ListRange } -> ListPage<ObjectEntry>;
+    4: ListObjects { #[n(0)] bucket: String, #[n(1)] range: ListRange } -> ListPage<ObjectEntry>;
     /// Gateways. Ordered by key, then upload ID.
-    ListUploads {
-        bucket: String,
-        range: ListRange,
+    5: ListUploads {
+        #[n(0)] bucket: String,
+        #[n(1)] range: ListRange,
         /// Also lists the uploads of the key `range.start_after` that have a greater ID.
-        after_upload: Option<UploadId>,
+        #[n(2)] after_upload: Option<UploadId>,
     } -> ListPage<UploadEntry>;
     /// Gateways.
-    ListParts {
-        name: ObjectName,
-        upload: UploadId,
-        after_part_number: u16,
-        max_count: u16,
+    6: ListParts {
+        #[n(0)] name: ObjectName,
+        #[n(1)] upload: UploadId,
+        #[n(2)] after_part_number: u16,
+        #[n(3)] max_count: u16,
     } -> PartPage;
     /// Gateways.
-    GetSetting { name: SettingName } -> Option<Setting>;
+    7: GetSetting { #[n(0)] name: SettingName } -> Option<Setting>;
     /// Gateways. Up to `max_count` live segments of the caller's hospital, selected by `seed`.
-    SampleSegments { seed: u64, max_count: u16 } -> Vec<LiveSegment>;
+    8: SampleSegments { #[n(0)] seed: u64, #[n(1)] max_count: u16 } -> Vec<LiveSegment>;
     /// Nodes. At most `max_count` entries in total, shared between the groups.
-    ListGroupChanges {
+    9: ListGroupChanges {
         /// If it is not current, the response has no pages.
-        incarnation: CatalogIncarnation,
-        cursors: Vec<(GroupId, IndexCursor)>,
-        max_count: u32,
+        #[n(0)] incarnation: CatalogIncarnation,
+        #[n(1)] cursors: Vec<(GroupId, IndexCursor)>,
+        #[n(2)] max_count: u32,
     } -> GroupChanges;
     /// Nodes, and gateways for their own hospital. One verdict per segment, in order.
-    GetVerdicts { segments: Vec<SegmentId> } -> Vec<Verdict>;
+    10: GetVerdicts { #[n(0)] segments: Vec<SegmentId> } -> Vec<Verdict>;
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct PositionResponse {
+    #[n(0)]
     pub position: CatalogPosition,
+    #[n(1)]
     pub map_version: MapVersion,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct BucketEntry {
+    #[n(0)]
     pub bucket: String,
+    #[n(1)]
     pub created_unix_ms: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct LookupResponse {
     /// `None` if the current version is the query's `cached_version`.
+    #[n(0)]
     pub manifest: Option<Manifest>,
+    #[cbor(n(1), with = "tagged::optional_bytes", has_nil)]
     pub sealed_tags: Option<Bytes>,
+    #[n(2)]
     pub map_version: MapVersion,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct ListRange {
+    #[n(0)]
     pub prefix: String,
+    #[n(1)]
     pub delimiter: Option<String>,
     /// Only keys and common prefixes that are greater than this are listed.
+    #[n(2)]
     pub start_after: Option<String>,
     /// Limit on entries and common prefixes together.
+    #[n(3)]
     pub max_count: u16,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ListPage<T> {
+    #[n(0)]
     pub entries: Vec<T>,
+    #[n(1)]
     pub common_prefixes: Vec<String>,
+    #[n(2)]
     pub is_truncated: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ObjectEntry {
+    #[n(0)]
     pub key: String,
+    #[n(1)]
     pub summary: ManifestSummary,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct UploadEntry {
+    #[n(0)]
     pub key: String,
+    #[n(1)]
     pub upload: UploadId,
+    #[n(2)]
     pub created_unix_ms: u64,
+    #[cbor(n(3), with = "tagged::bytes")]
     pub sealed_attributes: Bytes,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct PartPage {
+    #[n(0)]
     pub upload: UploadEntry,
+    #[n(1)]
     pub parts: Vec<(u16, Manifest)>,
+    #[n(2)]
     pub is_truncated: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
 pub struct Setting {
+    #[n(0)]
     pub revision: CommitIndex,
+    #[cbor(n(1), with = "tagged::bytes")]
     pub sealed: Bytes,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct LiveSegment {
+    #[n(0)]
     pub descriptor: SegmentDescriptor,
+    #[n(1)]
     pub committed_at: CommitIndex,
     /// The slots whose owners acknowledged the segment before its commit.
+    #[n(2)]
     pub acknowledged_slots: SlotSet,
 }
 
 /// A position in one group's index, which is ordered by commit index.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
 pub struct IndexCursor {
     /// Every entry at or before this index has been listed.
+    #[n(0)]
     pub complete_through: CommitIndex,
     /// The last listed entry, if a page ended inside one command's entries.
+    #[n(1)]
     pub partial: Option<(CommitIndex, SegmentId)>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
 pub enum IndexEntry {
     /// The entry leaves the index when the segment is superseded or deleted.
-    Live(LiveSegment),
+    #[n(0)]
+    Live(#[n(0)] LiveSegment),
     /// Added when the grace period of a superseded or deleted segment ends: the verdict "dead".
-    Dead(SegmentId),
+    #[n(1)]
+    Dead(#[n(0)] SegmentId),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct GroupChanges {
+    #[n(0)]
     pub position: CatalogPosition,
     /// A requested group that has no page has no entry between its cursor and `position`.
+    #[n(1)]
     pub pages: Vec<GroupPage>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct GroupPage {
+    #[n(0)]
     pub group: GroupId,
     /// May be empty if `max_count` was reached.
+    #[n(1)]
     pub entries: Vec<IndexEntry>,
+    #[n(2)]
     pub next_cursor: IndexCursor,
     /// Whether entries remain between `next_cursor` and the response's position.
+    #[n(3)]
     pub is_truncated: bool,
     /// Live segments in the whole group.
+    #[n(4)]
     pub live_count: u64,
     /// The size of their slot 2 projections, the shortest.
+    #[n(5)]
     pub live_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
 pub enum Verdict {
-    Live(LiveSegment),
+    #[n(0)]
+    Live(#[n(0)] LiveSegment),
     /// Needs no repair, and must be kept: in its grace period, or under an open lease.
+    #[n(1)]
     Retained,
     /// The only verdict that permits deletion.
+    #[n(2)]
     Dead,
     /// The lease is not one of this catalog incarnation. Kept for salvage.
+    #[n(3)]
     Unknown,
 }

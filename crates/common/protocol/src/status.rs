@@ -4,142 +4,205 @@ use coravel_types::{
     CatalogHostId, CommitIndex, DiskHealth, DiskIncarnation, GroupId, HospitalId, MapVersion,
     NodeId, NodeState, SLOT_COUNT, SegmentId, Slot,
 };
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct NodeReport {
+    #[n(0)]
     pub map_version: MapVersion,
+    #[n(1)]
     pub disk_incarnation: DiskIncarnation,
+    #[n(2)]
     pub disk_health: DiskHealth,
+    #[n(3)]
     pub used_bytes: u64,
+    #[n(4)]
     pub free_bytes: u64,
     /// The owned groups that the node has reconciled since it started.
+    #[n(5)]
     pub groups: Vec<GroupProgress>,
+    #[n(6)]
     pub repair: RepairProgress,
     /// Some of the segments counted in `repair.unrecoverable_count`.
+    #[n(7)]
     pub unrecoverable_segments: Vec<SegmentId>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct GroupProgress {
+    #[n(0)]
     pub group: GroupId,
+    #[n(1)]
     pub epoch: CommitIndex,
     /// The watermark: the node holds every live segment of the group committed at or before this
     /// index. It decreases when the node finds a damaged projection.
+    #[n(2)]
     pub complete_through: CommitIndex,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct RepairProgress {
     /// Includes repairs in flight, and an estimate for index entries not yet listed.
+    #[n(0)]
     pub pending_count: u64,
     /// Bytes that have yet to be received, and at least one per pending segment.
+    #[n(1)]
     pub pending_bytes: u64,
+    #[n(2)]
     pub in_flight_count: u64,
     /// Since the process started.
+    #[n(3)]
     pub restored_bytes: u64,
     /// Received bytes, committed or not.
+    #[n(4)]
     pub bytes_per_second: u64,
     /// Pending segments that do not have four usable helpers at present.
+    #[n(5)]
     pub unrecoverable_count: u64,
 }
 
 /// The leader's recent observations. They guide scheduling and prove nothing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterHints {
     /// Nodes that are known to be down. A new leader lists none until reports are overdue.
+    #[n(0)]
     pub down_nodes: BTreeSet<NodeId>,
     /// Nodes whose disk is full or has failed.
+    #[n(1)]
     pub unwritable_nodes: BTreeSet<NodeId>,
     /// The lowest watermark of each slot's groups whose owners are up.
+    #[n(2)]
     pub slot_watermarks: [CommitIndex; SLOT_COUNT],
 }
 
 /// A gateway's finding about one stored projection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct FaultReport {
+    #[n(0)]
     pub node: NodeId,
+    #[n(1)]
     pub segment: SegmentId,
+    #[n(2)]
     pub finding: Finding,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[serde(rename_all = "snake_case")]
+#[cbor(index_only)]
 pub enum Finding {
     /// Counts as a fault only if the node's watermark covers the segment.
+    #[n(0)]
     Absent,
+    #[n(1)]
     DigestMismatch,
     /// Clears an earlier finding.
+    #[n(2)]
     Verified,
     /// The node refused or ignored several audits of the projection. Counts like `Absent`, so
     /// not against a node that is down.
+    #[n(3)]
     Unreadable,
 }
 
 /// The document that `coravel status --json` prints.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterStatus {
+    #[n(0)]
     pub writable: bool,
     /// True only if every live segment is known to be on all six current owners.
+    #[n(1)]
     pub full_redundancy: bool,
+    #[n(2)]
     pub operators: Vec<OperatorStatus>,
+    #[n(3)]
     pub nodes: Vec<NodeStatus>,
+    #[n(4)]
     pub repair: RepairProgress,
     /// Some of the objects that have an unrecoverable segment.
+    #[n(5)]
     pub unrecoverable_objects: Vec<AffectedObject>,
+    #[n(6)]
     pub catalog: CatalogStatus,
+    #[n(7)]
     pub object_count: u64,
+    #[n(8)]
     pub segment_count: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct OperatorStatus {
+    #[n(0)]
     pub name: String,
+    #[n(1)]
     pub slot: Option<Slot>,
     /// Whether another operator now holds `slot`.
+    #[n(2)]
     pub replaced: bool,
+    #[n(3)]
     pub reachable: bool,
     /// Whether the operator lacks a live segment committed before it received its slot.
+    #[n(4)]
     pub rebuilding: bool,
+    #[n(5)]
     pub node_count: u32,
+    #[n(6)]
     pub up_node_count: u32,
     /// Projections that a gateway found absent or wrong, since the leader was elected.
+    #[n(7)]
     pub audit_failure_count: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct NodeStatus {
+    #[n(0)]
     pub id: NodeId,
+    #[n(1)]
     pub state: NodeState,
     /// `None` while the node is down.
+    #[n(2)]
     pub disk_health: Option<DiskHealth>,
+    #[n(3)]
     pub group_count: u32,
     /// Groups that the node no longer owns and has not been released from.
+    #[n(4)]
     pub unreleased_group_count: u32,
+    #[n(5)]
     pub used_bytes: u64,
+    #[n(6)]
     pub free_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct AffectedObject {
+    #[n(0)]
     pub hospital: HospitalId,
+    #[n(1)]
     pub bucket: String,
+    #[n(2)]
     pub key: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct CatalogStatus {
+    #[n(0)]
     pub leader: CatalogHostId,
+    #[n(1)]
     pub commit_index: CommitIndex,
+    #[n(2)]
     pub replicas: Vec<ReplicaStatus>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ReplicaStatus {
+    #[n(0)]
     pub host: CatalogHostId,
+    #[n(1)]
     pub is_voter: bool,
+    #[n(2)]
     pub is_up: bool,
     /// Log entries that the replica lacks.
+    #[n(3)]
     pub lag: u64,
 }

@@ -1,5 +1,6 @@
 //! Grid dimensions and projection directions.
 
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -65,6 +66,22 @@ impl TryFrom<u8> for Slot {
             .get(usize::from(index))
             .copied()
             .ok_or(InvalidSlot(index))
+    }
+}
+
+impl<C> Encode<C> for Slot {
+    fn encode<W: encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        encoder.encode(self.0)?.ok()
+    }
+}
+
+impl<C> Decode<'_, C> for Slot {
+    fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+        Self::try_from(decoder.u8()?).map_err(decode::Error::custom)
     }
 }
 

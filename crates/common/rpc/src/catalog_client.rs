@@ -8,10 +8,10 @@ use coravel_protocol::command::{Command, Refusal};
 use coravel_protocol::query::TypedQuery;
 use coravel_protocol::status::{ClusterStatus, FaultReport};
 use coravel_transport::{Endpoint, Stream, StreamOptions, TransportError};
+use coravel_types::tagged::Tagged;
 use coravel_types::{CatalogHostId, Identity, MapVersion, NodeId, SegmentId};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -172,7 +172,7 @@ impl CatalogClient {
         matches!(self.endpoint.get_identity(), Identity::Node(_))
     }
 
-    async fn send_idempotent<T: DeserializeOwned>(
+    async fn send_idempotent<T: Tagged>(
         &self,
         route: Route,
         request: &CatalogRequest,
@@ -185,7 +185,7 @@ impl CatalogClient {
 
     /// Tries replicas until one answers, with at most one attempt in flight per replica. Returns
     /// the last error's text after `REQUEST_TIMEOUT`.
-    async fn send_request<T: DeserializeOwned>(
+    async fn send_request<T: Tagged>(
         &self,
         route: Route,
         request: &CatalogRequest,
@@ -264,7 +264,7 @@ impl CatalogClient {
     }
 
     /// `undecided_count` counts this attempt from its first byte until a reply decides it.
-    async fn run_attempt<T: DeserializeOwned>(
+    async fn run_attempt<T: Tagged>(
         &self,
         host: CatalogHostId,
         address: &str,

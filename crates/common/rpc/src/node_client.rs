@@ -3,8 +3,8 @@
 use crate::{CertificationError, ClusterView};
 use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest};
 use coravel_transport::{Stream, StreamOptions, TransportError};
+use coravel_types::tagged::Tagged;
 use coravel_types::{Identity, NodeId, Slot};
-use serde::de::DeserializeOwned;
 
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
@@ -62,7 +62,7 @@ impl NodeClient {
 
     /// Sends `request` and returns its reply. The caller bounds the wait for a node that answers
     /// keepalive frames but not the request.
-    pub async fn call_node<T: DeserializeOwned>(
+    pub async fn call_node<T: Tagged>(
         &self,
         node: NodeId,
         expected_slot: Slot,
@@ -79,6 +79,6 @@ impl NodeClient {
 }
 
 /// Receives one `NodeReply<T>`.
-pub async fn receive_reply<T: DeserializeOwned>(stream: &mut Stream) -> Result<T, NodeError> {
+pub async fn receive_reply<T: Tagged>(stream: &mut Stream) -> Result<T, NodeError> {
     Ok(stream.receive_message::<NodeReply<T>>().await??)
 }

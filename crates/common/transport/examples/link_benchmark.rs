@@ -8,7 +8,7 @@ use coravel_pki::{Credentials, TestCluster};
 use coravel_runtime::{Executors, Priority, ThreadModel};
 use coravel_transport::{Endpoint, Stream, StreamOptions};
 use coravel_types::{Identity, NodeId, OperatorId};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -52,16 +52,24 @@ struct Arguments {
     credentials_directory: Option<PathBuf>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Encode, Decode)]
 struct Server {
+    #[n(0)]
     identity: Identity,
+    #[n(1)]
     address: String,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Encode, Decode)]
+#[cbor(flat)]
 enum Request {
+    #[n(0)]
     GetCpuTime,
-    Transfer { upstream_servers: Vec<Server> },
+    #[n(1)]
+    Transfer {
+        #[n(0)]
+        upstream_servers: Vec<Server>,
+    },
 }
 
 struct Benchmark {

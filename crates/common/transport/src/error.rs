@@ -1,7 +1,7 @@
 //! The crate's errors.
 
 use crate::MAX_MESSAGE_SIZE;
-use coravel_types::Identity;
+use coravel_types::{Identity, tagged::DecodeError};
 use std::{io, sync::Arc, time::Duration};
 
 /// The failure of one stream.
@@ -31,13 +31,11 @@ pub enum TransportError {
     Revoked { peer: Identity },
     #[error("message size must be at most {MAX_MESSAGE_SIZE} bytes, got {size}")]
     MessageTooLarge { size: usize },
-    #[error("cannot encode a message: {0}")]
-    Encode(postcard::Error),
     #[error("cannot decode a message of {size} bytes from {peer}: {error}")]
     Decode {
         peer: Identity,
         size: usize,
-        error: postcard::Error,
+        error: Arc<DecodeError>,
     },
     #[error("cannot use the credentials: {reason}")]
     InvalidCredentials { reason: String },

@@ -5,7 +5,8 @@ use crate::frame::{Chunk, INITIAL_WINDOW, MAX_CHUNK_SIZE, StreamId};
 use crate::{AbortReason, MAX_MESSAGE_SIZE, TransportError};
 use coravel_runtime::{Buffer, Priority};
 use coravel_types::Identity;
-use serde::{Serialize, de::DeserializeOwned};
+use coravel_types::tagged::{Tagged, decode_value, encode_value};
+use minicbor::Encode;
 use std::{fmt, future::poll_fn, sync::Arc, time::Duration};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
@@ -150,26 +151,22 @@ impl Stream {
         tokio::task::coop::cooperative(message).await
     }
 
-    /// Sends `message` in postcard encoding.
-    pub async fn send_message<T: Serialize + ?Sized>(
+    /// Sends `message` in its tagged encoding.
+    pub async fn send_message<T: Encode<()> + ?Sized>(
         &mut self,
         message: &T,
     ) -> Result<(), TransportError> {
-        let bytes = postcard::to_extend(message, Vec::with_capacity(256));
-        self.send_bytes(&bytes.map_err(TransportError::Encode)?)
-            .await
+        self.send_bytes(&encode_value(message)).await
     }
 
     /// Decodes the next message. The end of the stream is `StreamClosed`. Cancel-safe.
-    pub async fn receive_message<T: DeserializeOwned>(&mut self) -> Result<T, TransportError> {
+    pub async fn receive_message<T: Tagged>(&mut self) -> Result<T, TransportError> {
         let buffer = self.receive_buffer().await?;
-        let error = match postcard::take_from_bytes(&buffer) {
-            Ok((message, [])) => return Ok(message),
-            Ok(_) => postcard::Error::DeserializeBadEncoding,
-            Err(error) => error,
-        };
-        let (peer, size) = (self.get_peer(), buffer.len());
-        Err(TransportError::Decode { peer, size, error })
+        decode_value(&buffer).map_err(|error| TransportError::Decode {
+            peer: self.get_peer(),
+            size: buffer.len(),
+            error: Arc::new(error),
+        })
     }
 
     /// Completes when either end drops the stream, or the peer goes silent or disconnects.

@@ -4,15 +4,18 @@ use crate::{
     CatalogHostId, CatalogIncarnation, CertificateChain, CommitIndex, DiskIncarnation, GroupId,
     Identity, NodeId, OperatorId, Revocation, SLOT_COUNT, Slot, SlotGrant,
 };
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Identifies one state of the cluster map.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct MapVersion {
+    #[n(0)]
     pub incarnation: CatalogIncarnation,
     /// The command that last changed the map.
+    #[n(1)]
     pub index: CommitIndex,
 }
 
@@ -23,55 +26,75 @@ impl MapVersion {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct OperatorRecord {
+    #[n(0)]
     pub name: String,
     /// `None` until the Trust gives the operator a slot. It never changes afterwards.
+    #[n(1)]
     pub grant: Option<SlotGrant>,
     /// The command that gave the operator its slot.
+    #[n(2)]
     pub granted_at: CommitIndex,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
 pub enum NodeState {
     /// The node may own placement groups.
+    #[n(0)]
     In,
     /// An administrator has moved the node's groups to other nodes.
+    #[n(1)]
     Draining,
     /// The node stayed down or its disk failed, and its groups have moved.
+    #[n(2)]
     Out,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
 pub enum DiskHealth {
+    #[n(0)]
     Healthy,
+    #[n(1)]
     Full,
+    #[n(2)]
     Failed,
 }
 
 /// What a node states about itself. Only `certificate_chain` is authenticated.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct NodeRegistration {
     /// `host:port`.
+    #[n(0)]
     pub address: String,
     /// The physical machine. A group's six nodes have six different values.
+    #[n(1)]
     pub host: String,
+    #[n(2)]
     pub capacity_bytes: u64,
+    #[n(3)]
     pub disk_incarnation: DiskIncarnation,
+    #[n(4)]
     pub certificate_chain: CertificateChain,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct NodeRecord {
+    #[n(0)]
     pub registration: NodeRegistration,
+    #[n(1)]
     pub state: NodeState,
 }
 
 /// The current owner of one slot of one placement group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Assignment {
+    #[n(0)]
     pub owner: NodeId,
     /// The command that made this assignment.
+    #[n(1)]
     pub epoch: CommitIndex,
 }
 
@@ -79,38 +102,53 @@ pub struct Assignment {
 pub type GroupAssignments = [Assignment; SLOT_COUNT];
 
 /// The part of the map that is small enough to send whole with every change.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Membership {
+    #[n(0)]
     pub operators: BTreeMap<OperatorId, OperatorRecord>,
     /// The operator that currently holds each slot.
+    #[n(1)]
     pub slot_operators: [Option<OperatorId>; SLOT_COUNT],
     /// `host:port` of each catalog host.
+    #[n(2)]
     pub catalog_addresses: BTreeMap<CatalogHostId, String>,
+    #[n(3)]
     pub revocations: BTreeSet<Revocation>,
 }
 
 /// The catalog's description of the cluster. Slots and keys in it are claims until their
 /// signatures have been verified against the Trust's root key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterMap {
+    #[n(0)]
     pub version: MapVersion,
+    #[n(1)]
     pub membership: Membership,
+    #[cbor(n(2), with = "shared_records")]
     pub nodes: BTreeMap<NodeId, Arc<NodeRecord>>,
     /// Indexed by `GroupId`. Empty until the first placement; the length is fixed afterwards.
+    #[n(3)]
     pub groups: Vec<GroupAssignments>,
     /// Earlier owners that have not been released, newest first.
+    #[n(4)]
     pub previous_owners: BTreeMap<(GroupId, Slot), Vec<NodeId>>,
 }
 
 /// The difference between two versions of the map. In the lists, `None` removes an entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct MapDelta {
+    #[n(0)]
     pub base: MapVersion,
+    #[n(1)]
     pub version: MapVersion,
+    #[n(2)]
     membership: Option<Membership>,
-    nodes: Vec<(NodeId, Option<Arc<NodeRecord>>)>,
+    #[n(3)]
+    nodes: Changes<NodeId, NodeRecord>,
     /// Changed groups, then appended groups in ascending order.
+    #[n(4)]
     groups: Vec<(GroupId, GroupAssignments)>,
+    #[n(5)]
     previous_owners: Changes<(GroupId, Slot), Vec<NodeId>>,
 }
 
@@ -172,7 +210,10 @@ impl ClusterMap {
             base: self.version,
             version: newer.version,
             membership: (self.membership != newer.membership).then(|| newer.membership.clone()),
-            nodes: compute_changes(&self.nodes, &newer.nodes),
+            nodes: compute_changes(&self.nodes, &newer.nodes)
+                .into_iter()
+                .map(|(id, record)| (id, record.map(Arc::unwrap_or_clone)))
+                .collect(),
             groups: changed_groups.map(|(id, group)| (id, *group)).collect(),
             previous_owners: compute_changes(&self.previous_owners, &newer.previous_owners),
         }
@@ -196,7 +237,11 @@ impl ClusterMap {
         if let Some(membership) = delta.membership {
             self.membership = membership;
         }
-        apply_changes(&mut self.nodes, delta.nodes);
+        let nodes = delta
+            .nodes
+            .into_iter()
+            .map(|(id, record)| (id, record.map(Arc::new)));
+        apply_changes(&mut self.nodes, nodes);
         apply_changes(&mut self.previous_owners, delta.previous_owners);
         for (id, group) in delta.groups {
             match self.groups.get_mut(usize::from(id.0)) {
@@ -224,12 +269,44 @@ fn compute_changes<K: Ord + Copy, V: PartialEq + Clone>(
         .collect()
 }
 
-fn apply_changes<K: Ord, V>(entries: &mut BTreeMap<K, V>, changes: Changes<K, V>) {
+fn apply_changes<K: Ord, V>(
+    entries: &mut BTreeMap<K, V>,
+    changes: impl IntoIterator<Item = (K, Option<V>)>,
+) {
     for (key, value) in changes {
         match value {
             Some(value) => entries.insert(key, value),
             None => entries.remove(&key),
         };
+    }
+}
+
+/// Encodes `ClusterMap::nodes` as a map of plain records.
+mod shared_records {
+    use super::*;
+    use crate::tagged::DecodeError;
+    use minicbor::encode::{Error as EncodeError, Write};
+    use minicbor::{Decoder, Encoder};
+
+    pub fn encode<C, W: Write>(
+        nodes: &BTreeMap<NodeId, Arc<NodeRecord>>,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), EncodeError<W::Error>> {
+        encoder.map(nodes.len() as u64)?;
+        nodes
+            .iter()
+            .try_for_each(|(id, record)| encoder.encode(id)?.encode(&**record)?.ok())
+    }
+
+    pub fn decode<C>(
+        decoder: &mut Decoder<'_>,
+        _: &mut C,
+    ) -> Result<BTreeMap<NodeId, Arc<NodeRecord>>, DecodeError> {
+        decoder
+            .map_iter()?
+            .map(|entry| entry.map(|(id, record)| (id, Arc::new(record))))
+            .collect()
     }
 }
 

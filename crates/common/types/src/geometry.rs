@@ -1,6 +1,7 @@
 //! The stripe layout of a segment.
 
 use crate::{COLUMN_SIZE, Slot};
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -209,6 +210,22 @@ impl TryFrom<[u16; 4]> for Geometry {
 
     fn try_from(counts: [u16; 4]) -> Result<Self, InvalidGeometry> {
         Self::from_counts(counts.map(usize::from))
+    }
+}
+
+impl<C> Encode<C> for Geometry {
+    fn encode<W: encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        encoder.encode(<[u16; 4]>::from(*self))?.ok()
+    }
+}
+
+impl<C> Decode<'_, C> for Geometry {
+    fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+        Self::try_from(decoder.decode::<[u16; 4]>()?).map_err(decode::Error::custom)
     }
 }
 

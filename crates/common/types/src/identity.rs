@@ -1,17 +1,27 @@
 //! Certified identities and the signed statements that bind them.
 
+use crate::tagged;
 use crate::{CatalogHostId, ClusterId, GatewayId, HospitalId, NodeId, OperatorId, Slot};
 use bytes::Bytes;
+use minicbor::bytes::{ByteSlice, ByteVec};
+use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
 /// The subject of a certificate chain that leads to the Trust's root key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(flat)]
 pub enum Identity {
+    #[n(0)]
     Admin,
-    Catalog(CatalogHostId),
-    Gateway(GatewayId),
-    Node(NodeId),
+    #[n(1)]
+    Catalog(#[n(0)] CatalogHostId),
+    #[n(2)]
+    Gateway(#[n(0)] GatewayId),
+    #[n(3)]
+    Node(#[n(0)] NodeId),
 }
 
 impl fmt::Display for Identity {
@@ -26,11 +36,17 @@ impl fmt::Display for Identity {
 }
 
 /// Identities that every role refuses, permanently.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(flat)]
 pub enum Revocation {
-    Identity(Identity),
-    Operator(OperatorId),
-    Hospital(HospitalId),
+    #[n(0)]
+    Identity(#[n(0)] Identity),
+    #[n(1)]
+    Operator(#[n(0)] OperatorId),
+    #[n(2)]
+    Hospital(#[n(0)] HospitalId),
 }
 
 impl Revocation {
@@ -48,16 +64,50 @@ impl Revocation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CertificateChain(pub Vec<Bytes>);
 
+impl<C> Encode<C> for CertificateChain {
+    fn encode<W: encode::Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        encoder
+            .encode(
+                self.0
+                    .iter()
+                    .map(|der| <&ByteSlice>::from(&der[..]))
+                    .collect::<Vec<_>>(),
+            )?
+            .ok()
+    }
+}
+
+impl<C> Decode<'_, C> for CertificateChain {
+    fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+        let certificates: Vec<ByteVec> = decoder.decode()?;
+        Ok(Self(
+            certificates
+                .into_iter()
+                .map(|der| Vec::from(der).into())
+                .collect(),
+        ))
+    }
+}
+
 /// A node's certified X25519 public key, from which repair masks are derived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct MaskPublicKey(pub [u8; 32]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct MaskPublicKey(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; 32]);
 
 /// The Trust's statement that `operator` is bound to `slot` for life.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SlotGrant {
+    #[n(0)]
     pub cluster: ClusterId,
+    #[n(1)]
     pub operator: OperatorId,
+    #[n(2)]
     pub slot: Slot,
     /// The root key's signature over the other fields.
+    #[cbor(n(3), with = "tagged::bytes")]
     pub signature: Bytes,
 }

@@ -1,5 +1,6 @@
 //! Identifiers.
 
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::{fmt, str::FromStr};
 
@@ -7,8 +8,9 @@ macro_rules! define_integer_id {
     ($(#[$documentation:meta])* $name:ident($integer:ty)) => {
         $(#[$documentation])*
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-        #[derive(Serialize, Deserialize)]
-        pub struct $name(pub $integer);
+        #[derive(Serialize, Deserialize, Encode, Decode)]
+        #[cbor(transparent)]
+        pub struct $name(#[n(0)] pub $integer);
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -22,7 +24,9 @@ macro_rules! define_byte_id {
     ($(#[$documentation:meta])* $name:ident($size:literal)) => {
         $(#[$documentation])*
         #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-        pub struct $name(pub [u8; $size]);
+        #[derive(Encode, Decode)]
+        #[cbor(transparent)]
+        pub struct $name(#[cbor(n(0), with = "minicbor::bytes")] pub [u8; $size]);
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -97,9 +101,13 @@ define_byte_id!(
 );
 
 /// A storage node. The operator numbers its own nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct NodeId {
+    #[n(0)]
     pub operator: OperatorId,
+    #[n(1)]
     pub index: u32,
 }
 
@@ -110,9 +118,13 @@ impl fmt::Display for NodeId {
 }
 
 /// A gateway. The hospital numbers its own gateways.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct GatewayId {
+    #[n(0)]
     pub hospital: HospitalId,
+    #[n(1)]
     pub index: u32,
 }
 
@@ -123,13 +135,20 @@ impl fmt::Display for GatewayId {
 }
 
 /// An immutable segment. An ID is never reused. The order equals that of `to_bytes`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
 pub struct SegmentId {
+    #[n(0)]
     pub group: GroupId,
     /// Reserved for a sharded catalog; always 0.
+    #[n(1)]
     pub shard: u8,
+    #[n(2)]
     pub hospital: HospitalId,
+    #[n(3)]
     pub lease: LeaseId,
+    #[n(4)]
     pub counter: u32,
 }
 

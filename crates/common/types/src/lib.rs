@@ -1,7 +1,6 @@
 //! Identifiers, segment geometry, manifests and the cluster map.
 //!
-//! These types are stored and sent in postcard encoding, which is positional: the order of fields
-//! and of enum variants is part of the format.
+//! These types are stored and sent in the encoding of [`tagged`].
 
 mod address;
 mod cluster_map;
@@ -11,6 +10,7 @@ mod ids;
 mod limits;
 mod manifest;
 mod projection;
+pub mod tagged;
 
 pub use address::HostAndPort;
 pub use cluster_map::*;

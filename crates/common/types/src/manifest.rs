@@ -1,36 +1,46 @@
 //! What the catalog stores for one version of an object or of a part.
 
+use crate::tagged;
 use crate::{SegmentDescriptor, VersionId};
 use bytes::Bytes;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// Bounds a manifest at about 10 MB.
 pub const MAX_SEGMENTS_PER_OBJECT: usize = 131_072;
 
 /// One segment of an object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ManifestSegment {
+    #[n(0)]
     pub descriptor: SegmentDescriptor,
     /// Object bytes in this segment; may be 0.
+    #[n(1)]
     pub data_size: u32,
 }
 
 /// The part of a manifest that a listing returns.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ManifestSummary {
+    #[n(0)]
     pub version: VersionId,
+    #[n(1)]
     pub size: u64,
     /// The writing gateway's clock, in Unix milliseconds. For display only.
+    #[n(2)]
     pub modified_unix_ms: u64,
     /// ETag, checksums, user metadata and a hash of the segment list, sealed under the hospital's
     /// key with the bucket, the key and the other fields as associated data.
+    #[cbor(n(3), with = "tagged::bytes")]
     pub sealed_attributes: Bytes,
 }
 
 /// One version of an object or of a part.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct Manifest {
+    #[n(0)]
     pub summary: ManifestSummary,
     /// In byte order. An empty object has one segment with no data.
+    #[n(1)]
     pub segments: Vec<ManifestSegment>,
 }

@@ -2,16 +2,20 @@
 
 use crate::{Digest, Geometry, InvalidGeometry, SLOT_COUNT, SegmentId, Slot};
 use coravel_reprojection::InvalidSlot;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
 /// Version of the segment format: stripe layout, cipher, projection header and digests.
 pub const SEGMENT_FORMAT_VERSION: u16 = 1;
 
 /// Identifies a projection and gives the size of each of its blocks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ProjectionHeader {
+    #[n(0)]
     pub segment: SegmentId,
+    #[n(1)]
     pub slot: Slot,
+    #[n(2)]
     pub geometry: Geometry,
 }
 
@@ -75,8 +79,9 @@ impl ProjectionHasher {
 }
 
 /// The digests of a segment's six projections, in slot order. Each projection stores all six.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProjectionDigests(pub [Digest; SLOT_COUNT]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(transparent)]
+pub struct ProjectionDigests(#[n(0)] pub [Digest; SLOT_COUNT]);
 
 impl ProjectionDigests {
     pub fn get_digest(&self, slot: Slot) -> Digest {
@@ -94,11 +99,14 @@ impl ProjectionDigests {
 }
 
 /// What a node needs to restore and verify a segment's projection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct SegmentDescriptor {
+    #[n(0)]
     pub id: SegmentId,
+    #[n(1)]
     pub geometry: Geometry,
     /// `ProjectionDigests::compute_root` of the writer's projections.
+    #[n(2)]
     pub digest_root: Digest,
 }
 
@@ -113,8 +121,11 @@ impl SegmentDescriptor {
 }
 
 /// A set of slots.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SlotSet(u8);
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct SlotSet(#[n(0)] u8);
 
 impl SlotSet {
     pub fn insert(&mut self, slot: Slot) {

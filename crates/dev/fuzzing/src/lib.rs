@@ -2,14 +2,14 @@
 //!
 //! `FUZZ_CASE_COUNT` sets the number of mutants per input, and `FUZZ_SEED` selects them.
 
+use coravel_types::tagged::{Tagged, decode_value, encode_value};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
-use serde::{Serialize, de::DeserializeOwned};
 
 const DEFAULT_CASE_COUNT: u64 = 1000;
 const MAX_EDIT_COUNT: usize = 3;
-/// Each replaces one byte. The longer ones are the varints of the largest integers.
-const BOUNDARY_VALUES: [&[u8]; 8] = [
+/// Each replaces one byte. The longer ones are the largest integers as varints and in CBOR.
+const BOUNDARY_VALUES: [&[u8]; 11] = [
     &[0],
     &[1],
     &[0x7f],
@@ -18,6 +18,9 @@ const BOUNDARY_VALUES: [&[u8]; 8] = [
     &[0xff, 0xff, 0xff, 0xff, 0x0f],
     &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x7f],
     &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01],
+    &[0x19, 0xff, 0xff],
+    &[0x1a, 0xff, 0xff, 0xff, 0xff],
+    &[0x1b, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff],
 ];
 
 fn read_setting(name: &str, default: u64) -> u64 {
@@ -37,12 +40,10 @@ pub fn generate_mutants(input: &[u8]) -> impl Iterator<Item = Vec<u8>> + use<> {
     })
 }
 
-/// Yields the mutants of the postcard encoding of `value` that decode.
-pub fn generate_values<T: Serialize + DeserializeOwned>(
-    value: &T,
-) -> impl Iterator<Item = T> + use<T> {
-    let encoding = postcard::to_stdvec(value).expect("value is serializable");
-    generate_mutants(&encoding).filter_map(|mutant| postcard::from_bytes(&mutant).ok())
+/// Yields the mutants of the tagged encoding of `value` that decode.
+pub fn generate_values<T: Tagged>(value: &T) -> impl Iterator<Item = T> + use<T> {
+    let encoding = encode_value(value);
+    generate_mutants(&encoding).filter_map(|mutant| decode_value(&mutant).ok())
 }
 
 fn apply_edit(bytes: &mut Vec<u8>, random: &mut SmallRng) {

@@ -19,14 +19,30 @@ mod simulation;
 mod tests;
 
 use crate::types::{LeaderId, LogId, ReplicaId};
+use coravel_types::tagged;
+use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Old disks that may be among the restarted replicas when no quorum is active.
 const MAX_OLD_DISK_COUNT: usize = 1;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Epoch(pub u32);
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    Deserialize,
+    Encode,
+    Decode,
+)]
+#[cbor(transparent)]
+pub struct Epoch(#[n(0)] pub u32);
 
 impl Epoch {
     pub fn from_term(term: u64) -> Self {
@@ -57,19 +73,26 @@ pub enum Phase {
     Active,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct ProbeReply {
     /// Random for each start of the process.
+    #[n(0)]
     pub boot_id: u64,
+    #[n(1)]
     pub is_active: bool,
+    #[n(2)]
     pub is_leader: bool,
     /// The epoch of the durable vote.
+    #[n(3)]
     pub vote_epoch: Epoch,
     /// Durable, and at least `vote_epoch`.
+    #[n(4)]
     pub promised_epoch: Epoch,
     /// Read after the promise took effect.
+    #[cbor(n(5), with = "tagged::named")]
     pub last_log_id: Option<LogId>,
     /// The last membership in the log: two sets during a change.
+    #[n(6)]
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
 }
 

@@ -11,6 +11,7 @@ use coravel_catalog_raft::storage::{LogStore, SnapshotData};
 use coravel_catalog_raft::types::{LeaderId, LogId, ReplicaId, Snapshot, TypeConfig, Vote};
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_runtime::Priority;
+use coravel_types::tagged::{Named, Tagged};
 use futures::{Stream, future::BoxFuture, stream::BoxStream};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::{RPCOption, stream_append_sequential};
@@ -19,7 +20,6 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
-use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -143,7 +143,7 @@ impl PeerClient {
         permission.check_rule(&self.factory.restart.borrow())
     }
 
-    async fn exchange_message<T: DeserializeOwned>(
+    async fn exchange_message<T: Tagged>(
         &mut self,
         message: RaftMessage,
     ) -> Result<T, RequestError> {
@@ -155,7 +155,7 @@ impl PeerClient {
         Ok(reply)
     }
 
-    async fn send_message<T: DeserializeOwned>(
+    async fn send_message<T: Tagged>(
         &mut self,
         message: RaftMessage,
     ) -> Result<T, RPCError<TypeConfig>> {
@@ -189,7 +189,7 @@ impl PeerClient {
             .await?;
         tracing::info!(target_id = %self.target, "sending a snapshot");
         send_export(&mut stream, *transaction).await?;
-        let response = receive_reply(&mut stream).await?;
+        let Named(response) = receive_reply(&mut stream).await?;
         self.check_permission(permission)?;
         Ok(response)
     }
@@ -224,7 +224,9 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
-        self.send_message(RaftMessage::Vote(request)).await
+        self.send_message(RaftMessage::Vote(request))
+            .await
+            .map(|Named(reply)| reply)
     }
 
     async fn pre_vote(
@@ -232,7 +234,9 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
         request: VoteRequest<TypeConfig>,
         _: RPCOption,
     ) -> Result<VoteResponse<TypeConfig>, RPCError<TypeConfig>> {
-        self.send_message(RaftMessage::PreVote(request)).await
+        self.send_message(RaftMessage::PreVote(request))
+            .await
+            .map(|Named(reply)| reply)
     }
 
     async fn transfer_leader(
@@ -242,6 +246,7 @@ impl RaftNetworkV2<TypeConfig> for PeerClient {
     ) -> Result<TransferLeaderResponse<TypeConfig>, RPCError<TypeConfig>> {
         self.send_message(RaftMessage::TransferLeader(request))
             .await
+            .map(|Named(reply)| reply)
     }
 
     async fn full_snapshot(

@@ -11,8 +11,8 @@ use coravel_catalog_raft::PathContext;
 use coravel_catalog_raft::storage::SnapshotData;
 use coravel_catalog_raft::types::{ReplicaId, Snapshot, SnapshotMeta, Vote};
 use coravel_transport::Stream;
-use coravel_types::CatalogHostId;
-use serde::Serialize;
+use coravel_types::{CatalogHostId, tagged::Named};
+use minicbor::Encode;
 use std::io::Seek;
 use tokio::time::Instant;
 
@@ -51,11 +51,19 @@ pub async fn serve_raft_message(
                 )
                 .await
         }
-        RaftMessage::Vote(request) => exchange.send_result(raft.vote(request).await).await,
-        RaftMessage::PreVote(request) => exchange.send_result(raft.pre_vote(request).await).await,
+        RaftMessage::Vote(request) => {
+            exchange
+                .send_result(raft.vote(request).await.map(Named))
+                .await
+        }
+        RaftMessage::PreVote(request) => {
+            exchange
+                .send_result(raft.pre_vote(request).await.map(Named))
+                .await
+        }
         RaftMessage::TransferLeader(request) => {
             exchange
-                .send_result(raft.handle_transfer_leader(request).await)
+                .send_result(raft.handle_transfer_leader(request).await.map(Named))
                 .await
         }
         RaftMessage::ConfirmLeader(vote) => exchange.send_result(check_vote(replica, &vote)).await,
@@ -72,7 +80,7 @@ struct Exchange<'a> {
 impl Exchange<'_> {
     async fn send_result(
         &mut self,
-        result: Result<impl Serialize, impl std::fmt::Display>,
+        result: Result<impl Encode<()>, impl std::fmt::Display>,
     ) -> Result<(), RequestError> {
         let reply = result.map_err(build_unavailable)?;
         self.permission.check_rule(&self.replica.restart.borrow())?;
@@ -109,6 +117,6 @@ impl Exchange<'_> {
         };
         let result = replica.raft.install_full_snapshot(vote, snapshot).await;
         replica.metrics.snapshots_installed.inc();
-        self.send_result(result).await
+        self.send_result(result.map(Named)).await
     }
 }

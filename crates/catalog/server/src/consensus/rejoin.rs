@@ -10,6 +10,7 @@ use coravel_catalog_raft::restart::{
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId};
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_runtime::Priority;
+use coravel_types::tagged::Named;
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::{Vote, raft::VoteRequest};
 use std::collections::BTreeMap;
@@ -217,7 +218,7 @@ async fn join_group(
     leader: ReplicaId,
 ) -> Result<Result<(), RequestError>, ReplicaError> {
     let request = replica.wrap_request(PeerRequest::Join { id: replica.id });
-    let call = replica.dialer.call_host::<(RaftGroupId, LogId)>(
+    let call = replica.dialer.call_host::<Named<(RaftGroupId, LogId)>>(
         leader.host,
         Priority::Foreground,
         &request,
@@ -226,7 +227,7 @@ async fn join_group(
         .await
         .unwrap_or(Err(RequestError::Timeout))
     {
-        Ok((reply, _)) => reply,
+        Ok((Named(reply), _)) => reply,
         Err(error) => return Ok(Err(error)),
     };
     if replica.log.get_record().group.is_none() {

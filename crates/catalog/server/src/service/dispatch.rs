@@ -7,7 +7,7 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest};
 use coravel_transport::Stream;
 use coravel_types::Identity;
-use serde::Serialize;
+use minicbor::Encode;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,7 +52,7 @@ async fn serve_stream(replica: &Replica, mut stream: Stream) {
     }
 }
 
-pub async fn send_reply(stream: &mut Stream, reply: impl Serialize) -> Result<(), RequestError> {
+pub async fn send_reply(stream: &mut Stream, reply: impl Encode<()>) -> Result<(), RequestError> {
     Ok(stream.send_message(&Ok::<_, CatalogFailure>(reply)).await?)
 }
 

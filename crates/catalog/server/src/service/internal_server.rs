@@ -14,6 +14,7 @@ use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_raft::types::RaftGroupId;
 use coravel_protocol::{catalog::CommandOutcome, command::Refusal};
 use coravel_transport::Stream;
+use coravel_types::tagged::Named;
 use coravel_types::{CatalogHostId, Identity};
 use openraft::LogIdOptionExt;
 use std::time::Duration;
@@ -87,7 +88,7 @@ async fn serve_peer_request(
                 .group
                 .ok_or_else(|| build_unavailable("it has joined no group"))?;
             let fresh_entry = timeout(ADMISSION_TIMEOUT, admit_replica(replica, id)).await??;
-            send_reply(stream, (group, fresh_entry)).await
+            send_reply(stream, Named((group, fresh_entry))).await
         }
         PeerRequest::Join { .. } => Err(build_role_failure(Identity::Catalog(host))),
         PeerRequest::GetReadIndex => {

@@ -12,8 +12,8 @@ use coravel_rpc::{CatalogClient, CatalogError};
 use coravel_runtime::Executors;
 use coravel_service::{CancellationToken, ServiceContext};
 use coravel_transport::{Endpoint, Stream, StreamOptions};
+use coravel_types::tagged::Tagged;
 use coravel_types::{CatalogHostId, GatewayId, HospitalId, Identity, LeaseId};
-use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -310,7 +310,7 @@ impl Cluster {
     }
 
     /// Sends one request to one replica, without failover.
-    pub async fn call_host<T: DeserializeOwned>(
+    pub async fn call_host<T: Tagged>(
         &self,
         endpoint: &Endpoint,
         host: u32,

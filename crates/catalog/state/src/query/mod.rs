@@ -11,18 +11,18 @@ use crate::machine::View;
 use crate::records::BucketRecord;
 use crate::tables::{BUCKETS, OBJECTS, SETTINGS};
 use crate::validation::{check_not_revoked, require_gateway, require_node, validate_setting_name};
-use bytes::Bytes;
 use coravel_protocol::command::{Refusal, SettingName};
 use coravel_protocol::query::*;
 use coravel_types::{HospitalId, Identity};
+use minicbor::bytes::ByteVec;
 
 /// Encodes `response`, whose type `query` selects.
-fn encode_response<Q: TypedQuery>(_query: &Q, response: Q::Response) -> Bytes {
+fn encode_response<Q: TypedQuery>(_query: &Q, response: Q::Response) -> ByteVec {
     Q::encode_response(&response)
 }
 
 impl View {
-    pub fn run_query(&self, caller: Identity, query: &Query) -> RequestResult<Bytes> {
+    pub fn run_query(&self, caller: Identity, query: &Query) -> RequestResult<ByteVec> {
         check_not_revoked(&self.state.map, caller)?;
         let get_hospital = || require_gateway(caller).map(|gateway| gateway.hospital);
         Ok(match query {

@@ -19,8 +19,8 @@ use std::time::{Duration, SystemTime};
 
 /// ALPN names: the wire format's version and the connection's priority.
 const PROTOCOLS: [(Priority, &[u8]); 2] = [
-    (Priority::Foreground, b"coravel/1/foreground"),
-    (Priority::Background, b"coravel/1/background"),
+    (Priority::Foreground, b"coravel/2/foreground"),
+    (Priority::Background, b"coravel/2/background"),
 ];
 
 /// Keeps a connection usable if the peer accepts a certificate that has expired by the local clock.

@@ -126,7 +126,7 @@ async fn handshake_requires_a_known_protocol_and_a_certificate_of_the_cluster() 
     let valid = || (*config.clients[0]).clone();
     let (mut no_protocol, mut other_version, mut foreign_certificate) = (valid(), valid(), valid());
     no_protocol.alpn_protocols.clear();
-    other_version.alpn_protocols = vec![b"coravel/2/foreground".into()];
+    other_version.alpn_protocols = vec![b"coravel/1/foreground".into()];
     let foreign_config = create_config(&TestCluster::new());
     foreign_certificate.client_auth_cert_resolver =
         foreign_config.clients[0].client_auth_cert_resolver.clone();

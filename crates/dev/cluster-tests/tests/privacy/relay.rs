@@ -27,7 +27,7 @@ pub struct Exchange {
 impl Exchange {
     pub fn parse_node_request(&self) -> Option<NodeRequest> {
         let is_node = matches!(self.callee, Identity::Node(_));
-        postcard::from_bytes(self.requests.first().filter(|_| is_node)?).ok()
+        coravel_types::tagged::decode_value(self.requests.first().filter(|_| is_node)?).ok()
     }
 
     /// Returns the plan of a `ComputeTerm` stream, and the callee's position in it.

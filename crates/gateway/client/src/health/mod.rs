@@ -9,11 +9,11 @@ use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_rpc::{ClusterView, NodeClient, NodeError};
 use coravel_runtime::Priority;
 use coravel_transport::{Stream, StreamOptions};
+use coravel_types::tagged::Tagged;
 use coravel_types::{DiskIncarnation, NodeId, Slot, WRITE_QUORUM};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -139,7 +139,7 @@ impl NodeMonitor {
     }
 
     /// Sends a request that has a single, small reply, and records whether the node answered.
-    pub async fn call_node<T: DeserializeOwned>(
+    pub async fn call_node<T: Tagged>(
         &self,
         target: SlotNode,
         request: &NodeRequest,

@@ -14,7 +14,7 @@ use coravel_runtime::Priority;
 use coravel_store::{Presence, StoreError};
 use coravel_transport::{Stream, TransportError};
 use coravel_types::{DiskHealth, Identity, MAX_SEGMENTS_PER_OBJECT, SegmentId};
-use serde::Serialize;
+use minicbor::Encode;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -265,14 +265,14 @@ fn report_unavailable(reason: impl ToString) -> NodeFailure {
 
 async fn send_reply(
     stream: &mut Stream,
-    value: impl Serialize + Send + Sync,
+    value: impl Encode<()> + Send + Sync,
 ) -> Result<(), RequestError> {
     send_message(stream, &NodeReply::Ok(value)).await
 }
 
 async fn send_message(
     stream: &mut Stream,
-    message: &(impl Serialize + Sync),
+    message: &(impl Encode<()> + Sync),
 ) -> Result<(), RequestError> {
     Ok(timeout(IDLE_TIMEOUT, stream.send_message(message)).await??)
 }

@@ -8,9 +8,9 @@ use coravel_protocol::status::NodeReport;
 use coravel_runtime::Executors;
 use coravel_service::ServiceContext;
 use coravel_transport::{Endpoint, Stream, StreamOptions};
+use coravel_types::tagged::Tagged;
 use coravel_types::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use serde::de::DeserializeOwned;
 use std::net::TcpListener;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -314,7 +314,7 @@ impl Node<'_> {
         probe.await.is_ok()
     }
 
-    pub async fn call_node<T: DeserializeOwned>(
+    pub async fn call_node<T: Tagged>(
         &self,
         caller: Identity,
         request: NodeRequest,

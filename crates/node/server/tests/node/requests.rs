@@ -281,7 +281,8 @@ async fn fuzzed_requests_get_a_reply_and_change_no_projection() {
                 let mut stream = stream.await.unwrap();
                 stream.send_message(&mutant).await.unwrap();
                 let reply = stream.receive_bytes().await.unwrap();
-                let reply = postcard::from_bytes::<NodeReply<()>>(&reply.expect("no reply"));
+                let reply =
+                    coravel_types::tagged::decode_value::<NodeReply<()>>(&reply.expect("no reply"));
                 if let (Ok(()), NodeRequest::ReadProjection { stripes, .. }) =
                     (reply.unwrap(), mutant)
                 {

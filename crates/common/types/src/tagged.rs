@@ -1,0 +1,160 @@
+//! The encoding of messages and catalog rows: CBOR in which each field and variant has a number.
+//!
+//! A reader skips a field that it does not know, and gives a missing field its default if the
+//! field is an `Option` or has `#[cbor(default)]`. A released number never changes its meaning.
+//! An unknown variant is an error, so a new variant needs a feature level.
+
+pub use minicbor::decode::Error as DecodeError;
+use minicbor::encode::{Error as EncodeError, Write};
+use minicbor::{Decode, Decoder, Encode, Encoder};
+
+/// A type that owns its data and has a tagged encoding.
+pub trait Tagged: Encode<()> + for<'bytes> Decode<'bytes, ()> {}
+
+impl<T: Encode<()> + for<'bytes> Decode<'bytes, ()>> Tagged for T {}
+
+/// Appends the encoding of `value` to `output`.
+pub fn append_value(value: &(impl Encode<()> + ?Sized), output: &mut Vec<u8>) {
+    minicbor::encode(value, output).expect("every tagged type can be written to a vector");
+}
+
+pub fn encode_value(value: &(impl Encode<()> + ?Sized)) -> Vec<u8> {
+    let mut output = Vec::with_capacity(256);
+    append_value(value, &mut output);
+    output
+}
+
+/// Decodes the one value that `bytes` holds.
+pub fn decode_value<T: Tagged>(bytes: &[u8]) -> Result<T, DecodeError> {
+    let mut decoder = Decoder::new(bytes);
+    let value = decoder.decode()?;
+    if decoder.position() < bytes.len() {
+        return Err(DecodeError::message("bytes follow the value").at(decoder.position()));
+    }
+    Ok(value)
+}
+
+/// For a field of type `Bytes`.
+pub mod bytes {
+    use super::*;
+    use ::bytes::Bytes;
+
+    pub fn encode<C, W: Write>(
+        value: &Bytes,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), EncodeError<W::Error>> {
+        encoder.bytes(value)?.ok()
+    }
+
+    pub fn decode<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Bytes, DecodeError> {
+        decoder.bytes().map(Bytes::copy_from_slice)
+    }
+}
+
+/// For a field of type `Option<Bytes>`, together with `has_nil`.
+pub mod optional_bytes {
+    use super::*;
+    use ::bytes::Bytes;
+    use minicbor::bytes::ByteSlice;
+
+    pub fn encode<C, W: Write>(
+        value: &Option<Bytes>,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), EncodeError<W::Error>> {
+        encoder
+            .encode(value.as_deref().map(<&ByteSlice>::from))?
+            .ok()
+    }
+
+    pub fn decode<C>(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Option<Bytes>, DecodeError> {
+        let value: Option<&ByteSlice> = decoder.decode()?;
+        Ok(value.map(|bytes| Bytes::copy_from_slice(bytes)))
+    }
+
+    pub fn nil() -> Option<Option<Bytes>> {
+        Some(None)
+    }
+
+    pub fn is_nil(value: &Option<Bytes>) -> bool {
+        value.is_none()
+    }
+}
+
+/// For a field whose type belongs to another library and has only a serde encoding. Its own
+/// fields are tagged by name.
+pub mod named {
+    use super::*;
+    use serde::{Serialize, de::DeserializeOwned};
+
+    pub fn encode<C, W: Write>(
+        value: &impl Serialize,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), EncodeError<W::Error>> {
+        let bytes = minicbor_serde::to_vec(value).map_err(EncodeError::message)?;
+        encoder.bytes(&bytes)?.ok()
+    }
+
+    pub fn decode<C, T: DeserializeOwned>(
+        decoder: &mut Decoder<'_>,
+        _: &mut C,
+    ) -> Result<T, DecodeError> {
+        minicbor_serde::from_slice(decoder.bytes()?).map_err(DecodeError::message)
+    }
+}
+
+/// A whole message in the encoding of [`named`].
+#[derive(Debug, Encode, Decode)]
+#[cbor(transparent)]
+pub struct Named<T: serde::Serialize + serde::de::DeserializeOwned>(
+    #[cbor(n(0), with = "named")] pub T,
+);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use ::bytes::Bytes;
+
+    #[derive(Debug, PartialEq, Encode, Decode)]
+    #[cbor(flat)]
+    enum OlderMessage {
+        #[n(0)]
+        Read(#[n(0)] u32),
+    }
+
+    #[derive(Debug, PartialEq, Encode, Decode)]
+    #[cbor(flat)]
+    enum NewerMessage {
+        #[n(0)]
+        Read(
+            #[n(0)] u32,
+            #[cbor(n(1), default)] u64,
+            #[cbor(n(2), with = "optional_bytes", has_nil)] Option<Bytes>,
+        ),
+        #[n(1)]
+        Write,
+    }
+
+    #[test]
+    fn added_fields_are_compatible_in_both_directions() {
+        let newer = encode_value(&NewerMessage::Read(1, 2, Some("3".into())));
+        assert_eq!(
+            decode_value::<OlderMessage>(&newer).unwrap(),
+            OlderMessage::Read(1)
+        );
+        let older = encode_value(&OlderMessage::Read(1));
+        assert_eq!(
+            decode_value::<NewerMessage>(&older).unwrap(),
+            NewerMessage::Read(1, 0, None)
+        );
+    }
+
+    #[test]
+    fn unknown_variants_and_trailing_bytes_are_errors() {
+        let error = decode_value::<OlderMessage>(&encode_value(&NewerMessage::Write)).unwrap_err();
+        assert!(error.is_unknown_variant());
+        assert!(decode_value::<u8>(&[1, 2]).is_err());
+    }
+}
