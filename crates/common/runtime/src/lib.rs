@@ -3,9 +3,11 @@
 mod buffer;
 mod buffer_pool;
 mod clock;
+mod durable_record;
 mod executors;
 pub mod private_file;
 
 pub use buffer::Buffer;
 pub use clock::read_wall_clock_ms;
+pub use durable_record::DurableRecord;
 pub use executors::{Executors, Priority, ThreadModel};

@@ -1,0 +1,238 @@
+//! A small record that survives a crash during a write, damage to one copy and a full disk.
+//!
+//! Each of the two copies is a preallocated file that is overwritten in place: magic number,
+//! format version, sequence number, payload size, payload, CRC-64/NVME and padding. A write
+//! updates both, one after the other, so that the loss of either copy never undoes it.
+
+use crate::private_file::{self, ExistingFile};
+use bytes::Buf;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+const MAGIC: [u8; 8] = *b"CORAVELD";
+const FORMAT_VERSION: u16 = 1;
+/// A copy has at least this size, and twice the size of its content if the disk has free space.
+const MIN_FILE_SIZE: usize = 64 << 10;
+
+/// All methods block. The caller ensures that only one process writes the record.
+#[derive(Debug)]
+pub struct DurableRecord {
+    /// The first copy is written first. The second is intact.
+    paths: [PathBuf; 2],
+    content: Content,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct Content {
+    sequence: u64,
+    payload: Vec<u8>,
+}
+
+impl DurableRecord {
+    /// Opens the files `path.0` and `path.1`, and restores a copy that is absent, damaged or old.
+    /// If neither exists, creates them with an empty payload. Fails with `InvalidData` if a copy
+    /// exists and none is intact, and with `Unsupported` for another format version.
+    pub fn open(path: &Path) -> io::Result<Self> {
+        let mut paths = ["0", "1"].map(|extension| path.with_added_extension(extension));
+        let mut copies = paths.each_ref().map(|path| read_copy(path));
+        let get_sequence = |copy: &io::Result<Content>| Some(copy.as_ref().ok()?.sequence);
+        if get_sequence(&copies[0]) > get_sequence(&copies[1]) {
+            paths.reverse();
+            copies.reverse();
+        }
+        let is_absent = |error: &io::Error| error.kind() == ErrorKind::NotFound;
+        let content = match copies {
+            [Err(error), _] | [_, Err(error)] if error.kind() == ErrorKind::Unsupported => {
+                return Err(error);
+            }
+            [Ok(older), Ok(newer)] if older == newer => newer,
+            [older, Ok(newer)] => {
+                let error = older.err();
+                tracing::warn!(path = %paths[0].display(), ?error, "restoring a record's copy");
+                if let Err(error) = write_copy(&paths[0], &newer) {
+                    tracing::error!(%error, "cannot restore a record's copy");
+                }
+                newer
+            }
+            [Err(first), Err(second)] if is_absent(&first) && is_absent(&second) => {
+                for path in &paths {
+                    write_copy(path, &Content::default())?;
+                }
+                Content::default()
+            }
+            [first, Err(second)] => {
+                let first = first.expect_err("an intact copy is sorted last");
+                let message = format!("no copy of the record is intact: {first}; {second}");
+                return Err(io::Error::new(ErrorKind::InvalidData, message));
+            }
+        };
+        Ok(Self { paths, content })
+    }
+
+    /// Returns the last payload that reached a copy. It is empty before the first write.
+    pub fn get_payload(&self) -> &[u8] {
+        &self.content.payload
+    }
+
+    /// Replaces the payload durably. After an error or a crash the record has the old or the new
+    /// payload.
+    pub fn write_payload(&mut self, payload: &[u8]) -> io::Result<()> {
+        let content = Content {
+            sequence: self.content.sequence + 1,
+            payload: payload.to_vec(),
+        };
+        write_copy(&self.paths[0], &content)?;
+        self.content = content;
+        self.paths.reverse();
+        write_copy(&self.paths[0], &self.content)
+    }
+}
+
+fn compute_checksum(bytes: &[u8]) -> u64 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, bytes)
+}
+
+fn add_path_to_error(path: &Path, error: io::Error) -> io::Error {
+    io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+}
+
+fn encode_content(content: &Content) -> Vec<u8> {
+    let mut bytes = MAGIC.to_vec();
+    bytes.extend(FORMAT_VERSION.to_be_bytes());
+    bytes.extend(content.sequence.to_be_bytes());
+    bytes.extend((content.payload.len() as u64).to_be_bytes());
+    bytes.extend(&content.payload);
+    bytes.extend(compute_checksum(&bytes).to_be_bytes());
+    bytes
+}
+
+/// Returns the format version and the content, or `None` if the checksum does not match.
+fn decode_content(bytes: &[u8]) -> Option<(u16, Content)> {
+    let mut input = bytes.strip_prefix(&MAGIC)?;
+    let (version, sequence) = (input.try_get_u16().ok()?, input.try_get_u64().ok()?);
+    let payload_size = input.try_get_u64().ok()?.try_into().ok()?;
+    let payload = input.split_off(..payload_size)?.to_vec();
+    let checksum = compute_checksum(&bytes[..bytes.len() - input.len()]);
+    (input.try_get_u64() == Ok(checksum)).then_some((version, Content { sequence, payload }))
+}
+
+fn read_copy(path: &Path) -> io::Result<Content> {
+    let result = fs::read(path).and_then(|bytes| match decode_content(&bytes) {
+        Some((FORMAT_VERSION, content)) => Ok(content),
+        Some((version, _)) => Err(io::Error::new(
+            ErrorKind::Unsupported,
+            format!("format version {version}, expected {FORMAT_VERSION}"),
+        )),
+        None => Err(io::Error::other("the checksum does not match")),
+    });
+    result.map_err(|error| add_path_to_error(path, error))
+}
+
+fn write_copy(path: &Path, content: &Content) -> io::Result<()> {
+    let mut bytes = encode_content(content);
+    let padded_size = (2 * bytes.len()).next_multiple_of(MIN_FILE_SIZE);
+    let result = match File::options().write(true).open(path) {
+        Ok(file) => overwrite_file(&file, &bytes, padded_size as u64),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            bytes.resize(padded_size, 0);
+            private_file::write_file(path, &bytes, ExistingFile::Refuse)
+        }
+        Err(error) => Err(error),
+    };
+    result.map_err(|error| add_path_to_error(path, error))
+}
+
+fn overwrite_file(file: &File, bytes: &[u8], padded_size: u64) -> io::Result<()> {
+    file.write_all_at(bytes, 0)?;
+    file.sync_data()?;
+    let file_size = file.metadata()?.len();
+    if file_size < padded_size {
+        // The padding serves later writes, so a full disk does not fail this one.
+        let padding = vec![0; (padded_size - file_size) as usize];
+        drop((file.write_all_at(&padding, file_size)).and_then(|()| file.sync_data()));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::os::unix::fs::MetadataExt;
+    use tempfile::TempDir;
+
+    fn create_record(payload: &[u8]) -> (TempDir, PathBuf, [PathBuf; 2]) {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("facts");
+        let mut record = DurableRecord::open(&path).unwrap();
+        assert_eq!(record.get_payload(), b"");
+        record.write_payload(payload).unwrap();
+        let copies = ["facts.0", "facts.1"].map(|name| directory.path().join(name));
+        (directory, path, copies)
+    }
+
+    fn flip_bit(path: &Path, offset: usize) {
+        let mut bytes = fs::read(path).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+
+    fn read_payload(path: &Path) -> Vec<u8> {
+        DurableRecord::open(path).unwrap().get_payload().to_vec()
+    }
+
+    #[test]
+    fn damage_to_either_copy_loses_nothing_and_is_repaired() {
+        let (_directory, path, copies) = create_record(b"revoked");
+        for offset in 0..41 {
+            for copy in &copies {
+                flip_bit(copy, offset);
+                assert_eq!(read_payload(&path), b"revoked", "offset={offset}");
+            }
+        }
+        for copy in &copies {
+            fs::remove_file(copy).unwrap();
+            assert_eq!(read_payload(&path), b"revoked");
+        }
+    }
+
+    #[test]
+    fn loss_of_both_copies_is_an_error() {
+        let (_directory, path, copies) = create_record(b"revoked");
+        flip_bit(&copies[0], 30);
+        fs::remove_file(&copies[1]).unwrap();
+        let error = DurableRecord::open(&path).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::InvalidData);
+        assert!(error.to_string().contains("facts.0: the checksum"));
+    }
+
+    #[test]
+    fn write_that_reached_one_copy_is_completed() {
+        for stale_index in 0..2 {
+            let (_directory, path, copies) = create_record(b"old");
+            let stale_bytes = fs::read(&copies[stale_index]).unwrap();
+            let mut record = DurableRecord::open(&path).unwrap();
+            record.write_payload(b"new").unwrap();
+            fs::write(&copies[stale_index], stale_bytes).unwrap();
+            assert_eq!(read_payload(&path), b"new");
+            flip_bit(&copies[1 - stale_index], 0);
+            assert_eq!(read_payload(&path), b"new");
+        }
+    }
+
+    #[test]
+    fn write_allocates_no_inode_or_block_and_padding_grows_ahead() {
+        let (_directory, path, copies) = create_record(&[1; MIN_FILE_SIZE]);
+        let list_allocations = || {
+            let metadata = copies.each_ref().map(|copy| fs::metadata(copy).unwrap());
+            metadata.map(|metadata| (metadata.ino(), metadata.blocks()))
+        };
+        let allocations = list_allocations();
+        let payload = [2; MIN_FILE_SIZE * 5 / 4];
+        let mut record = DurableRecord::open(&path).unwrap();
+        record.write_payload(&payload).unwrap();
+        assert_eq!(list_allocations(), allocations);
+        assert_eq!(read_payload(&path), payload);
+    }
+}
