@@ -6,6 +6,7 @@ use crate::collector::ReleaseFence;
 use crate::error::MaintenanceError;
 use crate::metrics::NodeMetrics;
 use crate::planner::Planner;
+use crate::safety_record::SafetyRecord;
 use crate::uploads::ActiveUploads;
 use coravel_chain::Repairer;
 use coravel_protocol::query::{GetPosition, GetVerdicts, Verdict};
@@ -33,6 +34,7 @@ pub struct NodeContext {
     pub metrics: NodeMetrics,
     pub uploads: ActiveUploads,
     pub checkpointer: Checkpointer,
+    pub safety_record: SafetyRecord,
     pub release_fence: ReleaseFence,
     /// Change it only through `update_planner`.
     pub planner: Mutex<Planner<TaskHandle>>,
@@ -138,12 +140,7 @@ impl NodeContext {
     /// Returns whether the catalog's current incarnation is known to have lost commits.
     pub fn is_catalog_rolled_back(&self) -> bool {
         let current = self.view.get_map().version;
-        let rolled_back = self
-            .checkpointer
-            .state
-            .lock()
-            .catalog
-            .rolled_back_incarnation;
+        let rolled_back = self.safety_record.get_rolled_back_incarnation();
         rolled_back.is_some_and(|incarnation| {
             incarnation == current.incarnation || current == MapVersion::default()
         })

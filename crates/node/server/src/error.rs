@@ -21,6 +21,8 @@ pub enum NodeRunError {
     },
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error("cannot use the safety record, which holds the revocations: {0}")]
+    SafetyRecord(io::Error),
     #[error("a task of the node ended unexpectedly: {0}")]
     Task(#[from] tokio::task::JoinError),
 }

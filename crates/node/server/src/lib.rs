@@ -16,6 +16,7 @@ mod reconciler;
 mod registration;
 mod reporter;
 mod requests;
+mod safety_record;
 mod scrub;
 mod service;
 mod uploads;

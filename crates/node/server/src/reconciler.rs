@@ -9,7 +9,7 @@ use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
 use coravel_runtime::Priority;
 use coravel_store::{Presence, ProjectionStore, StoreError};
-use coravel_types::{ClusterMap, CommitIndex, MapVersion, SegmentId, Slot};
+use coravel_types::{ClusterMap, CommitIndex, SegmentId, Slot};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -47,9 +47,7 @@ async fn follow_map(context: &NodeContext) -> StoreError {
         let map = maps.borrow_and_update().clone();
         let slot = context.view.get_certified_slot(context.id.operator).ok();
         apply_map(context, &map, slot);
-        if map.version != MapVersion::default()
-            && (context.checkpointer).record_revocations(&map.membership.revocations)
-        {
+        if (context.safety_record).add_revocations(&map.membership.revocations) {
             context.wakeups.checkpoint.notify_one();
         }
         drop(map);
@@ -170,12 +168,7 @@ fn handle_rollback(context: &NodeContext, position: CatalogPosition) {
             planner.rewind_group(progress.group, CommitIndex(0));
         }
     });
-    context
-        .checkpointer
-        .state
-        .lock()
-        .catalog
-        .rolled_back_incarnation = Some(position.incarnation);
+    (context.safety_record).set_rolled_back_incarnation(position.incarnation);
     context.wakeups.checkpoint.notify_one();
 }
 

@@ -5,6 +5,7 @@ use crate::context::NodeContext;
 use crate::metrics::NodeMetrics;
 use crate::planner::{Planner, PlannerLimits};
 use crate::requests::RequestServer;
+use crate::safety_record::SafetyRecord;
 use crate::{NodeConfig, NodeRunError};
 use crate::{collector, disk_monitor, reconciler, registration, reporter, scrub};
 use coravel_chain::Repairer;
@@ -90,8 +91,9 @@ async fn create_context(
         max_io_thread_count: config.max_io_threads.get() as usize,
     })?;
     let background_store = store.with_priority(Background);
-    let checkpointer = Checkpointer::load_checkpoint(&store).await?;
-    endpoint.set_revocations(checkpointer.state.lock().catalog.revocations.clone());
+    let (checkpointer, checkpoint_facts) = Checkpointer::load_checkpoint(&store).await?;
+    let safety_record = SafetyRecord::open(&config.data_dir, checkpoint_facts)?;
+    endpoint.set_revocations(safety_record.get_revocations());
     let catalog = CatalogClient::new(endpoint.clone(), service.catalog_addresses.clone());
     let view = ClusterView::start(catalog);
     let repairer = Repairer::new(
@@ -105,6 +107,7 @@ async fn create_context(
         id,
         config,
         checkpointer,
+        safety_record,
         store,
         background_store,
         view,

@@ -3,7 +3,7 @@
 use crate::StoreError;
 use crate::format::compute_checksum;
 use crate::record::{decode_record, encode_record};
-use coravel_types::{ClusterId, DiskIncarnation, GroupId, NodeId, Slot};
+use coravel_types::{ClusterId, DiskIncarnation, GroupId, NodeId, OperatorId, Slot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -20,11 +20,46 @@ const PROBE_FILE: &str = "probe";
 const PROJECTIONS_DIRECTORY: &str = "projections";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(try_from = "StoredIdentity", into = "StoredIdentity")]
 struct DiskIdentity {
     cluster: ClusterId,
     node: NodeId,
     incarnation: DiskIncarnation,
     slot: Option<Slot>,
+}
+
+/// Frozen: cluster, operator, node index, disk incarnation and slot.
+type StoredIdentity = ([u8; 16], u32, u32, u64, Option<u8>);
+
+impl From<DiskIdentity> for StoredIdentity {
+    fn from(identity: DiskIdentity) -> Self {
+        let NodeId { operator, index } = identity.node;
+        let slot = identity.slot.map(|slot| slot.to_index() as u8);
+        (
+            identity.cluster.0,
+            operator.0,
+            index,
+            identity.incarnation.0,
+            slot,
+        )
+    }
+}
+
+impl TryFrom<StoredIdentity> for DiskIdentity {
+    type Error = <Slot as TryFrom<u8>>::Error;
+
+    fn try_from(stored: StoredIdentity) -> Result<Self, Self::Error> {
+        let (cluster, operator, index, incarnation, slot) = stored;
+        Ok(Self {
+            cluster: ClusterId(cluster),
+            node: NodeId {
+                operator: OperatorId(operator),
+                index,
+            },
+            incarnation: DiskIncarnation(incarnation),
+            slot: slot.map(Slot::try_from).transpose()?,
+        })
+    }
 }
 
 /// Distinguishes a file from every copy of it.
@@ -43,12 +78,13 @@ impl From<fs::Metadata> for InodeIdentity {
     }
 }
 
+/// Frozen. The payload has its own format version.
 #[derive(Serialize, Deserialize)]
 struct CheckpointRecord {
-    incarnation: DiskIncarnation,
+    incarnation: u64,
     /// The checkpoint file itself and the projections directory.
     inodes: [InodeIdentity; 2],
-    used_bytes: BTreeMap<GroupId, i64>,
+    used_bytes: BTreeMap<u16, i64>,
     payload: Vec<u8>,
 }
 
@@ -150,11 +186,13 @@ impl DataDirectory {
         let record = decode_record::<CheckpointRecord>(&bytes)
             .inspect_err(|error| tracing::warn!(%error, "ignoring the checkpoint file"))
             .ok()
-            .filter(|record| record.incarnation == self.identity.incarnation);
+            .filter(|record| record.incarnation == self.identity.incarnation.0);
         Ok(record.map(|record| Checkpoint {
             payload: record.payload,
             is_copy: record.inodes != inodes,
-            used_bytes: record.used_bytes,
+            used_bytes: (record.used_bytes.into_iter())
+                .map(|(group, size)| (GroupId(group), size))
+                .collect(),
         }))
     }
 
@@ -167,9 +205,11 @@ impl DataDirectory {
         self.check_attached()?;
         replace_file(&self.path, CHECKPOINT_FILE, |file| {
             Ok(encode_record(&CheckpointRecord {
-                incarnation: self.identity.incarnation,
+                incarnation: self.identity.incarnation.0,
                 inodes: self.identify_inodes(file)?,
-                used_bytes,
+                used_bytes: (used_bytes.into_iter())
+                    .map(|(group, size)| (group.0, size))
+                    .collect(),
                 payload,
             }))
         })

@@ -179,10 +179,11 @@ async fn catalog_that_lost_commits_deletes_nothing_in_that_incarnation() {
     });
     wait_until("the node detects the rollback", || {
         node.get_metrics_text()
-            .contains("node_catalog_rolled_back 1")
+            .contains("node_catalog_rolled_back 1\n")
     })
     .await;
     node.stop_process().await;
+    std::fs::write(node.config.data_dir.join("checkpoint"), "corrupt").unwrap();
     node.start_process();
     node.wait_until_complete().await;
     assert_eq!(node.run_scrub().await.deleted_count, 0);

@@ -202,7 +202,7 @@ async fn node_that_starts_without_the_catalog_serves_reads() {
 }
 
 #[tokio::test]
-async fn revocation_survives_a_restart_without_the_catalog() {
+async fn revocation_survives_a_restart_without_the_catalog_and_the_checkpoint() {
     let cluster = Cluster::start();
     let mut node = cluster.start_node(0, |_| {}).await;
     cluster.catalog.update_state(|state| {
@@ -215,6 +215,9 @@ async fn revocation_survives_a_restart_without_the_catalog() {
     })
     .await;
     node.stop_process().await;
+    for name in ["checkpoint", "safety.0"] {
+        std::fs::write(node.config.data_dir.join(name), "corrupt").unwrap();
+    }
     (cluster.catalog).update_state(|state| state.is_unavailable = true);
     node.start_process();
     let address = node.config.listen_address;
@@ -224,6 +227,14 @@ async fn revocation_survives_a_restart_without_the_catalog() {
     .await;
     assert!(node.accepts_caller(coravel_types::Identity::Admin).await);
     assert!(!node.accepts_caller(GATEWAY).await);
+}
+
+struct AnyValue;
+
+impl<C> minicbor::Decode<'_, C> for AnyValue {
+    fn decode(decoder: &mut minicbor::Decoder<'_>, _: &mut C) -> Result<Self, tagged::DecodeError> {
+        decoder.skip().map(|()| Self)
+    }
 }
 
 /// A handler that panicked would close its stream without a reply, or before its last block.
@@ -281,9 +292,8 @@ async fn fuzzed_requests_get_a_reply_and_change_no_projection() {
                 let mut stream = stream.await.unwrap();
                 stream.send_message(&mutant).await.unwrap();
                 let reply = stream.receive_bytes().await.unwrap();
-                let reply =
-                    coravel_types::tagged::decode_value::<NodeReply<()>>(&reply.expect("no reply"));
-                if let (Ok(()), NodeRequest::ReadProjection { stripes, .. }) =
+                let reply = minicbor::decode::<NodeReply<AnyValue>>(&reply.expect("no reply"));
+                if let (Ok(AnyValue), NodeRequest::ReadProjection { stripes, .. }) =
                     (reply.unwrap(), mutant)
                 {
                     let mut size = 0;

@@ -1,12 +1,17 @@
 //! What the node remembers across restarts: watermarks, held groups and maintenance progress.
+//! All of it can be recomputed, so an unusable checkpoint is discarded.
+
+mod format1;
 
 use crate::context::{NodeContext, TaskHandle};
 use crate::planner::Planner;
+use crate::safety_record::SafetyFacts;
 use coravel_protocol::query::IndexCursor;
 use coravel_store::{ProjectionStore, StoreError};
-use coravel_types::{CatalogIncarnation, CommitIndex, GroupId, Revocation};
+use coravel_types::tagged::{append_value, decode_value};
+use coravel_types::{CatalogIncarnation, CommitIndex, GroupId};
+use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
@@ -17,48 +22,56 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 const MIN_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(100);
 /// Spreads the overdue maintenance of nodes that start together.
 const MAX_OVERDUE_DELAY: Duration = Duration::from_mins(10);
+/// The first byte of the payload. In format 1 that byte is 0 or 1.
+const FORMAT_VERSION: u8 = 2;
 
-#[derive(Serialize, Deserialize)]
-enum VersionedState {
-    Version1(NodeState),
-    /// With the fields that `NodeState` skips.
-    Version2(NodeState, CatalogFacts),
-}
-
-/// What the node has learned about the catalog, and applies before it has a map.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CatalogFacts {
-    /// Those of the last map.
-    pub revocations: BTreeSet<Revocation>,
-    /// An incarnation that has lost commits. Its verdicts and releases delete nothing.
-    pub rolled_back_incarnation: Option<CatalogIncarnation>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct NodeState {
     /// Every group that the node has owned, with its last assignment.
+    #[n(0)]
     pub groups: BTreeMap<GroupId, GroupRecord>,
+    #[n(1)]
     pub last_sweep_end: SystemTime,
+    #[n(2)]
     pub last_scrub_end: SystemTime,
     /// Where the background scrub resumes, if one is in progress.
+    #[n(3)]
     pub scrub_position: Option<ScrubPosition>,
-    #[serde(skip)]
-    pub catalog: CatalogFacts,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct GroupRecord {
+    #[n(0)]
     pub incarnation: CatalogIncarnation,
+    #[n(1)]
     pub epoch: CommitIndex,
     /// 0 once the node no longer owns the group.
+    #[n(2)]
     pub watermark: CommitIndex,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct ScrubPosition {
+    #[n(0)]
     pub incarnation: CatalogIncarnation,
+    #[n(1)]
     pub group: GroupId,
+    #[n(2)]
     pub cursor: IndexCursor,
+}
+
+fn encode_payload(state: &NodeState) -> Vec<u8> {
+    let mut payload = vec![FORMAT_VERSION];
+    append_value(state, &mut payload);
+    payload
+}
+
+/// Only format 1 has safety facts.
+fn decode_payload(payload: &[u8]) -> Result<(NodeState, SafetyFacts), Box<dyn std::error::Error>> {
+    match payload {
+        [FORMAT_VERSION, body @ ..] => Ok((decode_value(body)?, SafetyFacts::default())),
+        _ => Ok(format1::decode_payload(payload)?),
+    }
 }
 
 impl NodeState {
@@ -97,30 +110,35 @@ pub struct Checkpointer {
 }
 
 impl Checkpointer {
-    pub async fn load_checkpoint(store: &ProjectionStore) -> Result<Self, StoreError> {
+    /// Also returns the facts that must reach the safety record before the next checkpoint.
+    pub async fn load_checkpoint(
+        store: &ProjectionStore,
+    ) -> Result<(Self, SafetyFacts), StoreError> {
         let stored = store.read_checkpoint().await?.and_then(|checkpoint| {
-            let mut state = match postcard::from_bytes(&checkpoint.payload).ok()? {
-                VersionedState::Version1(state) => state,
-                VersionedState::Version2(state, catalog) => NodeState { catalog, ..state },
-            };
+            let (mut state, facts) = decode_payload(&checkpoint.payload)
+                .inspect_err(|error| tracing::warn!(%error, "ignoring the checkpoint"))
+                .ok()?;
             if checkpoint.is_copy {
                 tracing::warn!("the data directory is a copy; reconciling every group from 0");
                 state.clear_watermarks();
             }
-            Some(state)
+            Some((state, facts))
         });
-        let state = stored.unwrap_or_else(|| NodeState {
-            groups: BTreeMap::new(),
-            last_sweep_end: SystemTime::now(),
-            last_scrub_end: SystemTime::now(),
-            scrub_position: None,
-            catalog: CatalogFacts::default(),
+        let (state, facts) = stored.unwrap_or_else(|| {
+            let state = NodeState {
+                groups: BTreeMap::new(),
+                last_sweep_end: SystemTime::now(),
+                last_scrub_end: SystemTime::now(),
+                scrub_position: None,
+            };
+            (state, SafetyFacts::default())
         });
-        Ok(Self {
+        let checkpointer = Self {
             written_state: state.clone().into(),
             state: state.into(),
             damaged_groups: Mutex::default(),
-        })
+        };
+        Ok((checkpointer, facts))
     }
 
     /// Copies the planner's watermarks, which cover only durable projections, into the state.
@@ -152,30 +170,21 @@ impl Checkpointer {
             }));
     }
 
-    /// Returns whether `revocations` differ from the recorded ones.
-    pub fn record_revocations(&self, revocations: &BTreeSet<Revocation>) -> bool {
-        let recorded = &mut self.state.lock().catalog.revocations;
-        std::mem::replace(recorded, revocations.clone()) != *revocations
-    }
-
     pub fn clear_watermark(&self, group: GroupId) {
         if let Some(record) = self.state.lock().groups.get_mut(&group) {
             record.watermark = CommitIndex(0);
         }
     }
 
-    /// Writes the state if it has changed.
+    /// Writes the safety record and then the state, if they have changed.
     pub async fn write_checkpoint(&self, context: &NodeContext) {
+        context.safety_record.write_changes().await;
         let mut written_state = self.written_state.lock().await;
         let state = self.state.lock().clone();
         if state == *written_state {
             return;
         }
-        let payload = postcard::to_stdvec(&VersionedState::Version2(
-            state.clone(),
-            state.catalog.clone(),
-        ))
-        .expect("the state's times are after 1970");
+        let payload = encode_payload(&state);
         let Err(error) = context.store.write_checkpoint(payload).await else {
             *written_state = state;
             return;
@@ -215,12 +224,12 @@ pub async fn wait_until_due(last_end: SystemTime, interval: Duration) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coravel_types::OperatorId;
+    use coravel_types::{GatewayId, HospitalId, Identity, OperatorId, Revocation};
 
     /// An unreadable checkpoint is discarded without an error, so the format fixture cannot fail
     /// on one.
     #[test]
-    fn encoding_is_frozen() {
+    fn every_format_decodes() {
         let record = GroupRecord {
             incarnation: CatalogIncarnation(3),
             epoch: CommitIndex(4),
@@ -231,15 +240,44 @@ mod tests {
             last_sweep_end: SystemTime::UNIX_EPOCH + Duration::from_secs(6),
             last_scrub_end: SystemTime::UNIX_EPOCH + Duration::from_secs(7),
             scrub_position: None,
-            catalog: CatalogFacts::default(),
         };
-        let facts = CatalogFacts {
-            revocations: [Revocation::Operator(OperatorId(8))].into(),
-            rolled_back_incarnation: Some(CatalogIncarnation(9)),
+        let check_payload = |payload: &[u8], state: &NodeState, facts: &SafetyFacts| {
+            assert_eq!(
+                decode_payload(payload).unwrap(),
+                (state.clone(), facts.clone())
+            );
         };
-        assert_eq!(
-            postcard::to_stdvec(&VersionedState::Version2(state, facts)).unwrap(),
-            [1, 1, 2, 3, 4, 5, 6, 0, 7, 0, 0, 1, 1, 8, 1, 9]
+        let mut facts = SafetyFacts::default();
+        let tagged = [2, 0x83, 0xa1, 2, 0x83, 3, 4, 5, 0x82, 6, 0, 0x82, 7, 0];
+        assert_eq!(encode_payload(&state), tagged);
+        check_payload(&tagged, &state, &facts);
+        check_payload(&[0, 1, 2, 3, 4, 5, 6, 0, 7, 0, 0], &state, &facts);
+
+        facts.revocations = [Revocation::Operator(OperatorId(8))].into();
+        facts.rolled_back_incarnation = Some(CatalogIncarnation(9));
+        check_payload(
+            &[1, 1, 2, 3, 4, 5, 6, 0, 7, 0, 0, 1, 1, 8, 1, 9],
+            &state,
+            &facts,
         );
+
+        let gateway = GatewayId {
+            hospital: HospitalId(3),
+            index: 4,
+        };
+        facts.revocations = [Revocation::Identity(Identity::Gateway(gateway))].into();
+        let mut position = ScrubPosition::default();
+        position.cursor.complete_through = CommitIndex(10);
+        let state = NodeState {
+            scrub_position: Some(position),
+            ..state
+        };
+        let payload = [
+            &[1, 1, 2, 3, 4, 5, 6, 0, 7, 0][..],
+            &[1, 0, 0, 10, 1, 11, 2, 0, 3],
+            &[0xff; 16],
+            &[12, 1, 0, 2, 3, 4, 1, 9],
+        ];
+        check_payload(&payload.concat(), &state, &facts);
     }
 }
