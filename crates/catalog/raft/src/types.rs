@@ -1,5 +1,7 @@
 //! The types that instantiate openraft.
 
+pub use crate::storage::encoding::{StoredValue, decode_value, encode_value};
+
 use bytes::Bytes;
 use coravel_catalog_state::LogCommand;
 use coravel_protocol::catalog::CommandOutcome;
@@ -83,25 +85,29 @@ impl fmt::Display for RaftGroupId {
     }
 }
 
-/// The payload of a log entry: the concatenated postcard encodings of `LogCommand`s.
+/// The payload of a log entry: the concatenated encodings of `LogCommand`s.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(transparent)]
 pub struct CommandBatch(#[cbor(n(0), with = "tagged::bytes")] pub Bytes);
 
 impl CommandBatch {
     pub fn encode_commands(commands: &[LogCommand]) -> Self {
-        let encodings: Vec<Vec<u8>> = commands.iter().map(encode_value).collect();
-        Self(encodings.concat().into())
+        let mut bytes = Vec::new();
+        for command in commands {
+            tagged::append_value(command, &mut bytes);
+        }
+        Self(bytes.into())
     }
 
     /// Appends the commands to `commands` and returns their count.
-    pub fn decode_commands(&self, commands: &mut Vec<LogCommand>) -> postcard::Result<usize> {
+    pub fn decode_commands(
+        &self,
+        commands: &mut Vec<LogCommand>,
+    ) -> Result<usize, tagged::DecodeError> {
         let initial_count = commands.len();
-        let mut remainder = &self.0[..];
-        while !remainder.is_empty() {
-            let command;
-            (command, remainder) = postcard::take_from_bytes(remainder)?;
-            commands.push(command);
+        let mut decoder = minicbor::Decoder::new(&self.0);
+        while decoder.position() < self.0.len() {
+            commands.push(decoder.decode()?);
         }
         Ok(commands.len() - initial_count)
     }
@@ -118,10 +124,6 @@ impl fmt::Debug for CommandBatch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(self, formatter)
     }
-}
-
-pub fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("catalog types are serializable")
 }
 
 /// Returns the approximate memory that `entry` occupies, in bytes.

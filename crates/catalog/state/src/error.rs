@@ -10,7 +10,7 @@ pub enum StateError {
     Database(#[source] Box<redb::Error>),
     #[error("catalog I/O error: {0}")]
     Io(#[from] std::io::Error),
-    #[error("catalog format version must be {FORMAT_VERSION}, got {0}")]
+    #[error("catalog format version must be in 1..={FORMAT_VERSION}, got {0}")]
     FormatVersion(u32),
     #[error("catalog table {table} is corrupt: {reason}")]
     Corrupt { table: &'static str, reason: String },

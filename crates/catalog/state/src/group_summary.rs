@@ -3,19 +3,23 @@
 use crate::error::StateResult;
 use crate::tables::{GROUP_SUMMARIES, ReadTables};
 use coravel_types::{CommitIndex, GroupId};
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 use std::sync::Arc;
 
 const CHUNK_SIZE: usize = 64;
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub(crate) struct GroupSummary {
+    #[n(0)]
     pub live_count: u64,
     /// The size of the live segments' slot 2 projections.
+    #[n(1)]
     pub live_bytes: u64,
     /// No live segment was committed later. It is 0 while the group has none.
+    #[n(2)]
     pub last_live_at: CommitIndex,
     /// No entry of the group's index is later.
+    #[n(3)]
     pub last_entry_at: CommitIndex,
 }
 

@@ -5,6 +5,7 @@
 
 mod apply;
 mod error;
+mod format1;
 mod group_summary;
 mod keys;
 mod log_command;
@@ -19,6 +20,7 @@ mod tables;
 mod validation;
 
 pub use error::StateError;
+pub use format1::Format1Command;
 pub use log_command::{InternalCommand, LogCommand, Release};
 pub use machine::{Durability, FORMAT_VERSION, StateMachine};
 pub use monitor::{Monitor, MonitorConfig, ReportStreamId};

@@ -2,6 +2,7 @@
 
 use crate::apply::Batch;
 use crate::error::{StateError, StateResult, extract_outcome};
+use crate::format1::database::{is_format1, stream_snapshot};
 use crate::group_summary::GroupSummaries;
 use crate::keys::Key;
 use crate::log_command::LogCommand;
@@ -14,6 +15,7 @@ use coravel_protocol::catalog::{CommandOutcome, QueryOutcome};
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::Query;
 use coravel_types::{ClusterMap, Identity};
+use minicbor::bytes::ByteVec;
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, WriteTransaction};
 use std::fs::{self, File};
@@ -22,15 +24,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Version of the database and snapshot formats.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 
 /// Opening verifies every page of a file up to this size. For a larger one it would take too long.
 const MAX_VERIFIED_FILE_SIZE: u64 = 1 << 30;
 
-const VERSION_ROW: (Table<u32>, u8) = (META.with_value_type(), 0);
-const HEADER_ROW: (Table<Header>, u8) = (META.with_value_type(), 1);
-const RAFT_METADATA_ROW: (Table<Vec<u8>>, u8) = (META.with_value_type(), 2);
-const TIME_ROW: (Table<u64>, u8) = (META.with_value_type(), 3);
+pub(crate) const VERSION_ROW: (Table<u32>, u8) = (META.with_value_type(), 0);
+pub(crate) const HEADER_ROW: (Table<Header>, u8) = (META.with_value_type(), 1);
+pub(crate) const RAFT_METADATA_ROW: (Table<ByteVec>, u8) = (META.with_value_type(), 2);
+pub(crate) const TIME_ROW: (Table<u64>, u8) = (META.with_value_type(), 3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Durability {
@@ -78,7 +80,10 @@ impl View {
 
     pub fn get_raft_metadata(&self) -> StateResult<Option<Vec<u8>>> {
         let (table, key) = RAFT_METADATA_ROW;
-        self.tables.get(table, &Key::from_integer(key))
+        Ok(self
+            .tables
+            .get(table, &Key::from_integer(key))?
+            .map(Vec::from))
     }
 }
 
@@ -96,20 +101,28 @@ struct Shared {
 }
 
 impl StateMachine {
-    /// Opens the database file at `path`, or creates an empty one.
+    /// Opens the database file at `path`, or creates an empty one. A file in format version 1 is
+    /// upgraded: it stays valid until a complete copy in the current format replaces it.
     pub fn open(path: &Path, cache_size_bytes: usize) -> Result<Self, StateError> {
         let is_small = fs::metadata(path).is_ok_and(|file| file.len() <= MAX_VERIFIED_FILE_SIZE);
         let database = Database::builder()
             .set_cache_size(cache_size_bytes)
             .set_check_integrity_on_open(is_small)
             .create(path)?;
-        initialize_database(&database)?;
-        sync_parent_directory(path)?;
         remove_file_if_present(&get_import_path(path))?;
+        let view = if is_format1(&database)? {
+            stream_snapshot(&database, |reader| {
+                replace_database(path, cache_size_bytes, reader)
+            })?
+        } else {
+            initialize_database(&database)?;
+            View::load(database)?
+        };
+        sync_parent_directory(path)?;
         Ok(Self(Arc::new(Shared {
             path: path.to_owned(),
             cache_size_bytes,
-            view: ArcSwap::from_pointee(View::load(database)?),
+            view: ArcSwap::from_pointee(view),
             writer_lock: Mutex::new(()),
         })))
     }
@@ -138,7 +151,11 @@ impl StateMachine {
             tables.insert(TIME_ROW.0, &Key::from_integer(TIME_ROW.1), &unix_ms)?;
         }
         let (table, key) = RAFT_METADATA_ROW;
-        tables.insert(table, &Key::from_integer(key), &raft_metadata.to_vec())?;
+        tables.insert(
+            table,
+            &Key::from_integer(key),
+            &raft_metadata.to_vec().into(),
+        )?;
         drop(tables);
         transaction.commit()?;
         self.0.view.store(Arc::new(View {
@@ -181,30 +198,39 @@ impl StateMachine {
     /// An invalid snapshot changes nothing. Queries see the old state until this returns.
     pub fn import_snapshot(&self, reader: impl Read) -> Result<(), StateError> {
         let _writer_guard = self.0.writer_lock.lock();
-        let import_path = get_import_path(&self.0.path);
-        remove_file_if_present(&import_path)?;
-        let view = self.build_imported_view(&import_path, reader);
-        if view.is_err() {
-            remove_file_if_present(&import_path)?;
-        }
-        let view = Arc::new(view?);
-        fs::rename(&import_path, &self.0.path)?;
-        self.0.view.store(view);
+        let view = replace_database(&self.0.path, self.0.cache_size_bytes, reader)?;
+        self.0.view.store(Arc::new(view));
         sync_parent_directory(&self.0.path)
-    }
-
-    fn build_imported_view(&self, path: &Path, reader: impl Read) -> StateResult<View> {
-        let database = Database::builder()
-            .set_cache_size(self.0.cache_size_bytes)
-            .create(path)?;
-        import_tables(&database, reader)?;
-        initialize_database(&database)?;
-        View::load(database)
     }
 
     pub(crate) fn get_view(&self) -> Arc<View> {
         self.0.view.load_full()
     }
+}
+
+/// Imports a snapshot into a new file and renames it to `path`. The caller syncs the directory.
+fn replace_database(path: &Path, cache_size_bytes: usize, reader: impl Read) -> StateResult<View> {
+    let import_path = get_import_path(path);
+    remove_file_if_present(&import_path)?;
+    let view = build_imported_view(&import_path, cache_size_bytes, reader);
+    match view {
+        Ok(_) => fs::rename(&import_path, path)?,
+        Err(_) => remove_file_if_present(&import_path)?,
+    }
+    view
+}
+
+fn build_imported_view(
+    path: &Path,
+    cache_size_bytes: usize,
+    reader: impl Read,
+) -> StateResult<View> {
+    let database = Database::builder()
+        .set_cache_size(cache_size_bytes)
+        .create(path)?;
+    import_tables(&database, reader)?;
+    initialize_database(&database)?;
+    View::load(database)
 }
 
 pub(crate) fn begin_transaction(

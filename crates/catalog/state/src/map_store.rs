@@ -2,8 +2,8 @@
 
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::tables::{MAP_DELTAS, ReadTables, WriteTables};
-use coravel_types::{ClusterMap, OperatorId, Slot};
+use crate::tables::{FirstField, MAP_DELTAS, ReadTables, WriteTables};
+use coravel_types::{ClusterMap, MapVersion, OperatorId, Slot};
 
 /// A chain of this length is replaced by one delta from the empty map.
 const MAX_DELTA_COUNT: usize = 64;
@@ -21,7 +21,8 @@ pub(crate) fn store_map(
     older: &ClusterMap,
     newer: &ClusterMap,
 ) -> StateResult<()> {
-    let stored_deltas = tables.list_all_rows(MAP_DELTAS.with_value_type::<()>())?;
+    let stored_deltas =
+        tables.list_all_rows(MAP_DELTAS.with_value_type::<FirstField<MapVersion>>())?;
     let (sequence, delta) = if stored_deltas.len() < MAX_DELTA_COUNT {
         (stored_deltas.len() as u64, older.compute_delta(newer))
     } else {

@@ -1,42 +1,56 @@
-//! Table values. Their postcard encoding is positional, so the field order is part of the format.
+//! Table values. A field that is added takes the next number, and a default for older rows.
 
 use bytes::Bytes;
 use coravel_protocol::command::CatalogPosition;
+use coravel_types::tagged;
 use coravel_types::{
     CatalogIncarnation, CommitIndex, Digest, GatewayId, Geometry, GroupId, LeaseId,
     ManifestSummary, OperatorId, SLOT_COUNT, SlotSet,
 };
-use serde::{Deserialize, Serialize};
+use minicbor::{Decode, Encode};
 
 /// The index of the command that opened a lease. It replaces the 16-byte ID in keys and records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LeaseNumber(pub u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
+#[cbor(transparent)]
+pub(crate) struct LeaseNumber(#[n(0)] pub u64);
 
 /// The index of the command that created a bucket.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct BucketNumber(pub u64);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub(crate) struct BucketNumber(#[n(0)] pub u64);
 
 /// The compact form of a `SegmentId`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub(crate) struct SegmentKey {
+    #[n(0)]
     pub lease: LeaseNumber,
+    #[n(1)]
     pub counter: u32,
+    #[n(2)]
     pub group: GroupId,
 }
 
 /// The scalar state, rewritten by every batch.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub(crate) struct Header {
+    #[n(0)]
     pub incarnation: CatalogIncarnation,
+    #[n(1)]
     pub index: CommitIndex,
     /// Leases with a lower number belong to earlier incarnations.
+    #[n(2)]
     pub incarnation_started_at: CommitIndex,
     /// No trimmed marker had a greater value.
+    #[n(3)]
     pub marker_horizon: CommitIndex,
+    #[n(4)]
     pub object_count: u64,
+    #[n(5)]
     pub segment_count: u64,
+    #[n(6)]
     pub allow_shared_hosts: bool,
     /// For each slot, the replacement operator whose rebuild is unfinished.
+    #[n(7)]
     pub rebuilding_operators: [Option<OperatorId>; SLOT_COUNT],
 }
 
@@ -49,103 +63,144 @@ impl Header {
     }
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct LeaseRecord {
+    #[n(0)]
     pub id: LeaseId,
+    #[n(1)]
     pub gateway: GatewayId,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct OpenLease {
+    #[n(0)]
     pub lease: LeaseRecord,
+    #[n(1)]
     pub renewed_at: CommitIndex,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct BucketRecord {
+    #[n(0)]
     pub number: BucketNumber,
+    #[n(1)]
     pub created_unix_ms: u64,
 }
 
 /// The mutation that wrote an object, a part or a delete marker.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct WriteOrder {
+    #[n(0)]
     pub start: CommitIndex,
+    #[n(1)]
     pub is_conditional: bool,
 }
 
 /// The current version of a key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct ObjectRecord {
     /// First, so that a listing decodes nothing else.
+    #[n(0)]
     pub summary: ManifestSummary,
+    #[n(1)]
     pub order: WriteOrder,
     /// The key of the object's row in the names table.
+    #[n(2)]
     pub named_at: CommitIndex,
     /// Reserved for retained versions; always 0.
+    #[n(3)]
     pub noncurrent_version_count: u32,
     /// A hash of the upload ID and part list that completed the object.
+    #[cbor(n(4), with = "minicbor::bytes")]
     pub completion: Option<[u8; 16]>,
+    #[cbor(n(5), with = "tagged::optional_bytes", has_nil)]
     pub sealed_tags: Option<Bytes>,
     /// The start of the last `SetTags`, or 0.
+    #[n(6)]
     pub tags_start: CommitIndex,
+    #[n(7)]
     pub segments: Vec<SegmentKey>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct UploadRecord {
     /// Identifies the upload in the parts and names tables.
+    #[n(0)]
     pub created_at: CommitIndex,
     /// The leader's clock, which is the upload's position in the upload queue.
+    #[n(1)]
     pub queued_unix_ms: u64,
+    #[n(2)]
     pub created_unix_ms: u64,
+    #[cbor(n(3), with = "tagged::bytes")]
     pub sealed_attributes: Bytes,
     /// Segments of all parts.
+    #[n(4)]
     pub segment_count: u32,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct PartRecord {
+    #[n(0)]
     pub summary: ManifestSummary,
+    #[n(1)]
     pub start: CommitIndex,
+    #[n(2)]
     pub segments: Vec<SegmentKey>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct NameRecord {
+    #[n(0)]
     pub bucket: BucketNumber,
+    #[n(1)]
     pub key: String,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[cbor(flat)]
 pub(crate) enum SegmentRecord {
-    Live(LiveRecord),
+    #[n(0)]
+    Live(#[n(0)] LiveRecord),
     /// Superseded, and in the grace queue.
+    #[n(1)]
     Retained,
     /// In the dead queue and in its group's index.
+    #[n(2)]
     Dead,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct LiveRecord {
+    #[n(0)]
     pub geometry: Geometry,
+    #[n(1)]
     pub digest_root: Digest,
+    #[n(2)]
     pub data_size: u32,
+    #[n(3)]
     pub committed_at: CommitIndex,
     /// `committed_at` minus the key of the segment's row in the names table.
+    #[n(4)]
     pub name_distance: u64,
+    #[n(5)]
     pub acknowledged_slots: SlotSet,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[cbor(index_only)]
 pub(crate) enum IndexRecord {
+    #[n(0)]
     Live,
+    #[n(1)]
     Dead,
 }
 
 /// A fact that matters only to mutations that started before it was recorded.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct MarkerRecord {
+    #[n(0)]
     pub order: WriteOrder,
+    #[n(1)]
     pub recorded_at: CommitIndex,
 }

@@ -5,10 +5,11 @@
 //! rows in key order, each a size-prefixed key and value. Integers are little-endian `u32`s.
 
 use crate::error::{StateError, StateResult};
+use crate::format1;
 use crate::machine::{Durability, FORMAT_VERSION, View, begin_transaction};
-use crate::tables::{TABLE_NAMES, get_definition};
+use crate::tables::{RawTable, TABLE_NAMES, get_definition};
 use coravel_protocol::command::CatalogPosition;
-use redb::{Database, ReadableTable};
+use redb::Database;
 use std::io::{Read, Write};
 use std::ops::Bound;
 use std::sync::Arc;
@@ -49,40 +50,49 @@ impl Snapshot {
 
     /// Writes the snapshot. Equal states give equal bytes.
     pub fn export_to_writer(&self, writer: impl Write) -> Result<(), StateError> {
-        let mut stream = HashedStream::new(writer);
-        stream.write_bytes(&MAGIC)?;
-        stream.write_bytes(&FORMAT_VERSION.to_le_bytes())?;
-        let mut payload = Vec::new();
-        for (table_index, table) in (0..).zip(&self.view.tables.0) {
-            for row in table.iter()? {
-                let (key, value) = row?;
-                for field in [key.value(), value.value()] {
-                    payload.extend_from_slice(&(field.len() as u32).to_le_bytes());
-                    payload.extend_from_slice(field);
-                }
-                if payload.len() >= TARGET_FRAME_SIZE {
-                    stream.write_frame(table_index, &mut payload)?;
-                }
-            }
-            if !payload.is_empty() {
-                stream.write_frame(table_index, &mut payload)?;
-            }
-        }
-        stream.write_frame(END_TABLE_INDEX, &mut payload)?;
-        Ok(stream.stream.flush()?)
+        export_tables(&self.view.tables.0, FORMAT_VERSION, writer)
     }
 }
 
-/// Fills an empty database. Reads nothing after the last frame.
+pub(crate) fn export_tables(
+    tables: &[impl RawTable],
+    version: u32,
+    writer: impl Write,
+) -> StateResult<()> {
+    let mut stream = HashedStream::new(writer);
+    stream.write_bytes(&MAGIC)?;
+    stream.write_bytes(&version.to_le_bytes())?;
+    let mut payload = Vec::new();
+    for (table_index, table) in (0..).zip(tables) {
+        for row in table.iter()? {
+            let (key, value) = row?;
+            for field in [key.value(), value.value()] {
+                payload.extend_from_slice(&(field.len() as u32).to_le_bytes());
+                payload.extend_from_slice(field);
+            }
+            if payload.len() >= TARGET_FRAME_SIZE {
+                stream.write_frame(table_index, &mut payload)?;
+            }
+        }
+        if !payload.is_empty() {
+            stream.write_frame(table_index, &mut payload)?;
+        }
+    }
+    stream.write_frame(END_TABLE_INDEX, &mut payload)?;
+    Ok(stream.stream.flush()?)
+}
+
+/// Fills an empty database, and upgrades the rows of an older format. Reads nothing after the last frame.
 pub(crate) fn import_tables(database: &Database, reader: impl Read) -> StateResult<()> {
     let mut stream = HashedStream::new(reader);
     if stream.read_array()? != MAGIC {
         return Err(build_snapshot_error("the magic number is wrong"));
     }
-    match u32::from_le_bytes(stream.read_array()?) {
-        FORMAT_VERSION => {}
+    let is_format1 = match u32::from_le_bytes(stream.read_array()?) {
+        FORMAT_VERSION => false,
+        format1::VERSION => true,
         version => return Err(StateError::FormatVersion(version)),
-    }
+    };
     let mut payload = Vec::new();
     loop {
         let transaction = begin_transaction(database, Durability::Immediate)?;
@@ -98,7 +108,11 @@ pub(crate) fn import_tables(database: &Database, reader: impl Read) -> StateResu
             let mut cursor = table.upper_bound_mut(Bound::<&[u8]>::Unbounded)?;
             let mut rows = payload.as_slice();
             while !rows.is_empty() {
-                cursor.insert_before(take_field(&mut rows)?, take_field(&mut rows)?)?;
+                let (key, value) = (take_field(&mut rows)?, take_field(&mut rows)?);
+                let upgraded = is_format1
+                    .then(|| format1::rows::upgrade_value(table_index, key, value))
+                    .transpose()?;
+                cursor.insert_before(key, upgraded.as_deref().unwrap_or(value))?;
             }
             cursor.close()?;
         }

@@ -6,14 +6,29 @@ use crate::keys::{Key, KeyReader};
 use crate::records::*;
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_protocol::query::Setting;
+use coravel_types::tagged::{self, DecodeError};
 use coravel_types::{CommitIndex, HospitalId, MapDelta};
+use minicbor::{Decode, Decoder, Encode};
 use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
-use serde::{Serialize, de::DeserializeOwned};
 use std::marker::PhantomData;
 
 pub(crate) type RawBytes = &'static [u8];
 
-/// A table whose values are postcard encodings of `V`.
+/// A value that can be read from a table.
+pub(crate) trait Row: for<'bytes> Decode<'bytes, ()> {}
+impl<V: for<'bytes> Decode<'bytes, ()>> Row for V {}
+
+/// Field 0 of a row, decoded without reading the other fields.
+pub(crate) struct FirstField<V>(pub V);
+
+impl<'bytes, V: Decode<'bytes, ()>> Decode<'bytes, ()> for FirstField<V> {
+    fn decode(decoder: &mut Decoder<'bytes>, _: &mut ()) -> Result<Self, DecodeError> {
+        decoder.array()?;
+        decoder.decode().map(Self)
+    }
+}
+
+/// A table whose values are tagged encodings of `V`.
 pub(crate) struct Table<V> {
     index: usize,
     value_type: PhantomData<fn() -> V>,
@@ -35,7 +50,7 @@ impl<V> Table<V> {
         }
     }
 
-    /// Returns the same table with values decoded as `U`, such as the first field of `V`.
+    /// Returns the same table with values decoded as `U`, such as a `FirstField`.
     pub const fn with_value_type<U>(self) -> Table<U> {
         Table::new(self.index)
     }
@@ -57,9 +72,9 @@ impl<V> Table<V> {
     }
 }
 
-impl<V: DeserializeOwned> Table<V> {
+impl<V: Row> Table<V> {
     fn decode_value(self, bytes: &[u8]) -> StateResult<V> {
-        postcard::from_bytes(bytes).map_err(|error| self.build_corruption_error(error))
+        minicbor::decode(bytes).map_err(|error| self.build_corruption_error(error))
     }
 }
 
@@ -137,19 +152,19 @@ impl ReadTables {
 }
 
 impl<T: RawTable> Tables<T> {
-    pub fn get<V: DeserializeOwned>(&self, table: Table<V>, key: &Key) -> StateResult<Option<V>> {
+    pub fn get<V: Row>(&self, table: Table<V>, key: &Key) -> StateResult<Option<V>> {
         let value = self.0[table.index].get(key.as_bytes())?;
         (value.map(|value| table.decode_value(value.value()))).transpose()
     }
 
     /// Returns a row that another row refers to.
-    pub fn get_required<V: DeserializeOwned>(&self, table: Table<V>, key: &Key) -> StateResult<V> {
+    pub fn get_required<V: Row>(&self, table: Table<V>, key: &Key) -> StateResult<V> {
         self.get(table, key)?
             .ok_or_else(|| table.build_corruption_error("a referenced row is absent"))
     }
 
     /// Yields the rows from `start` inclusive to `end` exclusive.
-    pub fn scan_range<'a, V: DeserializeOwned>(
+    pub fn scan_range<'a, V: Row>(
         &'a self,
         table: Table<V>,
         start: &Key,
@@ -164,7 +179,7 @@ impl<T: RawTable> Tables<T> {
     }
 
     /// Returns up to `max_count` rows whose keys continue `prefix` with integers or text.
-    pub fn list_rows<V: DeserializeOwned>(
+    pub fn list_rows<V: Row>(
         &self,
         table: Table<V>,
         prefix: &Key,
@@ -175,10 +190,7 @@ impl<T: RawTable> Tables<T> {
     }
 
     /// Returns all rows of a table whose size is bounded.
-    pub fn list_all_rows<V: DeserializeOwned>(
-        &self,
-        table: Table<V>,
-    ) -> StateResult<Vec<(Key, V)>> {
+    pub fn list_all_rows<V: Row>(&self, table: Table<V>) -> StateResult<Vec<(Key, V)>> {
         self.list_rows(table, &Key::default(), usize::MAX)
     }
 }
@@ -189,14 +201,13 @@ impl<'a> WriteTables<'a> {
         Ok(Self(tables.collect::<Result<_, _>>()?))
     }
 
-    pub fn insert<V: Serialize>(
+    pub fn insert<V: Encode<()>>(
         &mut self,
         table: Table<V>,
         key: &Key,
         value: &V,
     ) -> StateResult<()> {
-        let bytes = postcard::to_extend(value, Vec::with_capacity(512))
-            .expect("table values are serializable");
+        let bytes = tagged::encode_value(value);
         self.0[table.index].insert(key.as_bytes(), bytes.as_slice())?;
         Ok(())
     }

@@ -142,14 +142,14 @@ pub struct MapDelta {
     #[n(1)]
     pub version: MapVersion,
     #[n(2)]
-    membership: Option<Membership>,
+    pub membership: Option<Membership>,
     #[n(3)]
-    nodes: Changes<NodeId, NodeRecord>,
+    pub nodes: Changes<NodeId, NodeRecord>,
     /// Changed groups, then appended groups in ascending order.
     #[n(4)]
-    groups: Vec<(GroupId, GroupAssignments)>,
+    pub groups: Vec<(GroupId, GroupAssignments)>,
     #[n(5)]
-    previous_owners: Changes<(GroupId, Slot), Vec<NodeId>>,
+    pub previous_owners: Changes<(GroupId, Slot), Vec<NodeId>>,
 }
 
 type Changes<K, V> = Vec<(K, Option<V>)>;

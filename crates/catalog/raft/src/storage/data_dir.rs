@@ -7,7 +7,8 @@ use crate::restart::Epoch;
 use crate::types::{RaftGroupId, ReplicaId, Vote, encode_value};
 use coravel_catalog_state::{Durability, StateMachine};
 use coravel_types::CatalogHostId;
-use serde::{Deserialize, Serialize};
+use coravel_types::tagged;
+use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -20,12 +21,16 @@ const FOUNDING_GROUP: RaftGroupId = RaftGroupId(0);
 const OFFLINE_CACHE_SIZE_BYTES: usize = 256 << 20;
 
 /// The contents of the file `replica`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ReplicaRecord {
+    #[n(0)]
     pub id: ReplicaId,
     /// `None` until a leader admits a replica that started with an empty directory.
+    #[n(1)]
     pub group: Option<RaftGroupId>,
+    #[cbor(n(2), with = "tagged::named")]
     pub vote: Option<Vote>,
+    #[n(3)]
     pub promised_epoch: Epoch,
 }
 

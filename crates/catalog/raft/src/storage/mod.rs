@@ -1,6 +1,7 @@
 //! A replica's data directory: its identity and vote, its log and its state machine.
 
 mod data_dir;
+pub(crate) mod encoding;
 mod log_files;
 mod log_store;
 mod record;

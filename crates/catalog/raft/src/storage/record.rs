@@ -1,8 +1,7 @@
 //! Checksummed records and durable file operations.
 
 use crate::error::{PathContext, ReplicaError};
-use crate::types::encode_value;
-use serde::{Serialize, de::DeserializeOwned};
+use crate::types::{StoredValue, decode_value, encode_value};
 use std::fs::{DirBuilder, File};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
@@ -19,7 +18,7 @@ fn compute_checksum(size_bytes: &[u8], payload: &[u8]) -> [u8; 4] {
     (digest.finalize() as u32).to_le_bytes()
 }
 
-pub fn append_record(output: &mut Vec<u8>, value: &impl Serialize) {
+pub fn append_record(output: &mut Vec<u8>, value: &impl StoredValue) {
     let payload = encode_value(value);
     let size = u32::try_from(payload.len()).expect("a record is smaller than a message");
     output.extend(size.to_le_bytes());
@@ -37,14 +36,14 @@ pub fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 }
 
 /// Decodes the first record of `bytes`, which were read from `path`, and returns the remainder.
-pub fn decode_record<'a, T: DeserializeOwned>(
+pub fn decode_record<'a, T: StoredValue>(
     bytes: &'a [u8],
     path: &Path,
 ) -> Result<(T, &'a [u8]), ReplicaError> {
     let (payload, remainder) = split_record(bytes)
         .ok_or_else(|| ReplicaError::from_corruption(path, "a record fails its checksum"))?;
-    let value = postcard::from_bytes(payload)
-        .map_err(|error| ReplicaError::from_corruption(path, error))?;
+    let value =
+        decode_value(payload).map_err(|error| ReplicaError::from_corruption(path, error))?;
     Ok((value, remainder))
 }
 

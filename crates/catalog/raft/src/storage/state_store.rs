@@ -8,14 +8,15 @@ use crate::ReplicaError;
 use crate::restart::Epoch;
 use crate::types::{
     Entry, LogId, ReplicaId, Snapshot, SnapshotMeta, StoredMembership, TypeConfig,
-    build_membership, encode_value,
+    build_membership, decode_value, encode_value,
 };
 use coravel_catalog_state::{Durability, StateMachine};
 use coravel_protocol::catalog::CommandOutcome;
+use coravel_types::tagged;
 use futures::{Stream, TryStreamExt};
+use minicbor::{Decode, Encode};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
-use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader};
@@ -26,9 +27,11 @@ use tokio::sync::watch;
 const FOLLOWER_APPLY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The Raft metadata that the state machine stores with every batch.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub struct AppliedState {
+    #[cbor(n(0), with = "tagged::named")]
     pub last_applied: Option<LogId>,
+    #[cbor(n(1), with = "tagged::named")]
     pub membership: StoredMembership,
 }
 
@@ -44,7 +47,7 @@ impl AppliedState {
 
     pub fn decode(metadata: Option<&[u8]>) -> Result<Self, ReplicaError> {
         metadata
-            .map_or(Ok(Self::default()), postcard::from_bytes)
+            .map_or(Ok(Self::default()), decode_value)
             .map_err(|error| {
                 ReplicaError::from_cause(format!(
                     "cannot decode the state machine's Raft metadata: {error}"

@@ -6,7 +6,6 @@ use crate::keys::Key;
 use crate::records::{IndexRecord, SegmentRecord};
 use crate::tables::*;
 use coravel_types::CommitIndex;
-use serde::de::DeserializeOwned;
 
 /// Rows per queue and command. It keeps one command to a few milliseconds.
 pub(crate) const CLEANUP_BATCH_SIZE: usize = 512;
@@ -20,7 +19,7 @@ pub(crate) struct QueueEntry<V> {
 
 impl<T: RawTable> Tables<T> {
     /// Returns the first entries of `queue` whose time is at most `through_unix_ms`.
-    pub fn list_due_entries<V: DeserializeOwned>(
+    pub fn list_due_entries<V: Row>(
         &self,
         queue: Table<V>,
         through_unix_ms: u64,

@@ -12,6 +12,7 @@ mod segments;
 mod uploads;
 
 use crate::error::{RequestResult, StateResult, extract_outcome};
+use crate::format1::{Format1Command, Upgrade};
 use crate::keys::Key;
 use crate::log_command::{InternalCommand, LogCommand};
 use crate::machine::CachedState;
@@ -52,16 +53,33 @@ impl<'a> Batch<'a> {
     }
 
     pub fn apply_command(&mut self, command: &LogCommand) -> StateResult<CommandOutcome> {
-        self.state.header.index.0 += 1;
-        let (LogCommand::Client { unix_ms, .. } | LogCommand::Internal { unix_ms, .. }) = command;
-        self.unix_ms = self.state.unix_ms.unwrap_or(0).max(*unix_ms);
-        self.state.unix_ms = Some(self.unix_ms);
         extract_outcome(match command {
             LogCommand::Client {
-                caller, command, ..
-            } => self.apply_client_command(*caller, command),
-            LogCommand::Internal { command, .. } => self.apply_internal_command(command),
+                caller,
+                command,
+                unix_ms,
+            } => {
+                self.start_command(*unix_ms);
+                self.apply_client_command(*caller, command)
+            }
+            LogCommand::Internal { command, unix_ms } => {
+                self.start_command(*unix_ms);
+                self.apply_internal_command(command)
+            }
+            LogCommand::Format1(command) => return self.apply_format1_command(command),
         })
+    }
+
+    /// Must have exactly the effect that `command` had in format version 1.
+    fn apply_format1_command(&mut self, command: &Format1Command) -> StateResult<CommandOutcome> {
+        self.apply_command(&command.0.clone().upgrade())
+    }
+
+    /// Advances the commit index and the catalog's time.
+    fn start_command(&mut self, unix_ms: u64) {
+        self.state.header.index.0 += 1;
+        self.unix_ms = self.state.unix_ms.unwrap_or(0).max(unix_ms);
+        self.state.unix_ms = Some(self.unix_ms);
     }
 
     pub fn finish_batch(mut self) -> StateResult<(WriteTables<'a>, CachedState)> {

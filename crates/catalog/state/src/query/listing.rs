@@ -4,17 +4,16 @@ use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::machine::View;
 use crate::records::{BucketNumber, UploadRecord};
-use crate::tables::{OBJECTS, PARTS, Table, UPLOADS};
+use crate::tables::{FirstField, OBJECTS, PARTS, Row, Table, UPLOADS};
 use coravel_protocol::command::Refusal;
 use coravel_protocol::query::*;
 use coravel_types::{HospitalId, ManifestSegment, ManifestSummary, UploadId};
-use serde::de::DeserializeOwned;
 
 /// A page is truncated once its entries reach about this size, whatever its `max_count`.
 const MAX_PAGE_SIZE: usize = 8 << 20;
 
 /// A row of a table that is ordered by bucket and key.
-trait ListedRecord: DeserializeOwned {
+trait ListedRecord: Row {
     type Entry;
 
     fn get_sealed_size(&self) -> usize;
@@ -23,15 +22,18 @@ trait ListedRecord: DeserializeOwned {
     fn into_entry(self, key: String, suffix: &[u8]) -> Option<Self::Entry>;
 }
 
-impl ListedRecord for ManifestSummary {
+impl ListedRecord for FirstField<ManifestSummary> {
     type Entry = ObjectEntry;
 
     fn get_sealed_size(&self) -> usize {
-        self.sealed_attributes.len()
+        self.0.sealed_attributes.len()
     }
 
     fn into_entry(self, key: String, _suffix: &[u8]) -> Option<ObjectEntry> {
-        Some(ObjectEntry { key, summary: self })
+        Some(ObjectEntry {
+            key,
+            summary: self.0,
+        })
     }
 }
 
@@ -58,7 +60,7 @@ impl View {
         query: &ListObjects,
     ) -> RequestResult<ListPage<ObjectEntry>> {
         let bucket = self.tables.require_bucket(hospital, &query.bucket)?.number;
-        let table = OBJECTS.with_value_type::<ManifestSummary>();
+        let table = OBJECTS.with_value_type::<FirstField<ManifestSummary>>();
         Ok(self.list_keys(table, bucket, &query.range, None)?)
     }
 
@@ -149,7 +151,7 @@ impl View {
             let part_number = PARTS.decode_key(&key, |key| {
                 key.read_integer::<u64>().and_then(|_| key.read_integer())
             })?;
-            page_size += part.summary.get_sealed_size();
+            page_size += part.summary.sealed_attributes.len();
             page_size += part.segments.len() * size_of::<ManifestSegment>();
             let manifest = self.tables.load_manifest(part.summary, &part.segments)?;
             page.parts.push((part_number, manifest));

@@ -93,9 +93,9 @@ fn damaged_or_fuzzed_snapshot_changes_nothing() {
 fn other_format_versions_are_refused() {
     let harness = Harness::with_size(1, 1);
     let mut snapshot = harness.export_snapshot();
-    snapshot[16] = 2;
+    snapshot[16] = 3;
     let result = harness.machine.import_snapshot(snapshot.as_slice());
-    assert!(matches!(result, Err(StateError::FormatVersion(2))));
+    assert!(matches!(result, Err(StateError::FormatVersion(3))));
 
     let path = harness.get_path("newer");
     let database = redb::Database::create(&path).unwrap();
