@@ -1,6 +1,7 @@
 //! Reads TOML files, with errors that name the file, the key and the value.
 
 use crate::{DeploymentError, Role, ServiceConfig, read_text_file};
+use bytesize::ByteSize;
 use serde::de::DeserializeOwned;
 use serde_path_to_error::Segment;
 use std::path::{Path, PathBuf};
@@ -8,6 +9,8 @@ use toml::{Table, Value};
 
 /// A string under a key whose last word is one of these is a path relative to the file.
 const PATH_KEY_WORDS: [&str; 3] = ["dir", "directory", "file"];
+/// A string under a key that has one of these words is a byte count with a unit.
+const SIZE_KEY_WORDS: [&str; 2] = ["bytes", "size"];
 
 /// A syntactically valid TOML file whose keys have not been checked yet.
 #[derive(Clone, Debug)]
@@ -57,13 +60,12 @@ impl ConfigFile {
     ) -> Result<T, DeploymentError> {
         let mut resolved = value.clone();
         let directory = self.path.parent().unwrap_or(Path::new(""));
-        resolve_paths(&mut resolved, directory).map_err(|key| DeploymentError::InvalidSetting {
-            path: self.path.clone(),
-            setting: format!(
-                "{}{key} = \"\"",
-                section.map_or(String::new(), |name| format!("{name}."))
-            ),
-            reason: "expected a path".to_owned(),
+        resolve_values(&mut resolved, directory).map_err(|(setting, reason)| {
+            DeploymentError::InvalidSetting {
+                path: self.path.clone(),
+                setting: section.map_or(String::new(), |name| format!("{name}.")) + &setting,
+                reason: reason.to_owned(),
+            }
         })?;
         serde_path_to_error::deserialize(resolved).map_err(|error| {
             let mut keys: Vec<String> = section.into_iter().map(str::to_owned).collect();
@@ -92,23 +94,43 @@ fn get_child<'a>(value: &'a Value, segment: &Segment) -> Option<&'a Value> {
     }
 }
 
-/// Fails with the dotted key of an empty path, which would otherwise mean `directory` itself.
-fn resolve_paths(value: &mut Value, directory: &Path) -> Result<(), String> {
+/// Resolves paths against `directory`, and converts sizes with units to integers. On failure,
+/// returns the setting, as its dotted key and value, and the reason.
+fn resolve_values(value: &mut Value, directory: &Path) -> Result<(), (String, &'static str)> {
     for (key, child) in value.as_table_mut().into_iter().flatten() {
+        let Value::String(text) = child else {
+            resolve_values(child, directory)
+                .map_err(|(setting, reason)| (format!("{key}.{setting}"), reason))?;
+            continue;
+        };
         let last_word = key.rsplit('_').next().unwrap_or_default();
-        match child {
-            Value::String(path) if PATH_KEY_WORDS.contains(&last_word) => {
-                if path.is_empty() {
-                    return Err(key.clone());
-                }
-                *path = directory.join(&*path).to_string_lossy().into_owned();
-            }
-            _ => {
-                resolve_paths(child, directory).map_err(|child_key| format!("{key}.{child_key}"))?
-            }
-        }
+        let resolved = if PATH_KEY_WORDS.contains(&last_word) {
+            resolve_path(text, directory)
+        } else if key.split('_').any(|word| SIZE_KEY_WORDS.contains(&word)) {
+            parse_size(text).map(|size| Value::Integer(size as i64))
+        } else {
+            continue;
+        };
+        *child = resolved.map_err(|reason| (format!("{key} = {child}"), reason))?;
     }
     Ok(())
+}
+
+/// Refuses an empty path, which would otherwise mean `directory` itself.
+fn resolve_path(path: &str, directory: &Path) -> Result<Value, &'static str> {
+    if path.is_empty() {
+        return Err("expected a path");
+    }
+    Ok(directory.join(path).to_string_lossy().as_ref().into())
+}
+
+/// Parses a byte count with an optional unit. The result is below 2^63.
+pub fn parse_size(text: &str) -> Result<u64, &'static str> {
+    match text.trim().parse::<ByteSize>() {
+        Ok(size) if i64::try_from(size.as_u64()).is_ok() => Ok(size.as_u64()),
+        Ok(_) => Err("expected a size below 8 EiB"),
+        Err(_) => Err(r#"expected a size such as 4096, "512MiB" or "1.5TB""#),
+    }
 }
 
 #[cfg(test)]
@@ -119,6 +141,7 @@ mod tests {
     #[serde(deny_unknown_fields)]
     struct Section {
         data_dir: PathBuf,
+        capacity_bytes: Option<u64>,
     }
 
     const VALID: &str = r#"
@@ -138,6 +161,38 @@ mod tests {
         let (service, section) = parse_text(&format!("\u{feff}{VALID}")).unwrap();
         assert_eq!(service.credentials_dir, Path::new("/keys"));
         assert_eq!(section.data_dir, Path::new("/etc/data"));
+    }
+
+    #[test]
+    fn sizes_take_units() {
+        let parse_capacity = |value: &str| {
+            let result = parse_text(&format!("{VALID}capacity_bytes = {value}"));
+            result.map(|(_, section)| section.capacity_bytes.unwrap())
+        };
+        for (value, expected) in [
+            ("4096", 4096),
+            ("'4096'", 4096),
+            ("'4TB'", 4_000_000_000_000),
+            ("'512MiB'", 512 << 20),
+            ("' 1.5 gb '", 1_500_000_000),
+        ] {
+            assert_eq!(parse_capacity(value).unwrap(), expected, "{value}");
+        }
+        for value in [
+            "",
+            "TB",
+            "-1GB",
+            "1,5TB",
+            "1 000 GB",
+            "4 Tbit",
+            "9000000TiB",
+        ] {
+            let message = parse_capacity(&format!("{value:?}"))
+                .unwrap_err()
+                .to_string();
+            let expected = format!("node.capacity_bytes = {value:?}: expected a size");
+            assert!(message.contains(&expected), "{message}");
+        }
     }
 
     #[test]

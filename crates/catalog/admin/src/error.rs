@@ -18,6 +18,8 @@ pub enum DeploymentError {
     },
     #[error("{path} already holds a Trust; initialization never replaces a root key")]
     TrustExists { path: PathBuf },
+    #[error("{path} already exists and was not overwritten; choose another path or remove it")]
+    OutputExists { path: PathBuf },
     #[error("this command signs with the root key, but the admin configuration has no root_dir")]
     NoRootKey,
     #[error(

@@ -7,20 +7,21 @@ mod report;
 use crate::commands::dev::build_cluster_options;
 use crate::server::run_until_interrupted;
 use crate::terminal::{format_bytes, print_line};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use content::ContentGenerator;
+use coravel_admin::{OutputFile, OutputKind};
 use coravel_devcluster::{ClusterOptions, ConfigOverride, DevCluster, Role};
 use coravel_types::{ROW_COUNT, SLOT_COUNT};
 use load::{RequestKind, RequestSample, Workload};
 use report::{RoundMeasurement, format_timeline, summarize_rounds};
+use std::env;
 use std::num::NonZeroU16;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, fs};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -88,6 +89,7 @@ impl BenchCommand {
 
 struct RebuildBenchmark {
     arguments: RebuildArguments,
+    timeline: Option<OutputFile>,
     cluster: DevCluster,
     workload: Arc<Workload>,
     /// The name of each slot's current operator.
@@ -102,6 +104,8 @@ impl RebuildBenchmark {
             (1..=data_size).contains(&object_size),
             "--object-size must be from 1 to --data-size {data_size}, got {object_size}"
         );
+        let check_path = |path| OutputFile::check_path(path, OutputKind::Report("round,"));
+        let timeline = arguments.timeline.as_deref().map(check_path).transpose()?;
         let options = ClusterOptions {
             nodes_per_operator: Some(arguments.nodes_per_operator),
             gateway_count: Some(arguments.gateways),
@@ -130,6 +134,7 @@ impl RebuildBenchmark {
         );
         Ok(Self {
             arguments,
+            timeline,
             cluster,
             workload,
             operators: std::array::from_fn(|slot| format!("op{slot}")),
@@ -154,9 +159,8 @@ impl RebuildBenchmark {
         }
         self.verify_objects(rounds.len() - 1).await?;
         let error_count = self.workload.get_error_count();
-        let timeline_result = self.arguments.timeline.as_ref().map_or(Ok(()), |path| {
-            fs::write(path, format_timeline(&rounds))
-                .with_context(|| format!("cannot write {path:?}"))
+        let timeline_result = self.timeline.as_ref().map_or(Ok(()), |output| {
+            Ok(output.write_content(format_timeline(&rounds))?)
         });
         print_line(serde_json::to_string(&summarize_rounds(
             &rounds,

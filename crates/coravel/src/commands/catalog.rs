@@ -4,7 +4,9 @@ use super::admin::AdminArguments;
 use crate::{server::run_server, terminal::print_line};
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
-use coravel_admin::{AdminConfig, Administrator, ConfigFile, Role, ServiceConfig};
+use coravel_admin::{
+    AdminConfig, Administrator, ConfigFile, OutputFile, OutputKind, Role, ServiceConfig,
+};
 use coravel_catalog::{CatalogAdmin, CatalogConfig, initialize_data_dir, restore_data_dir};
 use coravel_pki::Credentials;
 use coravel_types::{CatalogHostId, HostAndPort, Identity};
@@ -56,7 +58,7 @@ enum CatalogCommand {
     },
     /// Write a backup that includes every acknowledged write
     Backup {
-        /// Where to write the backup
+        /// The new file that receives the backup
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
         #[command(flatten)]
@@ -106,6 +108,7 @@ impl CatalogArguments {
                 format!("Catalog {host} may vote.")
             }
             CatalogCommand::Backup { output, admin } => {
+                OutputFile::check_path(&output, OutputKind::Other)?;
                 let position = create_admin(&admin)?.write_backup(&output).await?;
                 format!(
                     "Wrote {} at commit index {}.",

@@ -3,7 +3,7 @@
 use crate::terminal::print_line;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand, ValueEnum};
-use coravel_admin::{issue_into_directory, read_text_file, write_private_file};
+use coravel_admin::{OutputFile, OutputKind, issue_into_directory, read_text_file};
 use coravel_pki::{Authority, CertificateBundle, DEFAULT_LEAF_VALIDITY};
 use coravel_pki::{SigningRequest, Subject, directory};
 use coravel_types::{CatalogHostId, GatewayId, Identity, NodeId};
@@ -73,7 +73,8 @@ impl CertificateCommand {
     pub fn run_command(self) -> Result<()> {
         match self {
             Self::Request { dir, output } => {
-                write_private_file(&output, directory::create_signing_request(&dir)?.to_pem())?;
+                OutputFile::check_path(&output, OutputKind::SigningRequest)?
+                    .write_content(directory::create_signing_request(&dir)?.to_pem())?;
                 Ok(print_line(format_args!("Wrote {}.", output.display()))?)
             }
             Self::Issue(arguments) => print_certificate(&arguments.issue_certificate()?),
@@ -96,7 +97,8 @@ impl IssueArguments {
         if let (Some(request), Some(output)) = (&self.request, &self.output) {
             let request = read_request(request)?;
             let bundle = authority.issue_certificate(&request, identity.into(), validity)?;
-            write_private_file(output, bundle.to_pem())?;
+            OutputFile::check_path(output, OutputKind::Certificates)?
+                .write_content(bundle.to_pem())?;
             return Ok(bundle);
         }
         let dir = self.dir.context("--dir or --request is required")?;

@@ -5,7 +5,7 @@ use super::certificate::read_request;
 use crate::terminal::print_line;
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use coravel_admin::{Enrolment, write_private_file};
+use coravel_admin::{Enrolment, OutputFile, OutputKind};
 use coravel_pki::{CertificateBundle, SigningRequest};
 use coravel_types::Slot;
 use std::path::PathBuf;
@@ -63,8 +63,21 @@ impl EnrolArguments {
         }
     }
 
+    /// Checks `--output` too, so that a refusal precedes the enrolment.
+    fn read_request(&self) -> Result<SigningRequest> {
+        self.check_output()?;
+        read_request(&self.request)
+    }
+
+    fn check_output(&self) -> Result<OutputFile> {
+        Ok(OutputFile::check_path(
+            &self.output,
+            OutputKind::Certificates,
+        )?)
+    }
+
     fn write_certificates(&self, bundle: &CertificateBundle) -> Result<()> {
-        write_private_file(&self.output, bundle.to_pem())?;
+        self.check_output()?.write_content(bundle.to_pem())?;
         let (name, subject) = (&self.name, bundle.get_subject());
         Ok(print_line(format_args!("Enrolled {name} as {subject}."))?)
     }
@@ -74,7 +87,7 @@ impl OperatorCommand {
     pub async fn run_command(self) -> Result<()> {
         match self {
             Self::Enrol { arguments, slot } => {
-                let request = read_request(&arguments.request)?;
+                let request = arguments.read_request()?;
                 let administrator = arguments.admin.create_administrator()?;
                 let enrolment = arguments.build_enrolment(&request);
                 arguments.write_certificates(&administrator.enrol_operator(&enrolment, slot).await?)
@@ -96,7 +109,7 @@ impl OperatorCommand {
 impl HospitalCommand {
     pub async fn run_command(self) -> Result<()> {
         let Self::Enrol(arguments) = self;
-        let request = read_request(&arguments.request)?;
+        let request = arguments.read_request()?;
         let trust = arguments.admin.create_administrator()?.open_trust()?;
         arguments.write_certificates(&trust.enrol_hospital(&arguments.build_enrolment(&request))?)
     }

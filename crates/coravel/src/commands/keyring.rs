@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(Subcommand)]
 pub enum KeyringCommand {
-    /// Create a keyring with one key
+    /// Create a keyring with one key. A gateway refuses it until `keyring backup` has run
     Create(KeyringFile),
     /// Append a pending key, which seals nothing until it is activated
     AddKey(KeyringFile),
@@ -55,9 +55,12 @@ impl KeyringCommand {
         let message = match self {
             Self::Create(KeyringFile { file }) => {
                 ensure!(!file.exists(), "{} already exists", file.display());
-                Keyring::generate().save(&file)?;
+                let mut keyring = Keyring::generate();
+                keyring.require_backup(std::path::absolute(&file)?);
+                keyring.save(&file)?;
                 format!(
-                    "Created {}. Back it up now: data sealed under a lost key cannot be read.",
+                    "Created {}. Run `keyring backup` before a gateway starts: data sealed under a \
+                     lost key cannot be read.",
                     file.display()
                 )
             }
@@ -76,8 +79,10 @@ impl KeyringCommand {
                 backup,
             } => activate_key(KeyId(id), &keyring.file, &backup)?,
             Self::List(KeyringFile { file }) => format_keys(&Keyring::load(&file)?),
-            Self::Backup { keyring, output } => merge_files(&keyring.file, &output)?,
-            Self::Restore { keyring, from } => merge_files(&from, &keyring.file)?,
+            Self::Backup { keyring, output } => back_up_keyring(&keyring.file, &output)?,
+            Self::Restore { keyring, from } => {
+                merge_into_file(Keyring::load(&from)?, &from, &keyring.file)?
+            }
         };
         Ok(print_line(message)?)
     }
@@ -86,18 +91,15 @@ impl KeyringCommand {
 fn activate_key(id: KeyId, path: &Path, backup_path: &Path) -> Result<String> {
     let (mut keyring, backup) = (Keyring::load(path)?, Keyring::load(backup_path)?);
     keyring.activate_key(id)?;
-    ensure!(
-        path.canonicalize()? != backup_path.canonicalize()?,
-        "--backup {} is the keyring itself",
-        backup_path.display()
-    );
+    check_separate_file("--backup", backup_path, path)?;
     ensure!(
         backup.includes_keyring(&keyring),
         "--backup {} lacks a key of {}; run `keyring backup` first",
         backup_path.display(),
         path.display()
     );
-    let keyring = keyring.merge_keyring(&backup)?;
+    let mut keyring = keyring.merge_keyring(&backup)?;
+    keyring.confirm_backup();
     keyring.save(backup_path)?;
     keyring.save(path)?;
     Ok(format!(
@@ -106,8 +108,29 @@ fn activate_key(id: KeyId, path: &Path, backup_path: &Path) -> Result<String> {
     ))
 }
 
-fn merge_files(source: &Path, destination: &Path) -> Result<String> {
-    let mut keyring = Keyring::load(source)?;
+fn check_separate_file(option: &str, backup_path: &Path, path: &Path) -> Result<()> {
+    ensure!(
+        backup_path.canonicalize().ok() != Some(path.canonicalize()?),
+        "{option} {} is the keyring itself",
+        backup_path.display()
+    );
+    Ok(())
+}
+
+/// The keyring records its first backup only after that backup is durable.
+fn back_up_keyring(path: &Path, backup_path: &Path) -> Result<String> {
+    let mut keyring = Keyring::load(path)?;
+    check_separate_file("--output", backup_path, path)?;
+    let is_first_backup = keyring.get_unbacked_original().is_some();
+    keyring.confirm_backup();
+    let message = merge_into_file(keyring.clone(), path, backup_path)?;
+    if is_first_backup {
+        keyring.save(path)?;
+    }
+    Ok(message)
+}
+
+fn merge_into_file(mut keyring: Keyring, source: &Path, destination: &Path) -> Result<String> {
     if destination.exists() {
         keyring = (keyring.merge_keyring(&Keyring::load(destination)?)).with_context(|| {
             format!(

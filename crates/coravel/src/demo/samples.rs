@@ -38,6 +38,8 @@ pub fn generate_files(directory: &Path, includes_slices: bool) -> Result<Vec<Sam
             };
             let file_name = format!("{name}-{instance_number:02}.dcm");
             let (path, content) = (directory.join(&file_name), scan.encode_file());
+            let is_other_file = fs::read(&path).is_ok_and(|existing| existing != content);
+            ensure!(!is_other_file, "{path:?} exists and was not overwritten");
             fs::write(&path, &content).with_context(|| format!("cannot write {path:?}"))?;
             let (key, size) = (format!("synthetic/{file_name}"), content.len() as u64);
             files.push(SampleFile { key, path, size });

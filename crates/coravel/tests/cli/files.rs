@@ -95,3 +95,72 @@ fn completions_list_subcommands() {
             .contains("add-operator")
     );
 }
+
+#[test]
+fn outputs_replace_no_key_backup_or_record() {
+    let workspace = Workspace::new();
+    let admin = "--config trust/admin.toml";
+    let commands = [
+        "certificate request --dir north --output".to_owned(),
+        "certificate issue admin --authority trust/root --request request --output".to_owned(),
+        format!("hospital enrol north --request request {admin} --output"),
+        format!("operator enrol alpha --request request {admin} --output"),
+        format!("catalog backup {admin} --output"),
+        "bench rebuild --timeline".to_owned(),
+    ];
+    workspace.run_command("trust init --dir trust --catalog 127.0.0.1:1");
+    workspace.run_command("keyring create --file keyring");
+    workspace.run_command("keyring backup --file keyring --output backup");
+    // A renewal repeats the commands with the same files.
+    for _ in 0..2 {
+        workspace.run_command(&format!("{} request", commands[0]));
+        workspace.run_command(&format!("{} answer", commands[1]));
+    }
+    let names = [
+        "keyring",
+        "backup",
+        "north/key.pem",
+        "trust/root/key.pem",
+        "trust/root/certificates.pem",
+        "trust/root/records.toml",
+    ];
+    let read_files = || names.map(|name| fs::read(workspace.get_path(name)).unwrap());
+    let expected = read_files();
+    for name in names {
+        for command in &commands {
+            let message = format!("{name} already exists");
+            workspace.assert_failure(&format!("{command} {name}"), &message);
+        }
+    }
+    let command = "keyring backup --file keyring --output trust/root/key.pem";
+    workspace.assert_failure(command, "is invalid");
+    assert_eq!(read_files(), expected);
+}
+
+#[test]
+fn gateway_needs_a_keyring_backup_and_never_appends_to_the_keyring() {
+    let workspace = Workspace::new();
+    for command in [
+        "trust init --dir trust --catalog 127.0.0.1:1",
+        "certificate request --dir north --output request",
+        "hospital enrol north --request request --output answer --config trust/admin.toml",
+        "certificate install answer --dir north",
+        "certificate issue gateway 0 --authority north --dir keys",
+        "keyring create --file keyring",
+        "keyring add-key --file keyring",
+    ] {
+        workspace.run_command(command);
+    }
+    let config = "credentials_dir = 'keys'\ncatalog_addresses = { 0 = '127.0.0.1:1' }\n[gateway]\n\
+                  listen_address = '127.0.0.1:0'\nkeyring_file = 'keyring'\naudit_log_file = 'keyring'";
+    fs::write(workspace.get_path("gateway.toml"), config).unwrap();
+    let command = "keyring backup --file keyring --output ./keyring";
+    workspace.assert_failure(command, "the keyring itself");
+    workspace.assert_failure("gateway --config gateway.toml", "never been backed up");
+
+    workspace.run_command("keyring backup --file keyring --output backup");
+    workspace.assert_failure("gateway --config gateway.toml", "other content than JSON");
+    let read_file = |name| fs::read_to_string(workspace.get_path(name)).unwrap();
+    assert_eq!(read_file("keyring"), read_file("backup"));
+    assert!(read_file("keyring").starts_with("format_version = 1\n"));
+}

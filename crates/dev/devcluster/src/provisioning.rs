@@ -5,8 +5,8 @@ use crate::ports::PortAllocator;
 use crate::process_config::{build_catalog_addresses, write_config};
 use crate::{ClusterDescription, ClusterOptions, DevClusterError, ProcessDescription, S3Access};
 use coravel_admin::{AdminConfig, Administrator, Enrolment, Role, Trust};
+use coravel_admin::{OutputFile, OutputKind, issue_into_directory};
 use coravel_admin::{create_private_directory, initialize_trust};
-use coravel_admin::{issue_into_directory, write_private_file};
 use coravel_pki::{Authority, DEFAULT_LEAF_VALIDITY, directory};
 use coravel_segment::Keyring;
 use coravel_types::{CatalogHostId, GatewayId, Identity, NodeId, Slot};
@@ -213,8 +213,12 @@ fn create_s3_certificate(directory: &Path) -> Result<PathBuf, DevClusterError> {
     let certificate = parameters.signed_by(&key, &issuer)?;
 
     let ca_file = directory.join("s3-ca.pem");
-    write_private_file(&directory.join(S3_KEY_FILE_NAME), key.serialize_pem())?;
-    write_private_file(&directory.join(S3_CERTIFICATE_FILE_NAME), certificate.pem())?;
-    write_private_file(&ca_file, issuer.pem())?;
+    for (path, content) in [
+        (&directory.join(S3_KEY_FILE_NAME), key.serialize_pem()),
+        (&directory.join(S3_CERTIFICATE_FILE_NAME), certificate.pem()),
+        (&ca_file, issuer.pem()),
+    ] {
+        OutputFile::check_path(path, OutputKind::Other)?.write_content(content)?;
+    }
     Ok(ca_file)
 }

@@ -154,7 +154,13 @@ fn open_file(path: &Path) -> io::Result<File> {
     let mut file = options.open(path)?;
     // A crash can leave a partial line, which must not corrupt the next record.
     if let Some(offset) = file.metadata()?.len().checked_sub(1) {
-        let mut last_byte = [0];
+        let (mut first_byte, mut last_byte) = ([0], [0]);
+        file.read_exact_at(&mut first_byte, 0)?;
+        // A crash or a rotation by truncation can leave zeros at the start.
+        if !b"{\n\0".contains(&first_byte[0]) {
+            let reason = "the file has other content than JSON lines, and was not changed";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
         file.read_exact_at(&mut last_byte, offset)?;
         if last_byte != *b"\n" {
             file.write_all(b"\n")?;

@@ -101,9 +101,12 @@ impl GatewayConfig {
         }
     }
 
+    pub(crate) fn listens_on_loopback(&self) -> bool {
+        self.listen_address.ip().to_canonical().is_loopback()
+    }
+
     pub(crate) fn check_transport_security(&self) -> Result<(), GatewayError> {
-        let is_loopback = self.listen_address.ip().to_canonical().is_loopback();
-        if self.tls.is_some() || is_loopback || self.allow_plain_http {
+        if self.tls.is_some() || self.listens_on_loopback() || self.allow_plain_http {
             return Ok(());
         }
         Err(GatewayError::PlainHttp {

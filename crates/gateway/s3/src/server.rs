@@ -7,7 +7,9 @@ use crate::http::{HostParser, HttpServer, RequestHandler, bind_listener};
 use crate::md5_pool::Md5Pool;
 use crate::metrics::{GatewayMetrics, KeyringMetrics};
 use crate::operations::Operations;
-use crate::reload::{load_keyring, load_tls_config, watch_keyring, watch_tls_config};
+use crate::reload::{
+    check_keyring_backup, load_keyring, load_tls_config, watch_keyring, watch_tls_config,
+};
 use crate::{GatewayConfig, GatewayError};
 use arc_swap::ArcSwap;
 use coravel_client::Client;
@@ -31,6 +33,8 @@ pub async fn run_gateway(
     config: GatewayConfig,
 ) -> Result<(), GatewayError> {
     config.check_transport_security()?;
+    let keyring = load_keyring(&config.keyring_file)?;
+    check_keyring_backup(&keyring, &config)?;
     retain_freed_buffers();
     let mut background_tasks = JoinSet::new();
     let mut tls_config = None;
@@ -40,7 +44,6 @@ pub async fn run_gateway(
     }
     let (audit_log, audit_writer) = AuditLog::open(&config.audit_log_file)?;
     let listener = bind_listener(config.listen_address)?;
-    let keyring = load_keyring(&config.keyring_file)?;
     let client = Client::start(&context, config.client.clone(), keyring.clone())?;
     let access_keys = AccessKeyCache::new(client.clone());
     let s3_service = build_s3_service(&config, &client, &access_keys)?;

@@ -6,6 +6,7 @@ use coravel_runtime::read_wall_clock_ms;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::ops::Range;
+use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
 pub(crate) const KEY_SIZE: usize = 32;
@@ -69,14 +70,33 @@ impl HospitalKey {
 pub struct Keyring {
     /// Oldest first. IDs are distinct, and at least one key is not pending.
     pub(crate) keys: Vec<HospitalKey>,
+    /// The file that the keyring was created as, until its first backup. Copies inherit it.
+    pub(crate) unbacked_original: Option<PathBuf>,
 }
 
 impl Keyring {
     /// Returns a keyring with one random key, which seals.
     pub fn generate() -> Self {
-        let mut keyring = Self { keys: Vec::new() };
+        let mut keyring = Self {
+            keys: Vec::new(),
+            unbacked_original: None,
+        };
         keyring.append_key(FIRST_KEY_ID, false);
         keyring
+    }
+
+    /// Records that the keyring exists only as the file `original`, until `confirm_backup`.
+    pub fn require_backup(&mut self, original: PathBuf) {
+        self.unbacked_original = Some(original);
+    }
+
+    pub fn confirm_backup(&mut self) {
+        self.unbacked_original = None;
+    }
+
+    /// Returns the argument of `require_backup`, or `None` once the keyring has a backup.
+    pub fn get_unbacked_original(&self) -> Option<&Path> {
+        self.unbacked_original.as_deref()
     }
 
     /// Appends a random key, which is pending until `activate_key`.
@@ -108,6 +128,9 @@ impl Keyring {
                 Some(_) => return Err(KeyringError::ConflictingKey { id: key.id }),
                 None => self.keys.push(key.clone()),
             }
+        }
+        if other.unbacked_original.is_none() {
+            self.confirm_backup();
         }
         self.keys.sort_by_key(|key| (key.created_unix_ms, key.id));
         Ok(self)

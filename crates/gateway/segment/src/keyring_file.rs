@@ -10,7 +10,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 adds `unbacked_original`. A file without that field is written as version 1.
+const FORMAT_VERSIONS: [u32; 2] = [1, 2];
 
 /// A failure to load, change or save a keyring. No message contains text from the file.
 #[derive(Debug, thiserror::Error)]
@@ -31,6 +32,7 @@ pub enum KeyringError {
 #[serde(deny_unknown_fields)]
 struct KeyringDocument {
     format_version: u32,
+    unbacked_original: Option<String>,
     keys: Vec<KeyEntry>,
 }
 
@@ -98,8 +100,10 @@ fn format_keyring(keyring: &Keyring) -> Zeroizing<String> {
         checksum: compute_checksum(key),
         pending: key.is_pending,
     });
+    let original = keyring.get_unbacked_original();
     let document = KeyringDocument {
-        format_version: FORMAT_VERSION,
+        format_version: FORMAT_VERSIONS[usize::from(original.is_some())],
+        unbacked_original: original.map(|path| path.display().to_string()),
         keys: entries.collect(),
     };
     Zeroizing::new(toml::to_string(&document).expect("a keyring is representable in TOML"))
@@ -123,9 +127,9 @@ fn parse_keyring(text: &str) -> Result<Keyring, String> {
         format!("syntax error, or a missing, unknown or mistyped field, at line {line_number}")
     };
     let VersionField { format_version } = toml::from_str(text).map_err(describe_error)?;
-    if format_version != FORMAT_VERSION {
+    if !FORMAT_VERSIONS.contains(&format_version) {
         return Err(format!(
-            "format_version must be {FORMAT_VERSION}, got {format_version}"
+            "format_version must be 1 or 2, got {format_version}"
         ));
     }
     let document: KeyringDocument = toml::from_str(text).map_err(describe_error)?;
@@ -139,6 +143,7 @@ fn parse_keyring(text: &str) -> Result<Keyring, String> {
     let keys = document.keys.iter().map(parse_key);
     Ok(Keyring {
         keys: keys.collect::<Result<_, _>>()?,
+        unbacked_original: document.unbacked_original.map(PathBuf::from),
     })
 }
 

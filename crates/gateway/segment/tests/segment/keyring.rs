@@ -85,8 +85,8 @@ fn errors_name_the_cause_but_not_the_secret() {
     let secret = &text.split_once("secret = \"").unwrap().1[..64];
     for (damaged_text, expected) in [
         (
-            text.replace("format_version = 1", "format_version = 2"),
-            "must be 1, got 2",
+            text.replace("format_version = 1", "format_version = 3"),
+            "must be 1 or 2, got 3",
         ),
         (
             text.replace("id = 1", "id = 2"),
