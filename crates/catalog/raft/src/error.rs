@@ -19,6 +19,8 @@ pub enum ReplicaError {
     },
     #[error("{path}: {error}")]
     Io { path: PathBuf, error: io::Error },
+    #[error("{path}: fsync failed: {error}")]
+    SyncFailed { path: PathBuf, error: io::Error },
     #[error("{path} is corrupt: {reason}")]
     Corrupt { path: PathBuf, reason: String },
     #[error("{path} is not empty: a new catalog needs an empty data directory")]
@@ -55,11 +57,21 @@ impl ReplicaError {
 /// Adds the path to an I/O error.
 pub trait PathContext<T> {
     fn with_path(self, path: &Path) -> Result<T, ReplicaError>;
+
+    /// For the result of an fsync, after whose failure the written data must not be trusted.
+    fn with_sync_path(self, path: &Path) -> Result<T, ReplicaError>;
 }
 
 impl<T> PathContext<T> for io::Result<T> {
     fn with_path(self, path: &Path) -> Result<T, ReplicaError> {
         self.map_err(|error| ReplicaError::Io {
+            path: path.to_owned(),
+            error,
+        })
+    }
+
+    fn with_sync_path(self, path: &Path) -> Result<T, ReplicaError> {
+        self.map_err(|error| ReplicaError::SyncFailed {
             path: path.to_owned(),
             error,
         })

@@ -5,6 +5,7 @@
 
 mod apply;
 mod error;
+mod fault;
 mod format1;
 mod group_summary;
 mod keys;
@@ -16,13 +17,16 @@ mod placement;
 mod query;
 mod records;
 mod snapshot;
+mod state_file;
 mod tables;
 mod validation;
 
 pub use error::StateError;
+pub use fault::{FaultLatch, StorageFault};
 pub use format1::Format1Command;
 pub use log_command::{InternalCommand, LogCommand, Release};
 pub use machine::{Durability, FORMAT_VERSION, StateMachine};
 pub use monitor::{Monitor, MonitorConfig, ReportStreamId};
 pub use snapshot::Snapshot;
+pub use state_file::{is_plain_redb_file, open_database};
 pub use validation::validate_command;

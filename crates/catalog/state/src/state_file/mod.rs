@@ -1,0 +1,190 @@
+//! The state file: a redb database whose every page is verified when it is read.
+//!
+//! The file is two header blocks, then extents of one checksum block and 1,024 pages. redb's own
+//! checksums are verified only by a scan of the whole file.
+//!
+//! A checksum is stored apart from its page and covers the page's index, so a lost or misdirected
+//! write of either is a mismatch. A crash can also leave mismatches, but only in pages that the
+//! durable commit does not reach: redb never overwrites those that it reaches, and a two-phase
+//! commit syncs its pages before the header refers to them.
+
+mod checksums;
+mod header;
+#[cfg(test)]
+mod tests;
+
+use crate::error::StateResult;
+use crate::fault::{FaultLatch, StorageFault};
+use checksums::{ChecksumTable, PAGES_PER_EXTENT, compute_checksum};
+use header::{HEADER_BLOCK_COUNT, HeaderCopies};
+use redb::backends::FileBackend;
+use redb::{BackendError, Database, StorageBackend};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::ops::Bound;
+use std::path::Path;
+
+/// The size of redb's pages, and of every block of the file.
+const BLOCK_SIZE: usize = 4096;
+const BLOCKS_PER_EXTENT: u64 = PAGES_PER_EXTENT + 1;
+
+type BackendResult<T> = Result<T, BackendError>;
+
+/// Opens the state file at `path`, or creates an empty one. Every commit to it that is durable
+/// must be a two-phase commit.
+pub fn open_database(
+    path: &Path,
+    cache_size_bytes: usize,
+    faults: &FaultLatch,
+) -> StateResult<Database> {
+    let mut options = File::options();
+    let file = options.read(true).write(true).create(true).open(path)?;
+    let backend = VerifiedBackend::new(FileBackend::new(file), faults.clone());
+    let mut builder = Database::builder();
+    builder.set_cache_size(cache_size_bytes);
+    Ok(builder.create_with_backend(backend)?)
+}
+
+/// Returns whether `path` is a database without checksum blocks, as format version 1 stored it.
+pub fn is_plain_redb_file(path: &Path) -> io::Result<bool> {
+    const REDB_MAGIC: [u8; 9] = *b"redb\x1a\n\xa9\r\n";
+    let mut magic = [0; REDB_MAGIC.len()];
+    match File::open(path).and_then(|mut file| file.read_exact(&mut magic)) {
+        Ok(()) => Ok(magic == REDB_MAGIC),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
+            Ok(false)
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Returns the offset of the extent's checksum block.
+fn get_extent_offset(extent_index: u64) -> u64 {
+    (HEADER_BLOCK_COUNT + extent_index * BLOCKS_PER_EXTENT) * BLOCK_SIZE as u64
+}
+
+fn get_page_offset(page_index: u64) -> u64 {
+    get_extent_offset(page_index / PAGES_PER_EXTENT)
+        + (1 + page_index % PAGES_PER_EXTENT) * BLOCK_SIZE as u64
+}
+
+/// Returns the index of the first page of a request, which must consist of whole pages.
+fn get_first_page_index(offset: u64, size: usize) -> io::Result<u64> {
+    if offset.is_multiple_of(BLOCK_SIZE as u64) && size.is_multiple_of(BLOCK_SIZE) {
+        return Ok(offset / BLOCK_SIZE as u64);
+    }
+    Err(io::Error::other(format!(
+        "offset {offset} and size {size} must be multiples of {BLOCK_SIZE}"
+    )))
+}
+
+#[derive(Debug)]
+struct VerifiedBackend<B> {
+    file: B,
+    header: HeaderCopies,
+    checksums: ChecksumTable,
+    faults: FaultLatch,
+}
+
+impl<B: StorageBackend> VerifiedBackend<B> {
+    fn new(file: B, faults: FaultLatch) -> Self {
+        Self {
+            file,
+            header: HeaderCopies::default(),
+            checksums: ChecksumTable::default(),
+            faults,
+        }
+    }
+
+    fn report_fault(&self, fault: StorageFault) -> BackendError {
+        BackendError::Other(Box::new(self.faults.record_fault(fault)))
+    }
+
+    fn report_corruption(&self, reason: String) -> BackendError {
+        self.report_fault(StorageFault::Corrupt(reason))
+    }
+
+    fn read_page(&self, page_index: u64, page: &mut [u8]) -> BackendResult<()> {
+        let offset = get_page_offset(page_index);
+        self.file.read(offset, page)?;
+        if self.checksums.get_checksum(&self.file, page_index)?
+            != compute_checksum(page_index, page)
+        {
+            return Err(self.report_corruption(format!(
+                "the page at offset {offset} of the state file fails its checksum"
+            )));
+        }
+        Ok(())
+    }
+}
+
+impl<B: StorageBackend> StorageBackend for VerifiedBackend<B> {
+    fn len(&self) -> BackendResult<u64> {
+        let file_size = self.file.len()?;
+        let block_count = (file_size / BLOCK_SIZE as u64).saturating_sub(HEADER_BLOCK_COUNT);
+        let page_count = block_count - block_count.div_ceil(BLOCKS_PER_EXTENT);
+        if page_count == 0 && file_size > 0 {
+            let reason = format!("the state file is truncated to {file_size} bytes");
+            return Err(self.report_corruption(reason));
+        }
+        Ok(page_count * BLOCK_SIZE as u64)
+    }
+
+    fn read(&self, offset: u64, output: &mut [u8]) -> BackendResult<()> {
+        if offset == 0 {
+            if !self.header.read_header(&self.file, output)? {
+                let reason = "both headers of the state file fail their checksums";
+                return Err(self.report_corruption(reason.into()));
+            }
+            return Ok(());
+        }
+        (get_first_page_index(offset, output.len())?..)
+            .zip(output.chunks_mut(BLOCK_SIZE))
+            .try_for_each(|(page_index, page)| self.read_page(page_index, page))
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> BackendResult<()> {
+        if offset == 0 {
+            return self.header.write_header(&self.file, data);
+        }
+        let first_index = get_first_page_index(offset, data.len())?;
+        for (page_index, page) in (first_index..).zip(data.chunks(BLOCK_SIZE)) {
+            self.file.write(get_page_offset(page_index), page)?;
+            let checksum = compute_checksum(page_index, page);
+            self.checksums
+                .set_checksum(&self.file, page_index, checksum)?;
+        }
+        Ok(())
+    }
+
+    fn set_len(&self, size: u64) -> BackendResult<()> {
+        let page_count = get_first_page_index(size, 0)?;
+        self.checksums.discard_extents_beyond(page_count);
+        let last_offset = page_count.checked_sub(1).map(get_page_offset);
+        self.file
+            .set_len(last_offset.map_or(0, |offset| offset + BLOCK_SIZE as u64))
+    }
+
+    fn sync_data(&self) -> BackendResult<()> {
+        self.checksums.write_changed_blocks(&self.file)?;
+        self.file.sync_data().map_err(|error| {
+            self.report_fault(StorageFault::SyncFailed(format!("the state file: {error}")))
+        })
+    }
+
+    fn close(&self) -> BackendResult<()> {
+        self.file.close()
+    }
+
+    fn try_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> BackendResult<bool> {
+        self.file.try_lock_range(start, end)
+    }
+
+    fn unlock_range(&self, start: Bound<u64>, end: Bound<u64>) -> BackendResult<()> {
+        self.file.unlock_range(start, end)
+    }
+
+    fn query_lock_range(&self, start: Bound<u64>, end: Bound<u64>) -> BackendResult<bool> {
+        self.file.query_lock_range(start, end)
+    }
+}
