@@ -104,12 +104,12 @@ fn other_format_versions_are_refused() {
     transaction
         .open_table(table)
         .unwrap()
-        .insert(&[0][..], &[2][..])
+        .insert(&[0][..], &[3][..])
         .unwrap();
     transaction.commit().unwrap();
     drop(database);
     let result = StateMachine::open(&path, CACHE_SIZE_BYTES);
-    assert!(matches!(result, Err(StateError::FormatVersion(2))));
+    assert!(matches!(result, Err(StateError::FormatVersion(3))));
 }
 
 #[test]
