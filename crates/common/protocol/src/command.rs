@@ -9,10 +9,9 @@ use coravel_types::{
     OperatorId, Revocation, SegmentId, SlotGrant, UploadId, VersionId,
 };
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 
 /// Every command can be retried: it is idempotent or carries a request ID.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum Command {
     /// Gateways. Opens `lease`, or renews it if it is open. A closed lease never reopens.
@@ -43,7 +42,7 @@ pub enum Command {
 }
 
 /// A point in the catalog's history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct CatalogPosition {
     #[n(0)]
     pub incarnation: CatalogIncarnation,
@@ -52,9 +51,7 @@ pub struct CatalogPosition {
 }
 
 /// The outcome of a request ID, a refusal included, is recorded until its lease closes.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
 pub struct RequestId {
     #[n(0)]
     pub lease: LeaseId,
@@ -62,7 +59,7 @@ pub struct RequestId {
     pub sequence: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Mutation {
     #[n(0)]
     pub request_id: RequestId,
@@ -74,9 +71,8 @@ pub struct Mutation {
     pub operation: Operation,
 }
 
-#[derive(
-    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
-)]
+/// Its serde encoding is associated data of sealed documents, so it takes no further field.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, Encode, Decode)]
 pub struct ObjectName {
     #[n(0)]
     pub bucket: String,
@@ -84,7 +80,7 @@ pub struct ObjectName {
     pub key: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum Precondition {
     #[n(0)]
@@ -96,7 +92,7 @@ pub enum Precondition {
 }
 
 /// A node's statement that it stored a projection durably.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Acknowledgement {
     #[n(0)]
     pub node: NodeId,
@@ -105,7 +101,7 @@ pub struct Acknowledgement {
 }
 
 /// A manifest with the acknowledgements of each of its segments, in the same order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct StoredManifest {
     #[n(0)]
     pub manifest: Manifest,
@@ -113,7 +109,7 @@ pub struct StoredManifest {
     pub acknowledgements: Vec<Vec<Acknowledgement>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum Operation {
     #[n(0)]
@@ -220,9 +216,8 @@ pub enum Operation {
 }
 
 /// Names a document that a hospital's gateways share, such as access keys or CORS rules.
-#[derive(
-    Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
-)]
+/// Its serde encoding is associated data of sealed documents, so it takes no further field.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, Encode, Decode)]
 pub struct SettingName {
     /// `None` for a setting of the whole hospital.
     #[n(0)]
@@ -231,7 +226,7 @@ pub struct SettingName {
     pub name: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum AdminCommand {
     /// Adds an operator, with a grant for a vacant slot or with none.
@@ -276,7 +271,9 @@ pub enum AdminCommand {
 }
 
 /// The catalog's decision not to perform a request. The request had no effect.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, thiserror::Error)]
+// openraft requires serde of a command's outcome.
+#[derive(serde::Serialize, serde::Deserialize)]
 #[cbor(flat)]
 pub enum Refusal {
     #[error("permission denied: {reason}")]

@@ -179,7 +179,7 @@ pub struct PartPage {
     pub is_truncated: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Setting {
     #[n(0)]
     pub revision: CommitIndex,

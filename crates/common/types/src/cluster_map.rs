@@ -26,7 +26,7 @@ impl MapVersion {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct OperatorRecord {
     #[n(0)]
     pub name: String,
@@ -64,7 +64,7 @@ pub enum DiskHealth {
 }
 
 /// What a node states about itself. Only `certificate_chain` is authenticated.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct NodeRegistration {
     /// `host:port`.
     #[n(0)]
@@ -80,7 +80,7 @@ pub struct NodeRegistration {
     pub certificate_chain: CertificateChain,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct NodeRecord {
     #[n(0)]
     pub registration: NodeRegistration,
@@ -89,7 +89,7 @@ pub struct NodeRecord {
 }
 
 /// The current owner of one slot of one placement group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Assignment {
     #[n(0)]
     pub owner: NodeId,
@@ -102,7 +102,7 @@ pub struct Assignment {
 pub type GroupAssignments = [Assignment; SLOT_COUNT];
 
 /// The part of the map that is small enough to send whole with every change.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Membership {
     #[n(0)]
     pub operators: BTreeMap<OperatorId, OperatorRecord>,
@@ -118,7 +118,7 @@ pub struct Membership {
 
 /// The catalog's description of the cluster. Slots and keys in it are claims until their
 /// signatures have been verified against the Trust's root key.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct ClusterMap {
     #[n(0)]
     pub version: MapVersion,
@@ -135,7 +135,7 @@ pub struct ClusterMap {
 }
 
 /// The difference between two versions of the map. In the lists, `None` removes an entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct MapDelta {
     #[n(0)]
     pub base: MapVersion,

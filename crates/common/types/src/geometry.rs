@@ -1,6 +1,6 @@
 //! The stripe layout of a segment.
 
-use crate::{COLUMN_SIZE, Slot};
+use crate::{COLUMN_SIZE, SegmentFormat, Slot};
 use minicbor::{Decode, Decoder, Encode, Encoder, decode, encode};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -14,14 +14,17 @@ pub const MAX_COLUMN_COUNT: usize = 2048;
 pub const MAX_DATA_STRIPE_COUNT: usize = 1024;
 pub const KEY_STRIPE_COLUMN_COUNT: usize = MIN_COLUMN_COUNT;
 
-/// The column counts of a segment's stripes.
+/// A segment's format version and the column counts of its stripes.
 ///
 /// Stripe 0 is the key stripe, stripes `1..=data_stripe_count` hold the object's bytes, and the
 /// last stripe holds the recovery record. A *block* is one slot's projection of one stripe.
 /// Construction and deserialization both check the limits, so every value is valid.
+///
+/// The four counts alone, as in `from_bytes` and serde, stand for a geometry of version 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "[u16; 4]", into = "[u16; 4]")]
 pub struct Geometry {
+    format: SegmentFormat,
     full_column_count: u16,
     data_stripe_count: u16,
     last_column_count: u16,
@@ -82,11 +85,16 @@ impl Geometry {
         };
         let check_columns = |field, value, max| check_range(field, value, MIN_COLUMN_COUNT, max);
         Ok(Self {
+            format: SegmentFormat::Version1,
             full_column_count: check_columns("full_column_count", full, MAX_COLUMN_COUNT)?,
             data_stripe_count: check_range("data_stripe_count", stripes, 1, MAX_DATA_STRIPE_COUNT)?,
             last_column_count: check_columns("last_column_count", last, full)?,
             record_column_count: check_columns("record_column_count", record, MAX_COLUMN_COUNT)?,
         })
+    }
+
+    pub fn get_format(self) -> SegmentFormat {
+        self.format
     }
 
     /// Returns the four counts in declaration order, big-endian.
@@ -213,19 +221,33 @@ impl TryFrom<[u16; 4]> for Geometry {
     }
 }
 
+/// The fields of a `Geometry` before their limits are checked.
+#[derive(Encode, Decode)]
+struct TaggedGeometry(
+    #[n(0)] u16,
+    #[n(1)] u16,
+    #[n(2)] u16,
+    #[n(3)] u16,
+    #[cbor(n(4), default)] SegmentFormat,
+);
+
 impl<C> Encode<C> for Geometry {
     fn encode<W: encode::Write>(
         &self,
         encoder: &mut Encoder<W>,
         _: &mut C,
     ) -> Result<(), encode::Error<W::Error>> {
-        encoder.encode(<[u16; 4]>::from(*self))?.ok()
+        let [full, stripes, last, record] = (*self).into();
+        let tagged = TaggedGeometry(full, stripes, last, record, self.format);
+        encoder.encode(tagged)?.ok()
     }
 }
 
 impl<C> Decode<'_, C> for Geometry {
     fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
-        Self::try_from(decoder.decode::<[u16; 4]>()?).map_err(decode::Error::custom)
+        let TaggedGeometry(full, stripes, last, record, SegmentFormat::Version1) =
+            decoder.decode()?;
+        Self::try_from([full, stripes, last, record]).map_err(decode::Error::custom)
     }
 }
 
@@ -243,6 +265,7 @@ impl From<Geometry> for [u16; 4] {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tagged::{decode_value, encode_value};
 
     #[test]
     fn offsets_and_batches_agree_with_block_sizes() {
@@ -267,6 +290,19 @@ mod tests {
                 assert!(batches.flatten().eq(stripes.clone()));
             }
         }
+    }
+
+    #[test]
+    fn tagged_format_defaults_to_version_1_and_must_be_known() {
+        let geometry = Geometry::try_from([9, 1, 9, 8]).unwrap();
+        assert_eq!(encode_value(&geometry), encode_value(&[9, 1, 9, 8, 1]));
+        let decode_counts = |counts: &[u16]| decode_value::<Geometry>(&encode_value(counts));
+        assert_eq!(decode_counts(&[9, 1, 9, 8]).unwrap(), geometry);
+        let error = decode_counts(&[9, 1, 9, 8, 2]).unwrap_err().to_string();
+        assert!(
+            error.contains("segment format version must be 1, got 2"),
+            "error={error}"
+        );
     }
 
     #[test]

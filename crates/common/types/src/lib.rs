@@ -10,6 +10,7 @@ mod ids;
 mod limits;
 mod manifest;
 mod projection;
+mod segment_format;
 pub mod tagged;
 
 pub use address::HostAndPort;
@@ -21,6 +22,7 @@ pub use ids::*;
 pub use limits::*;
 pub use manifest::*;
 pub use projection::*;
+pub use segment_format::*;
 
 /// Durable projections per segment that acknowledge a write.
 pub const WRITE_QUORUM: usize = 5;

@@ -4,13 +4,12 @@ use crate::tagged;
 use crate::{SegmentDescriptor, VersionId};
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
-use serde::{Deserialize, Serialize};
 
 /// Bounds a manifest at about 10 MB.
 pub const MAX_SEGMENTS_PER_OBJECT: usize = 131_072;
 
 /// One segment of an object.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ManifestSegment {
     #[n(0)]
     pub descriptor: SegmentDescriptor,
@@ -20,7 +19,7 @@ pub struct ManifestSegment {
 }
 
 /// The part of a manifest that a listing returns.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct ManifestSummary {
     #[n(0)]
     pub version: VersionId,
@@ -36,7 +35,7 @@ pub struct ManifestSummary {
 }
 
 /// One version of an object or of a part.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Manifest {
     #[n(0)]
     pub summary: ManifestSummary,

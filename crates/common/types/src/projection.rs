@@ -1,12 +1,12 @@
 //! The header and digests of a projection.
 
-use crate::{Digest, Geometry, InvalidGeometry, SLOT_COUNT, SegmentId, Slot};
+use crate::{
+    Digest, Geometry, InvalidGeometry, SLOT_COUNT, SegmentFormat, SegmentId, Slot,
+    UnknownSegmentFormat,
+};
 use coravel_reprojection::InvalidSlot;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-
-/// Version of the segment format: stripe layout, cipher, projection header and digests.
-pub const SEGMENT_FORMAT_VERSION: u16 = 1;
 
 /// Identifies a projection and gives the size of each of its blocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -21,8 +21,8 @@ pub struct ProjectionHeader {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidHeader {
-    #[error("segment format version must be {SEGMENT_FORMAT_VERSION}, got {0}")]
-    Version(u16),
+    #[error(transparent)]
+    Version(#[from] UnknownSegmentFormat),
     #[error(transparent)]
     Slot(#[from] InvalidSlot),
     #[error(transparent)]
@@ -35,7 +35,7 @@ impl ProjectionHeader {
     /// Returns the format version, slot, segment ID and geometry, big-endian.
     pub fn to_bytes(self) -> [u8; Self::SIZE] {
         let mut bytes = [0; Self::SIZE];
-        bytes[..2].copy_from_slice(&SEGMENT_FORMAT_VERSION.to_be_bytes());
+        bytes[..2].copy_from_slice(&u16::from(self.geometry.get_format()).to_be_bytes());
         bytes[2] = self.slot.into();
         bytes[3..][..SegmentId::SIZE].copy_from_slice(&self.segment.to_bytes());
         bytes[3 + SegmentId::SIZE..].copy_from_slice(&self.geometry.to_bytes());
@@ -44,13 +44,12 @@ impl ProjectionHeader {
 
     pub fn from_bytes(bytes: [u8; Self::SIZE]) -> Result<Self, InvalidHeader> {
         let [v0, v1, slot, segment @ .., g0, g1, g2, g3, g4, g5, g6, g7] = bytes;
-        match u16::from_be_bytes([v0, v1]) {
-            SEGMENT_FORMAT_VERSION => Ok(Self {
+        match u16::from_be_bytes([v0, v1]).try_into()? {
+            SegmentFormat::Version1 => Ok(Self {
                 segment: SegmentId::from_bytes(segment),
                 slot: slot.try_into()?,
                 geometry: Geometry::from_bytes([g0, g1, g2, g3, g4, g5, g6, g7])?,
             }),
-            version => Err(InvalidHeader::Version(version)),
         }
     }
 }
@@ -79,7 +78,7 @@ impl ProjectionHasher {
 }
 
 /// The digests of a segment's six projections, in slot order. Each projection stores all six.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
 pub struct ProjectionDigests(#[n(0)] pub [Digest; SLOT_COUNT]);
 
@@ -121,9 +120,7 @@ impl SegmentDescriptor {
 }
 
 /// A set of slots.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, Encode, Decode,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Encode, Decode)]
 #[cbor(transparent)]
 pub struct SlotSet(#[n(0)] u8);
 

@@ -5,8 +5,7 @@ use crate::{Keyring, SegmentError};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use coravel_gcm::{GcmKey, Nonce};
 use coravel_types::{
-    COLUMN_SIZE, Geometry, KEY_STRIPE_COLUMN_COUNT, MIN_COLUMN_COUNT, SEGMENT_FORMAT_VERSION,
-    STRIPE_TAG_SIZE, SegmentId,
+    COLUMN_SIZE, Geometry, KEY_STRIPE_COLUMN_COUNT, MIN_COLUMN_COUNT, STRIPE_TAG_SIZE, SegmentId,
 };
 use zeroize::Zeroizing;
 
@@ -64,7 +63,7 @@ impl SegmentCipher {
         geometry: Geometry,
         key_stripe: KeyStripe,
     ) -> (Self, [u8; STRIPE_TAG_SIZE]) {
-        let version = SEGMENT_FORMAT_VERSION.to_be_bytes();
+        let version = u16::from(geometry.get_format()).to_be_bytes();
         let associated_data = [&version[..], &segment.to_bytes(), &geometry.to_bytes()].concat();
         let salt = Zeroizing::new(<[u8; 32]>::from(blake3::hash(&key_stripe[..RANDOM_SIZE])));
         let material = hospital_key.derive_bytes::<{ KEY_SIZE + STRIPE_TAG_SIZE }>(

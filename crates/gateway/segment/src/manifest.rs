@@ -5,7 +5,9 @@ use crate::keyring::HospitalKey;
 use crate::{Keyring, ObjectAttributes, SealError, serialize_value};
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use bytes::Bytes;
-use coravel_types::{HospitalId, Manifest, ManifestSegment, ManifestSummary, UploadId, VersionId};
+use coravel_types::{
+    HospitalId, Manifest, ManifestSegment, ManifestSummary, SegmentFormat, UploadId, VersionId,
+};
 use serde::Serialize;
 
 /// A MAC of the ordered segment list. It is keyed, so 128 bits suffice.
@@ -104,6 +106,25 @@ fn compute_list_tag(
     segments: &[ManifestSegment],
 ) -> SegmentListTag {
     let mac_key = key.derive_bytes(&version.0, &[b"coravel 1 segment list key"]);
-    let hash = blake3::keyed_hash(&mac_key, &serialize_value(&segments));
+    let hash = blake3::keyed_hash(&mac_key, &encode_segment_list(segments));
     std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+/// Returns the input of the segment list tag. It names each field, so that a field that is added
+/// to a manifest cannot change the tags of stored manifests.
+fn encode_segment_list(segments: &[ManifestSegment]) -> Vec<u8> {
+    let entries = segments.iter().map(|segment| {
+        let (id, geometry) = (segment.descriptor.id, segment.descriptor.geometry);
+        let counts = match geometry.get_format() {
+            SegmentFormat::Version1 => <[u16; 4]>::from(geometry),
+        };
+        let id = (id.group.0, id.shard, id.hospital.0, id.lease.0, id.counter);
+        (
+            id,
+            counts,
+            segment.descriptor.digest_root.0,
+            segment.data_size,
+        )
+    });
+    serialize_value(&entries.collect::<Vec<_>>())
 }
