@@ -26,6 +26,19 @@ tests:
         eval_time: 12m
         exp_samples: [{labels: '{alertname="CoravelCatalogHasNoLeader"}', value: 1}]
 
+  - name: steady writes raise no alert, and then nodes go down
+    interval: 1m
+    input_series:
+      - {series: 'coravel_cluster_redundancy_lag_seconds{instance="a"}', values: 2x30 86400+60x30}
+      - {series: 'coravel_cluster_readable{instance="a"}', values: 1x30 0x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 47m
+        exp_samples:
+          - {labels: '{alertname="CoravelClusterNotReadable"}', value: 1}
+          - {labels: '{alertname="CoravelRedundancyLagging"}', value: 1}
+
   - name: one of two nodes has seen a catalog that lost commits
     interval: 1m
     input_series:

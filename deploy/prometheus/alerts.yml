@@ -60,6 +60,27 @@ groups:
         annotations:
           summary: "Fewer than five operators accept writes."
           runbook: runbook.md#operator
+      - alert: CoravelClusterNotReadable
+        expr: max(coravel_cluster_readable) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Some objects have fewer than four reachable projections, and cannot be read."
+          runbook: runbook.md#unrecoverable-objects
+      - alert: CoravelRedundancyLagging
+        expr: max(coravel_cluster_redundancy_lag_seconds) > 60
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A commit from {{ $value | humanizeDuration }} ago is not on all six operators."
+          runbook: runbook.md#disk
+      - alert: CoravelRepairBlockedByFullDisks
+        expr: max(coravel_cluster_repair_blocking_nodes) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes have no space for the projections that they must restore."
+          runbook: runbook.md#disk
       - alert: CoravelOperatorUnreachable
         expr: max(coravel_cluster_unreachable_slots) > 0
         for: 5m
@@ -86,7 +107,7 @@ groups:
         for: 10m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} pending projections lack four helpers."
+          summary: "{{ $value }} segments lack four usable projections."
           runbook: runbook.md#unrecoverable-objects
       - alert: CoravelOperatorFailsAudit
         expr: max by (operator) (coravel_cluster_operator_audit_failures) > 0

@@ -213,6 +213,7 @@ async fn simulate_node(node: NodeId, client: CatalogClient, map: Arc<ClusterMap>
             groups: groups.collect(),
             repair: Default::default(),
             unrecoverable_segments: Vec::new(),
+            incomplete_groups: Vec::new(),
         };
         if stream.send_message(&report).await.is_err() {
             return;

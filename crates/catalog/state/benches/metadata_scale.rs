@@ -288,6 +288,15 @@ fn measure_monitor(machine: &StateMachine) {
         "monitor: {} reports {report_time:.1?}, status {status_time:.1?}, poll {poll_time:.1?}",
         map.nodes.len()
     );
+    for operator in 0..3 {
+        for &node in map.nodes.keys().filter(|it| it.operator.0 == operator) {
+            let stream = monitor.handle_stream_opened(node, now);
+            monitor.handle_stream_closed(node, stream, now);
+        }
+        let times =
+            [(); 5].map(|()| measure_time(|| drop(compute_status(&mut monitor, machine, now))));
+        println!("status with {} operators down: {times:.1?}", operator + 1);
+    }
 }
 
 fn get_allocated_size(path: &Path) -> u64 {

@@ -2,7 +2,7 @@
 
 use crate::command::{Command, Refusal};
 use crate::query::Query;
-use crate::status::{ClusterHints, FaultReport};
+use crate::status::{AffectedObjectCursor, ClusterHints, FaultReport};
 use coravel_types::{CatalogHostId, ClusterMap, MapDelta, MapVersion};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -41,6 +41,9 @@ pub enum CatalogRequest {
     /// about the caller's hospital.
     #[n(7)]
     ListFindings,
+    /// Leader; administrators only. Reply: `AffectedObjectPage`.
+    #[n(20)]
+    ListAffectedObjects(#[n(0)] AffectedObjectCursor),
 }
 
 pub type CatalogReply<T> = Result<T, CatalogFailure>;

@@ -1,5 +1,6 @@
 //! Soft state: reports and summaries that never enter the Raft log.
 
+use crate::query::IndexCursor;
 use coravel_types::{
     CatalogHostId, CommitIndex, DiskHealth, DiskIncarnation, GroupId, HospitalId, MapVersion,
     NodeId, NodeState, SLOT_COUNT, SegmentId, Slot,
@@ -7,6 +8,9 @@ use coravel_types::{
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+
+/// The most `IncompleteGroup::missing_segments` in one report.
+pub const MAX_MISSING_SEGMENT_COUNT: usize = 128;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct NodeReport {
@@ -28,6 +32,22 @@ pub struct NodeReport {
     /// Some of the segments counted in `repair.unrecoverable_count`.
     #[n(7)]
     pub unrecoverable_segments: Vec<SegmentId>,
+    /// In every other group of `groups`, the node has listed nothing above its watermark.
+    #[n(8)]
+    pub incomplete_groups: Vec<IncompleteGroup>,
+}
+
+/// A group in which the node lacks, or may lack, a segment that it has listed or has yet to list.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct IncompleteGroup {
+    #[n(0)]
+    pub group: GroupId,
+    /// The node holds every live segment through this index, except `missing_segments`. `None` if
+    /// it cannot name all that it lacks.
+    #[n(1)]
+    pub listed_through: Option<CommitIndex>,
+    #[n(2)]
+    pub missing_segments: Vec<SegmentId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -58,7 +78,8 @@ pub struct RepairProgress {
     /// Received bytes, committed or not.
     #[n(4)]
     pub bytes_per_second: u64,
-    /// Pending segments that do not have four usable helpers at present.
+    /// In a node's report, pending segments that do not have four usable helpers at present. In the
+    /// status, at least the live segments with fewer than four reachable projections.
     #[n(5)]
     pub unrecoverable_count: u64,
 }
@@ -107,7 +128,7 @@ pub enum Finding {
 }
 
 /// The document that `coravel status --json` prints.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, Encode, Decode)]
 pub struct ClusterStatus {
     #[n(0)]
     pub writable: bool,
@@ -129,6 +150,18 @@ pub struct ClusterStatus {
     pub object_count: u64,
     #[n(8)]
     pub segment_count: u64,
+    /// True only if every live segment is known to have four reachable projections.
+    #[n(9)]
+    pub readable: bool,
+    /// Element `n` counts the live segments that are known to have `n` reachable projections.
+    #[n(10)]
+    pub segments_by_reachable_projections: [u64; SLOT_COUNT + 1],
+    /// The age of the oldest commit that is not known to be on all six current owners, or 0.
+    #[n(11)]
+    pub redundancy_lag_seconds: f64,
+    /// Nodes that cannot restore their pending projections, because their disks are full.
+    #[n(12)]
+    pub repair_blocking_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -152,6 +185,10 @@ pub struct OperatorStatus {
     /// Projections that a gateway found absent or wrong, since the leader was elected.
     #[n(7)]
     pub audit_failure_count: u64,
+    #[n(8)]
+    pub full_disk_count: u32,
+    #[n(9)]
+    pub failed_disk_count: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -182,6 +219,24 @@ pub struct AffectedObject {
     pub bucket: String,
     #[n(2)]
     pub key: String,
+}
+
+/// A position in the list of affected objects. The default is its start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct AffectedObjectCursor {
+    #[n(0)]
+    pub group: GroupId,
+    #[n(1)]
+    pub index: IndexCursor,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct AffectedObjectPage {
+    #[n(0)]
+    pub objects: Vec<AffectedObject>,
+    /// `None` on the last page.
+    #[n(1)]
+    pub next_cursor: Option<AffectedObjectCursor>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

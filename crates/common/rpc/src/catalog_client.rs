@@ -6,7 +6,9 @@ use coravel_protocol::catalog::{
 };
 use coravel_protocol::command::{Command, Refusal};
 use coravel_protocol::query::TypedQuery;
-use coravel_protocol::status::{ClusterStatus, FaultReport};
+use coravel_protocol::status::{
+    AffectedObjectCursor, AffectedObjectPage, ClusterStatus, FaultReport,
+};
 use coravel_transport::{Endpoint, Stream, StreamOptions, TransportError};
 use coravel_types::tagged::Tagged;
 use coravel_types::{CatalogHostId, Identity, MapVersion, NodeId, SegmentId};
@@ -135,6 +137,14 @@ impl CatalogClient {
             .send_idempotent(Route::Leader, &CatalogRequest::GetStatus)
             .await?
             .0)
+    }
+
+    pub async fn list_affected_objects(
+        &self,
+        cursor: AffectedObjectCursor,
+    ) -> Result<AffectedObjectPage, CatalogError> {
+        let request = CatalogRequest::ListAffectedObjects(cursor);
+        Ok(self.send_idempotent(Route::Leader, &request).await?.0)
     }
 
     pub async fn report_fault(&self, report: FaultReport) -> Result<(), CatalogError> {

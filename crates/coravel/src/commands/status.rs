@@ -4,11 +4,18 @@ use super::admin::AdminArguments;
 use crate::terminal::{ProgressBar, format_bytes, print_diagnostic, print_line};
 use anyhow::Result;
 use clap::Args;
-use coravel_protocol::status::{CatalogStatus, ClusterStatus, NodeStatus, OperatorStatus};
+use coravel_admin::Administrator;
+use coravel_protocol::status::{
+    AffectedObject, AffectedObjectCursor, CatalogStatus, ClusterStatus, NodeStatus, OperatorStatus,
+};
+use coravel_types::{DiskHealth, NodeId, ROW_COUNT};
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// Nodes list new commits and report once a second each, so a healthy cluster lags up to 2 s.
+const NORMAL_REDUNDANCY_LAG: Duration = Duration::from_secs(5);
+const MAX_NAMED_NODE_COUNT: usize = 8;
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
 #[derive(Args)]
@@ -22,6 +29,9 @@ pub struct StatusArguments {
     /// Also list every node
     #[arg(long)]
     nodes: bool,
+    /// Only list every object that has a segment with fewer than four reachable projections
+    #[arg(long, conflicts_with_all = ["watch", "nodes"])]
+    unrecoverable: bool,
     #[command(flatten)]
     admin: AdminArguments,
 }
@@ -29,7 +39,9 @@ pub struct StatusArguments {
 impl StatusArguments {
     pub async fn run_command(self) -> Result<()> {
         let administrator = self.admin.create_administrator()?;
-        if !self.watch {
+        if self.unrecoverable {
+            return print_affected_objects(&administrator, self.json).await;
+        } else if !self.watch {
             let status = administrator.get_status().await?;
             return Ok(print_line(self.format_status(&status)?)?);
         }
@@ -67,35 +79,108 @@ impl StatusArguments {
     }
 }
 
+/// Holds one page in memory.
+async fn print_affected_objects(administrator: &Administrator, is_json: bool) -> Result<()> {
+    let mut next_cursor = Some(AffectedObjectCursor::default());
+    while let Some(cursor) = next_cursor {
+        let page = (administrator.get_catalog().list_affected_objects(cursor)).await?;
+        for object in &page.objects {
+            print_line(match is_json {
+                true => serde_json::to_string(object)?,
+                false => format_object(object),
+            })?;
+        }
+        next_cursor = page.next_cursor;
+    }
+    Ok(())
+}
+
 fn format_summary(status: &ClusterStatus) -> String {
-    let repair = &status.repair;
-    let writes = if status.writable {
-        "accepted"
-    } else {
-        "REFUSED"
-    };
-    let redundancy = match status.full_redundancy {
-        true => "full: every segment is on six operators",
-        false => "DEGRADED or not yet known",
-    };
     let objects = format!(
         "{} in {} segments",
         status.object_count, status.segment_count
     );
-    let repair = format!(
+    format_table([
+        ["Reads:".to_owned(), format_reads(status)],
+        ["Writes:".to_owned(), format_writes(status)],
+        ["Redundancy:".to_owned(), format_redundancy(status)],
+        ["Objects:".to_owned(), objects],
+        ["Repair:".to_owned(), format_repair(status)],
+        ["Catalog:".to_owned(), format_catalog(&status.catalog)],
+    ])
+}
+
+fn format_reads(status: &ClusterStatus) -> String {
+    let count: u64 = (status.segments_by_reachable_projections[..ROW_COUNT].iter()).sum();
+    match status.readable {
+        true => "served".to_owned(),
+        false => format!("FAILING for {count} of {} segments", status.segment_count),
+    }
+}
+
+fn format_writes(status: &ClusterStatus) -> String {
+    if status.writable {
+        return "accepted".to_owned();
+    }
+    let owners = || status.nodes.iter().filter(|node| node.group_count > 0);
+    let causes = [
+        (None, "nodes down"),
+        (Some(DiskHealth::Full), "disks full"),
+        (Some(DiskHealth::Failed), "disks failed"),
+    ];
+    let causes = causes.into_iter().filter_map(|(health, cause)| {
+        let count = owners().filter(|node| node.disk_health == health).count();
+        (count > 0).then(|| format!("{count} {cause}"))
+    });
+    match causes.collect::<Vec<_>>().join(", ") {
+        causes if causes.is_empty() => "REFUSED: the placement groups are not placed".to_owned(),
+        causes => format!("REFUSED: no placement group has five writable nodes ({causes})"),
+    }
+}
+
+fn format_redundancy(status: &ClusterStatus) -> String {
+    let lag = Duration::from_secs_f64(status.redundancy_lag_seconds);
+    let is_owner_working = |node: &NodeStatus| {
+        node.group_count == 0 || node.disk_health.is_some_and(|it| it != DiskHealth::Failed)
+    };
+    if lag.is_zero() {
+        return "full: every segment is on six operators".to_owned();
+    } else if lag <= NORMAL_REDUNDANCY_LAG && status.nodes.iter().all(is_owner_working) {
+        return format!("full, except for the writes of the last {lag:.1?}");
+    }
+    let counts = status.segments_by_reachable_projections.iter().enumerate();
+    let counts: Vec<_> = (counts.rev().filter(|(_, count)| **count > 0))
+        .map(|(projection_count, count)| format!("{count} with {projection_count}"))
+        .collect();
+    format!(
+        "DEGRADED, lag {}; segments by reachable projections: {}",
+        humantime::format_duration(Duration::from_secs(lag.as_secs())),
+        counts.join(", ")
+    )
+}
+
+fn format_repair(status: &ClusterStatus) -> String {
+    let repair = &status.repair;
+    let mut text = format!(
         "{} pending ({}), {} in flight, {}/s",
         repair.pending_count,
         format_bytes(repair.pending_bytes),
         repair.in_flight_count,
         format_bytes(repair.bytes_per_second),
     );
-    format_table([
-        ["Writes:".to_owned(), writes.to_owned()],
-        ["Redundancy:".to_owned(), redundancy.to_owned()],
-        ["Objects:".to_owned(), objects],
-        ["Repair:".to_owned(), repair],
-        ["Catalog:".to_owned(), format_catalog(&status.catalog)],
-    ])
+    let nodes = &status.repair_blocking_nodes;
+    if !nodes.is_empty() {
+        let names = nodes.iter().take(MAX_NAMED_NODE_COUNT);
+        let names: Vec<_> = names.map(NodeId::to_string).collect();
+        let ellipsis = if nodes.len() > names.len() {
+            ", ..."
+        } else {
+            ""
+        };
+        let (count, names) = (nodes.len(), names.join(", "));
+        text += &format!("; BLOCKED by full disks on {count} nodes: {names}{ellipsis}");
+    }
+    text
 }
 
 fn format_catalog(catalog: &CatalogStatus) -> String {
@@ -128,6 +213,12 @@ fn format_operators(operators: &[OperatorStatus]) -> String {
             } => "rebuilding",
             _ => "active",
         };
+        let disks = [
+            (operator.full_disk_count, "FULL"),
+            (operator.failed_disk_count, "FAILED"),
+        ];
+        let disks = disks.into_iter().filter(|(count, _)| *count > 0);
+        let disks: String = (disks.map(|(count, it)| format!(", {count} disks {it}"))).collect();
         [
             operator.name.escape_debug().to_string(),
             operator
@@ -135,7 +226,7 @@ fn format_operators(operators: &[OperatorStatus]) -> String {
                 .map_or("-".to_owned(), |slot| slot.to_string()),
             format!("{}/{}", operator.up_node_count, operator.node_count),
             operator.audit_failure_count.to_string(),
-            state.to_owned(),
+            format!("{state}{disks}"),
         ]
     });
     format_table([header].into_iter().chain(rows))
@@ -168,12 +259,19 @@ fn format_nodes(nodes: &[NodeStatus]) -> String {
 
 fn format_unrecoverable(status: &ClusterStatus) -> String {
     let count = status.repair.unrecoverable_count;
-    let mut text = format!("{count} projections have fewer than four usable helpers, in:");
+    let mut text = format!(
+        "{count} segments have fewer than four reachable projections. \
+         `coravel status --unrecoverable` lists all of their objects."
+    );
     for object in &status.unrecoverable_objects {
-        let name = format!("s3://{}/{}", object.bucket, object.key);
-        text += &format!("\n  hospital {}: {name:?}", object.hospital);
+        text += &format!("\n  {}", format_object(object));
     }
     text
+}
+
+fn format_object(object: &AffectedObject) -> String {
+    let name = format!("s3://{}/{}", object.bucket, object.key);
+    format!("hospital {}: {name:?}", object.hospital)
 }
 
 fn format_table<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> String {

@@ -85,6 +85,7 @@ fn build_report(context: &NodeContext, rate: &mut RateEstimator) -> NodeReport {
             ..backlog
         },
         unrecoverable_segments: planner.sample_unrecoverable_segments(),
+        incomplete_groups: planner.list_incomplete_groups(),
     }
 }
 

@@ -95,6 +95,10 @@ async fn route_request(replica: &Replica, stream: &mut Stream) -> Result<(), Req
             let status = Box::pin(leadership::compute_status(replica)).await?;
             send_reply(stream, status).await
         }
+        (CatalogRequest::ListAffectedObjects(cursor), Identity::Admin) => {
+            let page = Box::pin(leadership::list_affected_objects(replica, cursor)).await?;
+            send_reply(stream, page).await
+        }
         (CatalogRequest::ReportFault(report), Identity::Gateway(gateway)) => {
             Box::pin(leadership::record_fault(replica, gateway, report)).await?;
             send_reply(stream, ()).await

@@ -10,7 +10,10 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{InternalCommand, Monitor, ReportStreamId, StateError, StateMachine};
 use coravel_protocol::catalog::CatalogFailure;
-use coravel_protocol::status::{CatalogStatus, ClusterStatus, FaultReport, NodeReport};
+use coravel_protocol::status::{
+    AffectedObjectCursor, AffectedObjectPage, CatalogStatus, ClusterStatus, FaultReport, NodeReport,
+};
+use coravel_runtime::read_wall_clock_ms;
 use coravel_transport::Stream;
 use coravel_types::{CatalogIncarnation, GatewayId, NodeId, SegmentId};
 use std::collections::BTreeSet;
@@ -22,6 +25,8 @@ use tokio_util::sync::CancellationToken;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A new leader delays the status for at most this long, until the nodes have found it.
+const FIRST_REPORTS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Computing hints takes at most one part in this many of a core.
 const HINT_PAUSE_FACTOR: u32 = 10;
 
@@ -33,6 +38,7 @@ pub struct Leadership {
     /// Serializes changes of the catalog's addresses.
     pub address_lock: Mutex<()>,
     pub clock: CatalogClock,
+    started_at: Instant,
     pub ended: CancellationToken,
 }
 
@@ -145,6 +151,7 @@ async fn run_monitor(replica: &Replica) {
         node_change: Notify::new(),
         address_lock: Mutex::new(()),
         clock: CatalogClock::resume_from(&replica.state),
+        started_at: Instant::now(),
         ended: CancellationToken::new(),
     });
     replica.leadership.send_replace(Some(leadership.clone()));
@@ -275,13 +282,35 @@ pub async fn list_findings(
     get_leadership(replica)?.run_on_monitor(replica, list).await
 }
 
-pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogFailure> {
+/// Returns the leadership once a quorum has confirmed it, and its monitor knows which nodes are up.
+async fn get_informed_leadership(replica: &Replica) -> Result<Arc<Leadership>, CatalogFailure> {
     let leadership = get_leadership(replica)?;
+    while leadership.started_at.elapsed() < FIRST_REPORTS_TIMEOUT
+        && !(leadership.monitor.lock().await).has_all_reports(&replica.state)
+    {
+        sleep(RETRY_DELAY).await;
+    }
     wait_for_commits(replica).await?;
     // The read index may have come from a successor.
     if !Arc::ptr_eq(&leadership, &get_leadership(replica)?) {
         return Err(build_unavailable("the leader changed"));
     }
+    Ok(leadership)
+}
+
+pub async fn list_affected_objects(
+    replica: &Replica,
+    cursor: AffectedObjectCursor,
+) -> Result<AffectedObjectPage, CatalogFailure> {
+    let leadership = get_informed_leadership(replica).await?;
+    let list = leadership.run_on_monitor(replica, move |monitor, state| {
+        monitor.list_affected_objects(state, cursor, Instant::now())
+    });
+    list.await
+}
+
+pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogFailure> {
+    let leadership = get_informed_leadership(replica).await?;
     let members = list_replicas(replica);
     let mut replicas: Vec<_> = members
         .iter()
@@ -309,7 +338,7 @@ pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogF
     };
     leadership
         .run_on_monitor(replica, |monitor, state| {
-            monitor.compute_status(state, catalog, Instant::now())
+            monitor.compute_status(state, catalog, Instant::now(), read_wall_clock_ms())
         })
         .await
 }

@@ -22,13 +22,16 @@ type GaugeDefinition<T> = (&'static str, &'static str, fn(&T) -> u64);
 #[rustfmt::skip]
 const CLUSTER_GAUGES: &[GaugeDefinition<ClusterStatus>] = &[
     ("writable", "1 if five operators accept writes", |it| it.writable.into()),
+    ("readable", "1 if every live segment has four reachable projections", |it| it.readable.into()),
+    ("redundancy_lag_seconds", "Age of the oldest commit that is not on all six owners", |it| it.redundancy_lag_seconds.ceil() as u64),
     ("full_redundancy", "1 if every live segment is on all six owners", |it| it.full_redundancy.into()),
     ("objects", "Current objects", |it| it.object_count),
     ("segments", "Live segments", |it| it.segment_count),
     ("repair_pending_segments", "Projections to restore", |it| it.repair.pending_count),
     ("repair_pending_bytes", "Size of the projections to restore", |it| it.repair.pending_bytes),
     ("repair_bytes_per_second", "The rate of repair", |it| it.repair.bytes_per_second),
-    ("repair_unrecoverable_segments", "Pending projections without four helpers", |it| it.repair.unrecoverable_count),
+    ("repair_unrecoverable_segments", "Segments without four reachable projections", |it| it.repair.unrecoverable_count),
+    ("repair_blocking_nodes", "Nodes with a full disk and pending projections", |it| it.repair_blocking_nodes.len() as u64),
     ("unreachable_slots", "Slots whose operator has no node up", count_unreachable_slots),
     ("catalog_voters_up", "Voting catalog replicas that answer the leader", count_voters_up),
 ];
@@ -80,6 +83,13 @@ impl Collector for StatusCollector {
             let name = format!("coravel_cluster_{name}");
             let mut gauge = encoder.encode_descriptor(&name, help, None, MetricType::Gauge)?;
             gauge.encode_gauge(&(get_value(status) as f64))?;
+        }
+        let name = "coravel_cluster_segments_by_reachable_projections";
+        let help = "Live segments that are known to have this many reachable projections";
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for (projections, &count) in status.segments_by_reachable_projections.iter().enumerate() {
+            let labels = [("projections", projections.to_string())];
+            (family.encode_family(&labels)?).encode_gauge(&(count as f64))?;
         }
         for (name, help, get_value) in OPERATOR_GAUGES {
             let name = format!("coravel_cluster_{name}");

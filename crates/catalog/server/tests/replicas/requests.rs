@@ -334,6 +334,7 @@ async fn closed_report_stream_marks_the_node_down_through_a_follower() {
         groups: Vec::new(),
         repair: Default::default(),
         unrecoverable_segments: Vec::new(),
+        incomplete_groups: Vec::new(),
     };
     wait_until("the node is up and unwritable", async || {
         stream.send_message(&report).await.unwrap();

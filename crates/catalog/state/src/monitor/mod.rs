@@ -2,8 +2,11 @@
 //! leader does not know is not complete.
 
 mod config;
+mod coverage;
 mod due_commands;
+mod lag;
 mod node_state;
+mod reachability;
 mod status;
 mod stored_findings;
 
@@ -13,11 +16,12 @@ use crate::error::{RequestResult, StateError, extract_outcome};
 use crate::machine::{StateMachine, View};
 use crate::validation::{build_denial, check_not_revoked};
 use coravel_protocol::catalog::CommandOutcome;
-use coravel_protocol::status::{FaultReport, Finding, NodeReport};
+use coravel_protocol::status::{FaultReport, Finding, MAX_MISSING_SEGMENT_COUNT, NodeReport};
 use coravel_types::{
     ClusterMap, CommitIndex, DiskHealth, GatewayId, HospitalId, Identity, LeaseId, MapVersion,
     NodeId, OperatorId, SegmentId,
 };
+use lag::CommitTimes;
 use node_state::{NodeObservation, OwnedGroup};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -42,6 +46,7 @@ pub struct Monitor {
     /// For each open lease, its last renewal and when the monitor first saw that renewal.
     lease_renewals: BTreeMap<LeaseId, (CommitIndex, Instant)>,
     audit_failure_counts: BTreeMap<OperatorId, u64>,
+    commit_times: CommitTimes,
 }
 
 impl Monitor {
@@ -59,7 +64,9 @@ impl Monitor {
             stream_count: 0,
             lease_renewals: BTreeMap::new(),
             audit_failure_counts: BTreeMap::new(),
+            commit_times: CommitTimes::default(),
         };
+        (monitor.commit_times).record_index(machine.get_position().index, now);
         monitor.load_findings(machine)?;
         Ok(monitor)
     }
@@ -103,19 +110,9 @@ impl Monitor {
         if check_not_revoked(map, Identity::Node(node)).is_err() {
             return observation.forget_report();
         }
-        report.groups.truncate(map.groups.len());
-        report.groups.shrink_to_fit();
-        report
-            .groups
-            .sort_unstable_by_key(|progress| progress.group);
-        // A watermark must not cover segments that are committed after the report.
-        for progress in &mut report.groups {
-            progress.complete_through = progress.complete_through.min(view.state.header.index);
-        }
-        report
-            .unrecoverable_segments
-            .truncate(MAX_UNRECOVERABLE_SEGMENTS_PER_NODE);
-        report.unrecoverable_segments.shrink_to_fit();
+        let index = view.state.header.index;
+        normalize_report(&mut report, map.groups.len(), index);
+        observation.reporting_since.get_or_insert(index);
         let was_heard = observation.get_silence(now) < report_timeout;
         let healthy_since = observation
             .healthy_since
@@ -128,6 +125,15 @@ impl Monitor {
         observation.restored_bytes = report.repair.restored_bytes;
         observation.report = Some(report);
         observation.update_watermarks(node, map);
+    }
+
+    /// Returns whether every node of the map that is not revoked has reported in this term.
+    pub fn has_all_reports(&self, machine: &StateMachine) -> bool {
+        let map = machine.get_map();
+        map.nodes.keys().all(|&id| {
+            (self.nodes.get(&id)).is_some_and(|node| node.is_up() || node.is_disconnected)
+                || map.is_revoked(Identity::Node(id))
+        })
     }
 
     /// Records or clears a gateway's finding about a current owner's projection of a live segment.
@@ -203,6 +209,7 @@ impl Monitor {
     fn refresh_observations(&mut self, machine: &StateMachine, now: Instant) -> Arc<View> {
         let view = machine.get_view();
         self.update_assignments(&view.state.map, now);
+        self.commit_times.record_index(view.state.header.index, now);
         for observation in self.nodes.values_mut() {
             if observation.is_up() && observation.get_silence(now) >= self.config.report_timeout {
                 observation.forget_report();
@@ -231,6 +238,7 @@ impl Monitor {
                         group,
                         epoch: assignment.epoch,
                         watermark: None,
+                        listed_through: None,
                     });
                 }
             }
@@ -261,4 +269,32 @@ impl Monitor {
         (self.list_operator_nodes(operator))
             .all(|(_, node)| node.is_complete_through(index, &view.state))
     }
+}
+
+/// Sorts the lists of an untrusted report and bounds their memory. No index may exceed
+/// `commit_index`, so that the report does not cover segments that are committed after it.
+fn normalize_report(report: &mut NodeReport, group_count: usize, commit_index: CommitIndex) {
+    fn limit_length<T>(items: &mut Vec<T>, max_count: usize) {
+        items.truncate(max_count);
+        items.shrink_to_fit();
+    }
+    limit_length(&mut report.groups, group_count);
+    report.groups.sort_unstable_by_key(|it| it.group);
+    for progress in &mut report.groups {
+        progress.complete_through = progress.complete_through.min(commit_index);
+    }
+    limit_length(&mut report.incomplete_groups, group_count);
+    report.incomplete_groups.sort_unstable_by_key(|it| it.group);
+    let mut remaining_count = MAX_MISSING_SEGMENT_COUNT;
+    for incomplete in &mut report.incomplete_groups {
+        let segments = &mut incomplete.missing_segments;
+        incomplete.listed_through = (incomplete.listed_through)
+            .filter(|_| segments.len() <= remaining_count)
+            .map(|index| index.min(commit_index));
+        segments.retain(|segment| segment.group == incomplete.group);
+        limit_length(segments, remaining_count);
+        remaining_count -= segments.len();
+    }
+    let segments = &mut report.unrecoverable_segments;
+    limit_length(segments, MAX_UNRECOVERABLE_SEGMENTS_PER_NODE);
 }

@@ -2,7 +2,7 @@
 
 use super::ReportStreamId;
 use crate::machine::CachedState;
-use coravel_protocol::status::NodeReport;
+use coravel_protocol::status::{IncompleteGroup, NodeReport};
 use coravel_types::{ClusterMap, CommitIndex, DiskHealth, GroupId, NodeId, SegmentId};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -13,6 +13,9 @@ pub(super) struct OwnedGroup {
     pub epoch: CommitIndex,
     /// From the node's last report, if that names the current epoch.
     pub watermark: Option<CommitIndex>,
+    /// The node lacks no live segment through this index but those that it names. `None` without a
+    /// watermark, and while the node is behind.
+    pub listed_through: Option<CommitIndex>,
 }
 
 impl OwnedGroup {
@@ -31,6 +34,8 @@ pub(super) struct NodeObservation {
     pub last_heard_at: Instant,
     /// The last report, while the node is up. Its groups are sorted.
     pub report: Option<NodeReport>,
+    /// The commit index at the first report since the node was last down.
+    pub reporting_since: Option<CommitIndex>,
     pub healthy_since: Option<Instant>,
     /// Outlives `report`, so that the cluster's total does not fall when a node goes down.
     pub restored_bytes: u64,
@@ -50,6 +55,7 @@ impl NodeObservation {
             is_disconnected: false,
             last_heard_at: now,
             report: None,
+            reporting_since: None,
             healthy_since: None,
             restored_bytes: 0,
             groups: Vec::new(),
@@ -71,6 +77,18 @@ impl NodeObservation {
         (self.get_disk_health()).is_some_and(|health| health != DiskHealth::Failed)
     }
 
+    pub fn has_projections(&self) -> bool {
+        (self.report.as_ref()).is_some_and(|report| report.used_bytes > 0)
+    }
+
+    /// Yields the segments of `group` that the node or a gateway found absent or damaged.
+    pub fn list_missing_segments(&self, group: GroupId) -> impl Iterator<Item = SegmentId> {
+        let incomplete = (self.report.as_ref()).and_then(|it| find_incomplete_group(it, group));
+        let reported = incomplete.into_iter().flat_map(|it| &it.missing_segments);
+        let found = self.findings.iter().filter(move |it| it.group == group);
+        reported.chain(found).copied()
+    }
+
     pub fn get_silence(&self, now: Instant) -> Duration {
         now.saturating_duration_since(self.last_heard_at)
     }
@@ -89,9 +107,10 @@ impl NodeObservation {
 
     pub fn forget_report(&mut self) {
         self.report = None;
+        self.reporting_since = None;
         self.healthy_since = None;
         for owned in &mut self.groups {
-            owned.watermark = None;
+            (owned.watermark, owned.listed_through) = (None, None);
         }
     }
 
@@ -109,6 +128,15 @@ impl NodeObservation {
             owned.watermark = (position.ok().map(|position| reported_groups[position]))
                 .filter(|progress| progress.epoch == owned.epoch)
                 .map(|progress| progress.complete_through);
+            let incomplete = report.and_then(|report| find_incomplete_group(report, owned.group));
+            owned.listed_through = (owned.watermark)
+                .and_then(|watermark| incomplete.map_or(Some(watermark), |it| it.listed_through));
         }
     }
+}
+
+fn find_incomplete_group(report: &NodeReport, group: GroupId) -> Option<&IncompleteGroup> {
+    let groups = &report.incomplete_groups;
+    let position = groups.binary_search_by_key(&group, |it| it.group).ok()?;
+    Some(&groups[position])
 }

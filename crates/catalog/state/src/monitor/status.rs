@@ -2,17 +2,19 @@
 
 use super::Monitor;
 use super::node_state::NodeObservation;
-use crate::error::{StateError, StateResult};
+use crate::error::StateError;
 use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
 use coravel_protocol::status::*;
 use coravel_types::{
-    CommitIndex, DiskHealth, NodeId, NodeRecord, OperatorId, OperatorRecord, WRITE_QUORUM,
+    CommitIndex, DiskHealth, NodeId, NodeRecord, OperatorId, OperatorRecord, ROW_COUNT,
+    WRITE_QUORUM,
 };
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-/// Bounds the table reads of one status request.
-const MAX_NAMED_SEGMENT_COUNT: usize = 64;
+/// The status names this many affected objects, if it finds them within so many index rows.
+const MAX_NAMED_OBJECT_COUNT: usize = 16;
+const MAX_NAMING_ROW_COUNT: usize = 1024;
 
 impl Monitor {
     pub fn compute_hints(&mut self, machine: &StateMachine, now: Instant) -> ClusterHints {
@@ -37,31 +39,58 @@ impl Monitor {
         hints
     }
 
+    /// `wall_clock_ms` dates the objects that were committed before this term.
     pub fn compute_status(
         &mut self,
         machine: &StateMachine,
         catalog: CatalogStatus,
         now: Instant,
+        wall_clock_ms: u64,
     ) -> Result<ClusterStatus, StateError> {
         let view = self.refresh_observations(machine, now);
         let (header, map) = (&view.state.header, &view.state.map);
         let is_complete = |node: &NodeObservation| {
             node.findings.is_empty() && node.is_complete_through(header.index, &view.state)
         };
+        let are_nodes_complete = self.nodes.values().all(is_complete);
+        let groups = self.compute_group_bounds(&view);
+        let lag = match are_nodes_complete {
+            true => Duration::ZERO,
+            false => self.compute_redundancy_lag(&view, &groups, now, wall_clock_ms)?,
+        };
+        let segment_counts = self.count_segments(&view, &groups)?;
+        let unreadable_count: u64 = segment_counts[..ROW_COUNT].iter().sum();
+        let mut repair = self.sum_repair_progress(&view);
+        repair.unrecoverable_count = repair.unrecoverable_count.max(unreadable_count);
+        let mut unrecoverable_objects = Vec::new();
+        if repair.unrecoverable_count > 0 {
+            let (row_limit, object_limit) = (MAX_NAMING_ROW_COUNT, MAX_NAMED_OBJECT_COUNT);
+            let start = AffectedObjectCursor::default();
+            let page =
+                self.read_affected_objects(&view, &groups, start, row_limit, object_limit)?;
+            unrecoverable_objects.extend(page.objects.into_iter().take(object_limit));
+        }
         Ok(ClusterStatus {
             writable: self.has_writable_group(&view),
-            full_redundancy: !map.groups.is_empty() && self.nodes.values().all(is_complete),
+            full_redundancy: !map.groups.is_empty() && are_nodes_complete,
             operators: (map.membership.operators.iter())
                 .map(|(&id, record)| self.build_operator_status(id, record, &view))
                 .collect(),
             nodes: (map.nodes.iter())
                 .map(|(&id, record)| build_node_status(id, record, &self.nodes[&id]))
                 .collect(),
-            repair: self.sum_repair_progress(&view),
-            unrecoverable_objects: self.list_unrecoverable_objects(&view)?,
+            repair,
+            unrecoverable_objects,
             catalog,
             object_count: header.object_count,
             segment_count: header.segment_count,
+            readable: unreadable_count == 0,
+            segments_by_reachable_projections: segment_counts,
+            redundancy_lag_seconds: lag.as_millis() as f64 / 1000.0,
+            repair_blocking_nodes: (self.nodes.iter())
+                .filter(|(_, node)| is_repair_blocked(node))
+                .map(|(&id, _)| id)
+                .collect(),
         })
     }
 
@@ -87,6 +116,10 @@ impl Monitor {
             .filter(|(id, _)| view.state.map.nodes.contains_key(id))
             .collect();
         let up_node_count = nodes.iter().filter(|(_, node)| node.is_up()).count() as u32;
+        let count_disks = |health| {
+            let disks = nodes.iter().filter_map(|(_, node)| node.get_disk_health());
+            disks.filter(|it| *it == health).count() as u32
+        };
         OperatorStatus {
             name: record.name.clone(),
             slot,
@@ -97,6 +130,8 @@ impl Monitor {
             node_count: nodes.len() as u32,
             up_node_count,
             audit_failure_count: self.audit_failure_counts.get(&id).copied().unwrap_or(0),
+            full_disk_count: count_disks(DiskHealth::Full),
+            failed_disk_count: count_disks(DiskHealth::Failed),
         }
     }
 
@@ -134,20 +169,18 @@ impl Monitor {
         }
         total
     }
+}
 
-    fn list_unrecoverable_objects(&self, view: &View) -> StateResult<Vec<AffectedObject>> {
-        let segments = (self.nodes.values().flat_map(|node| &node.report))
-            .flat_map(|report| &report.unrecoverable_segments);
-        let mut objects = Vec::new();
-        for &segment in segments.take(MAX_NAMED_SEGMENT_COUNT) {
-            if let Some(object) = view.find_object_name(segment)?
-                && !objects.contains(&object)
-            {
-                objects.push(object);
-            }
-        }
-        Ok(objects)
-    }
+/// A disk can lack the space for a projection before it counts as full.
+fn is_repair_blocked(node: &NodeObservation) -> bool {
+    node.report.as_ref().is_some_and(|report| {
+        let repair = report.repair;
+        let mean_size = repair.pending_bytes.checked_div(repair.pending_count);
+        mean_size.is_some_and(|size| {
+            report.disk_health == DiskHealth::Full
+                || (report.free_bytes < size && repair.bytes_per_second == 0)
+        })
+    })
 }
 
 fn build_node_status(id: NodeId, record: &NodeRecord, node: &NodeObservation) -> NodeStatus {

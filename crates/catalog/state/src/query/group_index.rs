@@ -40,7 +40,11 @@ impl View {
         Ok(GroupChanges { position, pages })
     }
 
-    fn find_page_start(&self, group: GroupId, cursor: IndexCursor) -> RequestResult<Key> {
+    pub(super) fn find_page_start(
+        &self,
+        group: GroupId,
+        cursor: IndexCursor,
+    ) -> RequestResult<Key> {
         let complete_prefix = Key::from_integer(group.0).add_integer(cursor.complete_through.0);
         let mut start = complete_prefix.to_prefix_end();
         if let Some((index, id)) = cursor.partial {
@@ -56,7 +60,7 @@ impl View {
         Ok(start)
     }
 
-    fn read_page(
+    pub(super) fn read_page(
         &self,
         group: GroupId,
         cursor: IndexCursor,

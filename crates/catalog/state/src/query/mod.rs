@@ -2,6 +2,7 @@
 
 mod group_index;
 mod listing;
+mod live_segments;
 mod lookup;
 mod segments;
 

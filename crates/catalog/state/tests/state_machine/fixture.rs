@@ -112,6 +112,7 @@ pub fn build_empty_report(map: &ClusterMap, node: NodeId) -> NodeReport {
         groups: Vec::new(),
         repair: RepairProgress::default(),
         unrecoverable_segments: Vec::new(),
+        incomplete_groups: Vec::new(),
     }
 }
 
@@ -141,7 +142,8 @@ pub fn compute_status(
         commit_index: machine.get_position().index,
         replicas: Vec::new(),
     };
-    monitor.compute_status(machine, catalog, now).unwrap()
+    let wall_clock_ms = machine.get_unix_ms().unwrap_or(0);
+    (monitor.compute_status(machine, catalog, now, wall_clock_ms)).unwrap()
 }
 
 /// A gateway's state under one lease.

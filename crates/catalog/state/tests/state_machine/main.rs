@@ -9,6 +9,7 @@ mod model;
 mod monitor;
 mod objects;
 mod placement;
+mod reachability;
 mod simulation;
 mod snapshots;
 mod uploads;

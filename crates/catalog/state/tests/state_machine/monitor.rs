@@ -9,16 +9,16 @@ use coravel_protocol::status::*;
 use coravel_types::*;
 use std::time::{Duration, Instant};
 
-struct Leader {
-    harness: Harness,
-    monitor: Monitor,
-    now: Instant,
+pub struct Leader {
+    pub harness: Harness,
+    pub monitor: Monitor,
+    pub now: Instant,
     /// The only segment of object "a", in group 0.
     segment: SegmentId,
 }
 
 impl Leader {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let (mut harness, now) = (Harness::new(), Instant::now());
         let segment = get_first_segment(&harness.put_object("a"));
         let monitor = Monitor::new(MonitorConfig::default(), &harness.machine, now).unwrap();
@@ -30,18 +30,22 @@ impl Leader {
         }
     }
 
-    fn start_new_term(&mut self) {
+    pub fn start_new_term(&mut self) {
         let machine = &self.harness.machine;
         self.monitor = Monitor::new(MonitorConfig::default(), machine, self.now).unwrap();
     }
 
-    fn advance_time(&mut self, duration: Duration) {
+    pub fn advance_time(&mut self, duration: Duration) {
         self.now += duration;
         self.harness.catalog.unix_ms += duration.as_millis() as u64;
     }
 
     /// Sends the report of a complete node, after `edit`.
-    fn send_report(&mut self, node: NodeId, edit: impl FnOnce(&mut NodeReport)) -> ReportStreamId {
+    pub fn send_report(
+        &mut self,
+        node: NodeId,
+        edit: impl FnOnce(&mut NodeReport),
+    ) -> ReportStreamId {
         let machine = &self.harness.machine;
         let mut report = build_report(&machine.get_map(), node, machine.get_position().index);
         edit(&mut report);
@@ -51,7 +55,7 @@ impl Leader {
         stream
     }
 
-    fn send_reports_except(&mut self, silent_nodes: &[NodeId]) {
+    pub fn send_reports_except(&mut self, silent_nodes: &[NodeId]) {
         for &node in self.harness.machine.get_map().nodes.keys() {
             if !silent_nodes.contains(&node) {
                 self.send_report(node, |_| {});
@@ -71,7 +75,7 @@ impl Leader {
         outcome.unwrap().unwrap();
     }
 
-    fn get_status(&mut self) -> ClusterStatus {
+    pub fn get_status(&mut self) -> ClusterStatus {
         compute_status(&mut self.monitor, &self.harness.machine, self.now)
     }
 
@@ -286,7 +290,9 @@ fn status_names_objects_and_uploads_with_unrecoverable_segments() {
         .mutate_now(build_put_part("b", upload, &part))
         .unwrap();
     let segments = vec![leader.segment, get_first_segment(&part.1)];
+    leader.send_reports_except(&[]);
     leader.send_report(build_node_id(0, 0), |report| {
+        report.repair.unrecoverable_count = 2;
         report.unrecoverable_segments = segments
     });
     let expected = ["a", "b"].map(|key| AffectedObject {

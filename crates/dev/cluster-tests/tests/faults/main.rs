@@ -7,5 +7,6 @@ mod histories;
 mod membership;
 mod reads;
 mod resources;
+mod status;
 mod support;
 mod writes;

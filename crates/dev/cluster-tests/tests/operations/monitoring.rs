@@ -80,6 +80,8 @@ async fn cluster_metrics_follow_an_outage_and_end_with_the_quorum() -> Result<()
     let healthy = [
         "writable 1",
         "full_redundancy 1",
+        "readable 1",
+        "redundancy_lag_seconds 0",
         "objects 1",
         "catalog_voters_up 5",
     ];
@@ -89,6 +91,7 @@ async fn cluster_metrics_follow_an_outage_and_end_with_the_quorum() -> Result<()
     let degraded = [
         "writable 0",
         "full_redundancy 0",
+        "segments_by_reachable_projections{projections=\"4\"} 1",
         "unreachable_slots 2",
         "repair_pending_segments 2",
         "operator_nodes_up{operator=\"op0\"} 0",

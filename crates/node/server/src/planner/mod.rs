@@ -4,6 +4,7 @@
 //! failed repair. It is then *parked* and retried, which leaves its capacity to other segments. If
 //! too many are parked, it is *deferred*: forgotten but for a floor under the group's watermark.
 
+mod gaps;
 mod group;
 #[cfg(test)]
 mod tests;

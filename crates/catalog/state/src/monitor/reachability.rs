@@ -1,0 +1,214 @@
+//! Counts live segments by their reachable projections, and names the objects that have too few.
+
+use super::Monitor;
+use super::coverage::{GroupBounds, GroupCoverage};
+use crate::error::{StateError, StateResult};
+use crate::machine::{StateMachine, View};
+use coravel_protocol::query::{IndexCursor, LiveSegment};
+use coravel_protocol::status::{AffectedObject, AffectedObjectCursor, AffectedObjectPage};
+use coravel_types::{CommitIndex, GroupId, ROW_COUNT, SLOT_COUNT, SegmentId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+/// The index rows that one status request reads for groups that may have an unreadable segment,
+/// and for all others. The remaining groups count at their lower bound.
+const CRITICAL_ROW_LIMIT: usize = 4096;
+const ROUTINE_ROW_LIMIT: usize = 512;
+/// A page of affected objects ends after about this many rows.
+const PAGE_ROW_LIMIT: usize = 4096;
+const ROWS_PER_SCAN: usize = 64;
+
+/// Element `n` is the number of live segments with `n` reachable projections.
+pub(super) type SegmentCounts = [u64; SLOT_COUNT + 1];
+
+impl Monitor {
+    /// Never counts a segment at more projections than the nodes' reports show.
+    pub(super) fn count_segments(
+        &self,
+        view: &View,
+        groups: &[GroupBounds],
+    ) -> StateResult<SegmentCounts> {
+        let mut counts = SegmentCounts::default();
+        let (mut critical_budget, mut routine_budget) = (CRITICAL_ROW_LIMIT, ROUTINE_ROW_LIMIT);
+        for (group, &bounds) in (0..=u16::MAX).map(GroupId).zip(groups) {
+            let summary = view.state.groups.get(group);
+            let min_count = bounds.get_min_reachable_count(summary.last_live_at);
+            let is_critical = min_count < ROW_COUNT;
+            let budget = match is_critical {
+                true => &mut critical_budget,
+                false => &mut routine_budget,
+            };
+            let is_uniform = !is_critical && min_count == usize::from(bounds.current_count);
+            let group_counts = match is_uniform || summary.live_count == 0 || *budget == 0 {
+                true => None,
+                false => self.count_group_segments(view, group, bounds, is_critical, budget)?,
+            };
+            match group_counts {
+                Some(addends) => (counts.iter_mut().zip(addends)).for_each(|(sum, it)| *sum += it),
+                None => counts[min_count] += summary.live_count,
+            }
+        }
+        Ok(counts)
+    }
+
+    /// Returns `None` if that takes more than `budget` rows.
+    fn count_group_segments(
+        &self,
+        view: &View,
+        group: GroupId,
+        bounds: GroupBounds,
+        is_critical: bool,
+        budget: &mut usize,
+    ) -> StateResult<Option<SegmentCounts>> {
+        *budget -= 1;
+        let coverage = self.build_group_coverage(view, group);
+        let summary = view.state.groups.get(group);
+        let current_count = usize::from(bounds.current_count);
+        // Owners that are behind, and previous owners, are worth a whole scan only if they matter.
+        let needs_whole_scan = is_critical
+            && coverage.count_serving_slots() > current_count
+            && summary.live_count <= *budget as u64;
+        let complete_through = match needs_whole_scan {
+            true => CommitIndex(0),
+            false => bounds.listed_through,
+        };
+        let mut segments = Vec::new();
+        if complete_through < summary.last_live_at {
+            let cursor = IndexCursor {
+                complete_through,
+                partial: None,
+            };
+            let scan = view.scan_live_segments(group, cursor, *budget)?;
+            *budget -= scan.row_count;
+            if scan.next_cursor.is_some() {
+                return Ok(None);
+            }
+            segments = scan.segments;
+        }
+        if bounds.has_missing_segments() {
+            for id in coverage.list_missing_segments() {
+                *budget = budget.saturating_sub(1);
+                let segment = view.find_live_segment(id)?;
+                segments.extend(segment.filter(|it| it.committed_at <= complete_through));
+            }
+        }
+        let mut counts = SegmentCounts::default();
+        counts[current_count] = summary.live_count.saturating_sub(segments.len() as u64);
+        for segment in &segments {
+            counts[coverage.count_reachable_projections(segment)] += 1;
+        }
+        Ok(Some(counts))
+    }
+
+    /// Lists each object or upload that has an unrecoverable segment once. A page may be empty
+    /// without being the last.
+    pub fn list_affected_objects(
+        &mut self,
+        machine: &StateMachine,
+        start: AffectedObjectCursor,
+        now: Instant,
+    ) -> Result<AffectedObjectPage, StateError> {
+        let view = self.refresh_observations(machine, now);
+        let groups = self.compute_group_bounds(&view);
+        self.read_affected_objects(&view, &groups, start, PAGE_ROW_LIMIT, usize::MAX)
+    }
+
+    pub(super) fn read_affected_objects(
+        &self,
+        view: &View,
+        groups: &[GroupBounds],
+        start: AffectedObjectCursor,
+        row_limit: usize,
+        object_limit: usize,
+    ) -> StateResult<AffectedObjectPage> {
+        let mut search = Search::new(self, view);
+        let mut objects = Vec::new();
+        let mut index = start.index;
+        let remaining_groups = (0..=u16::MAX).map(GroupId).zip(groups);
+        for (group, bounds) in remaining_groups.skip(start.group.0.into()) {
+            let summary = view.state.groups.get(group);
+            let is_critical = bounds.get_min_reachable_count(summary.last_live_at) < ROW_COUNT
+                || search.reported_groups.contains(&group);
+            let mut cursor = (is_critical && summary.live_count > 0).then_some(index);
+            index = IndexCursor::default();
+            while let Some(index) = cursor {
+                if search.row_count >= row_limit || objects.len() >= object_limit {
+                    let next_cursor = Some(AffectedObjectCursor { group, index });
+                    return Ok(AffectedObjectPage {
+                        objects,
+                        next_cursor,
+                    });
+                }
+                let scan = view.scan_live_segments(group, index, ROWS_PER_SCAN)?;
+                search.row_count += scan.row_count;
+                for segment in &scan.segments {
+                    objects.extend(search.find_affected_object(segment)?);
+                }
+                cursor = scan.next_cursor;
+            }
+        }
+        Ok(AffectedObjectPage {
+            objects,
+            next_cursor: None,
+        })
+    }
+}
+
+/// The state of one page of affected objects.
+struct Search<'a> {
+    monitor: &'a Monitor,
+    view: &'a View,
+    /// Segments whose repair found fewer than four usable helpers.
+    reported_segments: BTreeSet<SegmentId>,
+    reported_groups: BTreeSet<GroupId>,
+    coverages: BTreeMap<GroupId, GroupCoverage>,
+    row_count: usize,
+}
+
+impl<'a> Search<'a> {
+    fn new(monitor: &'a Monitor, view: &'a View) -> Self {
+        let reports = monitor.nodes.values().flat_map(|node| &node.report);
+        let reported_segments: BTreeSet<_> = (reports
+            .flat_map(|report| &report.unrecoverable_segments)
+            .copied())
+        .collect();
+        Self {
+            monitor,
+            view,
+            reported_groups: reported_segments.iter().map(|id| id.group).collect(),
+            reported_segments,
+            coverages: BTreeMap::new(),
+            row_count: 0,
+        }
+    }
+
+    fn is_unrecoverable(&mut self, segment: &LiveSegment) -> bool {
+        let id = segment.descriptor.id;
+        let coverage = (self.coverages.entry(id.group))
+            .or_insert_with(|| self.monitor.build_group_coverage(self.view, id.group));
+        coverage.count_reachable_projections(segment) < ROW_COUNT
+            || self.reported_segments.contains(&id)
+    }
+
+    /// Returns the object of `segment` if that is its first unrecoverable segment, which lists
+    /// each object once without remembering the earlier pages.
+    fn find_affected_object(
+        &mut self,
+        segment: &LiveSegment,
+    ) -> StateResult<Option<AffectedObject>> {
+        if !self.is_unrecoverable(segment) {
+            return Ok(None);
+        }
+        let (view, id) = (self.view, segment.descriptor.id);
+        for sibling in view.list_sibling_segments(id)? {
+            let sibling = sibling?;
+            self.row_count += 1;
+            if sibling.descriptor.id == id {
+                break;
+            } else if self.is_unrecoverable(&sibling) {
+                return Ok(None);
+            }
+        }
+        view.find_object_name(id)
+    }
+}

@@ -1,0 +1,252 @@
+//! Counts by reachable projections, the list of affected objects and the redundancy lag.
+
+use crate::fixture::*;
+use crate::harness::*;
+use crate::monitor::Leader;
+use coravel_protocol::command::*;
+use coravel_protocol::status::*;
+use coravel_types::*;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+impl Leader {
+    fn put_segments(&mut self, key: &str, groups: &[u16]) -> StoredManifest {
+        let object = self.harness.build_object(groups);
+        let operation = build_put(key, &object, Precondition::None);
+        self.harness.mutate_now(operation).unwrap();
+        object
+    }
+
+    fn list_owners(&self, group: u16, slots: &[usize]) -> Vec<NodeId> {
+        let owners = slots.iter().map(|&it| self.harness.get_owner(group, it));
+        owners.collect()
+    }
+
+    /// Reports that only `down_nodes` are down.
+    fn stop_nodes(&mut self, down_nodes: &[NodeId]) {
+        self.send_reports_except(down_nodes);
+        for &node in down_nodes {
+            let stream = self.send_report(node, |_| {});
+            self.monitor.handle_stream_closed(node, stream, self.now);
+        }
+    }
+
+    /// Returns the sorted keys, and the number of pages.
+    fn list_affected_keys(&mut self) -> (Vec<String>, usize) {
+        let (mut keys, mut page_count) = (Vec::new(), 0);
+        let mut next_cursor = Some(AffectedObjectCursor::default());
+        while let Some(cursor) = next_cursor {
+            let machine = &self.harness.machine;
+            let page = (self
+                .monitor
+                .list_affected_objects(machine, cursor, self.now))
+            .unwrap();
+            keys.extend(page.objects.into_iter().map(|object| object.key));
+            (next_cursor, page_count) = (page.next_cursor, page_count + 1);
+        }
+        keys.sort();
+        (keys, page_count)
+    }
+}
+
+#[test]
+fn third_down_owner_makes_a_segment_unreadable_at_once() {
+    let mut leader = Leader::new();
+    for down_count in 0..=SLOT_COUNT {
+        leader.stop_nodes(&leader.list_owners(0, &[0, 1, 2, 3, 4, 5][..down_count]));
+        let status = leader.get_status();
+        let counts = status.segments_by_reachable_projections;
+        assert_eq!(counts[SLOT_COUNT - down_count], 1, "counts={counts:?}");
+        assert_eq!(status.readable, down_count <= 2);
+        assert_eq!(status.repair.unrecoverable_count, u64::from(down_count > 2));
+        let expected = usize::from(down_count > 2);
+        assert_eq!(status.unrecoverable_objects.len(), expected);
+        assert_eq!(leader.list_affected_keys().0.len(), expected);
+    }
+}
+
+/// Each node lists the index up to a random commit, and lacks the projections that it did not
+/// acknowledge after it, and random ones before it.
+#[test]
+fn counts_and_list_equal_the_contents_of_the_reachable_disks() {
+    let mut affected_count = 0;
+    for seed in 0..20 {
+        let (mut leader, mut random) = (Leader::new(), StdRng::seed_from_u64(seed));
+        let delete = build_delete("a", Precondition::None);
+        leader.harness.mutate_now(delete).unwrap();
+        let first_index = leader.harness.machine.get_position().index.0;
+        // The key, the ID, the commit index and the nodes that hold each segment.
+        let mut segments = Vec::new();
+        for key in (0..30).map(|index| format!("key{index:02}")) {
+            let groups = [(); 3].map(|()| random.random_range(0..GROUP_COUNT));
+            let mut object = leader.harness.build_object(&groups);
+            for acknowledgements in &mut object.acknowledgements {
+                acknowledgements.remove(random.random_range(0..SLOT_COUNT));
+            }
+            let operation = build_put(&key, &object, Precondition::None);
+            leader.harness.mutate_now(operation).unwrap();
+            let index = leader.harness.machine.get_position().index;
+            for (id, acknowledgements) in
+                list_segments(&object.manifest).zip(&object.acknowledgements)
+            {
+                let holders: BTreeSet<_> = acknowledgements.iter().map(|it| it.node).collect();
+                segments.push((key.clone(), id, index, holders));
+            }
+        }
+        for &node in leader.harness.machine.get_map().nodes.keys() {
+            if random.random_bool(0.2) {
+                segments.iter_mut().for_each(|it| _ = it.3.remove(&node));
+                continue;
+            }
+            let listed_through = CommitIndex(first_index + random.random_range(0..=30));
+            leader.send_report(node, |report| {
+                for progress in &mut report.groups {
+                    progress.complete_through = listed_through;
+                    let mut missing_segments = Vec::new();
+                    for (_, id, index, holders) in &mut segments {
+                        if id.group != progress.group || *index > listed_through {
+                            continue;
+                        } else if random.random_bool(0.95) {
+                            holders.insert(node);
+                            continue;
+                        }
+                        holders.remove(&node);
+                        missing_segments.push(*id);
+                        progress.complete_through.0 = progress.complete_through.0.min(index.0 - 1);
+                    }
+                    if !missing_segments.is_empty() {
+                        report.incomplete_groups.push(IncompleteGroup {
+                            group: progress.group,
+                            listed_through: Some(listed_through),
+                            missing_segments,
+                        });
+                    }
+                }
+            });
+        }
+        let mut expected_counts = [0; SLOT_COUNT + 1];
+        segments
+            .iter()
+            .for_each(|it| expected_counts[it.3.len()] += 1);
+        segments.retain(|it| it.3.len() < ROW_COUNT);
+        let expected_keys: BTreeSet<_> = segments.iter().map(|it| it.0.clone()).collect();
+        let status = leader.get_status();
+        let counts = status.segments_by_reachable_projections;
+        assert_eq!(counts, expected_counts, "seed={seed}");
+        assert_eq!(status.repair.unrecoverable_count, segments.len() as u64);
+        assert_eq!(leader.list_affected_keys().0, Vec::from_iter(expected_keys));
+        affected_count += segments.len();
+    }
+    assert!(affected_count > 100);
+}
+
+#[test]
+fn node_that_is_behind_counts_only_for_what_it_acknowledged_since_it_started() {
+    let mut leader = Leader::new();
+    leader.stop_nodes(&leader.list_owners(0, &[0, 1]));
+    leader.send_report(leader.harness.get_owner(0, 2), |report| {
+        report.groups[0].complete_through = CommitIndex(0);
+        report.incomplete_groups.push(IncompleteGroup {
+            group: GroupId(0),
+            listed_through: None,
+            missing_segments: Vec::new(),
+        });
+    });
+    leader.harness.put_object("b");
+    let counts = leader.get_status().segments_by_reachable_projections;
+    assert_eq!(counts, [0, 0, 0, 1, 1, 0, 0]);
+    assert_eq!(leader.list_affected_keys().0, ["a"]);
+}
+
+#[test]
+fn previous_owner_counts_while_it_is_up_and_not_empty() {
+    let mut leader = Leader::new();
+    let previous_owner = leader.harness.get_owner(0, 0);
+    leader.harness.add_operator(6, None, 1);
+    leader.harness.replace_operator(0, 6, 0).unwrap();
+    leader.stop_nodes(&leader.list_owners(0, &[0, 1, 2]));
+    for (used_bytes, expected) in [(1000, true), (0, false)] {
+        leader.send_report(previous_owner, |report| report.used_bytes = used_bytes);
+        assert_eq!(leader.get_status().readable, expected);
+    }
+}
+
+#[test]
+fn list_spans_pages_and_names_each_object_and_upload_once() {
+    let mut leader = Leader::new();
+    let mut expected = vec!["a".to_owned()];
+    let groups: Vec<_> = (0..GROUP_COUNT).rev().cycle().take(300).collect();
+    for key in (0..20).map(|index| format!("key{index:02}")) {
+        leader.put_segments(&key, &groups);
+        expected.push(key);
+    }
+    let upload = UploadId([1; 16]);
+    let creation = build_create_upload("upload", upload);
+    leader.harness.mutate_now(creation).unwrap();
+    for number in 1..=2 {
+        let part = (number, leader.harness.build_object(&[1, 2]));
+        let operation = build_put_part("upload", upload, &part);
+        leader.harness.mutate_now(operation).unwrap();
+    }
+    expected.push("upload".to_owned());
+    let down_nodes: Vec<_> = (0..9).map(|it| build_node_id(it / 3, it % 3)).collect();
+    leader.stop_nodes(&down_nodes);
+    let (keys, page_count) = leader.list_affected_keys();
+    assert_eq!(keys, expected);
+    assert!(page_count > 1);
+    assert_eq!(leader.get_status().repair.unrecoverable_count, 6005);
+}
+
+#[test]
+fn burst_of_writes_beyond_the_row_limit_raises_no_alarm() {
+    let mut leader = Leader::new();
+    leader.stop_nodes(&leader.list_owners(0, &[0]));
+    leader.put_segments("large", &[0; 5000]);
+    let status = leader.get_status();
+    assert!(status.readable && status.repair.unrecoverable_count == 0);
+}
+
+#[test]
+fn lag_is_the_age_of_the_oldest_commit_that_an_owner_may_lack() {
+    let mut leader = Leader::new();
+    let owner = leader.harness.get_owner(0, 0);
+    let second = Duration::from_secs(1);
+    leader.advance_time(100 * second);
+    leader.send_reports_except(&[]);
+    assert_eq!(leader.get_status().redundancy_lag_seconds, 0.0);
+    for (key, expected) in [("b", 1.0), ("c", 2.0)] {
+        leader.harness.put_object(key);
+        assert!(leader.get_status().redundancy_lag_seconds > 0.0);
+        leader.advance_time(second);
+        leader.send_reports_except(&[owner]);
+        assert_eq!(leader.get_status().redundancy_lag_seconds, expected);
+    }
+    let delete = build_delete("b", Precondition::None);
+    leader.harness.mutate_now(delete).unwrap();
+    assert_eq!(leader.get_status().redundancy_lag_seconds, 1.0);
+
+    leader.start_new_term();
+    leader.stop_nodes(&[owner]);
+    assert_eq!(leader.get_status().redundancy_lag_seconds, 102.0);
+}
+
+#[test]
+fn node_without_space_for_a_pending_projection_is_named() {
+    let mut leader = Leader::new();
+    let owner = leader.harness.get_owner(0, 0);
+    for (disk_health, free_bytes, pending_count, is_blocked) in [
+        (DiskHealth::Full, 0, 0, false),
+        (DiskHealth::Full, 2000, 2, true),
+        (DiskHealth::Healthy, 999, 2, true),
+        (DiskHealth::Healthy, 1000, 2, false),
+    ] {
+        leader.send_report(owner, |report| {
+            (report.disk_health, report.free_bytes) = (disk_health, free_bytes);
+            report.repair.pending_count = pending_count;
+            report.repair.pending_bytes = 1000 * pending_count;
+        });
+        let expected = Vec::from_iter(is_blocked.then_some(owner));
+        assert_eq!(leader.get_status().repair_blocking_nodes, expected);
+    }
+}
