@@ -2,6 +2,7 @@
 
 mod access;
 mod fixture;
+mod format1;
 mod fuzzing;
 mod garbage;
 mod harness;
