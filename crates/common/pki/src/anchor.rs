@@ -6,7 +6,8 @@ use crate::{PkiError, Subject};
 use aws_lc_rs::{digest, signature};
 use bytes::Bytes;
 use coravel_types::{
-    CertificateChain, ClusterId, Identity, MaskPublicKey, NodeId, OperatorId, Slot, SlotGrant,
+    CertificateChain, ClusterId, Identity, MaskPublicKey, NodeId, OperatorId, Revocation,
+    SignedRevocation, Slot, SlotGrant,
 };
 use rustls_pki_types::{CertificateDer, UnixTime};
 use std::time::SystemTime;
@@ -63,6 +64,31 @@ impl TrustAnchor {
             &[slot.into()],
         ];
         fields.concat()
+    }
+
+    pub fn verify_revocation(&self, signed: &SignedRevocation) -> Result<(), PkiError> {
+        signature::UnparsedPublicKey::new(&signature::ED25519, &self.public_key)
+            .verify(
+                &self.encode_revocation(signed.revocation),
+                &signed.signature,
+            )
+            .map_err(|_| PkiError::InvalidRevocation)
+    }
+
+    /// Returns the bytes that a revocation signs. They end in the text of a common name or a key.
+    pub(crate) fn encode_revocation(&self, revocation: Revocation) -> Vec<u8> {
+        let target = match revocation {
+            Revocation::Identity(identity) => Subject::Leaf(identity).to_string(),
+            Revocation::Operator(operator) => Subject::Operator(operator).to_string(),
+            Revocation::Hospital(hospital) => Subject::Hospital(hospital).to_string(),
+            Revocation::Key(key) => format!("key {key}"),
+        };
+        [
+            b"coravel 1 revocation\0",
+            &self.cluster.0[..],
+            target.as_bytes(),
+        ]
+        .concat()
     }
 
     pub fn verify_node_chain(

@@ -1,12 +1,16 @@
-//! Issuing of certificates and slot grants.
+//! Issuing of certificates, slot grants and revocations.
 
-use crate::certificate::{MAX_VALIDITY, YEAR, build_parameters, encode_mask_key};
+use crate::certificate::{
+    MAX_VALIDITY, YEAR, build_parameters, encode_mask_key, encode_shared_key,
+};
 use crate::{
     CertificateBundle, Credentials, PkiError, PrivateKeys, SigningRequest, Subject, TrustAnchor,
-    directory,
+    directory, seal_secret,
 };
 use bytes::Bytes;
-use coravel_types::{CertificateChain, Identity, OperatorId, Slot, SlotGrant};
+use coravel_types::{
+    CertificateChain, Identity, OperatorId, Revocation, SignedRevocation, Slot, SlotGrant,
+};
 use rcgen::{Issuer, SigningKey};
 use std::{path::Path, time::Duration};
 
@@ -68,6 +72,10 @@ impl Authority {
         let mut parameters = build_parameters(subject, validity)?;
         if subject.is_node() {
             parameters.subject_alt_names = vec![encode_mask_key(request.mask_key)?];
+        } else if let Subject::Leaf(Identity::Gateway(_)) = subject {
+            let sealed_key =
+                seal_secret(request.mask_key, self.keys.derive_shared_seed().as_ref())?;
+            parameters.subject_alt_names = vec![encode_shared_key(&sealed_key)?];
         }
         let own_certificate = self.bundle.get_certificate().into();
         let issuer = Issuer::from_ca_cert_der(&own_certificate, &*self.keys.signing_key)?;
@@ -97,6 +105,27 @@ impl Authority {
         let keys = PrivateKeys::generate()?;
         let bundle = self.issue_certificate(&keys.create_signing_request()?, subject, validity)?;
         Ok((keys, bundle))
+    }
+
+    /// Root only. Whoever obtains the result can make it take effect, permanently.
+    pub fn sign_revocation(&self, revocation: Revocation) -> Result<SignedRevocation, PkiError> {
+        if self.get_subject() != Subject::Root {
+            return Err(PkiError::new_wrong_subject(
+                Subject::Root,
+                self.get_subject(),
+            ));
+        }
+        if revocation == Revocation::Identity(Identity::Admin)
+            || revocation == Revocation::Key(self.bundle.get_public_key()?)
+        {
+            return Err(PkiError::IrrevocableSubject);
+        }
+        let message = self.get_trust_anchor().encode_revocation(revocation);
+        let signature = self.keys.signing_key.sign(&message)?.into();
+        Ok(SignedRevocation {
+            revocation,
+            signature,
+        })
     }
 
     /// Binds `operator` to `slot`. Root only. The caller must never grant an operator two slots.

@@ -1,10 +1,10 @@
 //! An issued certificate with its issuers.
 
-use crate::certificate::parse_certificate;
+use crate::certificate::{parse_certificate, parse_public_key};
 use crate::keys::encode_pem;
 use crate::{PkiError, PrivateKeys, Subject, TrustAnchor};
 use bytes::Bytes;
-use coravel_types::CertificateChain;
+use coravel_types::{CertificateChain, PublicKey};
 use std::time::SystemTime;
 
 /// The public answer to a signing request: the certificate, any intermediate, and the root.
@@ -60,6 +60,10 @@ impl CertificateBundle {
     /// Returns the earliest expiry among the certificates.
     pub fn get_expiry(&self) -> SystemTime {
         self.expiry
+    }
+
+    pub fn get_public_key(&self) -> Result<PublicKey, PkiError> {
+        parse_public_key(self.get_certificate())
     }
 
     pub(crate) fn get_certificate(&self) -> &[u8] {

@@ -1,7 +1,7 @@
 //! The X.509 encoding of subjects and mask keys.
 
 use crate::{PkiError, Subject};
-use coravel_types::{CertificateChain, MaskPublicKey};
+use coravel_types::{CertificateChain, MaskPublicKey, PublicKey};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyUsagePurpose, SanType,
@@ -11,6 +11,8 @@ use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
 /// Precedes the hexadecimal mask key in a subject alternative name.
 const MASK_KEY_URI_PREFIX: &str = "urn:coravel:1:mask-key:";
+/// Precedes a hospital's decryption key, sealed for the gateway, in hexadecimal.
+const SHARED_KEY_URI_PREFIX: &str = "urn:coravel:1:shared-key:";
 /// Certificates are backdated by this much, so that a peer with a slow clock accepts them.
 const MAX_CLOCK_SKEW: Duration = Duration::from_secs(24 * 3600);
 pub(crate) const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -22,6 +24,7 @@ pub(crate) struct CertificateFields {
     pub subject: Subject,
     pub public_key: Vec<u8>,
     pub mask_key: Option<MaskPublicKey>,
+    pub sealed_shared_key: Option<Vec<u8>>,
     pub expiry: SystemTime,
 }
 
@@ -38,16 +41,19 @@ pub(crate) fn parse_certificate(der: &[u8]) -> Result<CertificateFields, PkiErro
     };
     let common_name = common_name.as_str().map_err(|error| new_error(&error))?;
     let alternative_names = certificate.subject_alternative_name();
-    let mask_key = (alternative_names.map_err(|error| new_error(&error))?.iter())
+    let alternative_names = alternative_names.map_err(|error| new_error(&error))?;
+    let mut uris = (alternative_names.iter())
         .flat_map(|extension| &extension.value.general_names)
-        .find_map(|name| match name {
-            GeneralName::URI(uri) => decode_mask_key(uri),
+        .filter_map(|name| match name {
+            GeneralName::URI(uri) => Some(*uri),
             _ => None,
         });
     Ok(CertificateFields {
         subject: common_name.parse()?,
         public_key: certificate.public_key().subject_public_key.data.to_vec(),
-        mask_key,
+        mask_key: uris.clone().find_map(decode_mask_key),
+        sealed_shared_key: uris
+            .find_map(|uri| hex::decode(uri.strip_prefix(SHARED_KEY_URI_PREFIX)?).ok()),
         expiry: certificate.validity().not_after.to_datetime().into(),
     })
 }
@@ -59,6 +65,22 @@ pub fn find_chain_expiry(chain: &CertificateChain) -> Result<SystemTime, PkiErro
         expiry = expiry.min(parse_certificate(certificate)?.expiry);
     }
     Ok(expiry)
+}
+
+/// Returns the key of each certificate in `chain`, leaf first. Verifies nothing.
+pub fn list_public_keys(chain: &CertificateChain) -> Result<Vec<PublicKey>, PkiError> {
+    chain.0.iter().map(|der| parse_public_key(der)).collect()
+}
+
+pub(crate) fn parse_public_key(der: &[u8]) -> Result<PublicKey, PkiError> {
+    let key = parse_certificate(der)?.public_key.try_into();
+    (key.map(PublicKey))
+        .map_err(|_| PkiError::new_malformed("certificate", "expected an Ed25519 key"))
+}
+
+pub(crate) fn encode_shared_key(sealed_key: &[u8]) -> Result<SanType, PkiError> {
+    let uri = format!("{SHARED_KEY_URI_PREFIX}{}", hex::encode(sealed_key));
+    Ok(SanType::URI(uri.try_into()?))
 }
 
 pub(crate) fn encode_mask_key(key: MaskPublicKey) -> Result<SanType, PkiError> {

@@ -30,6 +30,10 @@ pub enum PkiError {
     KeyMismatch(Subject),
     #[error("the grant of slot {slot} to operator {operator} is not signed by the root key")]
     InvalidSlotGrant { operator: OperatorId, slot: Slot },
+    #[error("the revocation is not signed by the root key")]
+    InvalidRevocation,
+    #[error("the root key and the administrator's identity cannot be revoked")]
+    IrrevocableSubject,
     #[error("the mask public key is a low-order point: the shared secret is all zeros")]
     LowOrderMaskKey,
     #[error("validity must be at most 100 years, got {0:?}")]

@@ -11,15 +11,15 @@ use zeroize::Zeroizing;
 const SIGNING_KEY_LABEL: &str = "PRIVATE KEY";
 const MASK_KEY_LABEL: &str = "CORAVEL V1 MASK KEY";
 
-/// A node's X25519 private key.
+/// An X25519 private key, from which a node derives masks and with which a gateway opens secrets.
 pub struct MaskSecret {
-    seed: Zeroizing<Vec<u8>>,
+    pub(crate) seed: Zeroizing<Vec<u8>>,
     private_key: agreement::PrivateKey,
     public_key: MaskPublicKey,
 }
 
 impl MaskSecret {
-    fn from_seed(seed: Zeroizing<Vec<u8>>) -> Result<Self, PkiError> {
+    pub(crate) fn from_seed(seed: Zeroizing<Vec<u8>>) -> Result<Self, PkiError> {
         let new_error = || PkiError::new_malformed("mask key", "expected a 32-byte X25519 key");
         let private_key =
             agreement::PrivateKey::from_private_key(&X25519, &seed).map_err(|_| new_error())?;

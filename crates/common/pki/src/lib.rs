@@ -4,7 +4,7 @@
 //! root ─┬─ admin, catalog H          leaves
 //!       ├─ operator O ── node O.N    the leaf also certifies an X25519 mask key
 //!       ├─ hospital H ── gateway H.N
-//!       └─ slot grants
+//!       └─ slot grants and revocations
 //! ```
 //!
 //! A party generates [`PrivateKeys`] and sends a [`SigningRequest`] to its [`Authority`], which
@@ -19,6 +19,7 @@ mod credentials;
 pub mod directory;
 mod error;
 mod keys;
+mod sealing;
 mod signature_cache;
 mod subject;
 #[cfg(feature = "test-support")]
@@ -29,10 +30,11 @@ mod tests;
 pub use anchor::TrustAnchor;
 pub use authority::{Authority, DEFAULT_INTERMEDIATE_VALIDITY, DEFAULT_LEAF_VALIDITY};
 pub use bundle::CertificateBundle;
-pub use certificate::find_chain_expiry;
+pub use certificate::{find_chain_expiry, list_public_keys};
 pub use credentials::Credentials;
 pub use error::PkiError;
 pub use keys::{MaskSecret, PrivateKeys, SigningRequest};
+pub use sealing::{Recipient, seal_secret};
 pub use subject::Subject;
 #[cfg(feature = "test-support")]
 pub use test_cluster::TestCluster;

@@ -1,7 +1,7 @@
 //! In-memory issuing for tests. Every function panics on failure.
 
 use crate::{Authority, Credentials, Subject, TrustAnchor};
-use coravel_types::{Identity, OperatorId, Slot, SlotGrant};
+use coravel_types::{Identity, OperatorId, Revocation, SignedRevocation, Slot, SlotGrant};
 use std::{collections::BTreeMap, sync::Mutex};
 
 /// A root that creates operator and hospital intermediates when they are first needed.
@@ -36,6 +36,10 @@ impl TestCluster {
     pub fn issue_credentials(&self, identity: Identity) -> Credentials {
         let issuer = self.get_authority(Subject::Leaf(identity).get_issuer());
         issuer.issue_credentials(identity).unwrap()
+    }
+
+    pub fn sign_revocation(&self, revocation: Revocation) -> SignedRevocation {
+        self.root.sign_revocation(revocation).unwrap()
     }
 
     pub fn sign_slot_grant(&self, operator: OperatorId, slot: Slot) -> SlotGrant {

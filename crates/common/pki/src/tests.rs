@@ -391,3 +391,28 @@ fn fuzzed_key_file_has_the_certified_keys_or_is_refused() {
         }
     }
 }
+
+#[test]
+fn revocation_is_valid_only_for_its_target_and_cluster() {
+    use coravel_types::{Revocation, SignedRevocation};
+    let cluster = TestCluster::new();
+    let anchor = cluster.get_trust_anchor();
+    let admin_chain = cluster.issue_credentials(Identity::Admin).get_chain();
+    let revocation = Revocation::Key(list_public_keys(&admin_chain).unwrap()[0]);
+    let signed = cluster.sign_revocation(revocation);
+    anchor.verify_revocation(&signed).unwrap();
+    let other_target = SignedRevocation {
+        revocation: Revocation::Operator(OperatorId(1)),
+        ..signed
+    };
+    for invalid in [other_target, TestCluster::new().sign_revocation(revocation)] {
+        assert!(anchor.verify_revocation(&invalid).is_err());
+    }
+    let operator = cluster.get_authority(Subject::Operator(OperatorId(1)));
+    assert!(operator.sign_revocation(revocation).is_err());
+    let root = cluster.get_authority(Subject::Root);
+    assert!(
+        root.sign_revocation(Revocation::Identity(Identity::Admin))
+            .is_err()
+    );
+}

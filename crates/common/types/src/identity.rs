@@ -35,7 +35,7 @@ impl fmt::Display for Identity {
     }
 }
 
-/// Identities that every role refuses, permanently.
+/// Identities or a key that every role refuses, permanently.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
 )]
@@ -47,6 +47,51 @@ pub enum Revocation {
     Operator(#[n(0)] OperatorId),
     #[n(2)]
     Hospital(#[n(0)] HospitalId),
+    /// Every certificate chain that has this key. Its party can continue under another key.
+    #[n(3)]
+    Key(#[n(0)] PublicKey),
+}
+
+/// A revocation that anyone can pass on, and only the Trust can make.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+pub struct SignedRevocation {
+    #[n(0)]
+    pub revocation: Revocation,
+    /// The root key's signature over the cluster ID and `revocation`.
+    #[cbor(n(1), with = "tagged::bytes")]
+    pub signature: Bytes,
+}
+
+/// The Ed25519 key of a certificate. Its text form is hexadecimal.
+#[derive(
+    Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+#[serde(transparent)]
+pub struct PublicKey(
+    #[cbor(n(0), with = "minicbor::bytes")]
+    #[serde(with = "hex")]
+    pub [u8; 32],
+);
+
+impl fmt::Display for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for PublicKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+impl std::str::FromStr for PublicKey {
+    type Err = hex::FromHexError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        hex::FromHex::from_hex(text).map(Self)
+    }
 }
 
 impl Revocation {

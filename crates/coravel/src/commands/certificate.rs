@@ -31,7 +31,7 @@ pub enum CertificateCommand {
         #[arg(long)]
         dir: PathBuf,
     },
-    /// Print the subject, cluster and expiry of the certificate in DIR
+    /// Print the subject, cluster, expiry and public key of the certificate in DIR
     Show {
         /// The directory of certificates.pem
         #[arg(long)]
@@ -137,9 +137,10 @@ pub fn read_request(path: &Path) -> Result<SigningRequest> {
 
 fn print_certificate(bundle: &CertificateBundle) -> Result<()> {
     Ok(print_line(format_args!(
-        "{} of cluster {}, expires {}",
+        "{} of cluster {}, expires {}, key {}",
         bundle.get_subject(),
         bundle.get_trust_anchor().get_cluster_id(),
         humantime::format_rfc3339_seconds(bundle.get_expiry()),
+        bundle.get_public_key()?,
     ))?)
 }
