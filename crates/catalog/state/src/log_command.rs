@@ -1,13 +1,14 @@
 //! The entries of the replicated log.
 
 use crate::format1::Format1Command;
+use crate::limits::Limits;
 use coravel_protocol::command::Command;
 use coravel_types::{
     CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, GroupId, Identity, LeaseId,
-    NodeId, OperatorId, SegmentId,
+    MapDelta, NodeId, OperatorId, SegmentId,
 };
 use minicbor::{Decode, Encode};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// One input of the state machine. `unix_ms` is the catalog's time, which schedules cleanup.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -64,17 +65,11 @@ pub enum InternalCommand {
         #[n(0)]
         through_unix_ms: u64,
     },
-    /// Moves the node's groups to nodes of its operator that are not in `unavailable_nodes`.
+    /// Refused with `Conflict` unless the map is still the one that the change was planned on.
     #[n(6)]
-    MarkNodeOut {
-        #[n(0)]
-        node: NodeId,
-        #[n(1)]
-        unavailable_nodes: BTreeSet<NodeId>,
-    },
-    /// Undoes `MarkNodeOut`. A draining node is not affected.
+    ChangeMap(#[n(0)] Box<MapChange>),
     #[n(7)]
-    MarkNodeIn(#[n(0)] NodeId),
+    SetLimits(#[n(0)] Limits),
     #[n(8)]
     ReleasePreviousOwners(#[n(0)] Vec<Release>),
     /// The operator holds every live segment committed before `granted_at`.
@@ -93,6 +88,15 @@ pub enum InternalCommand {
         #[n(1)]
         removed: Vec<(NodeId, SegmentId)>,
     },
+}
+
+/// Apply gives the new version, and each changed assignment and slot holder, the command's index.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct MapChange {
+    #[n(0)]
+    pub delta: MapDelta,
+    #[n(1)]
+    pub allow_shared_hosts: bool,
 }
 
 /// The evidence that releases a group's previous owners in the slot of `owner` (I9).

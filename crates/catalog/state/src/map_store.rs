@@ -5,9 +5,6 @@ use crate::keys::Key;
 use crate::tables::{FirstField, MAP_DELTAS, ReadTables, WriteTables};
 use coravel_types::{ClusterMap, MapVersion, OperatorId, Slot};
 
-/// A chain of this length is replaced by one delta from the empty map.
-const MAX_DELTA_COUNT: usize = 64;
-
 pub(crate) fn load_map(tables: &ReadTables) -> StateResult<ClusterMap> {
     let mut map = ClusterMap::default();
     for (_, delta) in tables.list_all_rows(MAP_DELTAS)? {
@@ -20,10 +17,11 @@ pub(crate) fn store_map(
     tables: &mut WriteTables,
     older: &ClusterMap,
     newer: &ClusterMap,
+    max_delta_count: usize,
 ) -> StateResult<()> {
     let stored_deltas =
         tables.list_all_rows(MAP_DELTAS.with_value_type::<FirstField<MapVersion>>())?;
-    let (sequence, delta) = if stored_deltas.len() < MAX_DELTA_COUNT {
+    let (sequence, delta) = if stored_deltas.len() < max_delta_count {
         (stored_deltas.len() as u64, older.compute_delta(newer))
     } else {
         tables.remove_rows(MAP_DELTAS, &Key::default())?;

@@ -1,8 +1,8 @@
 //! Assigns placement groups to the nodes of one slot at a time.
 //!
-//! Groups are apportioned to nodes in proportion to capacity by the Sainte-Laguë method, and
-//! visited in a pseudorandom order that differs between slots and epochs. Only integer arithmetic
-//! is used, so that every replica computes the same table.
+//! Groups are apportioned to nodes in proportion to weight by the Sainte-Laguë method, and
+//! visited in a pseudorandom order that differs between slots and epochs. The replay of version 1
+//! commands shares this code, and has known-answer tests.
 
 use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(crate) struct Placement {
     pub epoch: CommitIndex,
     pub allow_shared_hosts: bool,
+    /// Whether a previous owner's host counts as used. False only for version 1 commands.
+    pub avoids_previous_owners: bool,
 }
 
 /// The owners of one group in slot order; `None` during the first placement.
@@ -131,15 +133,15 @@ fn list_eligible_nodes(map: &ClusterMap, slot: Slot, excluded: &BTreeSet<NodeId>
 struct Candidate {
     id: NodeId,
     host: usize,
-    capacity_bytes: u64,
+    weight: u64,
     groups: Vec<usize>,
 }
 
 impl Candidate {
-    /// Returns `(group_count - 1/2) / capacity`, scaled to an integer.
+    /// Returns `(group_count - 1/2) / weight`, scaled to an integer.
     fn compute_load(&self, group_count: usize) -> u128 {
         let numerator = (2 * group_count as u128).saturating_sub(1) << 96;
-        numerator / u128::from(self.capacity_bytes)
+        numerator / u128::from(self.weight)
     }
 
     fn compute_current_load(&self) -> u128 {
@@ -156,8 +158,8 @@ struct SlotPlanner {
     candidates: Vec<Candidate>,
     /// Each candidate's load with one more group, and its index.
     recipients: BTreeSet<(u128, usize)>,
-    /// For each group, the hosts of its owners in the other slots.
-    used_hosts: Vec<[Option<usize>; SLOT_COUNT]>,
+    /// For each group, the hosts of its sources in the other slots.
+    used_hosts: Vec<Vec<usize>>,
     /// Groups whose owner is not a candidate or shares a host.
     pending_groups: Vec<usize>,
 }
@@ -171,23 +173,31 @@ impl SlotPlanner {
         nodes: &[NodeId],
     ) -> Self {
         let hosts = assign_host_numbers(map);
-        let list_used_hosts = |group: &GroupOwners| {
-            Slot::ALL.map(|other| {
-                let is_constraint = other != slot && !placement.allow_shared_hosts;
-                (group[other.to_index()].filter(|_| is_constraint)).map(|node| hosts[&node])
-            })
+        let list_used_hosts = |(group, group_owners): (u16, &GroupOwners)| {
+            let mut used_hosts = Vec::with_capacity(SLOT_COUNT);
+            for other in Slot::ALL {
+                if other == slot || placement.allow_shared_hosts {
+                    continue;
+                }
+                used_hosts.extend(group_owners[other.to_index()].map(|node| hosts[&node]));
+                if placement.avoids_previous_owners {
+                    let previous_owners = map.get_previous_owners(GroupId(group), other);
+                    used_hosts.extend(previous_owners.iter().map(|node| hosts[node]));
+                }
+            }
+            used_hosts
         };
         let build_candidate = |&id: &NodeId| Candidate {
             id,
             host: hosts[&id],
-            capacity_bytes: map.nodes[&id].registration.capacity_bytes,
+            weight: map.nodes[&id].get_weight(),
             groups: Vec::new(),
         };
         let mut planner = Self {
             slot,
             candidates: nodes.iter().map(build_candidate).collect(),
             recipients: BTreeSet::new(),
-            used_hosts: owners.iter().map(list_used_hosts).collect(),
+            used_hosts: (0..=u16::MAX).zip(owners).map(list_used_hosts).collect(),
             pending_groups: Vec::new(),
         };
         for group in shuffle_groups(owners.len(), placement.epoch, slot) {
@@ -203,7 +213,7 @@ impl SlotPlanner {
     }
 
     fn can_own_group(&self, candidate: usize, group: usize) -> bool {
-        !self.used_hosts[group].contains(&Some(self.candidates[candidate].host))
+        !self.used_hosts[group].contains(&self.candidates[candidate].host)
     }
 
     fn edit_groups<T>(&mut self, index: usize, edit: impl FnOnce(&mut Vec<usize>) -> T) -> T {
@@ -231,8 +241,8 @@ impl SlotPlanner {
         self.assign_placeable_groups();
         ensure_valid!(
             self.pending_groups.is_empty(),
-            "{} groups cannot be placed in slot {}: it has {} eligible nodes, and the six nodes of \
-             a group must be on six hosts",
+            "{} groups cannot be placed in slot {}: it has {} eligible nodes that are up, and a \
+             group's six slots must be on six hosts, previous owners included",
             self.pending_groups.len(),
             self.slot,
             self.candidates.len()

@@ -1,5 +1,6 @@
 //! Table values. A field that is added takes the next number, and a default for older rows.
 
+use crate::limits::Limits;
 use bytes::Bytes;
 use coravel_protocol::command::CatalogPosition;
 use coravel_types::tagged;
@@ -52,6 +53,8 @@ pub(crate) struct Header {
     /// For each slot, the replacement operator whose rebuild is unfinished.
     #[n(7)]
     pub rebuilding_operators: [Option<OperatorId>; SLOT_COUNT],
+    #[cbor(n(10), default)]
+    pub limits: Limits,
 }
 
 impl Header {

@@ -19,8 +19,8 @@ pub(crate) const MAX_GROUP_COUNT: usize = 1 << 16;
 
 type Validation = Result<(), Refusal>;
 
-/// Checks what does not depend on the tables. The state machine repeats these checks; a leader
-/// calls this to keep invalid commands out of the log. Signatures are not verified here.
+/// Checks what does not depend on the tables. Only the leader calls this, before it logs or plans
+/// `command`, so a release may change these bounds. Signatures are not verified here.
 pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -> Validation {
     check_not_revoked(map, caller)?;
     match command {
@@ -243,8 +243,6 @@ fn validate_admin_command(command: &AdminCommand) -> Validation {
             );
             Ok(())
         }
-        AdminCommand::ReplaceOperator { .. }
-        | AdminCommand::DrainNode { .. }
-        | AdminCommand::MarkNodeIn { .. } => Ok(()),
+        _ => Ok(()),
     }
 }

@@ -9,6 +9,7 @@ use coravel_types::{
     OperatorId, Revocation, SegmentId, SlotGrant, UploadId, VersionId,
 };
 use minicbor::{Decode, Encode};
+use std::collections::BTreeSet;
 
 /// Every command can be retried: it is idempotent or carries a request ID.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -268,6 +269,28 @@ pub enum AdminCommand {
     },
     #[n(5)]
     Revoke(#[n(0)] Revocation),
+    /// Sets the greatest capacity with which the node counts in placement.
+    #[n(10)]
+    ApproveCapacity {
+        #[n(0)]
+        node: NodeId,
+        #[n(1)]
+        capacity_bytes: u64,
+    },
+    /// Changes nothing. Refused if `ReplaceOperator` would be, so that no grant is signed in vain.
+    #[n(11)]
+    CheckReplacement {
+        #[n(0)]
+        old: OperatorId,
+        #[n(1)]
+        new: OperatorId,
+    },
+    /// Changes nothing. Refused if a party is unknown, or if service would end without them all.
+    #[n(12)]
+    CheckRevocation {
+        #[n(0)]
+        revocations: BTreeSet<Revocation>,
+    },
 }
 
 /// The catalog's decision not to perform a request. The request had no effect.

@@ -86,6 +86,23 @@ pub struct NodeRecord {
     pub registration: NodeRegistration,
     #[n(1)]
     pub state: NodeState,
+    /// The greatest capacity that counts in placement, which the node cannot change (I17). `None`
+    /// until its operator receives groups, and in records of format version 1.
+    #[n(2)]
+    pub approved_bytes: Option<u64>,
+}
+
+impl NodeRecord {
+    pub fn get_approved_bytes(&self) -> u64 {
+        self.approved_bytes
+            .unwrap_or(self.registration.capacity_bytes)
+    }
+
+    /// Returns the value to which the node's share of its slot is proportional.
+    pub fn get_weight(&self) -> u64 {
+        self.get_approved_bytes()
+            .min(self.registration.capacity_bytes)
+    }
 }
 
 /// The current owner of one slot of one placement group.
@@ -114,6 +131,9 @@ pub struct Membership {
     pub catalog_addresses: BTreeMap<CatalogHostId, String>,
     #[n(3)]
     pub revocations: BTreeSet<Revocation>,
+    /// Hosts that have been replaced.
+    #[cbor(n(10), default)]
+    pub former_catalog_hosts: BTreeSet<CatalogHostId>,
 }
 
 /// The catalog's description of the cluster. Slots and keys in it are claims until their
@@ -190,6 +210,28 @@ impl ClusterMap {
         self.get_owner(group, slot)
             .into_iter()
             .chain(previous_owners)
+    }
+
+    /// Returns a node on `host` that is a source of `group` in a slot other than `slot`.
+    pub fn find_other_slot_on_host(
+        &self,
+        group: GroupId,
+        slot: Slot,
+        host: &str,
+    ) -> Option<NodeId> {
+        let other_slots = Slot::ALL.into_iter().filter(|&other| other != slot);
+        other_slots
+            .flat_map(|other| self.list_sources(group, other))
+            .find(|id| (self.nodes.get(id)).is_some_and(|node| node.registration.host == host))
+    }
+
+    pub fn list_operator_nodes(
+        &self,
+        operator: OperatorId,
+    ) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
+        let [first, last] = [0, u32::MAX].map(|index| NodeId { operator, index });
+        let nodes = self.nodes.range(first..=last);
+        nodes.map(|(&id, node)| (id, &**node))
     }
 
     pub fn list_groups(&self) -> impl Iterator<Item = (GroupId, &GroupAssignments)> {

@@ -26,3 +26,5 @@ pub use segment_format::*;
 
 /// Durable projections per segment that acknowledge a write.
 pub const WRITE_QUORUM: usize = 5;
+/// The projections that decode a segment.
+pub const READ_QUORUM: usize = 4;

@@ -4,7 +4,7 @@ use crate::error::build_unavailable;
 use crate::replica::Replica;
 use coravel_catalog_raft::types::{LogId, ReplicaId};
 use coravel_protocol::{catalog::CatalogFailure, status::ReplicaStatus};
-use coravel_types::CatalogHostId;
+use coravel_types::{CatalogHostId, Identity};
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, Instant, LogIdOptionExt, LogIndexOptionExt};
 use std::collections::{BTreeMap, BTreeSet};
@@ -56,14 +56,12 @@ pub fn list_replicas(replica: &Replica) -> BTreeMap<ReplicaId, MemberProgress> {
     replication.iter().map(describe_member).collect()
 }
 
-fn list_hosts(replica: &Replica) -> BTreeSet<CatalogHostId> {
-    replica
-        .state
-        .get_map()
-        .membership
-        .catalog_addresses
-        .keys()
-        .copied()
+/// Returns the hosts of the cluster map that are not revoked.
+pub fn list_hosts(replica: &Replica) -> BTreeSet<CatalogHostId> {
+    let map = replica.state.get_map();
+    let hosts = map.membership.catalog_addresses.keys().copied();
+    hosts
+        .filter(|&host| !map.is_revoked(Identity::Catalog(host)))
         .collect()
 }
 
@@ -156,8 +154,12 @@ pub async fn reconcile_membership(replica: &Replica) -> Result<(), CatalogFailur
         .clone()
         .filter(|(_, progress)| is_current(progress))
         .map(|(id, _)| *id);
+    // A revoked voter could never answer, and so would count as a failed one at every restart.
+    let map = replica.state.get_map();
+    let mut unrevoked_voters = voters.clone();
+    unrevoked_voters.retain(|id| !map.is_revoked(Identity::Catalog(id.host)));
     let chosen = match voter_sets.len() {
-        1 => choose_voters(&hosts, voters, current_learners),
+        1 => choose_voters(&hosts, &unrevoked_voters, current_learners),
         _ => voters.clone(),
     };
     if voter_sets.len() > 1 || chosen != *voters {

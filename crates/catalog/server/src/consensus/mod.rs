@@ -13,7 +13,7 @@ mod transfer;
 
 pub use compaction::{run_compaction, write_checkpoint};
 pub use election::{run_election_timer, transfer_leadership, watch_apply_progress};
-pub use membership::{admit_replica, list_replicas, reconcile_membership};
+pub use membership::{admit_replica, list_hosts, list_replicas, reconcile_membership};
 pub use network::NetworkFactory;
 pub use observer::{follow_raft_state, read_view, track_readiness};
 pub use raft_server::serve_raft_message;

@@ -1,15 +1,13 @@
 //! Checks a command before it is proposed.
 
+use super::map_changes::run_planned_command;
 use super::{leadership::get_leadership, reads::wait_for_commits};
 use crate::clock::CatalogClock;
-use crate::internal::Addresses;
 use crate::replica::Replica;
-use coravel_catalog_state::{InternalCommand, LogCommand, validate_command};
+use coravel_catalog_state::{InternalCommand, LogCommand, is_planned_command, validate_command};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
-use coravel_types::{CatalogHostId, Identity};
-
-const MAX_ADDRESS_LENGTH: usize = 260;
+use coravel_types::Identity;
 
 pub async fn run_command(
     replica: &Replica,
@@ -25,6 +23,9 @@ pub async fn run_command(
         if validation.is_err() || verify_signatures(replica, caller, &command).is_err() {
             return Ok(Err(refusal));
         }
+    }
+    if is_planned_command(&command) {
+        return Box::pin(run_planned_command(replica, caller, command)).await;
     }
     let command = LogCommand::Client {
         caller,
@@ -88,51 +89,5 @@ fn verify_signatures(replica: &Replica, caller: Identity, command: &Command) -> 
             result.map_err(|error| deny(format!("the slot grant is invalid: {error}")))
         }
         _ => Ok(()),
-    }
-}
-
-pub async fn replace_host(
-    replica: &Replica,
-    old: CatalogHostId,
-    new: CatalogHostId,
-    address: String,
-) -> Result<CommandOutcome, CatalogFailure> {
-    let leadership = get_leadership(replica)?;
-    let _guard = leadership.address_lock.lock().await;
-    wait_for_commits(replica).await?;
-    let mut addresses = replica.state.get_map().membership.catalog_addresses.clone();
-    if let Err(reason) = replace_address(&mut addresses, old, new, address) {
-        return Ok(Err(Refusal::InvalidRequest { reason }));
-    }
-    run_internal_commands(
-        replica,
-        leadership.clock,
-        vec![InternalCommand::SetCatalogAddresses(addresses)],
-    )
-    .await
-}
-
-/// Succeeds without a change if the replacement has already been made.
-fn replace_address(
-    addresses: &mut Addresses,
-    old: CatalogHostId,
-    new: CatalogHostId,
-    address: String,
-) -> Result<(), String> {
-    let has_port = address
-        .rsplit_once(':')
-        .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
-    if !has_port || address.len() > MAX_ADDRESS_LENGTH {
-        return Err(format!("the address is {address:?}, expected HOST:PORT"));
-    }
-    match (addresses.contains_key(&old), addresses.get(&new)) {
-        (false, Some(existing)) if *existing == address => Ok(()),
-        (false, _) => Err(format!("host {old} is not a catalog host")),
-        (true, Some(_)) => Err(format!("host {new} is already a catalog host")),
-        (true, None) => {
-            addresses.remove(&old);
-            addresses.insert(new, address);
-            Ok(())
-        }
     }
 }

@@ -1,7 +1,7 @@
 //! Serves the requests of other replicas and the administrator's requests about replicas.
 
 use super::dispatch::{build_role_failure, send_reply};
-use super::{commands, feed, reads};
+use super::{feed, map_changes, reads};
 use crate::consensus::{admit_replica, answer_probe, send_export, serve_raft_message};
 use crate::error::{RequestError, build_unavailable};
 use crate::internal::{
@@ -109,7 +109,7 @@ async fn serve_admin_request(
         AdminRequest::ReplaceHost { old, new, address } => {
             send_reply(
                 stream,
-                commands::replace_host(replica, old, new, address).await?,
+                map_changes::replace_host(replica, old, new, address).await?,
             )
             .await
         }

@@ -1,9 +1,10 @@
 //! The leader's tasks: node reports, hints, status and scheduled commands.
 
 use super::commands::run_internal_commands;
+use super::map_changes::MapLocks;
 use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
 use crate::clock::CatalogClock;
-use crate::consensus::{list_replicas, reconcile_membership};
+use crate::consensus::{list_hosts, list_replicas, reconcile_membership};
 use crate::error::{RequestError, build_unavailable};
 use crate::replica::{RaftView, Replica};
 use coravel_catalog_raft::ReplicaError;
@@ -35,8 +36,7 @@ pub struct Leadership {
     monitor: Arc<Mutex<Monitor>>,
     /// Signals that a node has come up, gone down or changed its disk health.
     node_change: Notify,
-    /// Serializes changes of the catalog's addresses.
-    pub address_lock: Mutex<()>,
+    pub map_locks: MapLocks,
     pub clock: CatalogClock,
     started_at: Instant,
     pub ended: CancellationToken,
@@ -44,7 +44,7 @@ pub struct Leadership {
 
 impl Leadership {
     /// Runs an operation that reads the disk or visits every placement group.
-    async fn run_on_monitor<T: Send + 'static>(
+    pub(super) async fn run_on_monitor<T: Send + 'static>(
         &self,
         replica: &Replica,
         operation: impl FnOnce(&mut Monitor, &StateMachine) -> Result<T, StateError> + Send + 'static,
@@ -124,7 +124,7 @@ async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
     }
     // A restored catalog starts with one voter, and must not acknowledge a command on one disk.
     // It waits until a majority of the voters is a majority of the hosts.
-    let host_count = replica.state.get_map().membership.catalog_addresses.len();
+    let host_count = list_hosts(replica).len();
     let membership = replica.get_view().membership;
     let voter_sets = membership.membership().get_joint_config();
     if voter_sets
@@ -149,7 +149,7 @@ async fn run_monitor(replica: &Replica) {
     let leadership = Arc::new(Leadership {
         monitor: Arc::new(Mutex::new(monitor)),
         node_change: Notify::new(),
-        address_lock: Mutex::new(()),
+        map_locks: MapLocks::default(),
         clock: CatalogClock::resume_from(&replica.state),
         started_at: Instant::now(),
         ended: CancellationToken::new(),
@@ -183,6 +183,7 @@ async fn propose_due_commands(replica: &Replica, leadership: &Leadership) {
     let clock = leadership.clock;
     loop {
         sleep(POLL_INTERVAL).await;
+        let _guard = leadership.map_locks.change.lock().await;
         let poll = leadership.run_on_monitor(replica, move |monitor, state| {
             monitor.poll_commands(state, Instant::now(), clock.get_unix_ms())
         });

@@ -5,6 +5,7 @@ mod dispatch;
 mod feed;
 mod internal_server;
 mod leadership;
+mod map_changes;
 mod proposals;
 mod reads;
 mod status_metrics;

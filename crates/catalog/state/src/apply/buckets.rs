@@ -8,11 +8,7 @@ use crate::tables::{BUCKETS, OBJECTS, SETTINGS, UPLOADS};
 use bytes::Bytes;
 use coravel_protocol::command::{Refusal, SettingName};
 use coravel_protocol::query::Setting;
-use coravel_types::{CommitIndex, MAX_SEGMENTS_PER_OBJECT};
-
-const MAX_BUCKETS_PER_HOSPITAL: usize = 10_000;
-/// A bucket with more uploads counts as not empty, which bounds the work of one command.
-const MAX_ABORTED_UPLOAD_COUNT: usize = 10_000;
+use coravel_types::CommitIndex;
 
 impl Batch<'_> {
     /// A bucket that was created after the request's start did not exist at some time during the
@@ -47,7 +43,7 @@ impl Batch<'_> {
         let hospital_key = Key::from_integer(hospital.0);
         let bucket_count = (self.tables.list_rows(BUCKETS, &hospital_key, usize::MAX)?).len();
         ensure_valid!(
-            bucket_count < MAX_BUCKETS_PER_HOSPITAL,
+            bucket_count < self.state.header.limits.max_buckets_per_hospital,
             "hospital {hospital} already has {bucket_count} buckets"
         );
         let record = BucketRecord {
@@ -59,13 +55,15 @@ impl Batch<'_> {
 
     pub(super) fn delete_bucket(&mut self, request: &Request, bucket: &str) -> RequestResult<()> {
         let prefix = Key::from_integer(self.require_bucket(request, bucket)?.0);
-        let uploads = (self.tables).list_rows(UPLOADS, &prefix, MAX_ABORTED_UPLOAD_COUNT + 1)?;
+        let limits = self.state.header.limits;
+        let uploads =
+            (self.tables).list_rows(UPLOADS, &prefix, limits.max_aborted_upload_count + 1)?;
         let segment_count: usize = (uploads.iter())
             .map(|(_, upload)| upload.segment_count as usize)
             .sum();
         if !self.tables.list_rows(OBJECTS, &prefix, 1)?.is_empty()
-            || uploads.len() > MAX_ABORTED_UPLOAD_COUNT
-            || segment_count > MAX_SEGMENTS_PER_OBJECT
+            || uploads.len() > limits.max_aborted_upload_count
+            || segment_count > limits.max_upload_segment_count
         {
             return Err(Refusal::BucketNotEmpty.into());
         }

@@ -7,9 +7,6 @@ use crate::records::{IndexRecord, SegmentRecord};
 use crate::tables::*;
 use coravel_types::CommitIndex;
 
-/// Rows per queue and command. It keeps one command to a few milliseconds.
-pub(crate) const CLEANUP_BATCH_SIZE: usize = 512;
-
 /// A row of a queue, whose key is a time followed by the key of a row in another table.
 pub(crate) struct QueueEntry<V> {
     queue_key: Key,
@@ -76,10 +73,9 @@ impl<T: RawTable> Tables<T> {
 
 impl Batch<'_> {
     pub(super) fn end_grace_periods(&mut self, through_unix_ms: u64) -> StateResult<()> {
+        let batch_size = self.state.header.limits.cleanup_batch_size;
         let index = self.get_index();
-        for entry in
-            (self.tables).list_due_entries(GRACE_QUEUE, through_unix_ms, CLEANUP_BATCH_SIZE)?
-        {
+        for entry in (self.tables).list_due_entries(GRACE_QUEUE, through_unix_ms, batch_size)? {
             let key = &entry.target_key;
             self.tables.remove(GRACE_QUEUE, &entry.queue_key)?;
             self.tables.insert(SEGMENTS, key, &SegmentRecord::Dead)?;
@@ -92,20 +88,20 @@ impl Batch<'_> {
     }
 
     pub(super) fn trim_tables(&mut self, through_unix_ms: u64) -> StateResult<()> {
+        let batch_size = self.state.header.limits.cleanup_batch_size;
         self.trim_dead_segments(through_unix_ms)?;
         self.trim_markers(through_unix_ms)?;
         // Outcomes are adjacent rows, so many cost as much as one row of the other tables.
-        for key in self.tables.list_expired_outcomes(8 * CLEANUP_BATCH_SIZE)? {
+        for key in self.tables.list_expired_outcomes(8 * batch_size)? {
             self.tables.remove(OUTCOMES, &key)?;
         }
         Ok(())
     }
 
     fn trim_dead_segments(&mut self, through_unix_ms: u64) -> StateResult<()> {
+        let batch_size = self.state.header.limits.cleanup_batch_size;
         let tables = &mut self.tables;
-        for entry in
-            tables.list_trimmable_entries(DEAD_QUEUE, through_unix_ms, CLEANUP_BATCH_SIZE)?
-        {
+        for entry in tables.list_trimmable_entries(DEAD_QUEUE, through_unix_ms, batch_size)? {
             let segment = DEAD_QUEUE.decode_key(&entry.target_key, |key| key.read_segment())?;
             tables.remove(DEAD_QUEUE, &entry.queue_key)?;
             tables.remove(SEGMENTS, &entry.target_key)?;
@@ -115,10 +111,9 @@ impl Batch<'_> {
     }
 
     fn trim_markers(&mut self, through_unix_ms: u64) -> StateResult<()> {
+        let batch_size = self.state.header.limits.cleanup_batch_size;
         let tables = &mut self.tables;
-        for entry in
-            tables.list_trimmable_entries(MARKER_QUEUE, through_unix_ms, CLEANUP_BATCH_SIZE)?
-        {
+        for entry in tables.list_trimmable_entries(MARKER_QUEUE, through_unix_ms, batch_size)? {
             tables.remove(MARKER_QUEUE, &entry.queue_key)?;
             // A marker that was recorded again has a later queue entry.
             if let Some(marker) = tables.get(MARKERS, &entry.target_key)?
@@ -133,14 +128,13 @@ impl Batch<'_> {
     }
 
     pub(super) fn abort_abandoned_uploads(&mut self, through_unix_ms: u64) -> StateResult<()> {
+        let batch_size = self.state.header.limits.cleanup_batch_size;
         let mut segment_count = 0;
-        for entry in
-            (self.tables).list_due_entries(UPLOAD_QUEUE, through_unix_ms, CLEANUP_BATCH_SIZE)?
-        {
+        for entry in (self.tables).list_due_entries(UPLOAD_QUEUE, through_unix_ms, batch_size)? {
             let upload = self.tables.get_required(UPLOADS, &entry.target_key)?;
             self.discard_upload(entry.value, &entry.target_key, &upload)?;
             segment_count += upload.segment_count as usize;
-            if segment_count >= CLEANUP_BATCH_SIZE {
+            if segment_count >= batch_size {
                 break;
             }
         }

@@ -9,8 +9,6 @@ use crate::validation::build_denial;
 use coravel_protocol::command::{Mutation, Refusal};
 use coravel_types::{CatalogIncarnation, CommitIndex, GatewayId, LeaseId};
 
-const MAX_OPEN_LEASES_PER_HOSPITAL: usize = 4096;
-
 impl Batch<'_> {
     pub(super) fn renew_lease(
         &mut self,
@@ -35,7 +33,7 @@ impl Batch<'_> {
             .filter(|(_, open)| open.lease.gateway.hospital == hospital)
             .count();
         ensure_valid!(
-            open_count < MAX_OPEN_LEASES_PER_HOSPITAL,
+            open_count < self.state.header.limits.max_open_leases_per_hospital,
             "hospital {hospital} already has {open_count} open leases"
         );
         let number = LeaseNumber(self.get_index().0);

@@ -4,21 +4,23 @@
 //! first write.
 
 mod buckets;
-pub(crate) mod cleanup;
+mod cleanup;
 mod cluster;
 mod leases;
+mod map_change;
 mod objects;
 mod segments;
 mod uploads;
 
 use crate::error::{RequestResult, StateResult, extract_outcome};
+use crate::format1::cluster::{find_replay_time, replay_command};
 use crate::format1::{Format1Command, Upgrade};
 use crate::keys::Key;
 use crate::log_command::{InternalCommand, LogCommand};
 use crate::machine::CachedState;
 use crate::records::LeaseNumber;
 use crate::tables::{FINDINGS, GROUP_SUMMARIES, WriteTables};
-use crate::validation::{require_gateway, require_node, validate_command};
+use crate::validation::{build_denial, check_not_revoked, require_gateway};
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_protocol::command::{Command, Operation};
 use coravel_types::{CommitIndex, GroupId, HospitalId, Identity, LeaseId};
@@ -72,7 +74,18 @@ impl<'a> Batch<'a> {
 
     /// Must have exactly the effect that `command` had in format version 1.
     fn apply_format1_command(&mut self, command: &Format1Command) -> StateResult<CommandOutcome> {
-        self.apply_command(&command.0.clone().upgrade())
+        let command = *command.0.clone();
+        let Some(unix_ms) = find_replay_time(&command) else {
+            return self.apply_command(&command.upgrade());
+        };
+        self.start_command(unix_ms);
+        match replay_command(&self.state, command) {
+            Ok((map, header)) => {
+                self.state.header = header;
+                self.replace_map(map).map(Ok)
+            }
+            Err(refusal) => Ok(Err(refusal)),
+        }
     }
 
     /// Advances the commit index and the catalog's time.
@@ -96,17 +109,16 @@ impl<'a> Batch<'a> {
     }
 
     fn apply_client_command(&mut self, caller: Identity, command: &Command) -> RequestResult<()> {
-        validate_command(&self.state.map, caller, command)?;
+        check_not_revoked(&self.state.map, caller)?;
         match command {
             Command::RenewLease { lease, incarnation } => {
                 self.renew_lease(require_gateway(caller)?, *lease, *incarnation)
             }
             Command::CloseLease { lease } => self.close_lease(require_gateway(caller)?, *lease),
             Command::Mutate(mutation) => self.apply_mutation(require_gateway(caller)?, mutation),
-            Command::RegisterNode(registration) => {
-                self.register_node(require_node(caller)?, registration)
+            Command::RegisterNode(_) | Command::Administer(_) => {
+                Err(build_denial("only the leader's plan changes the cluster map".into()).into())
             }
-            Command::Administer(command) => self.apply_admin_command(command),
         }
     }
 
@@ -193,11 +205,11 @@ impl<'a> Batch<'a> {
             InternalCommand::AbortUploads { through_unix_ms } => {
                 Ok(self.abort_abandoned_uploads(*through_unix_ms)?)
             }
-            InternalCommand::MarkNodeOut {
-                node,
-                unavailable_nodes,
-            } => self.mark_node_out(*node, unavailable_nodes),
-            InternalCommand::MarkNodeIn(node) => self.undo_mark_out(*node),
+            InternalCommand::ChangeMap(change) => self.change_map(change),
+            InternalCommand::SetLimits(limits) => {
+                self.state.header.limits = *limits;
+                Ok(())
+            }
             InternalCommand::ReleasePreviousOwners(releases) => self.release_owners(releases),
             InternalCommand::FinishRebuild {
                 operator,

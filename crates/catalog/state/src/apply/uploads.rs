@@ -9,7 +9,7 @@ use crate::tables::{NAMES, OBJECTS, PARTS, UPLOAD_QUEUE, UPLOADS};
 use crate::validation::check_range;
 use bytes::Bytes;
 use coravel_protocol::command::{ObjectName, Refusal, StoredManifest};
-use coravel_types::{HospitalId, MAX_SEGMENTS_PER_OBJECT, UploadId, VersionId};
+use coravel_types::{HospitalId, UploadId, VersionId};
 
 impl Batch<'_> {
     pub(super) fn create_upload(
@@ -56,7 +56,7 @@ impl Batch<'_> {
         check_range(
             "segment count of the upload",
             segment_count,
-            0..=MAX_SEGMENTS_PER_OBJECT,
+            0..=self.state.header.limits.max_upload_segment_count,
         )?;
 
         let segments = self.add_segments(new_segments, upload.created_at)?;

@@ -78,7 +78,7 @@ define_frozen! {
     struct NodeRecord => live::NodeRecord {
         registration: NodeRegistration,
         state: NodeState,
-    }
+    } with { approved_bytes: None }
 
     struct Assignment => live::Assignment {
         owner: NodeId,
@@ -90,7 +90,7 @@ define_frozen! {
         slot_operators: [Option<OperatorId>; 6],
         catalog_addresses: BTreeMap<CatalogHostId, String>,
         revocations: RevocationSet,
-    }
+    } with { former_catalog_hosts: BTreeSet::new() }
 
     struct MapDelta => live::MapDelta {
         base: MapVersion,

@@ -15,20 +15,6 @@ define_frozen! {
         Internal { command: InternalCommand, unix_ms: u64 },
     }
 
-    enum InternalCommand => crate::InternalCommand {
-        StartIncarnation(incarnation: CatalogIncarnation),
-        SetCatalogAddresses(addresses: BTreeMap<CatalogHostId, String>),
-        ExpireLeases(leases: Vec<(LeaseId, CommitIndex)>),
-        EndGracePeriods { through_unix_ms: u64 },
-        Trim { through_unix_ms: u64 },
-        AbortUploads { through_unix_ms: u64 },
-        MarkNodeOut { node: NodeId, unavailable_nodes: BTreeSet<NodeId> },
-        MarkNodeIn(node: NodeId),
-        ReleasePreviousOwners(releases: Vec<Release>),
-        FinishRebuild { operator: OperatorId, granted_at: CommitIndex },
-        UpdateFindings { added: Vec<(NodeId, SegmentId)>, removed: Vec<(NodeId, SegmentId)> },
-    }
-
     struct Release => crate::Release {
         group: GroupId,
         owner: NodeId,
@@ -162,5 +148,65 @@ define_frozen! {
         TooFewAcknowledgements { segment: SegmentId, count: u8 },
         LeaseClosed,
         WrongIncarnation,
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub(crate) enum InternalCommand {
+    StartIncarnation(CatalogIncarnation),
+    SetCatalogAddresses(BTreeMap<CatalogHostId, String>),
+    ExpireLeases(Vec<(LeaseId, CommitIndex)>),
+    EndGracePeriods {
+        through_unix_ms: u64,
+    },
+    Trim {
+        through_unix_ms: u64,
+    },
+    AbortUploads {
+        through_unix_ms: u64,
+    },
+    MarkNodeOut {
+        node: NodeId,
+        unavailable_nodes: BTreeSet<NodeId>,
+    },
+    MarkNodeIn(NodeId),
+    ReleasePreviousOwners(Vec<Release>),
+    FinishRebuild {
+        operator: OperatorId,
+        granted_at: CommitIndex,
+    },
+    UpdateFindings {
+        added: Vec<(NodeId, SegmentId)>,
+        removed: Vec<(NodeId, SegmentId)>,
+    },
+}
+
+impl super::Upgrade for InternalCommand {
+    type Current = crate::InternalCommand;
+
+    fn upgrade(self) -> Self::Current {
+        use crate::InternalCommand as Live;
+        match self {
+            Self::StartIncarnation(incarnation) => Live::StartIncarnation(incarnation),
+            Self::SetCatalogAddresses(addresses) => Live::SetCatalogAddresses(addresses),
+            Self::ExpireLeases(leases) => Live::ExpireLeases(leases),
+            Self::EndGracePeriods { through_unix_ms } => Live::EndGracePeriods { through_unix_ms },
+            Self::Trim { through_unix_ms } => Live::Trim { through_unix_ms },
+            Self::AbortUploads { through_unix_ms } => Live::AbortUploads { through_unix_ms },
+            Self::ReleasePreviousOwners(releases) => {
+                Live::ReleasePreviousOwners(releases.upgrade())
+            }
+            Self::FinishRebuild {
+                operator,
+                granted_at,
+            } => Live::FinishRebuild {
+                operator,
+                granted_at,
+            },
+            Self::UpdateFindings { added, removed } => Live::UpdateFindings { added, removed },
+            Self::MarkNodeOut { .. } | Self::MarkNodeIn(_) => {
+                unreachable!("format1::cluster replays {self:?}")
+            }
+        }
     }
 }

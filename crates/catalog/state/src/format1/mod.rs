@@ -7,7 +7,10 @@
 #[macro_use]
 mod upgrade;
 
+pub(crate) mod cluster;
 mod cluster_map;
+#[cfg(test)]
+mod cluster_tests;
 pub(crate) mod commands;
 pub(crate) mod database;
 pub(crate) mod rows;

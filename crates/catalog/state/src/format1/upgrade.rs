@@ -13,9 +13,15 @@ pub(crate) trait Upgrade {
 /// Declares frozen types whose fields and variants have the same names in the live type.
 /// `with { .. }` gives the values of the live fields that version 1 lacks.
 macro_rules! define_frozen {
-    ($($kind:ident $name:ident => $live:path { $($body:tt)* } $(with $added:tt)?)*) => {$(
-        define_frozen!(@$kind $name $live { $($body)* } $($added)?);
-    )*};
+    () => {};
+    (struct $name:ident => $live:path { $($body:tt)* } with $added:tt $($rest:tt)*) => {
+        define_frozen!(@struct $name $live { $($body)* } $added);
+        define_frozen!($($rest)*);
+    };
+    ($kind:ident $name:ident => $live:path { $($body:tt)* } $($rest:tt)*) => {
+        define_frozen!(@$kind $name $live { $($body)* });
+        define_frozen!($($rest)*);
+    };
     (
         @struct $name:ident $live:path { $($field:ident: $type:ty),* $(,)? }
         $({ $($added:ident: $value:expr),* $(,)? })?

@@ -2,10 +2,11 @@
 
 use super::Monitor;
 use super::node_state::NodeObservation;
-use crate::apply::cleanup::CLEANUP_BATCH_SIZE;
 use crate::error::{StateError, StateResult};
+use crate::limits::Limits;
 use crate::log_command::{InternalCommand, Release};
 use crate::machine::{StateMachine, View};
+use crate::planner::Draft;
 use crate::tables::{DEAD_QUEUE, GRACE_QUEUE, MARKER_QUEUE, OPEN_LEASES, UPLOAD_QUEUE};
 use coravel_types::{DiskHealth, NodeId, NodeState, OperatorId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,14 +27,15 @@ impl Monitor {
     ) -> Result<Vec<InternalCommand>, StateError> {
         let view = self.refresh_observations(machine, now);
         self.remove_obsolete_findings(&view)?;
-        let mut commands = Vec::from_iter(self.find_expired_leases(&view, now)?);
+        // First, because a release changes the map on which it was planned.
+        let mut commands = Vec::from_iter(self.plan_node_states(&view, now));
+        if view.state.header.limits != Limits::CURRENT {
+            commands.push(InternalCommand::SetLimits(Limits::CURRENT));
+        }
+        commands.extend(self.find_expired_leases(&view, now)?);
         commands.extend(self.build_findings_update(machine)?);
         commands.extend(self.find_releases(&view));
         commands.extend(self.find_finished_rebuilds(&view));
-        for &operator in view.state.map.membership.slot_operators.iter().flatten() {
-            commands.extend(self.find_node_to_mark_in(operator, &view, now));
-            commands.extend(self.find_node_to_mark_out(operator, &view, now));
-        }
         commands.extend(self.find_cleanup(&view, unix_ms)?);
         Ok(commands)
     }
@@ -71,7 +73,7 @@ impl Monitor {
             }
         }
         self.lease_renewals = renewals;
-        expired_leases.truncate(CLEANUP_BATCH_SIZE);
+        expired_leases.truncate(view.state.header.limits.cleanup_batch_size);
         Ok((!expired_leases.is_empty()).then_some(InternalCommand::ExpireLeases(expired_leases)))
     }
 
@@ -118,6 +120,26 @@ impl Monitor {
         })
     }
 
+    /// Marks nodes in and out. A step that placement refuses is left out.
+    fn plan_node_states(&mut self, view: &View, now: Instant) -> Option<InternalCommand> {
+        let mut draft: Option<Draft> = None;
+        let mut try_edit = |edit: &dyn Fn(&mut Draft) -> bool| {
+            let mut edited = draft.clone().unwrap_or_else(|| Draft::new(view));
+            if edit(&mut edited) {
+                draft = Some(edited);
+            }
+        };
+        for &operator in view.state.map.membership.slot_operators.iter().flatten() {
+            if let Some(id) = self.find_node_to_mark_in(operator, view, now) {
+                try_edit(&|draft| draft.mark_node_in(id).is_ok());
+            }
+            if let Some((id, unavailable_nodes)) = self.find_node_to_mark_out(operator, view, now) {
+                try_edit(&|draft| draft.mark_node_out(id, &unavailable_nodes).is_ok());
+            }
+        }
+        draft?.into_command()
+    }
+
     fn list_nodes_in_state(
         &self,
         operator: OperatorId,
@@ -134,21 +156,22 @@ impl Monitor {
         operator: OperatorId,
         view: &View,
         now: Instant,
-    ) -> Option<InternalCommand> {
+    ) -> Option<NodeId> {
         let mut nodes = self.list_nodes_in_state(operator, NodeState::Out, view);
         nodes.find_map(|(id, node)| {
             let healthy_time = now.saturating_duration_since(node.healthy_since?);
-            (healthy_time >= self.config.mark_in_delay).then_some(InternalCommand::MarkNodeIn(id))
+            (healthy_time >= self.config.mark_in_delay).then_some(id)
         })
     }
 
     /// Marks out at most one node per operator and poll, so that each decision sees the last.
+    /// Returns it with all unavailable nodes of the operator.
     fn find_node_to_mark_out(
         &mut self,
         operator: OperatorId,
         view: &View,
         now: Instant,
-    ) -> Option<InternalCommand> {
+    ) -> Option<(NodeId, BTreeSet<NodeId>)> {
         let (working, unavailable): (Vec<_>, Vec<_>) = self
             .list_nodes_in_state(operator, NodeState::In, view)
             .partition(|(_, node)| node.has_working_disk());
@@ -162,10 +185,7 @@ impl Monitor {
         })?;
         let unavailable_nodes: BTreeSet<_> = unavailable.iter().map(|&(id, _)| id).collect();
         self.nodes.get_mut(&id)?.mark_out_proposed_at = Some(now);
-        Some(InternalCommand::MarkNodeOut {
-            node: id,
-            unavailable_nodes,
-        })
+        Some((id, unavailable_nodes))
     }
 
     fn is_mark_out_due(&self, node: &NodeObservation, now: Instant) -> bool {
@@ -205,14 +225,12 @@ impl Monitor {
 
     fn find_cleanup(&self, view: &View, unix_ms: u64) -> StateResult<Vec<InternalCommand>> {
         let subtract_age = |age: Duration| unix_ms.checked_sub(age.as_millis().try_into().ok()?);
-        let max_count = MAX_CLEANUP_COMMAND_COUNT * CLEANUP_BATCH_SIZE;
+        let batch_size = view.state.header.limits.cleanup_batch_size;
+        let max_count = MAX_CLEANUP_COMMAND_COUNT * batch_size;
         let tables = &view.tables;
         let mut commands = Vec::new();
         let mut add_commands = |command: InternalCommand, row_count: usize| {
-            commands.extend(std::iter::repeat_n(
-                command,
-                row_count.div_ceil(CLEANUP_BATCH_SIZE),
-            ));
+            commands.extend(std::iter::repeat_n(command, row_count.div_ceil(batch_size)));
         };
         if let Some(through_unix_ms) = subtract_age(self.config.grace_period) {
             let entries = tables.list_due_entries(GRACE_QUEUE, through_unix_ms, max_count)?;

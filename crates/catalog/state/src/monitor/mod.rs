@@ -1,6 +1,7 @@
 //! The leader's soft state. Each term starts with only the stored audit findings, and what the
 //! leader does not know is not complete.
 
+mod cluster_health;
 mod config;
 mod coverage;
 mod due_commands;

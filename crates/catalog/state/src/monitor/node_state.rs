@@ -44,7 +44,7 @@ pub(super) struct NodeObservation {
     pub unreleased_group_count: u32,
     /// Live segments whose projection a gateway found absent or wrong, and has not verified since.
     pub findings: BTreeSet<SegmentId>,
-    /// Delays the next `MarkNodeOut` after one that the state machine may have refused.
+    /// Delays the next attempt to mark the node out after one that placement may have refused.
     pub mark_out_proposed_at: Option<Instant>,
 }
 

@@ -2,8 +2,8 @@
 
 use super::Monitor;
 use super::node_state::NodeObservation;
-use crate::apply::cleanup::CLEANUP_BATCH_SIZE;
 use crate::error::{StateError, StateResult};
+use crate::limits::Limits;
 use crate::log_command::InternalCommand;
 use crate::machine::StateMachine;
 use crate::tables::FINDINGS;
@@ -43,7 +43,9 @@ impl Monitor {
         let current: Findings = self.list_all_findings().collect();
         let subtract = |left: &Findings, right: &Findings| {
             let difference = left.difference(right).copied();
-            difference.take(CLEANUP_BATCH_SIZE).collect()
+            difference
+                .take(Limits::CURRENT.cleanup_batch_size)
+                .collect()
         };
         Ok(
             (stored != current).then(|| InternalCommand::UpdateFindings {

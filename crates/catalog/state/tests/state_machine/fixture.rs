@@ -1,6 +1,7 @@
 //! A state machine with six operators, and builders of commands. The benchmark shares this file.
 
 use bytes::Bytes;
+use coravel_catalog_state::{ClusterHealth, is_planned_command, validate_command};
 use coravel_catalog_state::{Durability, InternalCommand, LogCommand, Monitor, StateMachine};
 use coravel_protocol::command::*;
 use coravel_protocol::query::TypedQuery;
@@ -317,13 +318,35 @@ impl Catalog {
         self.apply_client(Identity::Admin, Command::Administer(command))
     }
 
+    /// Takes the leader's steps, in a cluster without a fault.
     pub fn apply_client(&self, caller: Identity, command: Command) -> Outcome {
+        if is_planned_command(&command) {
+            return self.apply_planned(caller, &command, &ClusterHealth::default());
+        }
+        validate_command(&self.machine.get_map(), caller, &command)?;
         let unix_ms = self.unix_ms;
         self.apply_log_command(LogCommand::Client {
             caller,
             command,
             unix_ms,
         })
+    }
+
+    pub fn apply_planned(
+        &self,
+        caller: Identity,
+        command: &Command,
+        health: &ClusterHealth,
+    ) -> Outcome {
+        let plan = self
+            .machine
+            .plan_command(caller, command, health)
+            .unwrap()?;
+        if let Some(command) = plan {
+            self.apply_internal(command)
+                .expect("apply accepts every current plan");
+        }
+        Ok(())
     }
 
     pub fn apply_internal(&self, command: InternalCommand) -> Outcome {

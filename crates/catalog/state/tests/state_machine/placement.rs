@@ -2,9 +2,11 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::InternalCommand;
-use coravel_protocol::command::AdminCommand;
+use coravel_catalog_state::ClusterHealth;
+use coravel_protocol::command::{AdminCommand, Command};
 use coravel_types::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
 
 fn count_groups(map: &ClusterMap, slot: usize) -> BTreeMap<NodeId, usize> {
@@ -80,8 +82,98 @@ fn groups_are_proportional_to_capacity() {
             ..build_registration(node)
         },
     );
+    let approval = AdminCommand::ApproveCapacity {
+        node,
+        capacity_bytes,
+    };
+    harness.apply_admin(approval).unwrap();
     let counts = count_groups(&harness.machine.get_map(), 0);
     assert_eq!(Vec::from_iter(counts.into_values()), [400, 100, 100]);
+}
+
+#[test]
+fn node_cannot_raise_its_own_share() {
+    let harness = Harness::with_size(4, 1000);
+    let (node, added) = (build_node_id(0, 0), build_node_id(0, 4));
+    let register_node = |node, capacity_bytes, host: &str| {
+        let registration = NodeRegistration {
+            capacity_bytes,
+            host: host.into(),
+            ..build_registration(node)
+        };
+        harness.register_node(node, registration);
+        count_groups(&harness.machine.get_map(), 0)[&node]
+    };
+    assert_eq!(register_node(node, 1 << 60, "a"), 250);
+    assert_eq!(register_node(node, CAPACITY_BYTES / 3, "b"), 100);
+    assert_eq!(register_node(node, u64::MAX, "c"), 250);
+    // Twice the median: 2 parts of 6.
+    assert!(register_node(added, u64::MAX, "d").abs_diff(333) <= 1);
+}
+
+#[test]
+fn capacity_stated_before_placement_is_bounded() {
+    let directory = tempfile::tempdir().unwrap();
+    let catalog = Catalog::open(&directory.path().join("catalog"), CACHE_SIZE_BYTES);
+    for operator in 0..7 {
+        catalog.add_operator(operator, (operator < 6).then_some(operator as usize), 2);
+        let node = build_node_id(operator, 0);
+        let registration = NodeRegistration {
+            capacity_bytes: u64::MAX,
+            ..build_registration(node)
+        };
+        catalog.register_node(node, registration);
+    }
+    assert_invalid(catalog.place_groups(1), "without a group");
+    catalog.place_groups(300).unwrap();
+    catalog.replace_operator(5, 6, 5).unwrap();
+    for slot in [0, 5] {
+        let counts = count_groups(&catalog.machine.get_map(), slot);
+        assert_eq!(Vec::from_iter(counts.into_values()), [200, 100]);
+    }
+}
+
+#[test]
+fn no_host_holds_two_slots_through_moves_and_host_changes() {
+    let directory = tempfile::tempdir().unwrap();
+    let catalog = build_shared_hosts(&directory, 16);
+    catalog.place_groups(16).unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    let mut accepted_counts = [0; 3];
+    for _ in 0..600 {
+        let node = build_node_id(random.random_range(0..6), random.random_range(0..16));
+        let kind = random.random_range(0..3);
+        let outcome = match kind {
+            0 => catalog.apply_admin(AdminCommand::DrainNode { node }),
+            1 => catalog.apply_admin(AdminCommand::MarkNodeIn { node }),
+            _ => {
+                let registration = NodeRegistration {
+                    host: random.random_range(0..16).to_string(),
+                    ..build_registration(node)
+                };
+                let command = Command::RegisterNode(Box::new(registration));
+                let groups = catalog.machine.get_map().groups.clone();
+                let outcome = catalog.apply_client(Identity::Node(node), command);
+                assert_eq!(catalog.machine.get_map().groups, groups);
+                outcome
+            }
+        };
+        accepted_counts[kind] += usize::from(outcome.is_ok());
+        let map = catalog.machine.get_map();
+        for (group, _) in map.list_groups() {
+            let mut slots = BTreeMap::new();
+            for slot in Slot::ALL {
+                for source in map.list_sources(group, slot) {
+                    let host = &map.nodes[&source].registration.host;
+                    assert_eq!(*slots.entry(host).or_insert(slot), slot, "group={group}");
+                }
+            }
+        }
+    }
+    assert!(
+        accepted_counts.iter().all(|&count| count > 20),
+        "{accepted_counts:?}"
+    );
 }
 
 #[test]
@@ -142,12 +234,14 @@ fn adding_and_removing_a_node_moves_only_its_groups() {
     );
 
     let (node, unavailable) = (build_node_id(2, 1), build_node_id(2, 2));
-    let unavailable_nodes = BTreeSet::from([node, unavailable]);
-    (harness.apply_internal(InternalCommand::MarkNodeOut {
-        node,
-        unavailable_nodes,
-    }))
-    .unwrap();
+    let health = ClusterHealth {
+        unavailable_nodes: BTreeSet::from([node, unavailable]),
+        ..ClusterHealth::default()
+    };
+    let drain = Command::Administer(AdminCommand::DrainNode { node });
+    harness
+        .apply_planned(Identity::Admin, &drain, &health)
+        .unwrap();
     let moves = list_moves(&drained, &harness.machine.get_map());
     assert_eq!(moves.len(), 100);
     assert!(

@@ -133,6 +133,7 @@ fn corrupt_file_fails_to_open() {
 fn state_does_not_depend_on_batch_boundaries() {
     let export_after_batches = |batch_size: usize| {
         let mut harness = Harness::new();
+        let leader = Harness::new();
         let mut start = harness.machine.get_position();
         let mut commands = Vec::new();
         for number in 0..40 {
@@ -140,17 +141,21 @@ fn state_does_not_depend_on_batch_boundaries() {
             let put = build_put(&(number % 3).to_string(), &object, Precondition::None);
             let node = build_node_id(0, number.into());
             let register = Command::RegisterNode(Box::new(build_registration(node)));
-            let mutation = harness.writer.build_mutation(start, put);
-            for (caller, command) in [
-                (CALLER, mutation),
-                (coravel_types::Identity::Node(node), register),
-            ] {
-                commands.push(LogCommand::Client {
-                    caller,
-                    command,
-                    unix_ms: 1,
-                });
-            }
+            let caller = coravel_types::Identity::Node(node);
+            let plan = (leader.machine).plan_command(caller, &register, &Default::default());
+            let mutation = LogCommand::Client {
+                caller: CALLER,
+                command: harness.writer.build_mutation(start, put),
+                unix_ms: 1,
+            };
+            let change = (plan.unwrap().unwrap()).map(|command| LogCommand::Internal {
+                command,
+                unix_ms: 1,
+            });
+            let entry = Vec::from_iter([mutation].into_iter().chain(change));
+            let outcomes = (leader.machine).apply_batch(&entry, b"", Durability::Deferred);
+            assert!(outcomes.unwrap().iter().skip(1).all(Result::is_ok));
+            commands.extend(entry);
             start.index.0 += 1;
         }
         for batch in commands.chunks(batch_size) {

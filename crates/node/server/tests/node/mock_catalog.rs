@@ -143,6 +143,7 @@ impl MockCatalog {
             }
             CatalogRequest::Command(Command::RegisterNode(registration)) => {
                 let record = NodeRecord {
+                    approved_bytes: None,
                     registration: *registration,
                     state: NodeState::In,
                 };

@@ -1,0 +1,35 @@
+//! Summarizes the nodes' reports for the planner.
+
+use super::Monitor;
+use crate::machine::StateMachine;
+use crate::planner::ClusterHealth;
+use std::time::Instant;
+
+impl Monitor {
+    /// Returns `None` while a node may be silent only because this leader is new.
+    pub fn compute_health(
+        &mut self,
+        machine: &StateMachine,
+        now: Instant,
+    ) -> Option<ClusterHealth> {
+        let view = self.refresh_observations(machine, now);
+        let is_new = now.saturating_duration_since(self.started_at) < self.config.report_timeout;
+        let mut health = ClusterHealth::default();
+        for (&id, node) in &self.nodes {
+            if is_new && !node.is_up() && !node.is_disconnected {
+                return None;
+            }
+            if !node.has_working_disk() {
+                health.unavailable_nodes.insert(id);
+            } else if let Some(report) = &node.report {
+                let disk_bytes = report.used_bytes.saturating_add(report.free_bytes);
+                health.disk_bytes.insert(id, disk_bytes);
+            }
+            let incomplete_groups = (node.groups.iter())
+                .filter(|owned| !owned.is_complete_through(owned.epoch, &view.state));
+            let owners = incomplete_groups.map(|owned| (owned.group, id));
+            health.incomplete_owners.extend(owners);
+        }
+        Some(health)
+    }
+}

@@ -1,0 +1,94 @@
+//! Approved capacities, which bound each node's share of its slot (I17), and whether data fits.
+
+use super::Draft;
+use super::health::ClusterHealth;
+use super::membership::get_node_mut;
+use crate::error::ensure_valid;
+use crate::map_store::find_held_slot;
+use coravel_protocol::command::Refusal;
+use coravel_types::{NodeId, NodeRecord, NodeState, OperatorId};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+/// Without an administrator, a node is approved for at most this multiple of its operator's median.
+const MAX_MEDIAN_MULTIPLE: u64 = 2;
+/// An estimate of one projection's header and block rounding.
+const PROJECTION_OVERHEAD_BYTES: u128 = 4096;
+
+impl Draft<'_> {
+    pub(super) fn list_nodes_in(
+        &self,
+        operator: OperatorId,
+    ) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
+        (self.map.list_operator_nodes(operator)).filter(|(_, node)| node.state == NodeState::In)
+    }
+
+    /// Uses the lower median, which one node of two cannot raise.
+    pub(super) fn compute_approval_limit(&self, operator: OperatorId) -> u64 {
+        let mut nodes: Vec<_> = self.list_nodes_in(operator).collect();
+        if nodes.is_empty() {
+            nodes.extend(self.map.list_operator_nodes(operator));
+        }
+        let mut capacities: Vec<_> = (nodes.iter())
+            .map(|(_, node)| node.get_approved_bytes())
+            .collect();
+        capacities.sort_unstable();
+        let median = capacities.get(capacities.len().saturating_sub(1) / 2);
+        median.map_or(u64::MAX, |bytes| bytes.saturating_mul(MAX_MEDIAN_MULTIPLE))
+    }
+
+    /// Fixes the capacities of an operator that is about to receive its slot's groups.
+    pub(super) fn approve_initial_capacities(&mut self, operator: OperatorId) {
+        let limit = self.compute_approval_limit(operator);
+        for (id, node) in &mut self.map.nodes {
+            if id.operator == operator && node.approved_bytes.is_none() {
+                let capacity_bytes = node.registration.capacity_bytes;
+                Arc::make_mut(node).approved_bytes = Some(capacity_bytes.min(limit));
+            }
+        }
+    }
+
+    pub(super) fn approve_capacity(&mut self, id: NodeId, bytes: u64) -> Result<(), Refusal> {
+        ensure_valid!(bytes > 0, "capacity_bytes must be positive");
+        get_node_mut(&mut self.map, id)?.approved_bytes = Some(bytes);
+        self.get_placement()
+            .rebalance_operator(&mut self.map, id.operator);
+        Ok(())
+    }
+
+    /// Fails if a node of `operator` that gains a group cannot hold all its groups.
+    pub(super) fn check_data_fits(
+        &self,
+        operator: OperatorId,
+        health: &ClusterHealth,
+    ) -> Result<(), Refusal> {
+        let Some(slot) = find_held_slot(&self.map, operator) else {
+            return Ok(());
+        };
+        let base = &self.view.state;
+        let mut loads = BTreeMap::<NodeId, (u128, bool)>::new();
+        for (group, assignments) in self.map.list_groups() {
+            let (owner, summary) = (assignments[slot.to_index()].owner, base.groups.get(group));
+            let (required_bytes, gains_group) = loads.entry(owner).or_default();
+            *required_bytes += u128::from(summary.live_bytes)
+                + u128::from(summary.live_count) * PROJECTION_OVERHEAD_BYTES;
+            *gains_group |= base.map.get_owner(group, slot) != Some(owner);
+        }
+        let get_capacity = |id: &NodeId| {
+            let disk_bytes = health.disk_bytes.get(id).copied().unwrap_or(u64::MAX);
+            u128::from(disk_bytes.min(self.map.nodes[id].registration.capacity_bytes))
+        };
+        for (id, &(required_bytes, gains_group)) in &loads {
+            ensure_valid!(
+                !gains_group || required_bytes <= get_capacity(id),
+                "the data does not fit: node {id} would need {required_bytes} bytes and has a \
+                 capacity of {}; slot {slot} needs {} bytes, and its {} owners would have {}",
+                get_capacity(id),
+                loads.values().map(|(bytes, _)| bytes).sum::<u128>(),
+                loads.len(),
+                loads.keys().map(get_capacity).sum::<u128>()
+            );
+        }
+        Ok(())
+    }
+}

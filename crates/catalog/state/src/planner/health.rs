@@ -1,0 +1,17 @@
+//! The leader's soft state, as far as plans depend on it.
+
+use coravel_types::{CatalogHostId, GroupId, NodeId};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// The default describes a cluster without a fault.
+#[derive(Clone, Debug, Default)]
+pub struct ClusterHealth {
+    /// Nodes that are down or whose disk has failed.
+    pub unavailable_nodes: BTreeSet<NodeId>,
+    /// Used plus free bytes, for each node that reports them.
+    pub disk_bytes: BTreeMap<NodeId, u64>,
+    /// Owners that may lack segments of the group from before their assignment.
+    pub incomplete_owners: BTreeSet<(GroupId, NodeId)>,
+    /// Catalog hosts of the map that are down or do not vote.
+    pub unavailable_hosts: BTreeSet<CatalogHostId>,
+}

@@ -1,0 +1,201 @@
+//! Enrols, replaces and revokes operators and catalog hosts.
+
+use super::consequences::check_catalog_majority;
+use super::health::ClusterHealth;
+use super::{Draft, build_invalid};
+use crate::error::ensure_valid;
+use crate::map_store::find_held_slot;
+use crate::placement::Placement;
+use coravel_protocol::command::Refusal;
+use coravel_types::*;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+const MAX_ADDRESS_LENGTH: usize = 260;
+
+impl Draft<'_> {
+    /// Successor nodes that are unavailable start marked out.
+    pub(super) fn replace_operator(
+        &mut self,
+        old: OperatorId,
+        grant: &SlotGrant,
+        health: &ClusterHealth,
+    ) -> Result<(), Refusal> {
+        let (new, placement) = (grant.operator, self.get_placement());
+        if !transfer_slot(&mut self.map, old, grant, placement.epoch)? || self.map.groups.is_empty()
+        {
+            return Ok(());
+        }
+        self.approve_initial_capacities(new);
+        for (id, node) in &mut self.map.nodes {
+            if id.operator == new
+                && node.state == NodeState::In
+                && health.unavailable_nodes.contains(id)
+            {
+                Arc::make_mut(node).state = NodeState::Out;
+            }
+        }
+        placement.evacuate_nodes(&mut self.map, new, &BTreeSet::new())?;
+        self.check_data_fits(new, health)
+    }
+
+    /// Tries the replacement with an unsigned grant.
+    pub(super) fn check_replacement(
+        mut self,
+        old: OperatorId,
+        new: OperatorId,
+        health: &ClusterHealth,
+    ) -> Result<(), Refusal> {
+        let old_grant = self.map.get_grant(old).cloned();
+        let old_grant =
+            old_grant.ok_or_else(|| build_invalid(format!("operator {old} holds no slot")))?;
+        let grant = SlotGrant {
+            operator: new,
+            ..old_grant
+        };
+        self.replace_operator(old, &grant, health)
+    }
+
+    /// Succeeds without a change if the replacement has already been made.
+    pub(super) fn replace_catalog_host(
+        &mut self,
+        old: CatalogHostId,
+        new: CatalogHostId,
+        address: String,
+        health: &ClusterHealth,
+    ) -> Result<(), Refusal> {
+        let has_port = address
+            .rsplit_once(':')
+            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
+        ensure_valid!(
+            has_port && address.len() <= MAX_ADDRESS_LENGTH,
+            "the address is {address:?}, expected HOST:PORT"
+        );
+        let addresses = &self.map.membership.catalog_addresses;
+        if !addresses.contains_key(&old) && addresses.get(&new) == Some(&address) {
+            return Ok(());
+        }
+        ensure_valid!(
+            addresses.contains_key(&old),
+            "host {old} is not a catalog host"
+        );
+        ensure_valid!(
+            !addresses.contains_key(&new),
+            "host {new} is already a catalog host"
+        );
+        ensure_valid!(
+            !self.map.is_revoked(Identity::Catalog(new)),
+            "host {new} is revoked"
+        );
+        for (host, existing) in addresses {
+            ensure_valid!(
+                *host == old || *existing != address,
+                "{address} is the address of host {host}"
+            );
+        }
+        // A replaced host cannot rejoin after a restart. With fewer hosts, no order is safer.
+        if addresses.len() >= 3 && !health.unavailable_hosts.contains(&old) {
+            check_catalog_majority(&self.map, |host| host == old, health)?;
+        }
+        let membership = &mut self.map.membership;
+        membership.catalog_addresses.remove(&old);
+        membership.catalog_addresses.insert(new, address);
+        membership.former_catalog_hosts.insert(old);
+        Ok(())
+    }
+}
+
+/// Gives the slot of `old` to the operator of `grant`. Returns `false` if that is already done.
+pub(crate) fn transfer_slot(
+    map: &mut ClusterMap,
+    old: OperatorId,
+    grant: &SlotGrant,
+    index: CommitIndex,
+) -> Result<bool, Refusal> {
+    let (new, slot) = (grant.operator, grant.slot);
+    ensure_valid!(old != new, "operator {old} cannot replace itself");
+    if find_held_slot(map, new) == Some(slot)
+        && map.get_grant(old).is_some_and(|old| old.slot == slot)
+    {
+        return Ok(false);
+    }
+    ensure_valid!(
+        find_held_slot(map, old) == Some(slot),
+        "operator {old} does not hold slot {slot}"
+    );
+    grant_slot(map, grant, index).map(|()| true)
+}
+
+pub(crate) fn get_node_mut(map: &mut ClusterMap, id: NodeId) -> Result<&mut NodeRecord, Refusal> {
+    let node = map.nodes.get_mut(&id).map(Arc::make_mut);
+    node.ok_or_else(|| build_invalid(format!("node {id} is not registered")))
+}
+
+pub(crate) fn enrol_operator(
+    map: &mut ClusterMap,
+    operator: OperatorId,
+    name: &str,
+    grant: Option<&SlotGrant>,
+    index: CommitIndex,
+) -> Result<(), Refusal> {
+    for (&id, record) in &map.membership.operators {
+        ensure_valid!(
+            (id == operator) == (record.name == name),
+            "operator {id} is already enrolled as {:?}",
+            record.name
+        );
+    }
+    let record = OperatorRecord {
+        name: name.to_owned(),
+        grant: None,
+        granted_at: CommitIndex(0),
+    };
+    map.membership.operators.entry(operator).or_insert(record);
+    let current_slot = map.get_grant(operator).map(|grant| grant.slot);
+    match grant {
+        Some(grant) if current_slot != Some(grant.slot) => {
+            let is_vacant = map.membership.slot_operators[grant.slot.to_index()].is_none();
+            ensure_valid!(is_vacant, "slot {} is not vacant", grant.slot);
+            grant_slot(map, grant, index)
+        }
+        _ => Ok(()),
+    }
+}
+
+/// An operator that has held a slot can only receive the same slot again.
+fn grant_slot(map: &mut ClusterMap, grant: &SlotGrant, index: CommitIndex) -> Result<(), Refusal> {
+    let operator = grant.operator;
+    let Some(record) = map.membership.operators.get_mut(&operator) else {
+        let reason = format!("operator {operator} is not enrolled");
+        return Err(Refusal::InvalidRequest { reason });
+    };
+    let slot = record.grant.get_or_insert_with(|| grant.clone()).slot;
+    ensure_valid!(
+        slot == grant.slot,
+        "operator {operator} is bound to slot {slot} and cannot receive slot {}",
+        grant.slot
+    );
+    record.granted_at = index;
+    map.membership.slot_operators[slot.to_index()] = Some(operator);
+    Ok(())
+}
+
+/// Revoked nodes lose the groups that other nodes can take, and stop being previous owners.
+pub(crate) fn revoke_identities(
+    map: &mut ClusterMap,
+    revocation: Revocation,
+    placement: Placement,
+) {
+    map.membership.revocations.insert(revocation);
+    let is_covered = |node: NodeId| revocation.covers_identity(Identity::Node(node));
+    for (_, node) in map.nodes.iter_mut().filter(|(id, _)| is_covered(**id)) {
+        Arc::make_mut(node).state = NodeState::Out;
+    }
+    if let Revocation::Identity(Identity::Node(node)) = revocation {
+        placement.rebalance_operator(map, node.operator);
+    }
+    map.previous_owners.retain(|_, nodes| {
+        nodes.retain(|&node| !is_covered(node));
+        !nodes.is_empty()
+    });
+}

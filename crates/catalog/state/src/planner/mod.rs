@@ -1,0 +1,185 @@
+//! Decides changes of the cluster map on the leader.
+//!
+//! Only the resulting [`MapChange`] enters the log, so a release may change any rule or limit here
+//! without making replicas diverge.
+
+mod capacity;
+mod consequences;
+mod health;
+pub(crate) mod membership;
+mod nodes;
+
+pub use health::ClusterHealth;
+
+use crate::error::{RequestResult, StateError, ensure_valid, extract_outcome};
+use crate::log_command::{InternalCommand, MapChange};
+use crate::machine::{StateMachine, View};
+use crate::placement::Placement;
+use crate::records::Header;
+use crate::validation::{require_node, validate_command};
+use coravel_protocol::command::{AdminCommand, Command, Refusal};
+use coravel_types::{CatalogHostId, ClusterMap, CommitIndex, Identity};
+
+/// The command to log, or `None` if the map already is as requested.
+pub type PlanOutcome = Result<Option<InternalCommand>, Refusal>;
+
+/// Returns whether the leader passes `command` to [`StateMachine::plan_command`], and does not log
+/// it.
+pub fn is_planned_command(command: &Command) -> bool {
+    matches!(command, Command::RegisterNode(_) | Command::Administer(_))
+}
+
+impl StateMachine {
+    /// Decides a command for which [`is_planned_command`] holds. Signatures are not verified here.
+    pub fn plan_command(
+        &self,
+        caller: Identity,
+        command: &Command,
+        health: &ClusterHealth,
+    ) -> Result<PlanOutcome, StateError> {
+        self.plan_change(|draft| {
+            validate_command(&draft.map, caller, command)?;
+            match command {
+                Command::RegisterNode(registration) => {
+                    Ok(draft.register_node(require_node(caller)?, registration)?)
+                }
+                Command::Administer(command) => draft.run_admin_command(command, health),
+                _ => Err(build_invalid("the command does not change the cluster map").into()),
+            }
+        })
+    }
+
+    /// Decides the replacement of catalog host `old` by `new`.
+    pub fn plan_host_replacement(
+        &self,
+        old: CatalogHostId,
+        new: CatalogHostId,
+        address: String,
+        health: &ClusterHealth,
+    ) -> Result<PlanOutcome, StateError> {
+        self.plan_change(|draft| Ok(draft.replace_catalog_host(old, new, address, health)?))
+    }
+
+    fn plan_change(
+        &self,
+        edit: impl FnOnce(&mut Draft) -> RequestResult<()>,
+    ) -> Result<PlanOutcome, StateError> {
+        let view = self.get_view();
+        let mut draft = Draft::new(&view);
+        extract_outcome(edit(&mut draft).map(|()| draft.into_command()))
+    }
+}
+
+/// A copy of the map under edit. After a refusal it may be half edited, and must be discarded.
+#[derive(Clone)]
+pub(crate) struct Draft<'a> {
+    view: &'a View,
+    map: ClusterMap,
+    header: Header,
+}
+
+impl<'a> Draft<'a> {
+    pub fn new(view: &'a View) -> Self {
+        Self {
+            view,
+            map: ClusterMap::clone(&view.state.map),
+            header: view.state.header,
+        }
+    }
+
+    pub fn into_command(self) -> Option<InternalCommand> {
+        let base = &*self.view.state.map;
+        (self.map != *base).then(|| {
+            InternalCommand::ChangeMap(Box::new(MapChange {
+                delta: base.compute_delta(&self.map),
+                allow_shared_hosts: self.header.allow_shared_hosts,
+            }))
+        })
+    }
+
+    /// The epoch is provisional: apply replaces it by the index of the logged command.
+    fn get_placement(&self) -> Placement {
+        Placement {
+            epoch: CommitIndex(self.header.index.0 + 1),
+            allow_shared_hosts: self.header.allow_shared_hosts,
+            avoids_previous_owners: true,
+        }
+    }
+
+    fn run_admin_command(
+        &mut self,
+        command: &AdminCommand,
+        health: &ClusterHealth,
+    ) -> RequestResult<()> {
+        let placement = self.get_placement();
+        match command {
+            AdminCommand::EnrolOperator {
+                operator,
+                name,
+                grant,
+            } => {
+                let grant = grant.as_ref();
+                membership::enrol_operator(&mut self.map, *operator, name, grant, placement.epoch)?
+            }
+            AdminCommand::PlaceGroups {
+                group_count,
+                allow_shared_hosts,
+            } => self.place_groups(*group_count as usize, *allow_shared_hosts)?,
+            AdminCommand::ReplaceOperator { old, grant } => {
+                self.replace_operator(*old, grant, health)?
+            }
+            AdminCommand::CheckReplacement { old, new } => {
+                self.clone().check_replacement(*old, *new, health)?
+            }
+            AdminCommand::DrainNode { node } => self.drain_node(*node, health)?,
+            AdminCommand::MarkNodeIn { node } => self.mark_node_in(*node)?,
+            AdminCommand::ApproveCapacity {
+                node,
+                capacity_bytes,
+            } => self.approve_capacity(*node, *capacity_bytes)?,
+            AdminCommand::CheckRevocation { revocations } => {
+                consequences::check_revocations(self.view, revocations, health)?
+            }
+            AdminCommand::Revoke(revocation) => {
+                membership::revoke_identities(&mut self.map, *revocation, placement)
+            }
+        }
+        Ok(())
+    }
+
+    fn place_groups(
+        &mut self,
+        group_count: usize,
+        allow_shared_hosts: bool,
+    ) -> Result<(), Refusal> {
+        let (current_count, is_allowed) = (self.map.groups.len(), self.header.allow_shared_hosts);
+        if current_count > 0 {
+            ensure_valid!(
+                current_count == group_count,
+                "group_count is fixed at {current_count}, got {group_count}"
+            );
+            ensure_valid!(
+                is_allowed == allow_shared_hosts,
+                "allow_shared_hosts is fixed at {is_allowed}, got {allow_shared_hosts}"
+            );
+            return Ok(());
+        }
+        for operator in self.map.membership.slot_operators.into_iter().flatten() {
+            let node_count = self.list_nodes_in(operator).count();
+            ensure_valid!(
+                node_count <= group_count,
+                "group_count is permanent, and {group_count} would leave some of the {node_count} \
+                 nodes of operator {operator} without a group"
+            );
+            self.approve_initial_capacities(operator);
+        }
+        self.header.allow_shared_hosts = allow_shared_hosts;
+        self.get_placement()
+            .create_groups(&mut self.map, group_count)
+    }
+}
+
+fn build_invalid(reason: impl Into<String>) -> Refusal {
+    let reason = reason.into();
+    Refusal::InvalidRequest { reason }
+}

@@ -1,0 +1,108 @@
+//! Registers nodes and changes their states.
+
+use super::Draft;
+use super::health::ClusterHealth;
+use super::membership::get_node_mut;
+use crate::error::ensure_valid;
+use crate::map_store::find_held_slot;
+use coravel_protocol::command::Refusal;
+use coravel_types::{Identity, NodeId, NodeRecord, NodeRegistration, NodeState};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+const MAX_NODES_PER_OPERATOR: usize = 4096;
+
+impl Draft<'_> {
+    pub(super) fn register_node(
+        &mut self,
+        id: NodeId,
+        registration: &NodeRegistration,
+    ) -> Result<(), Refusal> {
+        let current = self.map.nodes.get(&id).cloned();
+        let owns_slot =
+            !self.map.groups.is_empty() && find_held_slot(&self.map, id.operator).is_some();
+        let approved_bytes = match &current {
+            Some(node) if node.registration == *registration => return Ok(()),
+            Some(node) => {
+                if node.registration.host != registration.host {
+                    self.check_host_change(id, &registration.host)?;
+                }
+                (owns_slot.then(|| node.get_approved_bytes())).or(node.approved_bytes)
+            }
+            None => {
+                let node_count = self.map.list_operator_nodes(id.operator).count();
+                ensure_valid!(
+                    node_count < MAX_NODES_PER_OPERATOR,
+                    "operator {} already has {node_count} nodes",
+                    id.operator
+                );
+                let limit = self.compute_approval_limit(id.operator);
+                owns_slot.then_some(registration.capacity_bytes.min(limit))
+            }
+        };
+        let record = NodeRecord {
+            registration: registration.clone(),
+            state: current.as_ref().map_or(NodeState::In, |node| node.state),
+            approved_bytes,
+        };
+        let changes_weight = current.is_none_or(|node| node.get_weight() != record.get_weight());
+        self.map.nodes.insert(id, Arc::new(record));
+        if changes_weight {
+            self.get_placement()
+                .rebalance_operator(&mut self.map, id.operator);
+        }
+        Ok(())
+    }
+
+    /// Moving groups would not help: the node keeps their projections as a previous owner.
+    fn check_host_change(&self, id: NodeId, host: &str) -> Result<(), Refusal> {
+        let map = &self.map;
+        let Some(grant) = (map.get_grant(id.operator)).filter(|_| !self.header.allow_shared_hosts)
+        else {
+            return Ok(());
+        };
+        for (group, _) in map.list_groups() {
+            if map.list_sources(group, grant.slot).any(|node| node == id)
+                && let Some(other) = map.find_other_slot_on_host(group, grant.slot, host)
+            {
+                return Err(super::build_invalid(format!(
+                    "node {id} cannot move to host {host:?}, where node {other} holds another slot \
+                     of group {group}; drain node {id} first"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn drain_node(&mut self, id: NodeId, health: &ClusterHealth) -> Result<(), Refusal> {
+        get_node_mut(&mut self.map, id)?.state = NodeState::Draining;
+        self.get_placement().evacuate_nodes(
+            &mut self.map,
+            id.operator,
+            &health.unavailable_nodes,
+        )?;
+        self.check_data_fits(id.operator, health)
+    }
+
+    pub fn mark_node_in(&mut self, id: NodeId) -> Result<(), Refusal> {
+        ensure_valid!(
+            !self.map.is_revoked(Identity::Node(id)),
+            "node {id} is revoked"
+        );
+        get_node_mut(&mut self.map, id)?.state = NodeState::In;
+        self.get_placement()
+            .rebalance_operator(&mut self.map, id.operator);
+        Ok(())
+    }
+
+    /// Moves the node's groups to nodes of its operator that are not in `unavailable_nodes`.
+    pub fn mark_node_out(
+        &mut self,
+        id: NodeId,
+        unavailable_nodes: &BTreeSet<NodeId>,
+    ) -> Result<(), Refusal> {
+        get_node_mut(&mut self.map, id)?.state = NodeState::Out;
+        self.get_placement()
+            .evacuate_nodes(&mut self.map, id.operator, unavailable_nodes)
+    }
+}

@@ -1,0 +1,191 @@
+//! Administrative commands that would destroy data or end service.
+
+use crate::fixture::*;
+use crate::harness::*;
+use coravel_catalog_state::{ClusterHealth, InternalCommand, Monitor, MonitorConfig};
+use coravel_protocol::command::*;
+use coravel_types::*;
+use std::time::Instant;
+
+fn run_admin_command(harness: &Harness, command: AdminCommand, health: &ClusterHealth) -> Outcome {
+    harness.apply_planned(Identity::Admin, &Command::Administer(command), health)
+}
+
+fn check_revocation(harness: &Harness, revocation: Revocation, health: &ClusterHealth) -> Outcome {
+    let position = harness.machine.get_position();
+    let revocations = [revocation].into();
+    let outcome = run_admin_command(
+        harness,
+        AdminCommand::CheckRevocation { revocations },
+        health,
+    );
+    assert_eq!(harness.machine.get_position(), position);
+    outcome
+}
+
+/// Returns the monitor's view when every node reports but those of `down_operators`, and the nodes
+/// of `empty_operator` have restored nothing.
+fn observe_cluster(
+    harness: &Harness,
+    down_operators: &[u32],
+    empty_operator: Option<u32>,
+) -> ClusterHealth {
+    let (machine, config, start) = (&harness.machine, MonitorConfig::default(), Instant::now());
+    let (map, now) = (machine.get_map(), start + config.report_timeout);
+    let mut monitor = Monitor::new(config, machine, start).unwrap();
+    assert!(monitor.compute_health(machine, start).is_none());
+    for &node in (map.nodes.keys()).filter(|node| !down_operators.contains(&node.operator.0)) {
+        let report = if empty_operator == Some(node.operator.0) {
+            build_empty_report(&map, node)
+        } else {
+            build_report(&map, node, machine.get_position().index)
+        };
+        let stream = monitor.handle_stream_opened(node, now);
+        monitor.handle_report(machine, node, stream, report, now);
+    }
+    monitor.compute_health(machine, now).unwrap()
+}
+
+fn create_catalog_hosts() -> Harness {
+    let harness = Harness::new();
+    let addresses = (0..5).map(|host| (CatalogHostId(host), format!("catalog{host}:1")));
+    let command = InternalCommand::SetCatalogAddresses(addresses.collect());
+    harness.apply_internal(command).unwrap();
+    harness
+}
+
+fn build_host_revocation(host: u32) -> Revocation {
+    Revocation::Identity(Identity::Catalog(CatalogHostId(host)))
+}
+
+#[test]
+fn revocation_that_leaves_a_group_under_four_slots_is_refused() {
+    let mut harness = Harness::new();
+    harness.put_object("a");
+    let operator = Revocation::Operator(OperatorId(2));
+    let node = Revocation::Identity(Identity::Node(harness.get_owner(0, 2)));
+    let check = |revocation, down_operators: &[u32], empty_operator| {
+        let health = observe_cluster(&harness, down_operators, empty_operator);
+        check_revocation(&harness, revocation, &health)
+    };
+    check(operator, &[0], None).unwrap();
+    check(operator, &[0, 2], None).unwrap();
+    assert_invalid(check(operator, &[0, 1], None), "6 of 6 placement groups");
+    assert_invalid(check(operator, &[0, 1, 2], None), "slots [3, 4, 5]");
+    assert_invalid(check(node, &[0, 1], None), "2 of 6 placement groups");
+
+    // A successor counts once it has rebuilt, and its predecessor counts until then.
+    harness.add_operator(6, None, 1);
+    harness.replace_operator(0, 6, 0).unwrap();
+    check(operator, &[0, 1], None).unwrap();
+    check(operator, &[1], Some(6)).unwrap();
+    assert_invalid(check(operator, &[0, 1], Some(6)), "1 of 6");
+    let predecessor = Revocation::Operator(OperatorId(0));
+    assert_invalid(check(predecessor, &[1, 2], Some(6)), "1 of 6");
+}
+
+#[test]
+fn revocation_of_an_unknown_party_or_the_administrator_is_refused() {
+    let (harness, health) = (create_catalog_hosts(), ClusterHealth::default());
+    let unknown_gateway = GatewayId {
+        index: 9,
+        ..GATEWAY
+    };
+    for (revocation, expected_text) in [
+        (Revocation::Operator(OperatorId(9)), "not enrolled"),
+        (
+            Revocation::Identity(Identity::Node(build_node_id(0, 9))),
+            "not registered",
+        ),
+        (
+            Revocation::Identity(Identity::Gateway(unknown_gateway)),
+            "never connected",
+        ),
+        (build_host_revocation(9), "not a catalog host"),
+        (Revocation::Identity(Identity::Admin), "no administrator"),
+    ] {
+        assert_invalid(
+            check_revocation(&harness, revocation, &health),
+            expected_text,
+        );
+    }
+    harness.close_lease(&harness.writer);
+    check_revocation(&harness, Revocation::Identity(CALLER), &health).unwrap();
+}
+
+#[test]
+fn catalog_keeps_a_voting_majority_of_its_hosts() {
+    let harness = create_catalog_hosts();
+    let mut health = ClusterHealth::default();
+    let replace_host = |old, new, address: &str, health: &ClusterHealth| {
+        let (old, new) = (CatalogHostId(old), CatalogHostId(new));
+        let plan = (harness.machine).plan_host_replacement(old, new, address.into(), health);
+        harness.apply_internal(plan.unwrap()?.unwrap())
+    };
+    for host in [0, 7] {
+        let command = AdminCommand::Revoke(build_host_revocation(host));
+        harness.apply_admin(command).unwrap();
+    }
+    check_revocation(&harness, build_host_revocation(2), &health).unwrap();
+    health.unavailable_hosts.insert(CatalogHostId(1));
+    let outcome = check_revocation(&harness, build_host_revocation(2), &health);
+    assert_invalid(outcome, "only 2 of 5 catalog hosts");
+    assert_invalid(replace_host(2, 5, "new:1", &health), "only 2 of 5");
+    assert_invalid(replace_host(1, 7, "new:1", &health), "revoked");
+    assert_invalid(
+        replace_host(1, 5, "catalog2:1", &health),
+        "address of host 2",
+    );
+    replace_host(1, 5, "new:1", &health).unwrap();
+    check_revocation(&harness, build_host_revocation(1), &health).unwrap();
+}
+
+#[test]
+fn data_moves_only_to_nodes_that_are_up_and_large_enough() {
+    let mut harness = Harness::with_size(2, 2);
+    let object =
+        (harness.writer).build_manifest(&harness.catalog.machine.get_map(), &[0, 1], 8 << 20);
+    harness
+        .mutate_now(build_put("a", &object, Precondition::None))
+        .unwrap();
+    harness.add_operator(6, None, 2);
+    let (old, new, map) = (OperatorId(0), OperatorId(6), harness.machine.get_map());
+    let replacement = AdminCommand::ReplaceOperator {
+        old,
+        grant: build_grant(6, 0),
+    };
+    let dry_run = AdminCommand::CheckReplacement { old, new };
+    let drain = AdminCommand::DrainNode {
+        node: build_node_id(1, 0),
+    };
+    // Each node has room for one projection of 2 MiB.
+    let mut health = ClusterHealth {
+        disk_bytes: map.nodes.keys().map(|&node| (node, 3 << 20)).collect(),
+        ..ClusterHealth::default()
+    };
+    run_admin_command(&harness, dry_run.clone(), &health).unwrap();
+    health.unavailable_nodes.insert(build_node_id(6, 1));
+    for command in [replacement.clone(), dry_run, drain.clone()] {
+        assert_invalid(
+            run_admin_command(&harness, command, &health),
+            "has a capacity of 3145728",
+        );
+    }
+    health.disk_bytes.clear();
+    health.unavailable_nodes.insert(build_node_id(1, 1));
+    assert_invalid(
+        run_admin_command(&harness, drain, &health),
+        "0 eligible nodes",
+    );
+    assert_eq!(harness.machine.get_map(), map);
+
+    run_admin_command(&harness, replacement, &health).unwrap();
+    assert_eq!(
+        [0, 1].map(|group| harness.get_owner(group, 0)),
+        [build_node_id(6, 0); 2]
+    );
+    assert_eq!(
+        harness.machine.get_map().nodes[&build_node_id(6, 1)].state,
+        NodeState::Out
+    );
+}
