@@ -243,6 +243,7 @@ impl Dialer {
             priority,
             receive_window: BULK_WINDOW_BYTES,
             silence_timeout: get_silence_timeout(priority),
+            ..StreamOptions::default()
         };
         let mut stream = self
             .endpoint

@@ -3,12 +3,26 @@
 //! A *data message* holds one or more whole, consecutive blocks and nothing else.
 
 use coravel_types::{
-    DiskIncarnation, MapVersion, NodeId, ProjectionHeader, SegmentDescriptor, SegmentId,
+    DiskIncarnation, Identity, MapVersion, NodeId, ProjectionHeader, SegmentDescriptor, SegmentId,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::time::Duration;
+
+/// Holds four blocks of the default stripe size, with a key stripe or a record stripe. No single
+/// block is larger.
+pub const MAX_DATA_MESSAGE_SIZE: usize = 272 << 10;
+/// Covers a reply of fixed size, and a failure with its reason.
+const MAX_SMALL_REPLY_SIZE: usize = 4 << 10;
+
+/// Returns the size limit on each message that `caller` sends to a node.
+pub fn get_max_request_size(caller: Identity) -> usize {
+    match caller {
+        Identity::Gateway(_) => 1 << 20,
+        Identity::Node(_) | Identity::Admin | Identity::Catalog(_) => 32 << 10,
+    }
+}
 
 /// Each request is answered by one `NodeReply` of the type that its variant names.
 #[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
@@ -61,6 +75,17 @@ pub enum NodeRequest {
     /// Nodes, to adapt their repair rate. Reply: `ForegroundLoad`.
     #[n(7)]
     GetForegroundLoad,
+}
+
+impl NodeRequest {
+    /// Returns the size limit on each message that the node sends in return.
+    pub fn get_max_reply_size(&self) -> usize {
+        match self {
+            Self::ReadProjection { .. } | Self::ComputeTerm(_) => MAX_DATA_MESSAGE_SIZE,
+            Self::StatProjections { segments } => MAX_SMALL_REPLY_SIZE + segments.len(),
+            _ => MAX_SMALL_REPLY_SIZE,
+        }
+    }
 }
 
 /// A node's unverified report about its reads for gateways: a scheduling hint only.

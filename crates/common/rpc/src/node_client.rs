@@ -53,6 +53,10 @@ impl NodeClient {
         let record = record.ok_or(CertificationError::UnknownNode(node))?;
         let address = &record.registration.address;
         let endpoint = self.view.get_endpoint();
+        let options = StreamOptions {
+            max_message_size: request.get_max_reply_size(),
+            ..options
+        };
         let mut stream = endpoint
             .open_stream(Identity::Node(node), address, options)
             .await?;

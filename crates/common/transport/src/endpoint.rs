@@ -3,7 +3,7 @@
 use crate::dialer::Dialer;
 use crate::registry::Registry;
 use crate::tls::TlsConfig;
-use crate::{Stream, StreamOptions, TransportError, listener};
+use crate::{MAX_MESSAGE_SIZE, MessageSizeLimit, Stream, StreamOptions, TransportError, listener};
 use coravel_pki::Credentials;
 use coravel_runtime::Executors;
 use coravel_types::{Identity, Revocation};
@@ -101,8 +101,23 @@ impl Endpoint {
     where
         F: Future<Output = ()> + Send + 'static,
     {
+        (self.serve_limited_streams(listener, |_| MAX_MESSAGE_SIZE, handler)).await
+    }
+
+    /// Like `serve_streams`. A message above the caller's limit aborts its stream before any of
+    /// it is buffered.
+    pub async fn serve_limited_streams<F>(
+        &self,
+        listener: std::net::TcpListener,
+        get_max_message_size: MessageSizeLimit,
+        handler: impl Fn(Stream) -> F + Send + Sync + 'static,
+    ) -> io::Result<()>
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
         let spawn_handler = Arc::new(move |stream| drop(tokio::spawn(handler(stream))));
-        listener::accept_connections(&self.context, listener, spawn_handler).await
+        listener::accept_connections(&self.context, listener, get_max_message_size, spawn_handler)
+            .await
     }
 }
 

@@ -46,10 +46,12 @@ pub enum TransportError {
 pub enum AbortReason {
     #[error("the peer's silence timeout expired")]
     TimedOut,
-    #[error("the connection is at its stream limit")]
+    #[error("the connection or the caller's party is at its stream limit")]
     Refused,
     #[error("a send was cancelled in the middle of a message")]
     Truncated,
+    #[error("a message exceeds the receiver's size limit for this role and request")]
+    TooLarge,
     #[error("the application gave code {0}")]
     Application(u32),
 }
@@ -76,6 +78,8 @@ pub enum ConnectionError {
         resource: &'static str,
         limit: usize,
     },
+    #[error("the peer exceeds its share of the memory for unread messages")]
+    BufferQuotaExceeded,
     #[error("closed by the peer")]
     ClosedByPeer,
     #[error("closed by this process")]

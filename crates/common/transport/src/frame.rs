@@ -38,11 +38,12 @@ pub(crate) enum Frame {
 }
 
 /// Indexed by the code of a `Close` frame.
-const CLOSE_REASONS: [Option<AbortReason>; 4] = [
+const CLOSE_REASONS: [Option<AbortReason>; 5] = [
     None,
     Some(AbortReason::TimedOut),
     Some(AbortReason::Refused),
     Some(AbortReason::Truncated),
+    Some(AbortReason::TooLarge),
 ];
 const APPLICATION_CLOSE_CODE: u32 = CLOSE_REASONS.len() as u32;
 

@@ -3,20 +3,24 @@
 //! An [`Endpoint`] opens and serves [`Stream`]s of whole messages. Each stream has its own flow
 //! control and silence timeout. `docs/protocol.md` specifies the wire format.
 
+mod admission;
 mod connection;
 mod dialer;
 mod endpoint;
 mod error;
 mod frame;
 mod listener;
+mod quota;
 mod registry;
 mod socket;
 mod stream;
 mod tls;
 mod warning_limit;
 
+pub use admission::MessageSizeLimit;
 pub use endpoint::Endpoint;
 pub use error::{AbortReason, ConnectionError, ProtocolViolation, TransportError};
 pub use frame::MAX_MESSAGE_SIZE;
+pub use quota::{FairQuota, Party, QuotaPermit};
 pub use socket::configure_socket;
 pub use stream::{Stream, StreamOptions};

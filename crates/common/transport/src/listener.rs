@@ -1,19 +1,18 @@
 //! Accepts connections.
 
+use crate::admission::{HandshakeTable, ListenerQuotas};
 use crate::connection::{Connection, ConnectionOwner, StreamHandler};
 use crate::endpoint::{EndpointContext, HANDSHAKE_TIMEOUT};
 use crate::socket::configure_socket;
 use crate::warning_limit::WarningLimit;
-use crate::{ConnectionError, tls};
+use crate::{ConnectionError, MessageSizeLimit, tls};
 use coravel_runtime::Priority;
 use socket2::SockRef;
 use std::{io, sync::Arc, time::Duration};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-const MAX_HANDSHAKE_COUNT: usize = 2048;
 /// Lets a whole cluster reconnect at once; the standard library's backlog is 128.
 const LISTEN_BACKLOG: i32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -23,19 +22,29 @@ static REFUSAL_WARNINGS: WarningLimit = WarningLimit::new();
 pub(crate) async fn accept_connections(
     context: &Arc<EndpointContext>,
     listener: std::net::TcpListener,
+    get_max_message_size: MessageSizeLimit,
     handler: StreamHandler,
 ) -> io::Result<()> {
     configure_socket(SockRef::from(&listener), listener.local_addr()?)?;
     SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
     listener.set_nonblocking(true)?;
     let listener = TcpListener::from_std(listener)?;
-    let handshake_permits = Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+    let quotas = Arc::new(ListenerQuotas::new(get_max_message_size));
+    let mut handshakes = HandshakeTable::new();
     let shutdown = CancellationToken::new();
     let _shutdown_guard = shutdown.clone().drop_guard();
-    while let Ok(permit) = handshake_permits.clone().acquire_owned().await {
+    loop {
         let (socket, address) = accept_socket(&listener).await;
-        let handshake =
-            start_connection(context.clone(), socket, handler.clone(), shutdown.clone());
+        let handshake_end = shutdown.child_token();
+        handshakes.add_handshake(handshake_end.clone()).await;
+        let handshake = start_connection(
+            context.clone(),
+            quotas.clone(),
+            socket,
+            handler.clone(),
+            shutdown.clone(),
+        );
+        let end_guard = handshake_end.clone().drop_guard();
         let task = async move {
             match handshake.await {
                 Ok(()) => {}
@@ -48,12 +57,11 @@ pub(crate) async fn accept_connections(
                     }
                 }
             }
-            drop(permit);
+            drop(end_guard);
         };
-        let task = shutdown.clone().run_until_cancelled_owned(task);
+        let task = handshake_end.run_until_cancelled_owned(task);
         context.executors.spawn(Priority::Foreground, task);
     }
-    Ok(())
 }
 
 /// Retries after every error: a lack of file descriptors or memory ends when connections close.
@@ -77,6 +85,7 @@ async fn accept_socket(listener: &TcpListener) -> (std::net::TcpStream, std::net
 
 async fn start_connection(
     context: Arc<EndpointContext>,
+    quotas: Arc<ListenerQuotas>,
     socket: std::net::TcpStream,
     handler: StreamHandler,
     shutdown: CancellationToken,
@@ -87,6 +96,7 @@ async fn start_connection(
         .map_err(|_| ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT))??;
     let (connection, driver) = Connection::new(session, ConnectionOwner::Listener(handler));
     let registration = context.registry.register_connection(&connection)?;
+    let permit = quotas.admit_connection(&connection)?;
     let keepalives = connection.start_keepalives(&context.executors);
     let shard = context
         .executors
@@ -97,7 +107,7 @@ async fn start_connection(
             _ = driver => {}
             () = shutdown.cancelled() => {}
         }
-        drop((keepalives, registration));
+        drop((keepalives, registration, permit));
     });
     Ok(())
 }

@@ -1,14 +1,12 @@
-//! The open connections of an endpoint, for revocation and for limits across connections.
+//! The open connections of an endpoint, for revocation.
 
 use crate::ConnectionError;
 use crate::connection::Connection;
-use coravel_pki::Subject;
 use coravel_types::{Identity, Revocation};
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::sync::Arc;
 
-const MAX_CONNECTION_COUNT: usize = 16_384;
 const MAX_CONNECTIONS_PER_PEER: usize = 1024;
 
 #[derive(Default)]
@@ -20,8 +18,6 @@ struct Entries {
     /// Keyed by peer and registration number.
     connections: BTreeMap<(Identity, u64), Arc<Connection>>,
     registration_count: u64,
-    /// Bytes of unread messages by the peers' issuer, which can certify any number of identities.
-    buffered_sizes: BTreeMap<Subject, Arc<AtomicUsize>>,
 }
 
 /// Unregisters its connection when dropped.
@@ -39,8 +35,6 @@ impl Entries {
         let peer_connections = self.connections.range((peer, 0)..=(peer, u64::MAX));
         let (resource, limit) = if self.is_revoked(peer) {
             return Err(ConnectionError::Revoked);
-        } else if self.connections.len() >= MAX_CONNECTION_COUNT {
-            ("connections", MAX_CONNECTION_COUNT)
         } else if peer_connections.count() >= MAX_CONNECTIONS_PER_PEER {
             ("connections per peer", MAX_CONNECTIONS_PER_PEER)
         } else {
@@ -60,9 +54,6 @@ impl Registry {
         let mut entries = self.0.write();
         (entries.check_admission(connection.peer))
             .inspect_err(|cause| connection.close(cause.clone()))?;
-        let issuer = Subject::Leaf(connection.peer).get_issuer();
-        let buffered_size = entries.buffered_sizes.entry(issuer).or_default();
-        connection.state.lock().share_buffer_limit(buffered_size);
         entries.registration_count += 1;
         let key = (connection.peer, entries.registration_count);
         entries.connections.insert(key, connection.clone());

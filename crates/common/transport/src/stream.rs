@@ -26,6 +26,8 @@ pub struct StreamOptions {
     /// The stream fails with `PeerSilent` when the peer's process sends nothing at all for this
     /// long. It does not limit the time that a responsive peer takes to reply.
     pub silence_timeout: Duration,
+    /// A larger message from the peer aborts the stream before any of it is buffered.
+    pub max_message_size: usize,
 }
 
 /// An accepted stream starts with the default window and timeout.
@@ -35,6 +37,7 @@ impl Default for StreamOptions {
             priority: Priority::Foreground,
             receive_window: INITIAL_WINDOW,
             silence_timeout: Duration::from_secs(10),
+            max_message_size: MAX_MESSAGE_SIZE,
         }
     }
 }

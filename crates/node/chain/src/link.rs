@@ -2,7 +2,9 @@
 
 use crate::config::RepairConfig;
 use crate::plan::{CertifiedPlan, TARGET_POSITION};
-use coravel_protocol::node::{HelperFault, NodeFailure, NodeRequest, TermRequest};
+use coravel_protocol::node::{
+    HelperFault, MAX_DATA_MESSAGE_SIZE, NodeFailure, NodeRequest, TermRequest,
+};
 use coravel_rpc::{NodeClient, NodeError, receive_reply};
 use coravel_runtime::{Buffer, Priority};
 use coravel_transport::{AbortReason, Stream, StreamOptions, TransportError};
@@ -13,8 +15,6 @@ use tokio::time::timeout;
 
 const MIN_WINDOW_SIZE: u32 = 8 << 10;
 const MAX_WINDOW_SIZE: u32 = 1 << 20;
-/// Four blocks of the default stripe, with a key stripe or a record stripe.
-const MAX_MESSAGE_SIZE: usize = 272 << 10;
 
 /// The node that an attempt's failure is attributed to. A scheduling hint, never proof.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ impl From<Blame> for NodeFailure {
 
 /// Returns the size of the data messages that the first helper sends.
 pub(crate) fn compute_message_size(window_size: u32) -> usize {
-    (window_size as usize * 17 / 32).min(MAX_MESSAGE_SIZE)
+    (window_size as usize * 17 / 32).min(MAX_DATA_MESSAGE_SIZE)
 }
 
 pub(crate) fn build_stream_options(
@@ -44,6 +44,7 @@ pub(crate) fn build_stream_options(
         priority,
         receive_window,
         silence_timeout: config.silence_timeout,
+        ..StreamOptions::default()
     }
 }
 

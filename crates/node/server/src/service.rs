@@ -9,6 +9,7 @@ use crate::safety_record::SafetyRecord;
 use crate::{NodeConfig, NodeRunError};
 use crate::{collector, disk_monitor, reconciler, registration, reporter, scrub};
 use coravel_chain::Repairer;
+use coravel_protocol::node::get_max_request_size;
 use coravel_rpc::{CatalogClient, ClusterView, NodeClient};
 use coravel_runtime::Priority::{Background, Foreground};
 use coravel_service::ServiceContext;
@@ -44,7 +45,11 @@ pub async fn run_node(service: ServiceContext, config: NodeConfig) -> Result<(),
     let server = Arc::new(RequestServer::new(context.clone()));
     let handler_server = server.clone();
     let handle_stream = move |stream| handler_server.clone().serve_stream(stream);
-    let mut serving = pin!(service.endpoint.serve_streams(listener, handle_stream));
+    let mut serving = pin!(service.endpoint.serve_limited_streams(
+        listener,
+        get_max_request_size,
+        handle_stream
+    ));
     let result = tokio::select! {
         result = &mut serving => result.map_err(to_listen_error),
         result = run_tasks(&context, &service, advertised_address) => result,

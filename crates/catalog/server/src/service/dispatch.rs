@@ -1,5 +1,6 @@
 //! Accepts streams, checks the caller's role and routes each request.
 
+use super::admission::{RequestQuotas, get_max_request_size};
 use super::{commands, feed, internal_server, leadership, reads};
 use crate::error::{RequestError, build_unavailable};
 use crate::replica::Replica;
@@ -26,22 +27,26 @@ pub async fn serve_listener(
     let (endpoint, address) = (replica.endpoint.clone(), replica.config.listen_address);
     // The transport may keep this closure after the replica has stopped.
     let weak_replica = Arc::downgrade(&replica);
+    let quotas = Arc::new(RequestQuotas::default());
     let handle_stream = move |stream| {
+        let quotas = quotas.clone();
         let (replica, stopped) = (weak_replica.upgrade(), stopped.clone());
         handlers.track_future(async move {
             if let Some(replica) = replica {
                 stopped
-                    .run_until_cancelled(serve_stream(&replica, stream))
+                    .run_until_cancelled(serve_stream(&replica, &quotas, stream))
                     .await;
             }
         })
     };
-    let result = endpoint.serve_streams(listener, handle_stream).await;
+    let result = endpoint
+        .serve_limited_streams(listener, get_max_request_size, handle_stream)
+        .await;
     result.map_err(|error| ReplicaError::Listen { address, error })
 }
 
-async fn serve_stream(replica: &Replica, mut stream: Stream) {
-    match route_request(replica, &mut stream).await {
+async fn serve_stream(replica: &Replica, quotas: &RequestQuotas, mut stream: Stream) {
+    match route_request(replica, quotas, &mut stream).await {
         Ok(()) => {}
         // Handlers fail in this way only in place of a reply, and a failure's encoding does not
         // depend on the reply's type.
@@ -56,8 +61,15 @@ pub async fn send_reply(stream: &mut Stream, reply: impl Encode<()>) -> Result<(
     Ok(stream.send_message(&Ok::<_, CatalogFailure>(reply)).await?)
 }
 
-async fn route_request(replica: &Replica, stream: &mut Stream) -> Result<(), RequestError> {
-    let request: CatalogRequest = timeout(REQUEST_TIMEOUT, stream.receive_message()).await??;
+async fn route_request(
+    replica: &Replica,
+    quotas: &RequestQuotas,
+    stream: &mut Stream,
+) -> Result<(), RequestError> {
+    let Some(message) = timeout(REQUEST_TIMEOUT, stream.receive_bytes()).await?? else {
+        return Ok(());
+    };
+    let (request, mut permits) = quotas.admit_request(stream.get_peer(), message)?;
     let start = Instant::now();
     let metrics = &replica.metrics;
     let count_failure = |failure: &CatalogFailure| {
@@ -73,7 +85,8 @@ async fn route_request(replica: &Replica, stream: &mut Stream) -> Result<(), Req
             metrics
                 .query_duration_seconds
                 .observe(start.elapsed().as_secs_f64());
-            send_reply(stream, outcome).await
+            permits.add_response(&outcome)?;
+            timeout(REQUEST_TIMEOUT, send_reply(stream, outcome)).await?
         }
         (CatalogRequest::Command(command), caller) => {
             let outcome = commands::run_command(replica, caller, command)

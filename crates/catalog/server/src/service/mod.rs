@@ -1,5 +1,6 @@
 //! Answers the requests of gateways, nodes and administrators.
 
+mod admission;
 mod commands;
 mod dispatch;
 mod feed;

@@ -3,6 +3,7 @@
 //! One round at a time obtains a read index for every reader that was waiting before the round
 //! started. On the leader a round is a confirmation by a quorum; elsewhere, a request to the leader.
 
+use super::admission::QueryPermits;
 use crate::consensus::ReadIndexSource;
 use crate::error::build_unavailable;
 use crate::replica::Replica;
@@ -15,15 +16,13 @@ use openraft::LogIdOptionExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
 const MAX_WAITING_COUNT: usize = 65_536;
 /// Covers an election, so that a read resumes as soon as there is a leader.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
-/// Queries on the blocking threads at the same time.
-const MAX_RUNNING_QUERY_COUNT: usize = 64;
 /// Point queries run on the caller's thread while they are this fast, which shows that they do
 /// not wait for the disk. Moving one to another thread costs more than answering it.
 const MAX_INLINE_TIME_US: u64 = 200;
@@ -33,7 +32,7 @@ type Waiter = oneshot::Sender<u64>;
 
 pub struct ReadQueue {
     waiters: mpsc::Sender<Waiter>,
-    query_permits: Semaphore,
+    query_permits: QueryPermits,
     /// A moving average of the time that a point query occupies its thread.
     blocking_time_us: AtomicU64,
 }
@@ -43,7 +42,7 @@ impl ReadQueue {
         let (sender, receiver) = mpsc::channel(MAX_WAITING_COUNT);
         let queue = Self {
             waiters: sender,
-            query_permits: Semaphore::new(MAX_RUNNING_QUERY_COUNT),
+            query_permits: QueryPermits::default(),
             blocking_time_us: AtomicU64::new(0),
         };
         (queue, receiver)
@@ -158,7 +157,11 @@ pub async fn run_query(
     let result = if is_point_query && blocking_time_us.load(Relaxed) < MAX_INLINE_TIME_US {
         run().map_err(ReplicaError::from)
     } else {
-        let permit = timeout(READ_TIMEOUT, replica.reads.query_permits.acquire()).await;
+        let permit = timeout(
+            READ_TIMEOUT,
+            replica.reads.query_permits.acquire_permit(caller),
+        )
+        .await;
         let _permit = permit.map_err(|_| build_unavailable("too many queries are running"))?;
         run_blocking(run).await
     };

@@ -3,6 +3,7 @@
 mod backups;
 mod clock;
 mod cluster;
+mod limits;
 mod requests;
 mod restarts;
 mod storage_faults;

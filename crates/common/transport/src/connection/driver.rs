@@ -51,6 +51,7 @@ impl Driver {
         match cause {
             ConnectionError::Protocol(_)
             | ConnectionError::Tls(_)
+            | ConnectionError::BufferQuotaExceeded
             | ConnectionError::LimitExceeded { .. } => {
                 if let Some(suppressed_count) = FAILURE_WARNINGS.admit_warning(Instant::now()) {
                     tracing::warn!(%peer, %cause, suppressed_count, "connection failed");

@@ -5,10 +5,10 @@
 //! small chunk is encrypted by the sending task and written by the driver.
 //! Lock order: `writer`, then `state`.
 
-mod buffer_account;
 mod deframer;
 mod driver;
 mod keepalive;
+mod limits;
 mod liveness;
 mod message;
 mod state;
@@ -17,6 +17,7 @@ mod stream_state;
 mod tests;
 mod writer;
 
+pub(crate) use limits::PeerLimits;
 pub(crate) use liveness::MAX_TIMER_DELAY;
 pub(crate) use state::{Role, State};
 

@@ -1,6 +1,6 @@
 //! The protocol state of a connection. It has no socket and no clock.
 
-use super::buffer_account::BufferAccount;
+use super::limits::PeerLimits;
 use super::liveness::{Liveness, MAX_TIMER_DELAY, compute_ping_interval};
 use super::message::PartialMessage;
 use super::stream_state::{StreamState, clamp_window, compute_queued_size};
@@ -9,7 +9,6 @@ use crate::{AbortReason, ConnectionError, ProtocolViolation, StreamOptions, Tran
 use coravel_runtime::Buffer;
 use coravel_types::Identity;
 use std::collections::BTreeMap;
-use std::sync::{Arc, atomic::AtomicUsize};
 use std::task::{Context, Poll, Waker};
 use std::{mem, time::Duration};
 use tokio::time::Instant;
@@ -17,8 +16,6 @@ use tokio_util::sync::CancellationToken;
 
 /// Counts a stream until the local end drops it, even if the peer has closed it.
 const MAX_STREAM_COUNT: usize = 32_768;
-/// Bounds the received messages of all connections that share a `BufferAccount`'s total.
-const MAX_BUFFERED_SIZE: usize = 2 << 30;
 /// Above this, a small message waits for the write permit like a large one.
 const MAX_STAGED_DATA_SIZE: usize = 64 << 10;
 /// Bounds the control frames for a peer that sends and never reads.
@@ -42,7 +39,7 @@ pub(crate) struct State {
     streams: BTreeMap<StreamId, Box<StreamState>>,
     accepted_streams: Vec<StreamId>,
     last_stream_id: StreamId,
-    buffers: BufferAccount,
+    limits: PeerLimits,
     transferred_size: u64,
     staged_frames: Vec<u8>,
     driver_waker: Option<Waker>,
@@ -64,7 +61,7 @@ impl State {
             streams: BTreeMap::new(),
             accepted_streams: Vec::new(),
             last_stream_id: StreamId::default(),
-            buffers: BufferAccount::default(),
+            limits: PeerLimits::default(),
             transferred_size: 0,
             staged_frames: Vec::new(),
             driver_waker: None,
@@ -90,12 +87,9 @@ impl State {
         mem::take(&mut self.transferred_size)
     }
 
-    /// Counts an accepted connection's messages in `total`. Call before the first frame. A dialer
-    /// chooses its own streams and windows, and keeps a separate total.
-    pub fn share_buffer_limit(&mut self, total: &Arc<AtomicUsize>) {
-        if self.role == Role::Acceptor {
-            self.buffers = BufferAccount::new(total.clone());
-        }
+    /// Call before the first frame.
+    pub fn set_limits(&mut self, limits: PeerLimits) {
+        self.limits = limits;
     }
 
     /// Makes the connection close once its streams have ended.
@@ -129,10 +123,11 @@ impl State {
         }
         let id = StreamId(self.last_stream_id.0 + 1);
         let window = clamp_window(options.receive_window);
-        self.insert_stream(
-            id,
-            StreamState::new(INITIAL_WINDOW, window, options.silence_timeout, now),
-        );
+        let options = StreamOptions {
+            receive_window: window,
+            ..options
+        };
+        self.insert_stream(id, StreamState::new(INITIAL_WINDOW, options, now));
         self.liveness.record_open(now);
         if let Some(deadline) = self.liveness.compute_open_deadline() {
             self.schedule_timer(deadline);
@@ -146,7 +141,10 @@ impl State {
         let reason = (stream.is_sending_message).then_some(AbortReason::Truncated);
         self.end_stream(id, reason, TransportError::StreamClosed { peer: self.peer });
         let buffered_size = self.get_stream(id).compute_buffered_size();
-        self.buffers.subtract_size(buffered_size);
+        self.limits.buffered_size.subtract_amount(buffered_size);
+        if self.role == Role::Acceptor {
+            self.limits.stream_count.subtract_amount(1);
+        }
         self.streams.remove(&id);
         self.last_used_at = now;
         if self.is_retired {
@@ -199,7 +197,7 @@ impl State {
         let Some(buffer) = self.get_stream(id).pop_message() else {
             return self.poll_end(id, context).map(Err);
         };
-        self.buffers.subtract_size(compute_queued_size(&buffer));
+        (self.limits.buffered_size).subtract_amount(compute_queued_size(&buffer));
         self.grant_credit(id);
         Poll::Ready(Ok(buffer))
     }
@@ -354,7 +352,7 @@ impl State {
             "unsent control bytes",
         )?;
         match frame {
-            Frame::Data(id, chunk) => return Ok(self.start_chunk(id, chunk)?),
+            Frame::Data(id, chunk) => return self.start_chunk(id, chunk),
             Frame::Open(id, window) => self.accept_stream(id, window, now)?,
             Frame::Credit(id, increment) => {
                 if let Some(stream) = self.streams.get_mut(&id) {
@@ -389,13 +387,17 @@ impl State {
         if self.role == Role::Dialer || id <= self.last_stream_id {
             return Err(ProtocolViolation::UnexpectedOpen(id.0));
         }
-        if self.streams.len() >= MAX_STREAM_COUNT {
+        if !self.limits.stream_count.add_amount(1) || self.streams.len() >= MAX_STREAM_COUNT {
+            self.limits.stream_count.subtract_amount(1);
             self.last_stream_id = id;
             self.stage_frame(Frame::Close(id, Some(AbortReason::Refused)));
             return Ok(());
         }
-        let timeout = StreamOptions::default().silence_timeout;
-        self.insert_stream(id, StreamState::new(window, INITIAL_WINDOW, timeout, now));
+        let options = StreamOptions {
+            max_message_size: self.limits.max_message_size,
+            ..StreamOptions::default()
+        };
+        self.insert_stream(id, StreamState::new(window, options, now));
         self.accepted_streams.push(id);
         Ok(())
     }
@@ -404,17 +406,23 @@ impl State {
         &mut self,
         id: StreamId,
         chunk: Chunk,
-    ) -> Result<Option<PartialMessage>, ProtocolViolation> {
+    ) -> Result<Option<PartialMessage>, ConnectionError> {
         let Some(stream) = self.streams.get_mut(&id) else {
             return Ok(None);
         };
         match stream.end {
+            None if chunk.get_unsent_size() > stream.max_message_size => {
+                self.abort_stream(id, AbortReason::TooLarge);
+                Ok(None)
+            }
             None => {
-                self.buffers.subtract_size(stream.get_partial_size());
-                stream.start_chunk(id, chunk).map(Some)
+                (self.limits.buffered_size).subtract_amount(stream.get_partial_size());
+                let message = stream.start_chunk(id, chunk)?;
+                self.charge_buffer(message.get_capacity())?;
+                Ok(Some(message))
             }
             Some(TransportError::StreamClosed { .. }) => {
-                Err(ProtocolViolation::DataAfterClose(id.0))
+                Err(ProtocolViolation::DataAfterClose(id.0).into())
             }
             Some(_) => Ok(None),
         }
@@ -425,16 +433,21 @@ impl State {
         id: StreamId,
         message: PartialMessage,
     ) -> Result<(), ConnectionError> {
+        (self.limits.buffered_size).subtract_amount(message.get_capacity());
         if let Some(stream) = self.streams.get_mut(&id)
             && stream.end.is_none()
         {
-            self.buffers.add_size(stream.finish_chunk(message));
+            let size = stream.finish_chunk(message);
+            self.charge_buffer(size)?;
         }
-        check_limit(
-            self.buffers.get_total(),
-            MAX_BUFFERED_SIZE,
-            "buffered message bytes",
-        )
+        Ok(())
+    }
+
+    fn charge_buffer(&mut self, size: usize) -> Result<(), ConnectionError> {
+        let is_within_quota = self.limits.buffered_size.add_amount(size);
+        is_within_quota
+            .then_some(())
+            .ok_or(ConnectionError::BufferQuotaExceeded)
     }
 
     /// Sends a `Ping` or expires streams as needed. Fails if the connection is idle or has expired.

@@ -2,7 +2,7 @@
 
 use super::message::PartialMessage;
 use crate::frame::{Chunk, StreamId, compute_message_cost};
-use crate::{ProtocolViolation, TransportError};
+use crate::{ProtocolViolation, StreamOptions, TransportError};
 use coravel_runtime::Buffer;
 use std::collections::VecDeque;
 use std::task::Waker;
@@ -26,6 +26,7 @@ pub(super) struct StreamState {
     /// The peer's `send_credit`, once everything in transit has arrived.
     peer_credit: i64,
     receive_window: u32,
+    pub max_message_size: usize,
     /// The cost of the messages that have started and that the application has not taken.
     unconsumed_cost: i64,
     partial_message: Option<PartialMessage>,
@@ -41,12 +42,14 @@ pub(super) struct StreamState {
 }
 
 impl StreamState {
-    pub fn new(send_credit: u32, receive_window: u32, timeout: Duration, now: Instant) -> Self {
+    pub fn new(send_credit: u32, options: StreamOptions, now: Instant) -> Self {
+        let (receive_window, timeout) = (options.receive_window, options.silence_timeout);
         let mut stream = Self {
             send_credit: send_credit.into(),
             is_sending_message: false,
             peer_credit: receive_window.into(),
             receive_window,
+            max_message_size: options.max_message_size,
             unconsumed_cost: 0,
             partial_message: None,
             messages: VecDeque::new(),

@@ -1,13 +1,13 @@
 //! The protocol state and the deframer, in virtual time.
 
 use super::deframer::Deframer;
-use super::{Role, State};
+use super::{PeerLimits, Role, State};
 use crate::frame::{Chunk, Frame, HEADER_SIZE, MAX_CHUNK_SIZE, StreamId};
 use crate::{
-    AbortReason, ConnectionError, MAX_MESSAGE_SIZE, ProtocolViolation, StreamOptions,
+    AbortReason, ConnectionError, FairQuota, MAX_MESSAGE_SIZE, ProtocolViolation, StreamOptions,
     TransportError,
 };
-use coravel_types::Identity;
+use coravel_types::{Identity, NodeId, OperatorId};
 use parking_lot::Mutex;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
@@ -34,6 +34,18 @@ impl End {
             deframer: Deframer::default(),
             now,
         }
+    }
+
+    /// Returns an acceptor whose peer is a node of `operator`.
+    fn with_quotas(operator: u32, streams: &FairQuota, buffers: &FairQuota) -> Self {
+        let (end, operator) = (Self::new(Role::Acceptor), OperatorId(operator));
+        let peer = Identity::Node(NodeId { operator, index: 0 });
+        end.state.lock().set_limits(PeerLimits {
+            buffered_size: buffers.create_empty_permit(peer),
+            stream_count: streams.create_empty_permit(peer),
+            max_message_size: 1000,
+        });
+        end
     }
 
     fn with_stream(timeout_ms: u32) -> Self {
@@ -267,6 +279,52 @@ fn streams_beyond_the_limit_are_refused_even_if_the_peer_closed_the_others() {
     assert_eq!(end.state.lock().take_accepted_streams().len(), 32_768);
     let refusal = Frame::Close(StreamId(32_769), Some(AbortReason::Refused));
     assert_eq!(end.take_output(), [refusal]);
+}
+
+#[test]
+fn connections_of_one_party_share_its_stream_quota() {
+    let (streams, buffers) = (FairQuota::new(64), FairQuota::new(0));
+    let mut ends = [1, 1, 2].map(|operator| End::with_quotas(operator, &streams, &buffers));
+    let opens: Vec<_> = (1..=40).map(|id| Frame::Open(StreamId(id), 1)).collect();
+    let accepted_counts = ends.each_mut().map(|end| {
+        end.receive_frames(&opens).unwrap();
+        end.state.lock().take_accepted_streams().len()
+    });
+    assert_eq!(accepted_counts, [40, 8, 9]);
+    ends[0].state.lock().remove_stream(FIRST, Instant::now());
+    assert_eq!(streams.get_total_usage(), 56);
+}
+
+#[test]
+fn unfinished_chunks_count_against_the_buffer_quota() {
+    let (streams, buffers) = (FairQuota::new(64), FairQuota::new(3000));
+    let mut ends = [1, 1, 1, 2].map(|operator| End::with_quotas(operator, &streams, &buffers));
+    let frames = encode_frames(&[Frame::Open(FIRST, 1), build_data(FIRST, 800, 0)]);
+    let results = ends.each_mut().map(|end| {
+        let result = end.receive_record(&frames[..frames.len() - 1]);
+        if result.is_err() {
+            *end = End::new(Role::Acceptor);
+        }
+        result.is_ok()
+    });
+    assert_eq!(results, [true, true, false, true]);
+    drop(ends);
+    assert_eq!(buffers.get_total_usage(), 0);
+}
+
+#[test]
+fn oversized_message_aborts_only_its_stream_and_is_not_buffered() {
+    let (streams, buffers) = (FairQuota::new(64), FairQuota::new(3000));
+    let (mut end, second) = (End::with_quotas(1, &streams, &buffers), StreamId(2));
+    end.receive_frames(&[Frame::Open(FIRST, 1), Frame::Open(second, 1)])
+        .unwrap();
+    end.receive_frames(&[build_data(FIRST, 1, 1000), build_data(FIRST, 1000, 0)])
+        .unwrap();
+    assert_eq!(buffers.get_total_usage(), 0);
+    let abort = Frame::Close(FIRST, Some(AbortReason::TooLarge));
+    assert_eq!(end.take_output(), [abort]);
+    end.receive_frames(&[build_data(second, 1000, 0)]).unwrap();
+    assert!(matches!(end.poll_message(second), Poll::Ready(Ok(_))));
 }
 
 #[test]

@@ -106,7 +106,7 @@ async fn message_of_another_type_is_a_decode_error() {
     let result = server.receive_message::<u8>().await;
     assert!(matches!(
         result,
-        Err(TransportError::Decode { size: 2, .. })
+        Err(TransportError::Decode { size: 3, .. })
     ));
 }
 

@@ -4,15 +4,12 @@ use super::authorization::{check_hospital, check_recipient, deny_request};
 use super::{IDLE_TIMEOUT, RequestError, report_unavailable, send_reply};
 use crate::context::NodeContext;
 use coravel_chain::convert_store_error;
-use coravel_protocol::node::NodeFailure;
+use coravel_protocol::node::{MAX_DATA_MESSAGE_SIZE, NodeFailure};
 use coravel_runtime::Priority;
 use coravel_transport::{Stream, TransportError};
 use coravel_types::{Identity, MapVersion, NodeId, ProjectionHeader};
 use std::ops::Range;
 use tokio::time::{Instant, timeout};
-
-/// Holds four blocks of the default stripe size in every slot.
-const MAX_DATA_MESSAGE_SIZE: usize = 264 << 10;
 
 pub async fn receive_projection(
     context: &NodeContext,

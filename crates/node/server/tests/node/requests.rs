@@ -64,7 +64,8 @@ async fn only_the_hospital_writes_and_only_to_the_owner_of_the_slot() {
     );
     let projection = Projection::generate(1, SLOT);
     for caller in [OTHER_GATEWAY, Identity::Admin, Identity::Node(other.id)] {
-        assert_denied(owner.put_projection(caller, &projection).await);
+        let mut stream = owner.start_upload(caller, &projection).await;
+        assert_denied::<DiskIncarnation>(stream.receive_message().await.unwrap());
     }
     assert_denied(other.put_projection(GATEWAY, &projection).await);
 

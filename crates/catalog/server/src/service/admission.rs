@@ -1,0 +1,180 @@
+//! Limits what one operator or hospital can take from a replica (I17).
+
+use crate::error::build_unavailable;
+use coravel_protocol::catalog::{CatalogFailure, CatalogRequest, QueryOutcome};
+use coravel_runtime::Buffer;
+use coravel_transport::{FairQuota, MAX_MESSAGE_SIZE, Party, QuotaPermit};
+use coravel_types::tagged::{DecodeError, decode_value};
+use coravel_types::{Identity, MAX_SEGMENTS_PER_OBJECT};
+use minicbor::{Decoder, data::Type};
+use parking_lot::Mutex;
+use std::collections::HashMap;
+use std::sync::Arc;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Holds a report or a listing's cursors for 65,536 groups.
+const MAX_NODE_MESSAGE_SIZE: usize = 4 << 20;
+/// The longest list in any request is the segments of an object.
+const MAX_LIST_LENGTH: u64 = MAX_SEGMENTS_PER_OBJECT as u64;
+/// The memory of one decoded value beyond its encoding, such as an empty string in a list.
+const MEMORY_PER_ITEM: usize = 48;
+const MAX_REQUEST_MEMORY: usize = 512 << 20;
+/// Keeps the number of requests below the capacity of the proposal and read queues.
+const MIN_MEMORY_PER_REQUEST: usize = 32 << 10;
+/// Below the proposal queue's memory, so that the replica's own commands always fit.
+const MAX_COMMAND_BYTES: usize = 120 << 20;
+/// For watch streams, and again for report streams.
+const MAX_LONG_STREAM_COUNT: usize = 8192;
+/// Queries on the blocking threads at the same time.
+const MAX_RUNNING_QUERY_COUNT: usize = 64;
+const MAX_RUNNING_QUERIES_PER_PARTY: usize = 48;
+
+/// Returns the size limit on each message that `caller` sends to a replica.
+pub fn get_max_request_size(caller: Identity) -> usize {
+    match caller {
+        Identity::Node(_) => MAX_NODE_MESSAGE_SIZE,
+        Identity::Gateway(_) | Identity::Admin | Identity::Catalog(_) => MAX_MESSAGE_SIZE,
+    }
+}
+
+pub struct RequestQuotas {
+    memory: FairQuota,
+    command_bytes: FairQuota,
+    watch_streams: FairQuota,
+    report_streams: FairQuota,
+}
+
+/// What one request holds until it ends.
+pub struct RequestPermits {
+    memory: QuotaPermit,
+    _kind: Option<QuotaPermit>,
+}
+
+impl Default for RequestQuotas {
+    fn default() -> Self {
+        Self {
+            memory: FairQuota::new(MAX_REQUEST_MEMORY),
+            command_bytes: FairQuota::new(MAX_COMMAND_BYTES),
+            watch_streams: FairQuota::new(MAX_LONG_STREAM_COUNT),
+            report_streams: FairQuota::new(MAX_LONG_STREAM_COUNT),
+        }
+    }
+}
+
+impl RequestQuotas {
+    /// Charges the memory that `message` will take to the party of `caller`, and then decodes it.
+    pub fn admit_request(
+        &self,
+        caller: Identity,
+        message: Buffer,
+    ) -> Result<(CatalogRequest, RequestPermits), CatalogFailure> {
+        let refuse_message = |error| build_unavailable(format!("invalid request: {error}"));
+        let acquire_permit = |quota: &FairQuota, amount, resource| {
+            (quota.try_acquire(caller, amount)).ok_or_else(|| build_quota_failure(resource))
+        };
+        let item_count = count_items(&message).map_err(refuse_message)?;
+        let size = MIN_MEMORY_PER_REQUEST + message.len() + item_count * MEMORY_PER_ITEM;
+        let mut memory = acquire_permit(&self.memory, size, "request memory")?;
+        let request = decode_value(&message).map_err(refuse_message)?;
+        let kind = match request {
+            CatalogRequest::Command(_) => {
+                Some((&self.command_bytes, message.len(), "command bytes"))
+            }
+            CatalogRequest::WatchCluster { .. } => Some((&self.watch_streams, 1, "watch streams")),
+            CatalogRequest::ReportNode => Some((&self.report_streams, 1, "report streams")),
+            _ => None,
+        };
+        if let CatalogRequest::WatchCluster { .. } | CatalogRequest::ReportNode = request {
+            memory.subtract_amount(size);
+        }
+        let kind = kind.map(|(quota, amount, resource)| acquire_permit(quota, amount, resource));
+        let _kind = kind.transpose()?;
+        Ok((request, RequestPermits { memory, _kind }))
+    }
+}
+
+impl RequestPermits {
+    /// Charges a response and its copy in the reply, which are held until the caller grants credit.
+    pub fn add_response(&mut self, outcome: &QueryOutcome) -> Result<(), CatalogFailure> {
+        let size = outcome.as_ref().map_or(0, |response| 2 * response.len());
+        let is_within_quota = self.memory.add_amount(size);
+        is_within_quota
+            .then_some(())
+            .ok_or_else(|| build_quota_failure("request memory"))
+    }
+}
+
+fn build_quota_failure(resource: &str) -> CatalogFailure {
+    build_unavailable(format!(
+        "the caller's party exceeds its share of {resource}"
+    ))
+}
+
+/// Returns the number of values in `message`, without allocating. Fails for a list or map that
+/// no valid request has.
+fn count_items(message: &[u8]) -> Result<usize, DecodeError> {
+    let mut decoder = Decoder::new(message);
+    let mut item_count = 0;
+    while decoder.position() < message.len() {
+        let length = match decoder.datatype()? {
+            Type::Array | Type::ArrayIndef => decoder.array()?,
+            Type::Map | Type::MapIndef => decoder.map()?,
+            Type::Tag => decoder.tag().map(|_| Some(1))?,
+            _ => decoder.skip().map(|()| Some(0))?,
+        };
+        if length.is_none_or(|length| length > MAX_LIST_LENGTH) {
+            return Err(DecodeError::message(format!(
+                "a list must declare a length of at most {MAX_LIST_LENGTH}, got {length:?}"
+            )));
+        }
+        item_count += 1;
+    }
+    Ok(item_count)
+}
+
+/// Admits queries to the blocking threads. One party's backlog waits in that party's own queue.
+pub struct QueryPermits {
+    running: Arc<Semaphore>,
+    by_party: Mutex<HashMap<Party, Arc<Semaphore>>>,
+}
+
+impl Default for QueryPermits {
+    fn default() -> Self {
+        Self {
+            running: Arc::new(Semaphore::new(MAX_RUNNING_QUERY_COUNT)),
+            by_party: Mutex::default(),
+        }
+    }
+}
+
+impl QueryPermits {
+    pub async fn acquire_permit(&self, caller: Identity) -> [OwnedSemaphorePermit; 2] {
+        let party_permits = (self.by_party.lock().entry(caller.into()))
+            .or_insert_with(|| Arc::new(Semaphore::new(MAX_RUNNING_QUERIES_PER_PARTY)))
+            .clone();
+        let party_permit = party_permits.acquire_owned().await;
+        [party_permit, self.running.clone().acquire_owned().await]
+            .map(|permit| permit.expect("the semaphores are never closed"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_types::{GatewayId, HospitalId};
+    use futures::FutureExt;
+
+    #[test]
+    fn backlog_of_one_hospital_does_not_delay_the_query_of_another() {
+        let [busy, other] = [1, 2].map(|hospital| {
+            let hospital = HospitalId(hospital);
+            Identity::Gateway(GatewayId { hospital, index: 0 })
+        });
+        let permits = QueryPermits::default();
+        let running: Vec<_> = (0..MAX_RUNNING_QUERY_COUNT)
+            .filter_map(|_| permits.acquire_permit(busy).now_or_never())
+            .collect();
+        assert_eq!(running.len(), MAX_RUNNING_QUERIES_PER_PARTY);
+        assert!(permits.acquire_permit(other).now_or_never().is_some());
+    }
+}

@@ -1,0 +1,81 @@
+//! What one operator or hospital can take from a replica (I17).
+
+use crate::cluster::{Cluster, GATEWAY};
+use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest, QueryOutcome};
+use coravel_protocol::query::{GetVerdicts, ListBuckets};
+use coravel_transport::{AbortReason, StreamOptions, TransportError};
+use coravel_types::{
+    CatalogHostId, Identity, MAX_SEGMENTS_PER_OBJECT, NodeId, OperatorId, SegmentId,
+};
+use futures::future::join_all;
+
+fn get_node(operator: u32) -> Identity {
+    Identity::Node(NodeId {
+        operator: OperatorId(operator),
+        index: 0,
+    })
+}
+
+#[tokio::test]
+async fn oversized_request_is_refused_before_it_is_decoded() {
+    let cluster = Cluster::start().await;
+    let segments = vec![SegmentId::from_bytes([0; _]); 2 * MAX_SEGMENTS_PER_OBJECT];
+    let request = CatalogRequest::Query(GetVerdicts { segments }.into());
+
+    let (host, endpoint) = (CatalogHostId(0), cluster.create_endpoint(get_node(1)));
+    let address = &cluster.addresses[&host];
+    let stream = endpoint.open_stream(Identity::Catalog(host), address, StreamOptions::default());
+    let mut stream = stream.await.unwrap();
+    drop(stream.send_message(&request).await);
+    let reply = stream.receive_message::<CatalogReply<QueryOutcome>>().await;
+    assert!(
+        matches!(
+            reply,
+            Err(TransportError::StreamAborted {
+                reason: AbortReason::TooLarge,
+                ..
+            })
+        ),
+        "{reply:?}"
+    );
+
+    let endpoint = cluster.create_endpoint(GATEWAY);
+    let (reply, _) = cluster
+        .call_host::<QueryOutcome>(&endpoint, 0, &request)
+        .await;
+    assert!(
+        matches!(&reply, Err(CatalogFailure::Unavailable { reason }) if reason.contains("at most 131072")),
+        "{reply:?}"
+    );
+}
+
+#[tokio::test]
+async fn one_operator_cannot_take_every_watch_stream() {
+    let cluster = Cluster::start().await;
+    let host = cluster.find_leader().await;
+    let request = CatalogRequest::WatchCluster {
+        known_version: None,
+    };
+    let [greedy, other, gateway] =
+        [get_node(1), get_node(2), GATEWAY].map(|identity| cluster.create_endpoint(identity));
+    let mut streams = Vec::new();
+    for _ in 0..32 {
+        let calls = (0..256).map(|_| cluster.call_host::<()>(&greedy, host, &request));
+        streams.extend(
+            join_all(calls)
+                .await
+                .into_iter()
+                .filter(|(reply, _)| reply.is_ok()),
+        );
+    }
+    assert_eq!(streams.len(), 6144);
+    assert_eq!(
+        cluster.call_host::<()>(&other, host, &request).await.0,
+        Ok(())
+    );
+    let query = CatalogRequest::Query(ListBuckets {}.into());
+    let (reply, _) = cluster
+        .call_host::<QueryOutcome>(&gateway, host, &query)
+        .await;
+    reply.unwrap().unwrap();
+}
