@@ -66,25 +66,34 @@ implements, and everything else is `NotImplemented`, including what S3 adds late
 
 ## What s3s 0.14.1 leaves to the gateway
 
-Known beforehand: checksums, the decoded length, chunk sizes, unsigned headers, the lifetime of
-presigned URLs, SigV2 clock skew and CORS. Found by reading its source:
+Checksums, the decoded length and CORS. Found by reading its source:
 
 | Behaviour | Response |
 |---|---|
-| With SigV2, it neither removes aws-chunked framing nor checks `x-amz-content-sha256` | Framing is refused; the gateway checks the hash |
 | It buffers a POST form, up to 5 GB, before the access check | Refused by content type first |
 | A wrong hash of an XML body becomes a 500 | The access check reads and verifies the body first |
-| It buffers each chunk whole, and a client may send one chunk | Unsigned chunks are split as they arrive |
 | It writes CR into XML literally, which a parser reads as LF | Escaped afterwards |
 | It ignores headers that SDKs move into a presigned URL | Copied back into headers |
-| It omits repeated and non-UTF-8 headers from some signatures | Refused |
 | It parses a list in `If-Match` as one tag | The gateway reads the raw header |
-
-Left as they are: it compares SigV2 and chunk signatures in variable time, and it answers 400 to a
-multi-range request and to an `Expires` header that is not a date.
 
 hyper sends no `100 Continue` for an empty body. botocore then hangs on its next upload over that
 connection, so such a response closes the connection.
+
+## Signatures
+
+s3s verified signatures at first, and the gateway added the checks that s3s omits: unsigned `x-amz-*` headers, the
+lifetime of presigned URLs and SigV2 clock skew. So two parsers read each request, and they disagreed twice. s3s took
+any token as the algorithm, where the gateway found a forged `SignedHeaders=`. And the gateway checked `Date`, then
+copied an old `x-amz-date` from the query into the headers, which s3s verified.
+
+| Option | Consequence |
+|---|---|
+| s3s 0.16 | Needs Rust 1.96 |
+| Parse strictly, and pass s3s a rewritten header | Still two interpretations of dates and modes. SigV2 and chunk signatures stay in variable time. The region `US` and SigV4 with only `Date` stay refused, and no signed header can be hidden from s3s's parsers |
+| **Verify in the gateway; s3s receives anonymous requests** | About 400 lines, checked against Amazon's examples and every client in `tests/s3` |
+
+The aws-chunked decoder moved too, because it needs the signing key. It passes data on before the chunk's signature is
+checked, as a whole-body hash always did, which removed the 16 MiB limit on signed chunks and the splitter for unsigned ones.
 
 ## Access keys
 

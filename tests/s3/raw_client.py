@@ -90,7 +90,8 @@ class RawClient:
 
     def sign_v4(self, method: str, target: str, headers: Headers) -> Headers:
         defaults = {"host": self.endpoint.netloc, "x-amz-content-sha256": "UNSIGNED-PAYLOAD"}
-        headers = dict(sorted((defaults | {"x-amz-date": self.timestamp} | headers).items()))
+        defaults |= {} if "date" in headers else {"x-amz-date": self.timestamp}
+        headers = dict(sorted((defaults | headers).items()))
         path, _, query = target.partition("?")
         parameters = sorted(parse_qsl(query, keep_blank_values=True))
         query = "&".join(f"{name}={quote(value, safe='')}" for name, value in parameters)
@@ -104,7 +105,8 @@ class RawClient:
     def sign_v2(self, method: str, path: str, headers: Headers, skew_s: float = 0) -> Headers:
         date = formatdate(time.time() + skew_s, usegmt=True)
         lines = [f"{name}:{value}" for name, value in sorted(headers.items()) if name.startswith("x-amz-")]
-        text = "\n".join([method, headers.get("content-md5", ""), "", date, *lines, path])
+        signed_date = "" if "x-amz-date" in headers else date
+        text = "\n".join([method, headers.get("content-md5", ""), "", signed_date, *lines, path])
         signature = encode_base64(hmac.digest(self.settings["secret_key"].encode(), text.encode(), "sha1"))
         return headers | {"date": date, "authorization": f"AWS {self.settings['access_key']}:{signature}"}
 

@@ -47,6 +47,27 @@ def test_rights_are_per_bucket(cluster, s3):
     assert list_keys(s3, writable) == ["copy", "k"]
 
 
+def test_write_only_key_cannot_test_a_guess_of_the_content(cluster, s3, bucket):
+    source_bucket = cluster.create_bucket()
+    s3.put_object(Bucket=source_bucket, Key="k")
+    etag = s3.put_object(Bucket=bucket, Key="k", Body=b"secret")["ETag"]
+    writer = cluster.create_client(0, create_key(cluster, "--write", bucket, "--read", source_bucket))
+    for key, guess in [("k", etag), ("k", '"0"'), ("absent", etag)]:
+        name = {"Bucket": bucket, "Key": key}
+        upload = {"UploadId": writer.create_multipart_upload(**name)["UploadId"]}
+        part = {"PartNumber": 1, "ETag": writer.upload_part(**name, **upload, PartNumber=1)["ETag"]}
+        for request, arguments in [
+            (writer.put_object, {"ContentMD5": "A" * 22 + "=="}),
+            (writer.delete_object, {}),
+            (writer.copy_object, {"CopySource": f"{source_bucket}/k"}),
+            (writer.complete_multipart_upload, upload | {"MultipartUpload": {"Parts": [part]}}),
+        ]:
+            with expect_error("AccessDenied"):
+                request(**name, **arguments, IfMatch=guess)
+    check_object(s3, bucket, "k", b"secret")
+    writer.put_object(Bucket=bucket, Key="new", IfNoneMatch="*")
+
+
 def test_hospitals_are_isolated(cluster, s3, bucket):
     s3.put_object(Bucket=bucket, Key="k", Body=b"first")
     other_key = cluster.description["second_hospital_s3"]
@@ -105,7 +126,7 @@ def test_audit_log_records_who_did_what(cluster, s3, raw, bucket):
         ("GetObject", key, access_key, True, 200, None),
         ("DeleteObjects", None, access_key, True, 200, None),
         ("GetObject", "anonymous", None, False, 403, "AccessDenied"),
-        (None, "mismatch", access_key, False, 403, "SignatureDoesNotMatch"),
+        ("GetObject", "mismatch", access_key, False, 403, "SignatureDoesNotMatch"),
     ]
     assert (records[1]["request_id"], records[1]["received_bytes"]) == (request_id, 3)
     assert (records[2]["sent_bytes"], records[3]["keys"]) == (3, ["x", "y"])

@@ -1,7 +1,11 @@
 """Every signing mode stores the same bytes, and a body that fails a check stores nothing."""
 
+import calendar
 import hashlib
 import socket
+import time
+from email.utils import formatdate
+from urllib.parse import quote
 
 import pytest
 
@@ -61,7 +65,9 @@ def test_every_signing_mode_stores_the_same_bytes(each_cluster, content):
         ("x-amz-checksum-sha1", encode_base64(bytes(20)), "BadDigest"),
         ("x-amz-checksum-sha256", encode_base64(bytes(32)), "BadDigest"),
         ("x-amz-content-sha256", "0" * 64, "XAmzContentSHA256Mismatch"),
-        ("content-encoding", "aws-chunked", "InvalidRequest"),
+        ("x-amz-content-sha256", "00", "InvalidArgument"),
+        ("x-amz-content-sha256", UNSIGNED_TRAILER, "InvalidRequest"),
+        ("x-amz-decoded-content-length", "1", "InvalidRequest"),
     ],
 )
 def test_body_that_contradicts_a_header_is_refused(raw, bucket, existing_path, name, value, code):
@@ -78,24 +84,26 @@ def test_damaged_chunked_body_is_refused(raw, existing_path, mode):
     body = b"".join(frames)
     damaged = [
         b"".join(frames[:3]),
+        b"".join(frames[:-2]),
         b"".join(frames[:3] + frames[-2:]),
         b"".join(frames[:1] + frames),
         body[:100_000],
         body[:1000] + bytes([body[1000] ^ 1]) + body[1001:],
     ]
     if mode != SIGNED_CHUNKS:
-        damaged += [b"".join(frames[:-2]), b"".join([*frames[:-1], b"\r\n"])]
+        damaged += [b"".join([*frames[:-1], b"\r\n"])]
+    if mode == SIGNED_TRAILER:
+        damaged += [body[:-68] + b"0" * 64 + body[-4:], body[: body.rindex(b"x-amz-trailer-signature")]]
     for body in damaged:
         assert raw.send_request("PUT", existing_path, headers, body).status in [400, 403]
 
 
-def test_only_signed_chunks_have_a_size_limit(s3, raw, bucket):
+@pytest.mark.parametrize("mode", CHUNKED_MODES)
+def test_chunk_has_no_size_limit(s3, raw, bucket, mode):
     content = generate_bytes(20 << 20)
-    for mode, expected in [(SIGNED_CHUNKS, (400, "InvalidRequest")), (UNSIGNED_TRAILER, (200, None))]:
-        headers, frames = raw.encode_chunked_put(f"/{bucket}/{mode}", content, mode, chunk_size=len(content))
-        assert raw.send_request("PUT", f"/{bucket}/{mode}", headers, b"".join(frames)).outcome == expected
-    assert list_keys(s3, bucket) == [UNSIGNED_TRAILER]
-    check_object(s3, bucket, UNSIGNED_TRAILER, content)
+    headers, frames = raw.encode_chunked_put(f"/{bucket}/k", content, mode, chunk_size=len(content))
+    assert raw.send_request("PUT", f"/{bucket}/k", headers, b"".join(frames)).outcome == (200, None)
+    check_object(s3, bucket, "k", content)
 
 
 def test_connection_that_ends_inside_the_body_stores_nothing(raw, existing_path):
@@ -134,3 +142,47 @@ def test_presigned_url_carries_headers_as_parameters(s3, raw, bucket):
     assert raw.send_url("PUT", url, body=b"124").outcome == (400, "BadDigest")
     assert raw.send_url("PUT", url, body=b"123").status == 200
     assert s3.head_object(**name)["Metadata"] == {"a": "1"}
+
+
+def test_authorization_cannot_claim_an_unsigned_header(s3, raw, bucket, existing_path):
+    s3.put_object(Bucket=bucket, Key="other", Body=b"other")
+    signed, names = raw.sign_v4("PUT", existing_path, {}), "SignedHeaders=host;x-amz-date;x-amz-copy-source"
+    authorization = signed["authorization"]
+    for altered, status in [
+        (authorization.replace("AWS4-HMAC-SHA256", names), 403),
+        (authorization.replace("Credential=", f"{names}, Credential="), 400),
+        (authorization.replace("x-amz-date,", "x-amz-date;x-amz-copy-source,"), 403),
+        (f"{authorization}, {names}", 400),
+    ]:
+        headers = signed | {"authorization": altered, "x-amz-copy-source": f"{bucket}/other"}
+        assert raw.send_request("PUT", existing_path, headers).status == status, altered
+
+
+def test_expired_signature_cannot_be_given_a_new_date(raw, existing_path):
+    old_time, new_date = time.time() - 30 * 86400, {"date": formatdate(usegmt=True)}
+    raw.timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(old_time))
+    raw.scope = raw.timestamp[:8] + raw.scope[8:]
+    version_2 = raw.sign_v2("PUT", existing_path, {"x-amz-date": formatdate(old_time, usegmt=True)})
+    for headers in [version_2, raw.sign_v4("PUT", existing_path, {})]:
+        assert raw.send_request("PUT", existing_path, headers | new_date).outcome == (403, "RequestTimeTooSkewed")
+        target = f"{existing_path}?x-amz-date={quote(headers.pop('x-amz-date'))}"
+        assert raw.send_request("PUT", target, headers | new_date).outcome == (403, "RequestTimeTooSkewed")
+
+
+def test_request_with_two_signatures_is_refused(s3, raw, bucket, existing_path):
+    url = s3.generate_presigned_url("put_object", {"Bucket": bucket, "Key": "k"})
+    assert raw.send_url("PUT", url, raw.sign_v4("PUT", existing_path, {})).outcome == (400, "InvalidArgument")
+    assert raw.send_url("PUT", f"{url}&X-Amz-Signature=0").outcome == (400, "InvalidArgument")
+
+
+def test_signatures_with_unusual_dates_regions_and_paths(s3, raw, bucket):
+    s3.put_object(Bucket=bucket, Key="a=b", Body=b"123")
+    path, signed_at = f"/{bucket}/a=b", calendar.timegm(time.strptime(raw.timestamp, "%Y%m%dT%H%M%SZ"))
+    for date in [raw.timestamp, formatdate(signed_at), formatdate(signed_at, usegmt=True)]:
+        assert raw.send_signed("GET", path, {"date": date}).body == b"123", date
+    assert raw.send_request("GET", path, raw.sign_v4("GET", path.replace("=", "%3D"), {})).body == b"123"
+    assert raw.send_request("GET", path, raw.sign_v2("GET", path, {"x-amz-date": formatdate()})).body == b"123"
+    host = {"host": f"{bucket}.localhost"}
+    assert raw.send_request("GET", "/a=b", raw.sign_v2("GET", path, host)).body == b"123"
+    raw.scope = raw.scope.replace("us-east-1", "US")
+    assert raw.send_signed("GET", path).body == b"123"

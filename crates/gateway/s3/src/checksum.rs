@@ -179,15 +179,14 @@ pub(crate) struct BodyVerifier {
 }
 
 impl BodyVerifier {
-    /// Expects `Content-MD5` and, unless s3s checks it, a hash in `x-amz-content-sha256`.
-    pub fn from_headers(headers: &HeaderMap, is_payload_hash_checked: bool) -> S3Result<Self> {
+    /// Expects `Content-MD5` and a hash in `x-amz-content-sha256`.
+    pub fn from_headers(headers: &HeaderMap) -> S3Result<Self> {
         let expected_md5 = headers.get("content-md5").map(|value| {
             let bytes = BASE64.decode_to_vec(value.as_bytes()).ok();
             let md5 = bytes.and_then(|bytes| Md5Digest::try_from(bytes).ok());
             md5.ok_or_else(|| s3_error!(InvalidDigest, "Content-MD5 is not 16 bytes in base64"))
         });
         let payload_hash = get_header_text(headers, "x-amz-content-sha256")
-            .filter(|_| !is_payload_hash_checked)
             .and_then(|text| hex::decode(text).ok())
             .map(|expected| (digest::Context::new(&digest::SHA256), expected));
         Ok(Self {
@@ -308,7 +307,7 @@ fn decode_value(algorithm: ChecksumAlgorithm, text: &[u8]) -> S3Result<Vec<u8>> 
         .map_err(|_| s3_error!(InvalidRequest, "{name} is not base64"))
 }
 
-pub(crate) fn create_payload_error() -> S3Error {
+fn create_payload_error() -> S3Error {
     let message = "x-amz-content-sha256 does not match the body";
     create_custom_error(
         "XAmzContentSHA256Mismatch",
@@ -323,7 +322,7 @@ pub(crate) fn verify_document(
     has_checksum: bool,
     document: &[u8],
 ) -> S3Result {
-    let mut verifier = BodyVerifier::from_headers(headers, false)?;
+    let mut verifier = BodyVerifier::from_headers(headers)?;
     if has_checksum {
         verifier.expect_checksum(headers)?;
     }

@@ -1,7 +1,8 @@
 //! The S3 gateway: a hospital's only entry to the store.
 //!
-//! A request passes through `http` (connections, limits, audit), s3s (parsing and signatures),
-//! `access` (rights and supported operations) and `operations`, which calls `coravel_client`.
+//! A request passes through `http` (connections, limits, audit), s3s (routing and parsing),
+//! `access` (signatures, rights and supported operations) and `operations`, which calls
+//! `coravel_client`.
 
 mod access;
 mod allocator;

@@ -10,4 +10,4 @@ pub use keys::{
     ALL_BUCKETS, AccessKey, Grants, Right, create_access_key, list_access_keys, revoke_access_key,
 };
 pub(crate) use policy::{AccessPolicy, Caller};
-pub(crate) use signature::{SignatureClaim, is_signature_parameter};
+pub(crate) use signature::{ChunkVerifier, SignatureClaim, SignedRequest, is_signature_parameter};

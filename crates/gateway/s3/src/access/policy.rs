@@ -7,6 +7,7 @@ use super::{AccessKey, AccessKeyCache, Right, is_signature_parameter};
 use crate::http::{Query, RequestState, is_header_parameter};
 use hyper::HeaderMap;
 use s3s::access::{S3Access, S3AccessContext};
+use s3s::auth::S3Auth;
 use s3s::{S3Request, S3Result, s3_error};
 use std::sync::Arc;
 
@@ -64,6 +65,13 @@ const CREATE_HEADERS: &[&str] = &[
     "x-amz-tagging",
 ];
 const COPY_HEADERS: &[&str] = &["x-amz-copy-source", "x-amz-copy-source-if-*"];
+/// Headers that narrow what a write may change or copy.
+const CONDITION_HEADERS: &[&str] = &[
+    "if-*",
+    "x-amz-copy-source-if-*",
+    "x-amz-copy-source-range",
+    "x-amz-if-*",
+];
 const WRITE_CONDITIONS: &[&str] = &["if-match", "if-none-match"];
 const READ_HEADERS: &[&str] = &["if-*", "x-amz-checksum-mode"];
 const READ_PARAMETERS: &[&str] = &["partNumber", "response-*", "versionId"];
@@ -160,6 +168,17 @@ fn check_fixed_value(name: &str, value: &[u8]) -> S3Result {
     }
 }
 
+/// Such a header is a client's mistake, and ignoring it would make the write unconditional.
+fn check_write_condition(headers: &HeaderMap, name: &str) -> S3Result {
+    if headers[name].is_empty() || headers.get_all(name).iter().count() > 1 {
+        return Err(s3_error!(
+            InvalidArgument,
+            "header {name} is empty or repeated"
+        ));
+    }
+    Ok(())
+}
+
 impl OperationRule {
     fn check_parameters(&self, query: &Query) -> S3Result {
         for (name, value) in query {
@@ -181,6 +200,9 @@ impl OperationRule {
     fn check_headers(&self, headers: &HeaderMap) -> S3Result {
         for (name, value) in headers {
             let name = name.as_str();
+            if self.right == WRITE && match_name(CONDITION_HEADERS, name) {
+                check_write_condition(headers, name)?;
+            }
             if !match_name(&["x-amz-*", "if-*", "content-range"], name) || value.is_empty() {
                 continue;
             }
@@ -199,7 +221,11 @@ impl OperationRule {
         Ok(())
     }
 
-    fn check_caller(&self, caller: &Caller, bucket: &str) -> S3Result {
+    fn check_caller(&self, caller: &Caller, bucket: &str, headers: &HeaderMap) -> S3Result {
+        if self.right == WRITE && headers.contains_key("if-match") {
+            // The response tells whether a guess of the content's MD5 is right.
+            caller.check_right(Right::Read, bucket)?;
+        }
         match self.right {
             None if caller.0.grants.has_any_right(bucket) => Ok(()),
             right => caller.check_right(right.unwrap_or(Right::Read), bucket),
@@ -209,9 +235,23 @@ impl OperationRule {
 
 pub(crate) struct AccessPolicy(pub AccessKeyCache);
 
+impl AccessPolicy {
+    async fn authenticate_caller(&self, state: &RequestState) -> S3Result<Caller> {
+        let signature = state.head.signature.as_ref();
+        let signature =
+            signature.ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
+        let secret = self.0.get_secret_key(&signature.access_key_id).await?;
+        if let Some(verifier) = signature.verify_signature(secret.expose())? {
+            state.start_decoding(verifier);
+        }
+        state.update_record(|record| record.is_authenticated = true);
+        Ok(Caller(self.0.get_cached_key(&signature.access_key_id)?))
+    }
+}
+
 #[async_trait::async_trait]
 impl S3Access for AccessPolicy {
-    /// Runs after s3s has verified the signature, and before it reads the body.
+    /// Runs after s3s has routed the request, and before it reads the body.
     async fn check(&self, context: &mut S3AccessContext<'_>) -> S3Result {
         let state = RequestState::from_extensions(context.extensions_mut())?;
         let operation = context.s3_op().name();
@@ -221,17 +261,13 @@ impl S3Access for AccessPolicy {
                 Some(rule) => rule.name.into(),
                 None => operation.to_owned().into(),
             });
-            record.is_authenticated = context.credentials().is_some();
         });
-        let credentials = context.credentials();
-        let credentials =
-            credentials.ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
-        let caller = Caller(self.0.get_cached_key(&credentials.access_key)?);
+        let caller = self.authenticate_caller(&state).await?;
         let rule = rule.ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
         if let Some(bucket) = context.s3_path().get_bucket_name() {
-            rule.check_caller(&caller, bucket)?;
+            rule.check_caller(&caller, bucket, context.headers())?;
         }
-        rule.check_parameters(&state.query)?;
+        rule.check_parameters(&state.head.query)?;
         rule.check_headers(context.headers())?;
         if !matches!(rule.name, "PutObject" | "UploadPart") {
             // The checksum headers of CompleteMultipartUpload describe the object.

@@ -1,8 +1,9 @@
 //! One request, from its header to its response: admission, audit and CORS around s3s.
 
-use super::headers::{check_headers, copy_header_parameters, parse_query};
+use super::headers::{check_headers, copy_header_parameters, parse_framing, parse_query};
 use super::rate_guard::RateGuard;
-use super::request_state::{BodySource, RequestBody, ResponseBody};
+use super::request_state::{BodySource, RequestBody, RequestHead, ResponseBody};
+use super::s3s_request::remove_withheld_fields;
 use super::{HostParser, RequestState, get_header_text};
 use crate::access::SignatureClaim;
 use crate::audit::{AuditLog, AuditRecord};
@@ -101,46 +102,59 @@ impl RequestHandler {
         client_address: SocketAddr,
     ) -> (Arc<RequestState>, S3Result) {
         let now = OffsetDateTime::now_utc();
-        let (query, query_result) = match parse_query(&parts.uri) {
-            Ok(query) => (query, Ok(())),
-            Err(error) => (Default::default(), Err(error)),
-        };
-        let claim = SignatureClaim::from_request(&parts.headers, &query);
         let method = truncate_text(parts.method.as_str(), MAX_CLAIM_SIZE);
         let mut record = AuditRecord::new(now, client_address, method);
-        record.access_key = claim
-            .get_access_key_id()
-            .map(|id| truncate_text(id, MAX_CLAIM_SIZE));
         if let Some(target) = self.host_parser.parse_target(parts) {
             record.bucket = target.get_bucket_name().map(str::to_owned);
             record.key = target.get_object_key().map(str::to_owned);
         }
-        let result = query_result
-            .and_then(|()| claim.check_request(&parts.headers, now))
-            .and_then(|()| copy_header_parameters(&query, &mut parts.headers));
-        let claim = SignatureClaim::from_request(&parts.headers, &query);
-        let result = result.and_then(|()| check_headers(&parts.method, &parts.headers, claim));
+        let (head, result) = match self.parse_head(parts, &mut record, now) {
+            Ok(head) => (head, Ok(())),
+            Err(error) => (RequestHead::default(), Err(error)),
+        };
         let copy_source = get_header_text(&parts.headers, "x-amz-copy-source");
         record.copy_source = copy_source.map(|text| truncate_text(text, MAX_COPY_SOURCE_SIZE));
 
         self.metrics.active_requests.inc();
         let state = Arc::new(RequestState {
-            is_payload_hash_checked: claim.is_version_4(),
-            query,
+            head,
             metrics: self.metrics.clone(),
             started_at: Instant::now(),
             record: Mutex::new(record),
             audit_permit: self.audit_log.reserve_record(),
             request_permit: self.request_permits.clone().try_acquire_owned().ok(),
             document_budget: self.document_budget.clone(),
-            body: Mutex::new(BodySource::new(
-                body,
-                &parts.headers,
-                RateGuard::new(&self.limits),
-            )),
+            body: Mutex::new(BodySource::new(body, RateGuard::new(&self.limits))),
         });
         let result = self.check_permits(&state).and(result);
         (state, result)
+    }
+
+    /// Header parameters are copied first, so that the signature's checks and the operation see the
+    /// same headers.
+    fn parse_head(
+        &self,
+        parts: &mut Parts,
+        record: &mut AuditRecord,
+        now: OffsetDateTime,
+    ) -> S3Result<RequestHead> {
+        let query = parse_query(&parts.uri)?;
+        copy_header_parameters(&query, &mut parts.headers)?;
+        let claim = SignatureClaim::parse(&parts.headers, &query)?;
+        let access_key = claim.as_ref().map(SignatureClaim::get_access_key_id);
+        record.access_key = access_key.map(|id| truncate_text(id, MAX_CLAIM_SIZE));
+        check_headers(&parts.method, &parts.headers)?;
+        let (mut signature, mut framing) = (None, None);
+        if let Some(claim) = claim {
+            let host_bucket = self.host_parser.find_host_bucket(parts);
+            signature = Some(claim.check_request(parts, &query, host_bucket.as_deref(), now)?);
+            framing = parse_framing(&parts.headers, &claim)?;
+        }
+        Ok(RequestHead {
+            query,
+            signature,
+            framing,
+        })
     }
 
     fn check_permits(&self, state: &RequestState) -> S3Result {
@@ -191,6 +205,9 @@ impl RequestHandler {
     }
 
     async fn call_s3_service(&self, mut parts: Parts, state: &Arc<RequestState>) -> HttpResponse {
+        if let Err(error) = remove_withheld_fields(&mut parts) {
+            return create_error_response(error);
+        }
         parts.extensions.insert(state.clone());
         let body = s3s::Body::http_body(RequestBody(state.clone()));
         let result = self.s3_service.call(Request::from_parts(parts, body)).await;

@@ -1,16 +1,34 @@
 //! Checks of a request's query and headers that precede authentication.
 
+use super::chunk_decoder::Framing;
 use crate::access::{SignatureClaim, is_signature_parameter};
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, Method, Uri};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC};
 use s3s::{S3Result, s3_error};
 use std::collections::BTreeMap;
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc2822;
+
+/// All but the unreserved characters of RFC 3986 and `/`.
+pub(crate) const ESCAPED_PATH_BYTES: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'/')
+    .remove(b'-')
+    .remove(b'_')
+    .remove(b'.')
+    .remove(b'~');
 
 /// Decoded query parameters.
 pub(crate) type Query = BTreeMap<String, String>;
 
 pub(crate) fn get_header_text<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
+}
+
+/// Accepts the three formats of RFC 9110, and those of RFC 2822, which some clients send.
+pub(crate) fn parse_http_date(text: &str) -> Option<OffsetDateTime> {
+    let date = OffsetDateTime::parse(&text.replace(" UTC", " GMT"), &Rfc2822).ok();
+    date.or_else(|| httpdate::parse_http_date(text).ok().map(Into::into))
 }
 
 /// Whether a parameter is a header that an SDK moved into a presigned URL.
@@ -22,7 +40,7 @@ pub(crate) fn is_header_parameter(name: &str) -> bool {
 }
 
 /// Refuses a repeated parameter, which s3s would treat as absent in places.
-pub(super) fn parse_query(uri: &Uri) -> S3Result<Query> {
+pub(crate) fn parse_query(uri: &Uri) -> S3Result<Query> {
     let mut query = Query::new();
     for (name, value) in form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes()) {
         if query.insert(name.to_string(), value.into_owned()).is_some() {
@@ -53,13 +71,9 @@ pub(super) fn copy_header_parameters(query: &Query, headers: &mut HeaderMap) -> 
     Ok(())
 }
 
-pub(super) fn check_headers(
-    method: &Method,
-    headers: &HeaderMap,
-    claim: SignatureClaim,
-) -> S3Result {
+pub(super) fn check_headers(method: &Method, headers: &HeaderMap) -> S3Result {
     for name in headers.keys() {
-        // s3s omits a repeated or non-UTF-8 header from the signature in places.
+        // Only the first value of these is read, and in version 2 signed.
         let is_signed = name.as_str().starts_with("x-amz-")
             || matches!(
                 name.as_str(),
@@ -82,13 +96,12 @@ pub(super) fn check_headers(
     if method == Method::POST
         && type_prefix.is_some_and(|text| text.eq_ignore_ascii_case(b"multipart/"))
     {
-        // s3s would buffer the whole form before authentication.
         return Err(s3_error!(
             NotImplemented,
             "POST form uploads are not supported"
         ));
     }
-    check_chunk_framing(headers, claim)
+    Ok(())
 }
 
 /// s3s decodes a metadata value that starts with `=?` and ends with `?=` by RFC 2047. It discards
@@ -105,22 +118,41 @@ fn check_encoded_words(name: &HeaderName, value: &HeaderValue) -> S3Result {
     Ok(())
 }
 
-/// Refuses a body that has aws-chunked framing which s3s would not remove.
-fn check_chunk_framing(headers: &HeaderMap, claim: SignatureClaim) -> S3Result {
-    let payload_hash = get_header_text(headers, "x-amz-content-sha256").unwrap_or_default();
-    let is_streaming = payload_hash.starts_with("STREAMING-");
-    let encodings = headers.get_all("content-encoding").iter();
-    let mut encodings = encodings.filter_map(|value| value.to_str().ok());
-    let has_framing = is_streaming
-        || headers.contains_key("x-amz-decoded-content-length")
-        || headers.contains_key("x-amz-trailer")
-        || encodings.any(|value| value.contains("aws-chunked"));
-    if has_framing && !(is_streaming && matches!(claim, SignatureClaim::V4Header(_))) {
+/// Returns the body's aws-chunked framing, and refuses headers that disagree on whether it has one.
+/// `Content-Encoding: aws-chunked` says nothing: clients send and omit it in both cases.
+pub(super) fn parse_framing(
+    headers: &HeaderMap,
+    claim: &SignatureClaim,
+) -> S3Result<Option<Framing>> {
+    let framing = match headers
+        .get("x-amz-content-sha256")
+        .map(HeaderValue::as_bytes)
+    {
+        None | Some(b"UNSIGNED-PAYLOAD") => None,
+        Some(hash) if hash.len() == 64 && hash.iter().all(u8::is_ascii_hexdigit) => None,
+        Some(b"STREAMING-UNSIGNED-PAYLOAD-TRAILER") => Some(Framing::UnsignedChunks),
+        Some(
+            b"STREAMING-AWS4-HMAC-SHA256-PAYLOAD" | b"STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER",
+        ) => Some(Framing::SignedChunks),
+        Some(_) => {
+            return Err(s3_error!(
+                InvalidArgument,
+                "x-amz-content-sha256 must be a SHA-256 in hexadecimal, UNSIGNED-PAYLOAD or a \
+                 supported STREAMING value"
+            ));
+        }
+    };
+    let has_decoded_length = headers.contains_key("x-amz-decoded-content-length");
+    let is_consistent = match framing {
+        Some(_) => has_decoded_length && claim.is_version_4_header(),
+        None => !has_decoded_length && !headers.contains_key("x-amz-trailer"),
+    };
+    if !is_consistent {
         return Err(s3_error!(
             InvalidRequest,
-            "an aws-chunked body needs a version 4 Authorization header and \
-             a STREAMING value in x-amz-content-sha256"
+            "an aws-chunked body needs a version 4 Authorization header, \
+             x-amz-decoded-content-length and a STREAMING value in x-amz-content-sha256"
         ));
     }
-    Ok(())
+    Ok(framing)
 }

@@ -34,10 +34,14 @@ impl HostParser {
         bucket.map(str::to_owned)
     }
 
+    /// Returns the bucket of a virtual-host request.
+    pub fn find_host_bucket(&self, request: &Parts) -> Option<String> {
+        self.find_bucket(get_header_text(&request.headers, "host")?)
+    }
+
     /// Returns the bucket and key that s3s will address, or `None` if it will refuse them.
     pub fn parse_target(&self, request: &Parts) -> Option<S3Path> {
-        let host = get_header_text(&request.headers, "host");
-        let bucket = host.and_then(|host| self.find_bucket(host));
+        let bucket = self.find_host_bucket(request);
         let path = percent_decode_str(request.uri.path()).decode_utf8().ok()?;
         parse_virtual_hosted_style(bucket.as_deref(), &path).ok()
     }

@@ -1,15 +1,20 @@
 //! Everything between the socket and s3s.
 
-mod chunk_splitter;
+mod chunk_decoder;
 mod connection;
 mod handler;
 mod headers;
 mod host;
 mod rate_guard;
 mod request_state;
+mod s3s_request;
 
 pub(crate) use connection::{HttpServer, bind_listener};
 pub(crate) use handler::RequestHandler;
-pub(crate) use headers::{Query, get_header_text, is_header_parameter};
+#[cfg(test)]
+pub(crate) use headers::parse_query;
+pub(crate) use headers::{
+    ESCAPED_PATH_BYTES, Query, get_header_text, is_header_parameter, parse_http_date,
+};
 pub(crate) use host::HostParser;
 pub(crate) use request_state::RequestState;

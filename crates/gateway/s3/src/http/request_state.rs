@@ -1,8 +1,9 @@
 //! What the layers of one request share: its body, its audit record and its permits.
 
-use super::chunk_splitter::ChunkSplitter;
+use super::Query;
+use super::chunk_decoder::{ChunkDecoder, Framing};
 use super::rate_guard::RateGuard;
-use super::{Query, get_header_text};
+use crate::access::{ChunkVerifier, SignedRequest};
 use crate::audit::{AuditPermit, AuditRecord};
 use crate::checksum::verify_document;
 use crate::metrics::GatewayMetrics;
@@ -23,16 +24,19 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Fits a CompleteMultipartUpload of 10,000 parts with checksums.
 const MAX_DOCUMENT_SIZE: u64 = 4 << 20;
-/// s3s buffers each signed chunk of an aws-chunked body whole.
-const MAX_CHUNK_SIZE: usize = 16 << 20;
-/// Each buffered read occupies at least a page.
-const MIN_READ_CHARGE: usize = 4096;
+
+/// What the gateway parses from a request's header before s3s routes it.
+#[derive(Default)]
+pub(crate) struct RequestHead {
+    pub query: Query,
+    /// `None` for an anonymous request.
+    pub signature: Option<SignedRequest>,
+    pub(super) framing: Option<Framing>,
+}
 
 /// Dropping it, after the response's last byte or a disconnection, writes the audit record.
 pub(crate) struct RequestState {
-    pub query: Query,
-    /// Whether s3s checks the body against a hash in `x-amz-content-sha256`.
-    pub is_payload_hash_checked: bool,
+    pub head: RequestHead,
     pub metrics: Arc<GatewayMetrics>,
     pub(super) started_at: Instant,
     pub(super) record: Mutex<AuditRecord>,
@@ -46,11 +50,10 @@ pub(crate) struct RequestState {
 pub(super) struct BodySource {
     incoming: Incoming,
     guard: RateGuard,
-    splitter: Option<ChunkSplitter>,
+    decoder: Option<ChunkDecoder>,
+    trailers: HeaderMap,
     is_finished: bool,
     received_bytes: u64,
-    /// Bytes that s3s has read since it last yielded any.
-    buffered_bytes: usize,
     document: Option<Bytes>,
     document_permit: Option<OwnedSemaphorePermit>,
     /// s3s hides the cause of a body error in private types.
@@ -58,16 +61,14 @@ pub(super) struct BodySource {
 }
 
 impl BodySource {
-    pub fn new(incoming: Incoming, headers: &HeaderMap, guard: RateGuard) -> Self {
-        let payload_mode = get_header_text(headers, "x-amz-content-sha256");
-        let has_unsigned_chunks = payload_mode == Some("STREAMING-UNSIGNED-PAYLOAD-TRAILER");
+    pub fn new(incoming: Incoming, guard: RateGuard) -> Self {
         Self {
-            splitter: has_unsigned_chunks.then(ChunkSplitter::new),
+            decoder: None,
+            trailers: HeaderMap::new(),
             is_finished: incoming.is_end_stream(),
             incoming,
             guard,
             received_bytes: 0,
-            buffered_bytes: 0,
             document: None,
             document_permit: None,
             failure: None,
@@ -79,24 +80,23 @@ impl BodySource {
     }
 
     fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
-        loop {
-            if let Some(output) = self.splitter.as_mut().and_then(ChunkSplitter::take_output) {
+        while let Some(decoder) = &mut self.decoder {
+            if let Some(output) = decoder.take_output()? {
                 return Poll::Ready(Ok(Some(output)));
             }
-            match (ready!(self.poll_incoming(context))?, &mut self.splitter) {
-                (Some(input), Some(splitter)) => splitter.set_input(input),
-                (chunk, _) => return Poll::Ready(Ok(chunk)),
+            let input = ready!(self.poll_incoming(context))?;
+            if let (Some(input), Some(decoder)) = (input, &mut self.decoder) {
+                decoder.set_input(input);
+            } else if let Some(decoder) = self.decoder.take() {
+                self.trailers = decoder.finish()?;
             }
         }
+        self.poll_incoming(context)
     }
 
     fn poll_incoming(&mut self, context: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
         if self.is_finished {
             return Poll::Ready(Ok(self.document.take()));
-        }
-        if self.buffered_bytes > MAX_CHUNK_SIZE {
-            let error = s3_error!(InvalidRequest, "a chunk exceeds {MAX_CHUNK_SIZE} bytes");
-            return Poll::Ready(Err(error));
         }
         let Poll::Ready(frame) = Pin::new(&mut self.incoming).poll_frame(context) else {
             ready!(self.guard.poll_expiry(context));
@@ -110,7 +110,6 @@ impl BodySource {
         self.is_finished = chunk.is_none() || self.incoming.is_end_stream();
         self.guard.record_progress(size);
         self.received_bytes += size as u64;
-        self.buffered_bytes += size.max(MIN_READ_CHARGE);
         Poll::Ready(Ok(chunk))
     }
 }
@@ -125,21 +124,24 @@ impl RequestState {
         update(&mut self.record.lock());
     }
 
-    /// Records that s3s has yielded the chunk that it was buffering.
-    pub fn reset_buffered_bytes(&self) {
-        self.body.lock().buffered_bytes = 0;
+    /// Call once the signature is verified, before the body is read.
+    pub fn start_decoding(&self, verifier: ChunkVerifier) {
+        let decoder = self
+            .head
+            .framing
+            .map(|framing| ChunkDecoder::new(framing, verifier));
+        self.body.lock().decoder = decoder;
+    }
+
+    /// Returns the trailers of an aws-chunked body that has been read to its end.
+    pub fn take_trailers(&self) -> HeaderMap {
+        std::mem::take(&mut self.body.lock().trailers)
     }
 
     /// Returns the S3 error for a failure of the body stream that s3s gives to an operation.
     pub fn convert_body_error(&self, error: &StdError) -> S3Error {
         let failure = self.body.lock().failure.take();
-        failure.unwrap_or_else(|| match error.to_string() {
-            text if text.ends_with("Sha256Mismatch") => crate::checksum::create_payload_error(),
-            text if text.ends_with("SignatureMismatch") => {
-                s3_error!(SignatureDoesNotMatch, "a chunk's signature does not match")
-            }
-            text => s3_error!(IncompleteBody, "the body is truncated or malformed: {text}"),
-        })
+        failure.unwrap_or_else(|| s3_error!(IncompleteBody, "cannot read the body: {error}"))
     }
 
     /// Reads and verifies an XML body, which s3s then parses.
@@ -168,7 +170,6 @@ impl RequestState {
         let mut document = Vec::with_capacity(size as usize);
         while let Some(chunk) = poll_fn(|context| self.body.lock().poll_chunk(context)).await? {
             document.extend_from_slice(&chunk);
-            self.reset_buffered_bytes();
         }
         verify_document(headers, has_checksum, &document)?;
         // s3s skips the section's text, so DeleteObjects would delete another key.

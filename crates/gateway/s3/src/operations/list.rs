@@ -6,19 +6,14 @@ use super::attributes::{
 };
 use super::{Operations, Reply};
 use crate::error::IntoS3Result;
+use crate::http::ESCAPED_PATH_BYTES;
 use base64_simd::URL_SAFE_NO_PAD as TOKEN_ENCODING;
 use coravel_client::{ListPage, ListRange, ListedObject};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::utf8_percent_encode;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 const MAX_PAGE_SIZE: u16 = 1000;
-const ESCAPED_BYTES: &AsciiSet = &NON_ALPHANUMERIC
-    .remove(b'/')
-    .remove(b'-')
-    .remove(b'_')
-    .remove(b'.')
-    .remove(b'~');
 
 pub(super) fn parse_page_size(requested: Option<i32>) -> S3Result<u16> {
     match requested {
@@ -63,7 +58,7 @@ impl NameEncoder {
 
     fn encode_name(self, name: impl Into<Option<String>>) -> Option<String> {
         name.into().map(|name| match self.is_url {
-            true => utf8_percent_encode(&name, ESCAPED_BYTES).to_string(),
+            true => utf8_percent_encode(&name, ESCAPED_PATH_BYTES).to_string(),
             false => name,
         })
     }

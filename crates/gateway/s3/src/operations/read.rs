@@ -122,7 +122,7 @@ fn create_object_headers<T>(request: &S3Request<T>, info: &ObjectInfo) -> S3Resu
     let state = RequestState::from_extensions(&request.extensions)?;
     let stored = info.attributes.metadata.headers.iter();
     let stored = stored.map(|(name, value)| (name.as_str(), value));
-    let overrides = state.query.iter();
+    let overrides = state.head.query.iter();
     let overrides =
         overrides.filter_map(|(name, value)| Some((name.strip_prefix("response-")?, value)));
     let overrides = overrides.filter(|(name, _)| STORED_HEADERS.contains(name));

@@ -17,7 +17,8 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use md5_many::Md5State;
 use s3s::dto::{PutObjectInput, PutObjectOutput, StreamingBlob};
-use s3s::{S3Request, S3Response, S3Result, TrailingHeaders, s3_error};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
+use std::sync::Arc;
 
 const MAX_BODY_SIZE: u64 = 5 << 30;
 /// Smaller bodies are hashed on the request's task, because they rarely share a SIMD vector.
@@ -46,7 +47,8 @@ pub(super) struct Content {
     pub size: u64,
     pub verifier: BodyVerifier,
     chunks: BoxStream<'static, S3Result<Bytes>>,
-    trailers: Option<TrailingHeaders>,
+    /// The request whose body this is, unless it is a copy.
+    request: Option<Arc<RequestState>>,
 }
 
 impl Content {
@@ -61,7 +63,7 @@ impl Content {
             size,
             verifier: BodyVerifier::default(),
             chunks,
-            trailers: None,
+            request: None,
         })
     }
 
@@ -72,15 +74,15 @@ impl Content {
             .and_then(|text| text.parse().ok())
             .ok_or_else(|| s3_error!(MissingContentLength, "Content-Length is required"))?;
         let state = RequestState::from_extensions(&request.extensions)?;
-        let mut verifier = BodyVerifier::from_headers(headers, state.is_payload_hash_checked)?;
+        let mut verifier = BodyVerifier::from_headers(headers)?;
         verifier.expect_checksum(headers)?;
-        let chunks = stream::iter(body).flatten().map(move |chunk| {
-            state.reset_buffered_bytes();
-            chunk.map_err(|error| state.convert_body_error(&error))
-        });
+        let request = Some(state.clone());
+        let chunks = stream::iter(body)
+            .flatten()
+            .map_err(move |error| state.convert_body_error(&error));
         Ok(Self {
             verifier,
-            trailers: request.trailing_headers.clone(),
+            request,
             ..Self::new(size, chunks.boxed())?
         })
     }
@@ -117,7 +119,7 @@ impl Content {
             Some(stream) => stream.compute_digest().await,
             None => inline_md5.finalize(),
         };
-        let trailers = self.trailers.and_then(|trailers| trailers.take());
+        let trailers = self.request.map(|request| request.take_trailers());
         Ok(ObjectAttributes {
             etag: ETag {
                 md5,
