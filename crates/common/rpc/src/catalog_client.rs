@@ -168,10 +168,11 @@ impl CatalogClient {
 
     pub(crate) async fn open_watch_stream(
         &self,
+        route: Route,
         known_version: Option<MapVersion>,
     ) -> Result<Stream, CatalogError> {
         let request = CatalogRequest::WatchCluster { known_version };
-        Ok(self.send_idempotent::<()>(Route::Any, &request).await?.1)
+        Ok(self.send_idempotent::<()>(route, &request).await?.1)
     }
 
     pub(crate) fn get_router(&self) -> &Mutex<ReplicaRouter> {

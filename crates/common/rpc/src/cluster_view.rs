@@ -1,6 +1,6 @@
 //! A process's copy of the cluster map, and the verification of its signed claims.
 
-use crate::CatalogClient;
+use crate::{CatalogClient, replica_router::Route};
 use coravel_pki::PkiError;
 use coravel_protocol::catalog::ClusterUpdate;
 use coravel_protocol::status::ClusterHints;
@@ -15,13 +15,16 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A replica sends an update every second. The first one can be a whole map.
 const UPDATE_TIMEOUT: Duration = Duration::from_secs(15);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// How often a process that has failed over tries its own replica again. Otherwise a rolling
+/// restart would leave every process on one replica.
+const HOME_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A node whose slot and mask key are bound to it by signatures that lead to the root key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -204,25 +207,37 @@ struct MapWatcher {
 
 impl MapWatcher {
     async fn follow_catalog(self) {
+        let mut route = Route::Home;
         loop {
-            let Err(error) = self.follow_replica().await;
+            let Err(error) = self.follow_replica(route).await else {
+                route = Route::Home;
+                continue;
+            };
             tracing::debug!(%error, "the cluster map stream ended");
+            route = Route::Any;
             self.catalog.get_router().lock().rotate_preferred();
             sleep(RECONNECT_DELAY).await;
         }
     }
 
+    /// Succeeds when it is time to return to the home replica.
     async fn follow_replica(
         &self,
-    ) -> Result<std::convert::Infallible, Box<dyn std::error::Error + Send + Sync>> {
+        route: Route,
+    ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
         let version = self.map.borrow().version;
         let known_version = (version != MapVersion::default()).then_some(version);
-        let mut stream = self.catalog.open_watch_stream(known_version).await?;
+        let mut stream = self.catalog.open_watch_stream(route, known_version).await?;
+        let retry_time = Instant::now() + HOME_RETRY_INTERVAL;
         loop {
             match timeout(UPDATE_TIMEOUT, stream.receive_message()).await?? {
                 ClusterUpdate::Map(map) => self.publish_map(*map),
                 ClusterUpdate::Delta(delta) => self.apply_delta(*delta)?,
                 ClusterUpdate::Hints(hints) => drop(self.hints.send_replace(Arc::new(hints))),
+            }
+            let router = self.catalog.get_router();
+            if Instant::now() >= retry_time && !router.lock().is_using_home(stream.get_peer()) {
+                return Ok(());
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Chooses the catalog replica for each attempt. No I/O.
 
-use coravel_types::CatalogHostId;
+use coravel_types::{CatalogHostId, Identity};
 use std::collections::BTreeMap;
 
 /// Which replicas can answer a request.
@@ -11,6 +11,8 @@ pub(crate) enum Route {
     PreferLeader,
     /// Any replica. Each process keeps to its own, which spreads the load.
     Any,
+    /// Any replica, starting with the process's own even if another has taken its requests over.
+    Home,
     /// Any replica but this one.
     Except(CatalogHostId),
 }
@@ -27,15 +29,28 @@ impl Route {
 pub(crate) struct ReplicaRouter {
     addresses: BTreeMap<CatalogHostId, String>,
     leader: Option<CatalogHostId>,
-    /// The replica that last answered a request of `Route::Any`.
+    random_value: usize,
+    /// The replica that `random_value` assigns to this process.
+    home: CatalogHostId,
+    /// The replica that last answered a request of `Route::Any` or `Route::Home`.
     preferred: CatalogHostId,
+}
+
+fn select_host(
+    addresses: &BTreeMap<CatalogHostId, String>,
+    random_value: usize,
+) -> Option<CatalogHostId> {
+    let index = random_value.checked_rem(addresses.len())?;
+    addresses.keys().nth(index).copied()
 }
 
 impl ReplicaRouter {
     pub fn new(addresses: BTreeMap<CatalogHostId, String>, random_value: usize) -> Self {
-        let preferred = addresses.keys().nth(random_value % addresses.len().max(1));
+        let home = select_host(&addresses, random_value).unwrap_or_default();
         Self {
-            preferred: preferred.copied().unwrap_or_default(),
+            random_value,
+            home,
+            preferred: home,
             addresses,
             leader: None,
         }
@@ -52,6 +67,7 @@ impl ReplicaRouter {
     /// Adds the hosts of the cluster map. A configured address stays, because the route to a host
     /// can differ between sites.
     pub fn add_addresses(&mut self, addresses: &BTreeMap<CatalogHostId, String>) {
+        self.home = select_host(addresses, self.random_value).unwrap_or(self.home);
         for (host, address) in addresses {
             self.addresses
                 .entry(*host)
@@ -60,9 +76,16 @@ impl ReplicaRouter {
     }
 
     pub fn get_first_host(&self, route: Route) -> CatalogHostId {
-        self.leader
-            .filter(|_| matches!(route, Route::Leader | Route::PreferLeader))
-            .unwrap_or(self.preferred)
+        match route {
+            Route::Leader | Route::PreferLeader => self.leader.unwrap_or(self.preferred),
+            Route::Home => self.home,
+            Route::Any | Route::Except(_) => self.preferred,
+        }
+    }
+
+    /// Returns whether queries, and the map stream from `watched_peer`, use the home replica.
+    pub fn is_using_home(&self, watched_peer: Identity) -> bool {
+        self.preferred == self.home && watched_peer == Identity::Catalog(self.home)
     }
 
     /// Returns the first host at or after `start`, cyclically, that is not in `excluded`.
@@ -84,7 +107,7 @@ impl ReplicaRouter {
             Route::Leader => self.leader = Some(host),
             Route::PreferLeader if self.leader == Some(host) => {}
             Route::PreferLeader => (self.leader, self.preferred) = (None, host),
-            Route::Any => self.preferred = host,
+            Route::Any | Route::Home => self.preferred = host,
             Route::Except(_) => {}
         }
     }
@@ -122,6 +145,15 @@ mod tests {
         assert_eq!(find_host(3, &[]), Some(5));
         assert_eq!(find_host(5, &[5, 1]), Some(2));
         assert_eq!(find_host(1, &[1, 2, 5]), None);
+    }
+
+    #[test]
+    fn home_moves_off_a_replaced_host() {
+        let mut router = build_router();
+        assert_eq!(router.get_first_host(Route::Home), CatalogHostId(2));
+        let addresses = [1, 5, 7].map(|host| (CatalogHostId(host), String::new()));
+        router.add_addresses(&addresses.into());
+        assert_eq!(router.get_first_host(Route::Home), CatalogHostId(5));
     }
 
     #[test]
