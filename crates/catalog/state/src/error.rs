@@ -8,6 +8,8 @@ use coravel_protocol::command::Refusal;
 pub enum StateError {
     #[error("catalog database error: {0}")]
     Database(#[source] Box<redb::Error>),
+    #[error(transparent)]
+    Fault(#[from] crate::StorageFault),
     #[error("catalog I/O error: {0}")]
     Io(#[from] std::io::Error),
     #[error("catalog format version must be in 1..={FORMAT_VERSION}, got {0}")]

@@ -1,5 +1,6 @@
 //! Faults after which a replica's files must not be used again.
 
+use crate::StateError;
 use std::sync::{Arc, OnceLock};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -20,6 +21,20 @@ impl FaultLatch {
     pub fn record_fault(&self, fault: StorageFault) -> StorageFault {
         self.0.get_or_init(|| fault.clone());
         fault
+    }
+
+    pub fn check_faults(&self) -> Result<(), StateError> {
+        self.get_fault().map_or(Ok(()), |fault| Err(fault.into()))
+    }
+
+    /// Returns the fault that caused `error`, if there is one, and otherwise `error`.
+    pub(crate) fn resolve_error(&self, error: StateError) -> StateError {
+        if let StateError::Database(error) = &error
+            && let redb::Error::Corrupted(reason) = &**error
+        {
+            self.record_fault(StorageFault::Corrupt(reason.clone()));
+        }
+        self.get_fault().map_or(error, StateError::Fault)
     }
 
     pub fn get_fault(&self) -> Option<StorageFault> {

@@ -20,7 +20,10 @@ mod query;
 mod records;
 mod snapshot;
 mod state_file;
+mod state_hash;
 mod tables;
+#[cfg(feature = "test-support")]
+pub mod tampering;
 mod validation;
 
 pub use error::StateError;
@@ -32,5 +35,5 @@ pub use machine::{Durability, FORMAT_VERSION, StateMachine};
 pub use monitor::{Monitor, MonitorConfig, ReportStreamId};
 pub use planner::{ClusterHealth, PlanOutcome, is_planned_command};
 pub use snapshot::Snapshot;
-pub use state_file::{is_plain_redb_file, open_database};
+pub use state_hash::StateHash;
 pub use validation::validate_command;

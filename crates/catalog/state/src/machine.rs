@@ -2,37 +2,48 @@
 
 use crate::apply::Batch;
 use crate::error::{StateError, StateResult, extract_outcome};
-use crate::format1::database::{is_format1, stream_snapshot};
+use crate::fault::{FaultLatch, StorageFault};
+use crate::format1::database::{open_format1, stream_snapshot};
 use crate::group_summary::GroupSummaries;
-use crate::keys::Key;
+use crate::keys::{Key, KeyReader};
 use crate::log_command::LogCommand;
 use crate::map_store::load_map;
 use crate::records::Header;
 use crate::snapshot::{Snapshot, import_tables};
+use crate::state_file::open_database;
+use crate::state_hash::{HashHistory, RunningHashes, Scrub, StateHash};
 use crate::tables::{META, ReadTables, Table, WriteTables};
 use arc_swap::ArcSwap;
 use coravel_protocol::catalog::{CommandOutcome, QueryOutcome};
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::Query;
-use coravel_types::{ClusterMap, Identity};
+use coravel_types::{ClusterMap, CommitIndex, Identity};
 use minicbor::bytes::ByteVec;
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, WriteTransaction};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// Version of the database and snapshot formats.
 pub const FORMAT_VERSION: u32 = 2;
 
-/// Opening verifies every page of a file up to this size. For a larger one it would take too long.
-const MAX_VERIFIED_FILE_SIZE: u64 = 1 << 30;
-
 pub(crate) const VERSION_ROW: (Table<u32>, u8) = (META.with_value_type(), 0);
 pub(crate) const HEADER_ROW: (Table<Header>, u8) = (META.with_value_type(), 1);
 pub(crate) const RAFT_METADATA_ROW: (Table<ByteVec>, u8) = (META.with_value_type(), 2);
 pub(crate) const TIME_ROW: (Table<u64>, u8) = (META.with_value_type(), 3);
+pub(crate) const STATE_HASH_ROW: (Table<StateHash>, u8) = (META.with_value_type(), 4);
+
+/// Returns whether the state hash omits a row.
+pub(crate) fn is_local_row(table_index: usize, key: &[u8]) -> bool {
+    let local_keys = [VERSION_ROW.1, RAFT_METADATA_ROW.1, STATE_HASH_ROW.1];
+    table_index == META.get_index()
+        && KeyReader(key)
+            .read_integer()
+            .is_some_and(|number| local_keys.contains(&number))
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Durability {
@@ -57,6 +68,7 @@ pub(crate) struct CachedState {
 pub(crate) struct View {
     pub tables: ReadTables,
     pub state: CachedState,
+    state_hash: StateHash,
     /// Last, so that the tables are closed before the database.
     database: Arc<Database>,
 }
@@ -71,11 +83,28 @@ impl View {
             groups: GroupSummaries::load(&tables)?,
             unix_ms: tables.get(TIME_ROW.0, &Key::from_integer(TIME_ROW.1))?,
         };
+        let (table, key) = STATE_HASH_ROW;
         Ok(Self {
+            state_hash: tables.get_required(table, &Key::from_integer(key))?,
             tables,
             state,
             database: Arc::new(database),
         })
+    }
+
+    pub fn get_state_hash(&self) -> (CommitIndex, StateHash) {
+        (self.state.header.index, self.state_hash)
+    }
+
+    /// Records a fault unless `rows_hash`, recomputed from this view's rows, is its state hash.
+    pub fn check_rows_hash(&self, rows_hash: StateHash, faults: &FaultLatch) -> StateResult<()> {
+        let (index, expected) = self.get_state_hash();
+        if rows_hash != expected {
+            faults.record_fault(StorageFault::Corrupt(format!(
+                "the rows at commit index {index} have the hash {rows_hash:?}, expected {expected:?}"
+            )));
+        }
+        faults.check_faults()
     }
 
     pub fn get_raft_metadata(&self) -> StateResult<Option<Vec<u8>>> {
@@ -96,35 +125,37 @@ struct Shared {
     path: PathBuf,
     cache_size_bytes: usize,
     view: ArcSwap<View>,
-    /// Held by `apply_batch` and `import_snapshot`, which replace `view`.
-    writer_lock: Mutex<()>,
+    /// Also the writer's lock: whoever replaces `view` holds it.
+    scrub: Mutex<Scrub>,
+    hash_history: Mutex<HashHistory>,
+    faults: FaultLatch,
 }
 
 impl StateMachine {
     /// Opens the database file at `path`, or creates an empty one. A file in format version 1 is
     /// upgraded: it stays valid until a complete copy in the current format replaces it.
     pub fn open(path: &Path, cache_size_bytes: usize) -> Result<Self, StateError> {
-        let is_small = fs::metadata(path).is_ok_and(|file| file.len() <= MAX_VERIFIED_FILE_SIZE);
-        let database = Database::builder()
-            .set_cache_size(cache_size_bytes)
-            .set_check_integrity_on_open(is_small)
-            .create(path)?;
-        remove_file_if_present(&get_import_path(path))?;
-        let view = if is_format1(&database)? {
-            stream_snapshot(&database, |reader| {
-                replace_database(path, cache_size_bytes, reader)
-            })?
-        } else {
-            initialize_database(&database)?;
-            View::load(database)?
-        };
-        sync_parent_directory(path)?;
+        let faults = FaultLatch::default();
+        let view = open_view(path, cache_size_bytes, &faults);
+        let view = view.map_err(|error| faults.resolve_error(error))?;
         Ok(Self(Arc::new(Shared {
             path: path.to_owned(),
             cache_size_bytes,
+            scrub: Mutex::default(),
+            hash_history: Mutex::new(HashHistory::new(view.get_state_hash())),
             view: ArcSwap::from_pointee(view),
-            writer_lock: Mutex::new(()),
+            faults,
         })))
+    }
+
+    /// After a fault is recorded, every method that uses the file fails with it.
+    pub fn get_faults(&self) -> &FaultLatch {
+        &self.0.faults
+    }
+
+    fn run_guarded<T>(&self, operation: impl FnOnce() -> StateResult<T>) -> StateResult<T> {
+        self.0.faults.check_faults()?;
+        operation().map_err(|error| self.0.faults.resolve_error(error))
     }
 
     /// Applies `commands` and stores `raft_metadata` in one transaction. Each command, refused or
@@ -135,35 +166,81 @@ impl StateMachine {
         raft_metadata: &[u8],
         durability: Durability,
     ) -> Result<Vec<CommandOutcome>, StateError> {
-        let _writer_guard = self.0.writer_lock.lock();
-        let (database, state) = {
+        self.run_guarded(|| self.commit_batch(commands, raft_metadata, durability))
+    }
+
+    fn commit_batch(
+        &self,
+        commands: &[LogCommand],
+        raft_metadata: &[u8],
+        durability: Durability,
+    ) -> StateResult<Vec<CommandOutcome>> {
+        let mut scrub = self.0.scrub.lock();
+        let (database, state, state_hash) = {
             let view = self.get_view();
-            (view.database.clone(), view.state.clone())
+            (view.database.clone(), view.state.clone(), view.state_hash)
         };
         let transaction = begin_transaction(&database, durability)?;
-        let mut batch = Batch::new(WriteTables::open_for_writing(&transaction)?, state);
-        let outcomes = (commands.iter().map(|command| batch.apply_command(command)))
+        let hashes = RunningHashes {
+            state_hash,
+            scrub: scrub.clone(),
+        };
+        let mut batch = Batch::new(WriteTables::open_for_writing(&transaction, hashes)?, state);
+        let (outcomes, command_hashes): (Vec<_>, Vec<_>) = commands
+            .iter()
+            .map(|command| Ok((batch.apply_command(command)?, batch.finish_command()?)))
             .collect::<StateResult<_>>()?;
-        let (mut tables, state) = batch.finish_batch()?;
-        let (table, key) = HEADER_ROW;
-        tables.insert(table, &Key::from_integer(key), &state.header)?;
-        if let Some(unix_ms) = state.unix_ms {
-            tables.insert(TIME_ROW.0, &Key::from_integer(TIME_ROW.1), &unix_ms)?;
-        }
+        let (mut tables, state) = batch.finish_batch();
         let (table, key) = RAFT_METADATA_ROW;
-        tables.insert(
-            table,
-            &Key::from_integer(key),
-            &raft_metadata.to_vec().into(),
-        )?;
-        drop(tables);
+        let raft_metadata = raft_metadata.to_vec().into();
+        tables.insert(table, &Key::from_integer(key), &raft_metadata)?;
+        let ((table, key), state_hash) = (STATE_HASH_ROW, tables.hashes.state_hash);
+        tables.insert(table, &Key::from_integer(key), &state_hash)?;
+        let hashes = tables.into_hashes();
         transaction.commit()?;
-        self.0.view.store(Arc::new(View {
+        let view = Arc::new(View {
             tables: ReadTables::open_for_reading(&database.begin_read()?)?,
             state,
+            state_hash,
             database,
-        }));
+        });
+        *scrub = hashes.scrub;
+        let mut history = self.0.hash_history.lock();
+        for hash in command_hashes {
+            history.append_hash(hash);
+        }
+        drop(history);
+        self.0.view.store(view);
         Ok(outcomes)
+    }
+
+    /// Returns the index of the last applied command, and the hash of the state after it.
+    pub fn get_state_hash(&self) -> (CommitIndex, StateHash) {
+        self.0.view.load().get_state_hash()
+    }
+
+    /// Returns the hash of the state after a recent command.
+    pub fn find_state_hash(&self, index: CommitIndex) -> Option<StateHash> {
+        self.0.hash_history.lock().find_hash(index)
+    }
+
+    /// Hashes the next few stored rows. After the last row it fails unless the rows have the state
+    /// hash, and otherwise returns `Break` and starts again.
+    pub fn scrub_next_rows(&self) -> Result<ControlFlow<()>, StateError> {
+        self.run_guarded(|| {
+            // A first pass loads the pages, so that no batch waits for the disk behind the second.
+            let mut prefetch = self.0.scrub.lock().clone();
+            prefetch.add_next_rows(&self.get_view().tables)?;
+            let mut scrub = self.0.scrub.lock();
+            let (view, mut advanced) = (self.get_view(), std::mem::take(&mut *scrub));
+            advanced.add_next_rows(&view.tables)?;
+            let Some(rows_hash) = advanced.get_result(&view.tables) else {
+                *scrub = advanced;
+                return Ok(ControlFlow::Continue(()));
+            };
+            view.check_rows_hash(rows_hash, &self.0.faults)?;
+            Ok(ControlFlow::Break(()))
+        })
     }
 
     /// Returns the metadata of the last batch, or `None` before the first.
@@ -186,21 +263,26 @@ impl StateMachine {
 
     /// Answers from the last applied batch. The caller provides linearizability.
     pub fn run_query(&self, caller: Identity, query: &Query) -> Result<QueryOutcome, StateError> {
-        extract_outcome(self.get_view().run_query(caller, query))
+        self.run_guarded(|| extract_outcome(self.get_view().run_query(caller, query)))
     }
 
     /// Returns the current state. The file cannot reuse its pages until the snapshot is dropped.
     pub fn open_snapshot(&self) -> Result<Snapshot, StateError> {
-        Snapshot::new(self.get_view())
+        self.run_guarded(|| Snapshot::new(self.get_view(), self.0.faults.clone()))
     }
 
     /// Replaces the state and the Raft metadata with an exported snapshot, atomically and durably.
     /// An invalid snapshot changes nothing. Queries see the old state until this returns.
     pub fn import_snapshot(&self, reader: impl Read) -> Result<(), StateError> {
-        let _writer_guard = self.0.writer_lock.lock();
-        let view = replace_database(&self.0.path, self.0.cache_size_bytes, reader)?;
-        self.0.view.store(Arc::new(view));
-        sync_parent_directory(&self.0.path)
+        let Shared { path, faults, .. } = &*self.0;
+        self.run_guarded(|| {
+            let mut scrub = self.0.scrub.lock();
+            let view = replace_database(path, self.0.cache_size_bytes, faults, reader)?;
+            *scrub = Scrub::default();
+            *self.0.hash_history.lock() = HashHistory::new(view.get_state_hash());
+            self.0.view.store(Arc::new(view));
+            sync_parent_directory(path, faults)
+        })
     }
 
     pub(crate) fn get_view(&self) -> Arc<View> {
@@ -208,11 +290,32 @@ impl StateMachine {
     }
 }
 
+fn open_view(path: &Path, cache_size_bytes: usize, faults: &FaultLatch) -> StateResult<View> {
+    let view = if let Some(database) = open_format1(path, cache_size_bytes)? {
+        stream_snapshot(&database, |reader| {
+            replace_database(path, cache_size_bytes, faults, reader)
+        })?
+    } else {
+        let database = open_database(path, cache_size_bytes, faults)?;
+        remove_file_if_present(&get_import_path(path))?;
+        initialize_database(&database, StateHash::default())?;
+        View::load(database)?
+    };
+    sync_parent_directory(path, faults)?;
+    Ok(view)
+}
+
 /// Imports a snapshot into a new file and renames it to `path`. The caller syncs the directory.
-fn replace_database(path: &Path, cache_size_bytes: usize, reader: impl Read) -> StateResult<View> {
+fn replace_database(
+    path: &Path,
+    cache_size_bytes: usize,
+    faults: &FaultLatch,
+    reader: impl Read,
+) -> StateResult<View> {
     let import_path = get_import_path(path);
     remove_file_if_present(&import_path)?;
-    let view = build_imported_view(&import_path, cache_size_bytes, reader);
+    let view = open_database(&import_path, cache_size_bytes, faults)
+        .and_then(|database| build_imported_view(database, reader));
     match view {
         Ok(_) => fs::rename(&import_path, path)?,
         Err(_) => remove_file_if_present(&import_path)?,
@@ -220,16 +323,13 @@ fn replace_database(path: &Path, cache_size_bytes: usize, reader: impl Read) -> 
     view
 }
 
-fn build_imported_view(
-    path: &Path,
-    cache_size_bytes: usize,
-    reader: impl Read,
-) -> StateResult<View> {
-    let database = Database::builder()
-        .set_cache_size(cache_size_bytes)
-        .create(path)?;
-    import_tables(&database, reader)?;
-    initialize_database(&database)?;
+fn build_imported_view(database: Database, reader: impl Read) -> StateResult<View> {
+    let rows_hash = import_tables(&database, reader)?;
+    let state_hash = initialize_database(&database, rows_hash)?;
+    if state_hash != rows_hash {
+        let reason = format!("its rows have the hash {rows_hash:?}, expected {state_hash:?}");
+        return Err(StateError::InvalidSnapshot { reason });
+    }
     View::load(database)
 }
 
@@ -246,18 +346,23 @@ pub(crate) fn begin_transaction(
     Ok(transaction)
 }
 
-/// Creates the tables and the format version if absent, checks the version, and syncs the file.
-fn initialize_database(database: &Database) -> StateResult<()> {
+/// Creates the tables, the format version and the state hash if absent, checks the version, syncs
+/// the file, and returns the stored state hash.
+fn initialize_database(database: &Database, initial_hash: StateHash) -> StateResult<StateHash> {
     let transaction = begin_transaction(database, Durability::Immediate)?;
-    let mut tables = WriteTables::open_for_writing(&transaction)?;
+    let mut tables = WriteTables::open_for_writing(&transaction, RunningHashes::default())?;
     let (table, key) = (VERSION_ROW.0, Key::from_integer(VERSION_ROW.1));
     match tables.get(table, &key)? {
         None => tables.insert(table, &key, &FORMAT_VERSION)?,
         Some(FORMAT_VERSION) => {}
         Some(version) => return Err(StateError::FormatVersion(version)),
     }
+    let (table, key) = (STATE_HASH_ROW.0, Key::from_integer(STATE_HASH_ROW.1));
+    let state_hash = tables.get(table, &key)?.unwrap_or(initial_hash);
+    tables.insert(table, &key, &state_hash)?;
     drop(tables);
-    Ok(transaction.commit()?)
+    transaction.commit()?;
+    Ok(state_hash)
 }
 
 fn get_import_path(path: &Path) -> PathBuf {
@@ -271,7 +376,12 @@ fn remove_file_if_present(path: &Path) -> StateResult<()> {
     }
 }
 
-fn sync_parent_directory(path: &Path) -> StateResult<()> {
+fn sync_parent_directory(path: &Path, faults: &FaultLatch) -> StateResult<()> {
     let path = std::path::absolute(path)?;
-    Ok(File::open(path.parent().unwrap_or(&path))?.sync_all()?)
+    let directory = path.parent().unwrap_or(&path);
+    if let Err(error) = File::open(directory)?.sync_all() {
+        let reason = format!("{}: {error}", directory.display());
+        faults.record_fault(StorageFault::SyncFailed(reason));
+    }
+    faults.check_faults()
 }

@@ -5,10 +5,13 @@
 //! rows in key order, each a size-prefixed key and value. Integers are little-endian `u32`s.
 
 use crate::error::{StateError, StateResult};
+use crate::fault::FaultLatch;
 use crate::format1;
 use crate::machine::{Durability, FORMAT_VERSION, View, begin_transaction};
+use crate::state_hash::StateHash;
 use crate::tables::{RawTable, TABLE_NAMES, get_definition};
 use coravel_protocol::command::CatalogPosition;
+use coravel_types::CommitIndex;
 use redb::Database;
 use std::io::{Read, Write};
 use std::ops::Bound;
@@ -29,14 +32,16 @@ const FRAMES_PER_TRANSACTION: usize = 256;
 pub struct Snapshot {
     view: Arc<View>,
     raft_metadata: Option<Vec<u8>>,
+    faults: FaultLatch,
 }
 
 impl Snapshot {
-    pub(crate) fn new(view: Arc<View>) -> StateResult<Self> {
+    pub(crate) fn new(view: Arc<View>, faults: FaultLatch) -> StateResult<Self> {
         let raft_metadata = view.get_raft_metadata()?;
         Ok(Self {
             view,
             raft_metadata,
+            faults,
         })
     }
 
@@ -48,9 +53,16 @@ impl Snapshot {
         self.view.state.header.get_position()
     }
 
-    /// Writes the snapshot. Equal states give equal bytes.
+    pub fn get_state_hash(&self) -> (CommitIndex, StateHash) {
+        self.view.get_state_hash()
+    }
+
+    /// Writes the snapshot. Equal states give equal bytes. It fails before the last frame unless
+    /// the written rows have the state hash.
     pub fn export_to_writer(&self, writer: impl Write) -> Result<(), StateError> {
-        export_tables(&self.view.tables.0, FORMAT_VERSION, writer)
+        let check_hash = |hash| self.view.check_rows_hash(hash, &self.faults);
+        export_tables(&self.view.tables.0, FORMAT_VERSION, writer, check_hash)
+            .map_err(|error| self.faults.resolve_error(error))
     }
 }
 
@@ -58,7 +70,9 @@ pub(crate) fn export_tables(
     tables: &[impl RawTable],
     version: u32,
     writer: impl Write,
+    check_hash: impl FnOnce(StateHash) -> StateResult<()>,
 ) -> StateResult<()> {
+    let mut rows_hash = StateHash::default();
     let mut stream = HashedStream::new(writer);
     stream.write_bytes(&MAGIC)?;
     stream.write_bytes(&version.to_le_bytes())?;
@@ -66,10 +80,14 @@ pub(crate) fn export_tables(
     for (table_index, table) in (0..).zip(tables) {
         for row in table.iter()? {
             let (key, value) = row?;
+            let row_offset = payload.len();
             for field in [key.value(), value.value()] {
                 payload.extend_from_slice(&(field.len() as u32).to_le_bytes());
                 payload.extend_from_slice(field);
             }
+            let mut copy = &payload[row_offset..];
+            let (key, value) = (take_field(&mut copy)?, take_field(&mut copy)?);
+            rows_hash.add_hash(StateHash::from_row(table_index as usize, key, value));
             if payload.len() >= TARGET_FRAME_SIZE {
                 stream.write_frame(table_index, &mut payload)?;
             }
@@ -78,12 +96,15 @@ pub(crate) fn export_tables(
             stream.write_frame(table_index, &mut payload)?;
         }
     }
+    check_hash(rows_hash)?;
     stream.write_frame(END_TABLE_INDEX, &mut payload)?;
     Ok(stream.stream.flush()?)
 }
 
-/// Fills an empty database, and upgrades the rows of an older format. Reads nothing after the last frame.
-pub(crate) fn import_tables(database: &Database, reader: impl Read) -> StateResult<()> {
+/// Fills an empty database, upgrades the rows of an older format, and returns the hash of the rows.
+/// Reads nothing after the last frame.
+pub(crate) fn import_tables(database: &Database, reader: impl Read) -> StateResult<StateHash> {
+    let mut rows_hash = StateHash::default();
     let mut stream = HashedStream::new(reader);
     if stream.read_array()? != MAGIC {
         return Err(build_snapshot_error("the magic number is wrong"));
@@ -99,7 +120,8 @@ pub(crate) fn import_tables(database: &Database, reader: impl Read) -> StateResu
         for _ in 0..FRAMES_PER_TRANSACTION {
             let table_index = stream.read_frame(&mut payload)?;
             if table_index == END_TABLE_INDEX {
-                return Ok(transaction.commit()?);
+                transaction.commit()?;
+                return Ok(rows_hash);
             }
             let name = TABLE_NAMES.get(table_index as usize).ok_or_else(|| {
                 build_snapshot_error(format!("table index {table_index} is unknown"))
@@ -112,7 +134,9 @@ pub(crate) fn import_tables(database: &Database, reader: impl Read) -> StateResu
                 let upgraded = is_format1
                     .then(|| format1::rows::upgrade_value(table_index, key, value))
                     .transpose()?;
-                cursor.insert_before(key, upgraded.as_deref().unwrap_or(value))?;
+                let value = upgraded.as_deref().unwrap_or(value);
+                rows_hash.add_hash(StateHash::from_row(table_index as usize, key, value));
+                cursor.insert_before(key, value)?;
             }
             cursor.close()?;
         }

@@ -4,13 +4,14 @@ use crate::error::{StateError, StateResult};
 use crate::group_summary::GroupSummary;
 use crate::keys::{Key, KeyReader};
 use crate::records::*;
+use crate::state_hash::RunningHashes;
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_protocol::query::Setting;
 use coravel_types::tagged::{self, DecodeError};
 use coravel_types::{CommitIndex, HospitalId, MapDelta};
 use minicbor::{Decode, Decoder, Encode};
 use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
-use std::marker::PhantomData;
+use std::{marker::PhantomData, ops::Deref};
 
 pub(crate) type RawBytes = &'static [u8];
 
@@ -43,7 +44,7 @@ impl<V> Clone for Table<V> {
 impl<V> Copy for Table<V> {}
 
 impl<V> Table<V> {
-    const fn new(index: usize) -> Self {
+    pub const fn new(index: usize) -> Self {
         Self {
             index,
             value_type: PhantomData,
@@ -53,6 +54,10 @@ impl<V> Table<V> {
     /// Returns the same table with values decoded as `U`, such as a `FirstField`.
     pub const fn with_value_type<U>(self) -> Table<U> {
         Table::new(self.index)
+    }
+
+    pub fn get_index(self) -> usize {
+        self.index
     }
 
     pub fn build_corruption_error(self, reason: impl ToString) -> StateError {
@@ -138,7 +143,20 @@ pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawByt
 /// Every table, opened in one transaction.
 pub(crate) struct Tables<T>(pub Vec<T>);
 pub(crate) type ReadTables = Tables<redb::ReadOnlyTable<RawBytes, RawBytes>>;
-pub(crate) type WriteTables<'a> = Tables<redb::Table<'a, RawBytes, RawBytes>>;
+
+/// Every table of a write transaction. Each write also updates `hashes`.
+pub(crate) struct WriteTables<'a> {
+    tables: Tables<redb::Table<'a, RawBytes, RawBytes>>,
+    pub hashes: RunningHashes,
+}
+
+impl<'a> Deref for WriteTables<'a> {
+    type Target = Tables<redb::Table<'a, RawBytes, RawBytes>>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.tables
+    }
+}
 
 /// A table of either kind of transaction.
 pub(crate) trait RawTable: ReadableTable<RawBytes, RawBytes> {}
@@ -196,9 +214,18 @@ impl<T: RawTable> Tables<T> {
 }
 
 impl<'a> WriteTables<'a> {
-    pub fn open_for_writing(transaction: &'a WriteTransaction) -> StateResult<Self> {
+    pub fn open_for_writing(
+        transaction: &'a WriteTransaction,
+        hashes: RunningHashes,
+    ) -> StateResult<Self> {
         let tables = (TABLE_NAMES.iter()).map(|name| transaction.open_table(get_definition(name)));
-        Ok(Self(tables.collect::<Result<_, _>>()?))
+        let tables = Tables(tables.collect::<Result<_, _>>()?);
+        Ok(Self { tables, hashes })
+    }
+
+    /// Closes the tables, as a commit requires.
+    pub fn into_hashes(self) -> RunningHashes {
+        self.hashes
     }
 
     pub fn insert<V: Encode<()>>(
@@ -207,19 +234,30 @@ impl<'a> WriteTables<'a> {
         key: &Key,
         value: &V,
     ) -> StateResult<()> {
-        let bytes = tagged::encode_value(value);
-        self.0[table.index].insert(key.as_bytes(), bytes.as_slice())?;
+        let (key, value) = (key.as_bytes(), &tagged::encode_value(value)[..]);
+        let old_row = self.tables.0[table.index].insert(key, value)?;
+        let old_value = old_row.as_ref().map(|row| row.value());
+        self.hashes
+            .record_write(table.index, key, old_value, Some(value));
         Ok(())
     }
 
     pub fn remove<V>(&mut self, table: Table<V>, key: &Key) -> StateResult<()> {
-        self.0[table.index].remove(key.as_bytes())?;
+        let old_row = self.tables.0[table.index].remove(key.as_bytes())?;
+        let old_value = old_row.as_ref().map(|row| row.value());
+        self.hashes
+            .record_write(table.index, key.as_bytes(), old_value, None);
         Ok(())
     }
 
     /// Removes the rows that `list_rows` returns without a limit.
     pub fn remove_rows<V>(&mut self, table: Table<V>, prefix: &Key) -> StateResult<()> {
         let end = prefix.to_prefix_end();
-        Ok(self.0[table.index].retain_in(prefix.as_bytes()..end.as_bytes(), |_, _| false)?)
+        let keys = prefix.as_bytes()..end.as_bytes();
+        Ok(self.tables.0[table.index].retain_in(keys, |key, value| {
+            self.hashes
+                .record_write(table.index, key, Some(value), None);
+            false
+        })?)
     }
 }

@@ -17,8 +17,9 @@ use crate::format1::cluster::{find_replay_time, replay_command};
 use crate::format1::{Format1Command, Upgrade};
 use crate::keys::Key;
 use crate::log_command::{InternalCommand, LogCommand};
-use crate::machine::CachedState;
+use crate::machine::{CachedState, HEADER_ROW, TIME_ROW};
 use crate::records::LeaseNumber;
+use crate::state_hash::StateHash;
 use crate::tables::{FINDINGS, GROUP_SUMMARIES, WriteTables};
 use crate::validation::{build_denial, check_not_revoked, require_gateway};
 use coravel_protocol::catalog::CommandOutcome;
@@ -30,7 +31,7 @@ use std::collections::BTreeSet;
 pub(crate) struct Batch<'a> {
     tables: WriteTables<'a>,
     state: CachedState,
-    /// Groups whose summaries `finish_batch` must write.
+    /// Groups whose summaries `finish_command` must write.
     changed_groups: BTreeSet<GroupId>,
     /// The catalog's time at the current command. It never decreases.
     unix_ms: u64,
@@ -95,12 +96,24 @@ impl<'a> Batch<'a> {
         self.state.unix_ms = Some(self.unix_ms);
     }
 
-    pub fn finish_batch(mut self) -> StateResult<(WriteTables<'a>, CachedState)> {
-        for group in self.changed_groups {
-            let summary = self.state.groups.get(group);
-            (self.tables).insert(GROUP_SUMMARIES, &Key::from_integer(group.0), &summary)?;
+    /// Writes the rows that mirror `state`, and returns the state hash after the command.
+    pub fn finish_command(&mut self) -> StateResult<StateHash> {
+        let Self { tables, state, .. } = self;
+        while let Some(group) = self.changed_groups.pop_first() {
+            let summary = state.groups.get(group);
+            tables.insert(GROUP_SUMMARIES, &Key::from_integer(group.0), &summary)?;
         }
-        Ok((self.tables, self.state))
+        tables.insert(
+            HEADER_ROW.0,
+            &Key::from_integer(HEADER_ROW.1),
+            &state.header,
+        )?;
+        tables.insert(TIME_ROW.0, &Key::from_integer(TIME_ROW.1), &self.unix_ms)?;
+        Ok(tables.hashes.state_hash)
+    }
+
+    pub fn finish_batch(self) -> (WriteTables<'a>, CachedState) {
+        (self.tables, self.state)
     }
 
     /// Returns the index of the command that is being applied.

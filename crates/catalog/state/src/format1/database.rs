@@ -6,19 +6,37 @@ use crate::error::{StateError, StateResult};
 use crate::keys::Key;
 use crate::machine::VERSION_ROW;
 use crate::snapshot::export_tables;
+use crate::state_file::is_plain_redb_file;
 use crate::tables::{TABLE_NAMES, get_definition};
 use redb::{Database, ReadableDatabase, ReadableTable, TableError};
 use std::io::{self, BufReader, Read};
-use std::{panic, thread};
+use std::{fs, panic, path::Path, thread};
 
-pub(crate) fn is_format1(database: &Database) -> StateResult<bool> {
-    let transaction = database.begin_read()?;
-    let table = match transaction.open_table(get_definition(TABLE_NAMES[0])) {
-        Err(TableError::TableDoesNotExist(_)) => return Ok(false),
+/// Opens the file at `path` if it has format version 1, and verifies every page. An empty database,
+/// which an interrupted creation leaves, is removed.
+pub(crate) fn open_format1(path: &Path, cache_size_bytes: usize) -> StateResult<Option<Database>> {
+    if !is_plain_redb_file(path)? {
+        return Ok(None);
+    }
+    let database = Database::builder()
+        .set_cache_size(cache_size_bytes)
+        .set_check_integrity_on_open(true)
+        .open(path)?;
+    let table = match database
+        .begin_read()?
+        .open_table(get_definition(TABLE_NAMES[0]))
+    {
+        Err(TableError::TableDoesNotExist(_)) => {
+            fs::remove_file(path)?;
+            return Ok(None);
+        }
         table => table?,
     };
-    let version = table.get(Key::from_integer(VERSION_ROW.1).as_bytes())?;
-    Ok(version.is_some_and(|version| postcard::from_bytes(version.value()) == Ok(VERSION)))
+    let row = table.get(Key::from_integer(VERSION_ROW.1).as_bytes())?;
+    match row.and_then(|row| postcard::from_bytes(row.value()).ok()) {
+        Some(VERSION) => Ok(Some(database)),
+        version => Err(StateError::FormatVersion(version.unwrap_or(0))),
+    }
 }
 
 /// Calls `import` with a snapshot of `database`, which is produced as it is read.
@@ -32,7 +50,7 @@ pub(crate) fn stream_snapshot<T>(
         .collect::<Result<Vec<_>, _>>()?;
     let (reader, writer) = io::pipe()?;
     thread::scope(|scope| {
-        let exporter = scope.spawn(|| export_tables(&tables, VERSION, writer));
+        let exporter = scope.spawn(|| export_tables(&tables, VERSION, writer, |_| Ok(())));
         let imported = import(&mut BufReader::new(reader));
         match exporter
             .join()

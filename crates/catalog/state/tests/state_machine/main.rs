@@ -7,6 +7,7 @@ mod fuzzing;
 mod garbage;
 mod guards;
 mod harness;
+mod integrity;
 mod map_changes;
 mod model;
 mod monitor;

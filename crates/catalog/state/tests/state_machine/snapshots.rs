@@ -113,23 +113,6 @@ fn other_format_versions_are_refused() {
 }
 
 #[test]
-fn corrupt_file_fails_to_open() {
-    let mut harness = Harness::with_size(1, 1);
-    let root = harness.put_object("a").manifest.segments[0]
-        .descriptor
-        .digest_root;
-    harness.reopen_database();
-    let mut bytes = std::fs::read(harness.get_path("catalog")).unwrap();
-    for offset in 0..bytes.len() {
-        if bytes[offset..].starts_with(&root.0) {
-            bytes[offset] ^= 1;
-        }
-    }
-    std::fs::write(harness.get_path("corrupt"), bytes).unwrap();
-    assert!(StateMachine::open(&harness.get_path("corrupt"), CACHE_SIZE_BYTES).is_err());
-}
-
-#[test]
 fn state_does_not_depend_on_batch_boundaries() {
     let export_after_batches = |batch_size: usize| {
         let mut harness = Harness::new();

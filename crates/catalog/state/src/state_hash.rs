@@ -1,0 +1,149 @@
+//! The hash by which replicas compare their states: the sum of the hashes of all replicated rows.
+//!
+//! A sum does not depend on the order of writes, and a write updates it without reading other
+//! rows. It detects accidents, and does not resist forgery.
+
+use crate::error::StateResult;
+use crate::machine::is_local_row;
+use crate::tables::ReadTables;
+use coravel_types::CommitIndex;
+use minicbor::encode::{self, Write};
+use minicbor::{Decode, Decoder, Encode, Encoder, bytes::ByteArray, decode};
+use redb::ReadableTable;
+use std::collections::VecDeque;
+use std::fmt;
+use twox_hash::{XxHash3_64, XxHash3_128};
+
+/// A peer that asks about an older command has to compare again later.
+const MAX_HISTORY_LENGTH: usize = 1 << 16;
+/// A scrub step ends at either limit, because it delays the next batch.
+const MAX_SCRUB_STEP_ROW_COUNT: usize = 512;
+const MAX_SCRUB_STEP_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct StateHash(pub u128);
+
+impl StateHash {
+    pub(crate) fn from_row(table_index: usize, key: &[u8], value: &[u8]) -> Self {
+        if is_local_row(table_index, key) {
+            return Self::default();
+        }
+        let seed = XxHash3_64::oneshot_with_seed(table_index as u64, key);
+        Self(XxHash3_128::oneshot_with_seed(seed, value))
+    }
+
+    pub(crate) fn add_hash(&mut self, other: Self) {
+        self.0 = self.0.wrapping_add(other.0);
+    }
+}
+
+impl fmt::Debug for StateHash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+impl<C> Encode<C> for StateHash {
+    fn encode<W: Write>(
+        &self,
+        encoder: &mut Encoder<W>,
+        _: &mut C,
+    ) -> Result<(), encode::Error<W::Error>> {
+        encoder.bytes(&self.0.to_le_bytes())?.ok()
+    }
+}
+
+impl<C> Decode<'_, C> for StateHash {
+    fn decode(decoder: &mut Decoder<'_>, _: &mut C) -> Result<Self, decode::Error> {
+        let bytes: ByteArray<16> = decoder.decode()?;
+        Ok(Self(u128::from_le_bytes(bytes.into())))
+    }
+}
+
+/// A recomputation of the hash from the stored rows. It advances in steps between batches, so it
+/// keeps no transaction open, and a write to a row that it has passed adjusts its sum.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub(crate) struct Scrub {
+    /// With `next_key`, the least position that `sum` does not cover.
+    table_index: usize,
+    next_key: Vec<u8>,
+    sum: StateHash,
+}
+
+impl Scrub {
+    /// Returns the hash of all rows once the scrub has passed them.
+    pub fn get_result(&self, tables: &ReadTables) -> Option<StateHash> {
+        (self.table_index == tables.0.len()).then_some(self.sum)
+    }
+
+    pub fn add_next_rows(&mut self, tables: &ReadTables) -> StateResult<()> {
+        let (mut row_count, mut size_bytes) = (0, 0);
+        while let Some(table) = tables.0.get(self.table_index) {
+            let start = std::mem::take(&mut self.next_key);
+            for row in table.range(start.as_slice()..)? {
+                let (key, value) = row?;
+                let (key, value) = (key.value(), value.value());
+                if row_count >= MAX_SCRUB_STEP_ROW_COUNT || size_bytes >= MAX_SCRUB_STEP_BYTES {
+                    self.next_key = key.to_vec();
+                    return Ok(());
+                }
+                let row_hash = StateHash::from_row(self.table_index, key, value);
+                self.sum.add_hash(row_hash);
+                row_count += 1;
+                size_bytes += value.len();
+            }
+            self.table_index += 1;
+        }
+        Ok(())
+    }
+}
+
+/// The sums that follow every write.
+#[derive(Default)]
+pub(crate) struct RunningHashes {
+    pub state_hash: StateHash,
+    pub scrub: Scrub,
+}
+
+impl RunningHashes {
+    pub fn record_write(
+        &mut self,
+        table_index: usize,
+        key: &[u8],
+        old_value: Option<&[u8]>,
+        new_value: Option<&[u8]>,
+    ) {
+        let [old_hash, new_hash] = [old_value, new_value]
+            .map(|value| value.map_or(0, |value| StateHash::from_row(table_index, key, value).0));
+        let difference = StateHash(new_hash.wrapping_sub(old_hash));
+        self.state_hash.add_hash(difference);
+        if (table_index, key) < (self.scrub.table_index, &self.scrub.next_key[..]) {
+            self.scrub.sum.add_hash(difference);
+        }
+    }
+}
+
+/// The state hash after each of the latest commands.
+pub(crate) struct HashHistory {
+    last_index: CommitIndex,
+    /// The latest first.
+    hashes: VecDeque<StateHash>,
+}
+
+impl HashHistory {
+    pub fn new((last_index, hash): (CommitIndex, StateHash)) -> Self {
+        let hashes = [hash].into();
+        Self { last_index, hashes }
+    }
+
+    pub fn append_hash(&mut self, hash: StateHash) {
+        self.last_index.0 += 1;
+        self.hashes.truncate(MAX_HISTORY_LENGTH - 1);
+        self.hashes.push_front(hash);
+    }
+
+    pub fn find_hash(&self, index: CommitIndex) -> Option<StateHash> {
+        let age = self.last_index.0.checked_sub(index.0)?;
+        self.hashes.get(usize::try_from(age).ok()?).copied()
+    }
+}

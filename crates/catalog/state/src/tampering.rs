@@ -1,0 +1,44 @@
+//! Corruption that no page checksum can find, as faulty memory or a bug would cause. For tests.
+
+use crate::error::StateResult;
+use crate::keys::Key;
+use crate::machine::{Durability, STATE_HASH_ROW, begin_transaction};
+use crate::state_file::open_database;
+use crate::state_hash::RunningHashes;
+use crate::tables::{TABLE_NAMES, Table, WriteTables};
+use crate::{FaultLatch, StateError};
+use std::path::Path;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoredHash {
+    /// The rows no longer have the stored hash.
+    Stale,
+    /// The file is consistent, and only other replicas can tell that it is wrong.
+    Updated,
+}
+
+/// Removes every row of `table_name` from the closed state file at `path`.
+pub fn remove_all_rows(
+    path: &Path,
+    table_name: &str,
+    stored_hash: StoredHash,
+) -> Result<(), StateError> {
+    let index = TABLE_NAMES.iter().position(|name| *name == table_name);
+    let table = Table::<()>::new(index.expect("table_name is in TABLE_NAMES"));
+    let database = open_database(path, 0, &FaultLatch::default())?;
+    let transaction = begin_transaction(&database, Durability::Immediate)?;
+    let mut tables = WriteTables::open_for_writing(&transaction, RunningHashes::default())?;
+    tables.remove_rows(table, &Key::default())?;
+    if stored_hash == StoredHash::Updated {
+        add_to_stored_hash(&mut tables)?;
+    }
+    drop(tables);
+    Ok(transaction.commit()?)
+}
+
+fn add_to_stored_hash(tables: &mut WriteTables) -> StateResult<()> {
+    let (table, key) = (STATE_HASH_ROW.0, Key::from_integer(STATE_HASH_ROW.1));
+    let mut hash = tables.get_required(table, &key)?;
+    hash.add_hash(tables.hashes.state_hash);
+    tables.insert(table, &key, &hash)
+}
