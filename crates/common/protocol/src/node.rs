@@ -3,7 +3,8 @@
 //! A *data message* holds one or more whole, consecutive blocks and nothing else.
 
 use coravel_types::{
-    DiskIncarnation, Identity, MapVersion, NodeId, ProjectionHeader, SegmentDescriptor, SegmentId,
+    CommitIndex, DiskIncarnation, GroupId, Identity, MapVersion, NodeId, ProjectionHeader,
+    SegmentDescriptor, SegmentId,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -75,6 +76,20 @@ pub enum NodeRequest {
     /// Nodes, to adapt their repair rate. Reply: `ForegroundLoad`.
     #[n(7)]
     GetForegroundLoad,
+    /// A node of this node's slot, before it deletes its own projections of a released group. This
+    /// node must own `group` since `epoch`. It restores those that it lacks, from the caller if
+    /// necessary. Reply: `StoredProjections`.
+    #[n(8)]
+    ConfirmProjections {
+        #[n(0)]
+        group: GroupId,
+        #[n(1)]
+        epoch: CommitIndex,
+        #[n(2)]
+        headers: Vec<ProjectionHeader>,
+        #[n(3)]
+        map_version: MapVersion,
+    },
 }
 
 impl NodeRequest {
@@ -83,6 +98,7 @@ impl NodeRequest {
         match self {
             Self::ReadProjection { .. } | Self::ComputeTerm(_) => MAX_DATA_MESSAGE_SIZE,
             Self::StatProjections { segments } => MAX_SMALL_REPLY_SIZE + segments.len(),
+            Self::ConfirmProjections { headers, .. } => MAX_SMALL_REPLY_SIZE + headers.len(),
             _ => MAX_SMALL_REPLY_SIZE,
         }
     }

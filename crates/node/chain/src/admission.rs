@@ -22,13 +22,13 @@ const STARVED_RATE_RATIO: f64 = 0.25;
 const QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One semaphore per priority.
-pub(crate) struct Permits {
+struct Permits {
     foreground: Arc<Semaphore>,
     background: Arc<Semaphore>,
 }
 
 impl Permits {
-    pub fn new(foreground_count: usize, background_count: usize) -> Self {
+    fn new(foreground_count: usize, background_count: usize) -> Self {
         Self {
             foreground: Arc::new(Semaphore::new(foreground_count)),
             background: Arc::new(Semaphore::new(background_count)),
@@ -42,7 +42,7 @@ impl Permits {
         }
     }
 
-    pub fn try_acquire(&self, priority: Priority) -> Option<OwnedSemaphorePermit> {
+    fn try_acquire(&self, priority: Priority) -> Option<OwnedSemaphorePermit> {
         self.get_semaphore(priority).try_acquire_owned().ok()
     }
 

@@ -9,7 +9,7 @@ use coravel_protocol::node::{HelperFault, NodeFailure, NodeReply, TermRequest};
 use coravel_reprojection::TermFilter;
 use coravel_runtime::Buffer;
 use coravel_store::ProjectionReader;
-use coravel_transport::{Stream, TransportError};
+use coravel_transport::{QuotaPermit, Stream, TransportError};
 use coravel_types::{NodeId, ProjectionDigests, ProjectionHeader};
 use std::ops::Range;
 use std::time::Duration;
@@ -42,15 +42,13 @@ async fn send_partial_sum(
     stream: &mut Stream,
     request: TermRequest,
 ) -> Result<(), TransportError> {
-    // Never waits for a permit: chains that wait for each other's helpers would deadlock.
-    let Some(_permit) = context.helper_permits.try_acquire(stream.get_priority()) else {
-        return stream
-            .send_message(&NodeReply::<()>::Err(NodeFailure::Busy))
-            .await;
+    let parties = request.plan.parties;
+    let (plan, position, _permit) = match admit_request(context, stream, &request).await {
+        Ok(admission) => admission,
+        Err(failure) => return stream.send_message(&NodeReply::<()>::Err(failure)).await,
     };
     let _in_flight = context.metrics.track_helper_stream();
-    let parties = request.plan.parties;
-    let mut sum = match PartialSum::start(context, stream, request).await {
+    let mut sum = match PartialSum::start(context, stream, request, plan, position).await {
         Ok(sum) => sum,
         Err(failure) => return stream.send_message(&NodeReply::<()>::Err(failure)).await,
     };
@@ -76,6 +74,34 @@ async fn send_partial_sum(
         (context.metrics.helper_sent_bytes).inc_by(blocks.len() as u64);
     };
     report_failure(stream, &parties, failure).await
+}
+
+fn refuse_plan(error: PlanError) -> NodeFailure {
+    NodeFailure::PermissionDenied {
+        reason: error.to_string(),
+    }
+}
+
+/// Checks the plan and the caller (I5), and only then takes a permit (I17). Returns this helper's
+/// position.
+async fn admit_request(
+    context: &RepairContext,
+    stream: &Stream,
+    request: &TermRequest,
+) -> Result<(CertifiedPlan, usize, QuotaPermit), NodeFailure> {
+    let (view, caller) = (context.nodes.get_view(), stream.get_peer());
+    let map = context
+        .map_waiter
+        .wait_for_map(caller, request.map_version)
+        .await?;
+    let plan = CertifiedPlan::certify_plan(request.plan, &map, |id| view.get_certified_node(id))
+        .map_err(refuse_plan)?;
+    let position = plan
+        .authorize_caller(context.node, caller)
+        .map_err(refuse_plan)?;
+    // Never waits for a permit: chains that wait for each other's helpers would deadlock.
+    let permit = context.helper_permits[stream.get_priority() as usize].try_acquire(caller, &plan);
+    Ok((plan, position, permit.ok_or(NodeFailure::Busy)?))
 }
 
 /// An unreachable helper is reported by aborting the stream with its position in the plan. A
@@ -129,28 +155,14 @@ struct PartialSum {
 }
 
 impl PartialSum {
-    /// Applies every check of I5 before anything is asked of the predecessor.
+    /// Applies the remaining checks of I5 before anything is asked of the predecessor.
     async fn start(
         context: &RepairContext,
         stream: &mut Stream,
         request: TermRequest,
+        plan: CertifiedPlan,
+        position: usize,
     ) -> Result<Self, NodeFailure> {
-        let refuse_plan = |error: PlanError| NodeFailure::PermissionDenied {
-            reason: error.to_string(),
-        };
-        let view = context.nodes.get_view();
-        let map = (view.wait_for_version(request.map_version).await).map_err(|error| {
-            NodeFailure::Unavailable {
-                reason: error.to_string(),
-            }
-        })?;
-        let plan =
-            CertifiedPlan::certify_plan(request.plan, &map, |id| view.get_certified_node(id))
-                .map_err(refuse_plan)?;
-        drop(map);
-        let position = plan
-            .authorize_caller(context.node, stream.get_peer())
-            .map_err(refuse_plan)?;
         let store = context.store.with_priority(stream.get_priority());
         let reader = store
             .open_projection(request.plan.segment.id)

@@ -10,8 +10,10 @@ mod failure;
 #[cfg(test)]
 mod fixtures;
 mod helper;
+mod helper_permits;
 mod keystream;
 mod link;
+mod map_waiter;
 mod mask;
 mod metrics;
 mod plan;
@@ -24,6 +26,7 @@ mod throttle;
 
 pub use config::RepairConfig;
 pub use failure::convert_store_error;
+pub use map_waiter::MapWaiter;
 pub use mask::{MaskKeys, Masks};
 pub use plan::{CertifiedPlan, PlanError};
 pub use repairer::{RepairError, Repairer};

@@ -131,12 +131,12 @@ impl CertifiedPlan {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::fixtures::{build_map, build_segment, get_node};
     use coravel_types::{Geometry, MaskPublicKey, Slot};
 
-    fn certify_parties(parties: [NodeId; PARTY_COUNT]) -> Result<CertifiedPlan, PlanError> {
+    pub fn certify_parties(parties: [NodeId; PARTY_COUNT]) -> Result<CertifiedPlan, PlanError> {
         let plan = RepairPlan {
             segment: build_segment(),
             parties,

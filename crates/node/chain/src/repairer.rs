@@ -1,8 +1,10 @@
 //! Restores one projection at a time, through as many attempts as it takes.
 
-use crate::admission::{Admission, Permits};
+use crate::admission::Admission;
 use crate::config::RepairConfig;
+use crate::helper_permits::HelperPermits;
 use crate::link::Blame;
+use crate::map_waiter::MapWaiter;
 use crate::mask::{MaskKeys, Masks};
 use crate::metrics::RepairMetrics;
 use crate::plan::{CertifiedPlan, PlanError};
@@ -18,8 +20,9 @@ use coravel_runtime::Priority;
 use coravel_service::MetricsRegistry;
 use coravel_store::{ProjectionStore, StoreError};
 use coravel_transport::Stream;
-use coravel_types::{ClusterMap, Identity, NodeId, Slot};
+use coravel_types::{ClusterMap, GroupId, Identity, NodeId, Slot};
 use parking_lot::Mutex;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
@@ -63,7 +66,11 @@ pub(crate) struct RepairContext {
     order_seed: AtomicU16,
     pub metrics: RepairMetrics,
     pub admission: Admission,
-    pub helper_permits: Permits,
+    /// Indexed by priority.
+    pub helper_permits: [HelperPermits; 2],
+    pub map_waiter: MapWaiter,
+    /// The released node that last offered its projections of a group.
+    offered_sources: Mutex<HashMap<GroupId, NodeId>>,
     pub throttle: Throttle,
     pub read_latency: Mutex<ReadLatency>,
     pub suspects: Arc<Suspects>,
@@ -130,7 +137,9 @@ impl Repairer {
             store,
             metrics: RepairMetrics::register_metrics(registry),
             admission: Admission::new(&config),
-            helper_permits: Permits::new(helper_stream_count, helper_stream_count),
+            helper_permits: [helper_stream_count; 2].map(HelperPermits::new),
+            map_waiter: MapWaiter::new(nodes.get_view().clone()),
+            offered_sources: Mutex::default(),
             suspects: Arc::new(Suspects::new(nodes.clone(), config.silence_timeout)),
             throttle: Throttle::default(),
             read_latency: Mutex::default(),
@@ -172,6 +181,11 @@ impl Repairer {
         self.0.read_latency.lock().compute_load(Instant::now())
     }
 
+    /// Lets repairs in `group` copy from `node`, which the map no longer lists as a source.
+    pub fn add_offered_source(&self, group: GroupId, node: NodeId) {
+        self.0.offered_sources.lock().insert(group, node);
+    }
+
     /// Serves `NodeRequest::ComputeTerm`.
     pub async fn serve_term_request(&self, stream: Stream, request: TermRequest) {
         crate::helper::serve_request(&self.0, stream, request).await;
@@ -185,7 +199,9 @@ impl Repairer {
         let view = context.nodes.get_view();
         let slot = view.get_certified_slot(context.node.operator)?;
         let size = segment.descriptor.geometry.get_projection_size(slot) as u64;
+        let group = segment.descriptor.id.group;
         let mut history = AttemptHistory {
+            offered_source: context.offered_sources.lock().get(&group).copied(),
             order_seed: context.order_seed.load(Ordering::Relaxed),
             ..AttemptHistory::default()
         };

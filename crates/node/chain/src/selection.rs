@@ -66,6 +66,8 @@ pub(crate) struct AttemptHistory {
     pub reported_failures: Vec<(Source, NodeId)>,
     /// Varies the order of the helpers, and so the one that is omitted.
     pub order_seed: u16,
+    /// A released node that claims to have the projection.
+    pub offered_source: Option<NodeId>,
 }
 
 impl AttemptHistory {
@@ -134,8 +136,13 @@ impl Selection<'_> {
                 .filter(|(_, node)| !history.excluded_nodes.contains(node))
                 .map(|(rank, node)| (rank.max(history.rank_node(node)), node))
         };
-        let copies =
-            list_candidates(self.slot).map(|(rank, node)| (rank, Source::PreviousOwner(node)));
+        let offer = (history
+            .offered_source
+            .map(|node| ((self.rank_node)(node), node)))
+        .filter(|(rank, node)| *rank != Rank::Unusable && !history.excluded_nodes.contains(node))
+        .map(|(rank, node)| (rank.max(Rank::Unconfirmed), node));
+        let copies = (list_candidates(self.slot).chain(offer))
+            .map(|(rank, node)| (rank, Source::PreviousOwner(node)));
         let mut helpers: Vec<(Rank, NodeId)> = (Slot::ALL.into_iter())
             .filter(|&slot| slot != self.slot)
             .filter_map(|slot| list_candidates(slot).min_by_key(|(rank, _)| *rank))

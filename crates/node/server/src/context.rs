@@ -2,13 +2,14 @@
 
 use crate::NodeConfig;
 use crate::checkpoint::Checkpointer;
-use crate::collector::ReleaseFence;
 use crate::error::MaintenanceError;
 use crate::metrics::NodeMetrics;
 use crate::planner::Planner;
+use crate::release::ReleaseFence;
 use crate::safety_record::SafetyRecord;
+use crate::uncommitted::UncommittedSegments;
 use crate::uploads::ActiveUploads;
-use coravel_chain::Repairer;
+use coravel_chain::{MapWaiter, Repairer};
 use coravel_protocol::query::{GetPosition, GetVerdicts, Verdict};
 use coravel_rpc::ClusterView;
 use coravel_runtime::Priority;
@@ -30,9 +31,11 @@ pub struct NodeContext {
     pub store: ProjectionStore,
     pub background_store: ProjectionStore,
     pub view: ClusterView,
+    pub map_waiter: MapWaiter,
     pub repairer: Repairer,
     pub metrics: NodeMetrics,
     pub uploads: ActiveUploads,
+    pub uncommitted: UncommittedSegments,
     pub checkpointer: Checkpointer,
     pub safety_record: SafetyRecord,
     pub release_fence: ReleaseFence,

@@ -1,7 +1,7 @@
 //! The node's errors.
 
 use coravel_protocol::node::NodeFailure;
-use coravel_rpc::CatalogError;
+use coravel_rpc::{CatalogError, NodeError};
 use coravel_store::StoreError;
 use coravel_types::Identity;
 use std::io;
@@ -34,6 +34,10 @@ pub(crate) enum MaintenanceError {
     Catalog(#[from] CatalogError),
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error(transparent)]
+    Node(#[from] NodeError),
+    #[error("the new owner has not confirmed {count} live projections")]
+    Unconfirmed { count: usize },
     #[error("the node's cluster map is not current")]
     StaleMap,
     #[error("the catalog has lost commits that this node had listed")]

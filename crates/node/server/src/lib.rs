@@ -2,7 +2,7 @@
 //!
 //! [`run_node`] serves requests (`requests`) and runs one task for each of these jobs:
 //! `registration`, `reconciler` (whose decisions are in `planner`), `checkpoint`, `reporter`,
-//! `disk_monitor`, `collector` and `scrub`. `docs/node.md` describes them.
+//! `disk_monitor`, `collector`, `release`, `uncommitted` and `scrub`. `docs/node.md` describes them.
 
 mod checkpoint;
 mod collector;
@@ -14,11 +14,13 @@ mod metrics;
 mod planner;
 mod reconciler;
 mod registration;
+mod release;
 mod reporter;
 mod requests;
 mod safety_record;
 mod scrub;
 mod service;
+mod uncommitted;
 mod uploads;
 
 pub use config::NodeConfig;

@@ -143,6 +143,7 @@ async fn run_listing(
         }
     }
     context.metrics.listed_segments.inc_by(live.len() as u64);
+    (context.uncommitted).remove_segments(live.iter().map(|segment| segment.descriptor.id));
     let missing = find_missing(&context.store, listing.slot, live).await?;
     context.update_planner(|planner| {
         planner.apply_listing(listing, &changes, &missing, |segment| {

@@ -7,8 +7,10 @@ use crate::planner::{Planner, PlannerLimits};
 use crate::requests::RequestServer;
 use crate::safety_record::SafetyRecord;
 use crate::{NodeConfig, NodeRunError};
-use crate::{collector, disk_monitor, reconciler, registration, reporter, scrub};
-use coravel_chain::Repairer;
+use crate::{
+    collector, disk_monitor, reconciler, registration, release, reporter, scrub, uncommitted,
+};
+use coravel_chain::{MapWaiter, Repairer};
 use coravel_protocol::node::get_max_request_size;
 use coravel_rpc::{CatalogClient, ClusterView, NodeClient};
 use coravel_runtime::Priority::{Background, Foreground};
@@ -115,10 +117,12 @@ async fn create_context(
         safety_record,
         store,
         background_store,
+        map_waiter: MapWaiter::new(view.clone()),
         view,
         repairer,
         metrics: NodeMetrics::register_metrics(&service.metrics),
         uploads: Default::default(),
+        uncommitted: Default::default(),
         release_fence: Default::default(),
         planner: Mutex::new(Planner::new(limits)),
         wakeups: Default::default(),
@@ -146,7 +150,8 @@ async fn run_tasks(
     let maintenance = context.spawn_task(Background, async move {
         tokio::select! {
             never = collector::sweep_periodically(&node) => never,
-            never = collector::release_groups_on_map_changes(&node) => never,
+            never = release::release_groups_on_map_changes(&node) => never,
+            never = uncommitted::collect_abandoned_uploads(&node) => never,
             never = scrub::scrub_periodically(&node) => never,
         }
     });

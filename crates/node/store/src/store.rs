@@ -140,13 +140,20 @@ impl ProjectionStore {
         self.run_blocking(|disk| stat_files(disk, files)).await
     }
 
-    /// Deletes the projections that exist, and returns their number. A deletion is not synced: a
-    /// file that reappears after a power loss is garbage again.
+    /// Deletes the projections that exist, and returns their number. One that cannot be deleted is
+    /// logged and skipped. A deletion is not synced: a file that reappears after a power loss is
+    /// garbage again.
     pub async fn delete_projections(&self, segments: Vec<SegmentId>) -> Result<u64, StoreError> {
         // Freeing large files takes milliseconds on tmpfs too.
         self.run_on_pool(|disk| {
-            let delete = |segment| delete_file(disk, segment).map(u64::from);
-            segments.into_iter().map(delete).sum()
+            let is_deleted = |segment: &SegmentId| {
+                delete_file(disk, *segment)
+                    .inspect_err(
+                        |error| tracing::error!(%segment, %error, "cannot delete a projection"),
+                    )
+                    .unwrap_or(false)
+            };
+            Ok(segments.into_iter().filter(is_deleted).count() as u64)
         })
         .await
     }

@@ -99,6 +99,25 @@ async fn cancelled_send_never_looks_like_a_regular_end() {
 }
 
 #[tokio::test]
+async fn reply_above_the_limit_of_its_stream_is_not_delivered() {
+    let mut fixture = Fixture::start();
+    let options = StreamOptions {
+        max_message_size: 1000,
+        ..StreamOptions::default()
+    };
+    let (mut client, mut server) = fixture.open_pair(options).await;
+    check_transfer(&mut server, &mut client, 1000).await;
+    server.send_bytes(&[0; 1001]).await.unwrap();
+    assert!(matches!(
+        client.receive_bytes().await,
+        Err(TransportError::StreamAborted {
+            reason: AbortReason::TooLarge,
+            ..
+        })
+    ));
+}
+
+#[tokio::test]
 async fn message_of_another_type_is_a_decode_error() {
     let mut fixture = Fixture::start();
     let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;

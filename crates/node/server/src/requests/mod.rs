@@ -1,23 +1,23 @@
 //! Serves each `NodeRequest`.
 
 mod authorization;
+mod presence;
 mod transfer;
 
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
 use crate::metrics::get_failure_label;
 use crate::scrub;
-use authorization::{check_hospital, deny_request};
+use authorization::authorize_request;
 use coravel_chain::convert_store_error;
-use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest, StoredProjections};
+use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest};
 use coravel_runtime::Priority;
-use coravel_store::{Presence, StoreError};
-use coravel_transport::{Stream, TransportError};
-use coravel_types::{DiskHealth, Identity, MAX_SEGMENTS_PER_OBJECT, SegmentId};
+use coravel_store::StoreError;
+use coravel_transport::{FairQuota, QuotaPermit, Stream, TransportError};
+use coravel_types::{DiskHealth, Identity};
 use minicbor::Encode;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{error::Elapsed, timeout};
 use tokio_util::task::TaskTracker;
 
@@ -29,9 +29,8 @@ const MAX_CONCURRENT_SCRUBS: usize = 2;
 /// Covers a projection of the default segment size, so that an upload does not wait for credit.
 const LARGE_UPLOAD_WINDOW: u32 = 5 << 20;
 /// Further concurrent uploads keep the transport's initial window, which bounds their memory.
-const MAX_LARGE_WINDOW_UPLOADS: usize = 16;
-/// Segments per disk job of `StatProjections`.
-const STAT_BATCH_SIZE: usize = 256;
+/// A lone hospital gets 16.
+const MAX_LARGE_WINDOW_UPLOADS: usize = 21;
 
 /// Why a request did not end with its reply and data.
 #[derive(Debug, thiserror::Error)]
@@ -62,11 +61,12 @@ impl From<MaintenanceError> for RequestError {
 
 pub struct RequestServer {
     context: Arc<NodeContext>,
-    foreground_reads: Semaphore,
-    background_reads: Semaphore,
-    uploads: Semaphore,
-    checks: Semaphore,
-    scrubs: Semaphore,
+    foreground_reads: FairQuota,
+    background_reads: FairQuota,
+    uploads: FairQuota,
+    large_windows: FairQuota,
+    checks: FairQuota,
+    scrubs: FairQuota,
     /// Tracks the transfers that a shutdown waits for, and is closed by it.
     transfers: TaskTracker,
 }
@@ -75,11 +75,12 @@ impl RequestServer {
     pub fn new(context: Arc<NodeContext>) -> Self {
         let read_count = context.config.max_concurrent_reads.get() as usize;
         Self {
-            foreground_reads: Semaphore::new(read_count),
-            background_reads: Semaphore::new(read_count),
-            uploads: Semaphore::new(context.config.max_concurrent_uploads.get() as usize),
-            checks: Semaphore::new(MAX_CONCURRENT_CHECKS),
-            scrubs: Semaphore::new(MAX_CONCURRENT_SCRUBS),
+            foreground_reads: FairQuota::new(read_count),
+            background_reads: FairQuota::new(read_count),
+            uploads: FairQuota::new(context.config.max_concurrent_uploads.get() as usize),
+            large_windows: FairQuota::new(MAX_LARGE_WINDOW_UPLOADS),
+            checks: FairQuota::new(MAX_CONCURRENT_CHECKS),
+            scrubs: FairQuota::new(MAX_CONCURRENT_SCRUBS),
             transfers: TaskTracker::new(),
             context,
         }
@@ -129,6 +130,8 @@ impl RequestServer {
         if self.transfers.is_closed() {
             return Err(report_unavailable("the node is shutting down").into());
         }
+        let caller = stream.get_peer();
+        authorize_request(context, caller, &request).await?;
         match request {
             NodeRequest::Probe => match context.get_disk_status().health {
                 DiskHealth::Healthy => {
@@ -137,96 +140,62 @@ impl RequestServer {
                 DiskHealth::Full => Err(NodeFailure::DiskFull.into()),
                 DiskHealth::Failed => Err(report_unavailable("the disk has failed").into()),
             },
-            NodeRequest::PutProjection {
-                header,
-                map_version,
-            } => {
-                let _guards = (acquire_permit(&self.uploads)?, self.transfers.token());
-                let max_upload_count = context.config.max_concurrent_uploads.get() as usize;
-                if max_upload_count - self.uploads.available_permits() <= MAX_LARGE_WINDOW_UPLOADS {
+            NodeRequest::PutProjection { header, .. } => {
+                let _guards = (
+                    acquire_permit(&self.uploads, caller)?,
+                    self.transfers.token(),
+                );
+                let large_window = self.large_windows.try_acquire(caller, 1);
+                if large_window.is_some() {
                     stream.set_receive_window(LARGE_UPLOAD_WINDOW);
                 }
-                transfer::receive_projection(context, stream, header, map_version).await
+                transfer::receive_projection(context, stream, header).await
             }
             NodeRequest::ReadProjection {
-                header,
-                stripes,
-                map_version,
+                header, stripes, ..
             } => {
                 let _guards = (self.acquire_read_permit(stream)?, self.transfers.token());
-                transfer::send_projection(context, stream, header, &stripes, map_version).await
+                transfer::send_projection(context, stream, header, &stripes).await
             }
             NodeRequest::StatProjections { segments } => {
                 let _guards = (self.acquire_read_permit(stream)?, self.transfers.token());
-                self.stat_projections(stream, &segments).await
+                let reply = presence::stat_projections(context, stream.get_priority(), &segments);
+                send_reply(stream, reply.await?).await
+            }
+            NodeRequest::ConfirmProjections { group, headers, .. } => {
+                let Identity::Node(node) = caller else {
+                    unreachable!("only a node is authorized");
+                };
+                let _permit = acquire_permit(&self.checks, caller)?;
+                let reply = Box::pin(presence::confirm_projections(
+                    context, node, group, &headers,
+                ));
+                send_reply(stream, reply.await?).await
             }
             NodeRequest::CheckProjection { segment } => {
-                check_hospital(stream.get_peer(), segment)?;
-                let _permit = acquire_permit(&self.checks)?;
+                let _permit = acquire_permit(&self.checks, caller)?;
                 Box::pin(scrub::check_projection(context, segment)).await?;
                 send_reply(stream, ()).await
             }
             NodeRequest::Scrub => self.serve_scrub(stream).await,
-            NodeRequest::GetForegroundLoad => match stream.get_peer() {
-                Identity::Node(_) => {
-                    send_reply(stream, context.repairer.get_foreground_load()).await
-                }
-                caller => Err(deny_request(format!("{caller} is not a node")).into()),
-            },
+            NodeRequest::GetForegroundLoad => {
+                send_reply(stream, context.repairer.get_foreground_load()).await
+            }
             NodeRequest::ComputeTerm(_) => unreachable!("serve_stream delegates ComputeTerm"),
         }
     }
 
-    fn acquire_read_permit(&self, stream: &Stream) -> Result<SemaphorePermit<'_>, NodeFailure> {
-        acquire_permit(match stream.get_priority() {
+    fn acquire_read_permit(&self, stream: &Stream) -> Result<QuotaPermit, NodeFailure> {
+        let quota = match stream.get_priority() {
             Priority::Foreground => &self.foreground_reads,
             Priority::Background => &self.background_reads,
-        })
-    }
-
-    async fn stat_projections(
-        &self,
-        stream: &mut Stream,
-        segments: &[SegmentId],
-    ) -> Result<(), RequestError> {
-        let (context, count) = (&self.context, segments.len());
-        if count > MAX_SEGMENTS_PER_OBJECT {
-            let reason =
-                format!("segments has {count} entries, more than {MAX_SEGMENTS_PER_OBJECT}");
-            return Err(NodeFailure::InvalidRequest { reason }.into());
-        }
-        for segment in segments {
-            check_hospital(stream.get_peer(), *segment)?;
-            context.release_fence.wait_for_deletion(segment.group).await;
-        }
-        let store = context.get_store(stream.get_priority());
-        let mut is_stored = Vec::with_capacity(count);
-        for batch in segments.chunks(STAT_BATCH_SIZE) {
-            let presences = store.stat_segments(batch.to_vec()).await?;
-            is_stored.extend(
-                presences
-                    .iter()
-                    .map(|presence| *presence == Presence::Stored),
-            );
-        }
-        let disk_incarnation = context.store.get_disk_incarnation();
-        send_reply(
-            stream,
-            StoredProjections {
-                disk_incarnation,
-                is_stored,
-            },
-        )
-        .await
+        };
+        acquire_permit(quota, stream.get_peer())
     }
 
     /// The scrub continues if the caller goes away.
     async fn serve_scrub(&self, stream: &mut Stream) -> Result<(), RequestError> {
-        let caller = stream.get_peer();
-        if caller != Identity::Admin {
-            return Err(deny_request(format!("{caller} is not an administrator")).into());
-        }
-        let _permit = acquire_permit(&self.scrubs)?;
+        let _permit = acquire_permit(&self.scrubs, stream.get_peer())?;
         let scrub = scrub::run_full_scrub(self.context.clone());
         let task = self.context.spawn_task(Priority::Background, scrub);
         let reply_result = send_reply(stream, ()).await;
@@ -248,13 +217,14 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::StatProjections { .. } => "stat_projections",
         NodeRequest::CheckProjection { .. } => "check_projection",
         NodeRequest::ComputeTerm(_) => "compute_term",
+        NodeRequest::ConfirmProjections { .. } => "confirm_projections",
         NodeRequest::Scrub => "scrub",
         NodeRequest::GetForegroundLoad => "get_foreground_load",
     }
 }
 
-fn acquire_permit(permits: &Semaphore) -> Result<SemaphorePermit<'_>, NodeFailure> {
-    permits.try_acquire().map_err(|_| NodeFailure::Busy)
+fn acquire_permit(quota: &FairQuota, caller: Identity) -> Result<QuotaPermit, NodeFailure> {
+    quota.try_acquire(caller, 1).ok_or(NodeFailure::Busy)
 }
 
 fn report_unavailable(reason: impl ToString) -> NodeFailure {

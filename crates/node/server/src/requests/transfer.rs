@@ -1,13 +1,13 @@
 //! Uploads and reads of projections.
 
-use super::authorization::{check_hospital, check_recipient, deny_request};
-use super::{IDLE_TIMEOUT, RequestError, report_unavailable, send_reply};
+use super::authorization::deny_request;
+use super::{IDLE_TIMEOUT, RequestError, send_reply};
 use crate::context::NodeContext;
 use coravel_chain::convert_store_error;
 use coravel_protocol::node::{MAX_DATA_MESSAGE_SIZE, NodeFailure};
 use coravel_runtime::Priority;
 use coravel_transport::{Stream, TransportError};
-use coravel_types::{Identity, MapVersion, NodeId, ProjectionHeader};
+use coravel_types::{Identity, ProjectionHeader};
 use std::ops::Range;
 use tokio::time::{Instant, timeout};
 
@@ -15,12 +15,9 @@ pub async fn receive_projection(
     context: &NodeContext,
     stream: &mut Stream,
     header: ProjectionHeader,
-    map_version: MapVersion,
 ) -> Result<(), RequestError> {
     let peer = stream.get_peer();
-    check_hospital(peer, header.segment)?;
     let _upload = context.uploads.track_upload(header.segment);
-    authorize_recipient(context, context.id, header, map_version).await?;
     context
         .release_fence
         .wait_for_deletion(header.segment.group)
@@ -35,6 +32,7 @@ pub async fn receive_projection(
     }
     let digests = timeout(IDLE_TIMEOUT, stream.receive_message()).await??;
     writer.commit_if_absent(digests).await?;
+    context.uncommitted.add_segment(peer, header.segment);
     send_reply(stream, context.store.get_disk_incarnation()).await
 }
 
@@ -43,13 +41,7 @@ pub async fn send_projection(
     stream: &mut Stream,
     header: ProjectionHeader,
     ranges: &[Range<u16>],
-    map_version: MapVersion,
 ) -> Result<(), RequestError> {
-    match stream.get_peer() {
-        Identity::Node(caller) => authorize_recipient(context, caller, header, map_version).await?,
-        // A gateway's right does not depend on the map, so its reads never wait for the catalog.
-        caller => check_hospital(caller, header.segment)?,
-    }
     let store = context.get_store(stream.get_priority());
     let mut batches = split_ranges(header, ranges)?;
     let started_at = Instant::now();
@@ -81,18 +73,6 @@ pub async fn send_projection(
         }
     }
     Ok(())
-}
-
-/// Checks that `node` may receive the projection, in a map that includes `map_version`.
-async fn authorize_recipient(
-    context: &NodeContext,
-    node: NodeId,
-    header: ProjectionHeader,
-    map_version: MapVersion,
-) -> Result<(), NodeFailure> {
-    let map = (context.view.wait_for_version(map_version).await).map_err(report_unavailable)?;
-    let slot = (context.view.get_certified_slot(node.operator)).map_err(deny_request)?;
-    check_recipient(&map, node, slot, header)
 }
 
 /// Validates `ranges`, and yields the stripes of each data message.

@@ -3,7 +3,7 @@
 use crate::mock_catalog::MockCatalog;
 use coravel_node::{NodeConfig, NodeRunError, run_node};
 use coravel_pki::TestCluster;
-use coravel_protocol::node::{NodeReply, NodeRequest, ScrubSummary};
+use coravel_protocol::node::{NodeReply, NodeRequest, ScrubSummary, StoredProjections};
 use coravel_protocol::status::NodeReport;
 use coravel_runtime::Executors;
 use coravel_service::ServiceContext;
@@ -192,6 +192,13 @@ impl Cluster {
         });
     }
 
+    pub fn release_previous_owners(&self) {
+        self.catalog.update_state(|state| {
+            state.map.previous_owners.clear();
+            state.advance_map_version();
+        });
+    }
+
     pub fn get_map_version(&self) -> MapVersion {
         self.catalog.get_state().map.version
     }
@@ -376,6 +383,13 @@ impl Node<'_> {
             blocks.extend_from_slice(&message);
         }
         Ok(blocks)
+    }
+
+    pub async fn has_projection(&self, projection: &Projection) -> bool {
+        let segments = vec![projection.get_id()];
+        let reply =
+            self.call_node::<StoredProjections>(GATEWAY, NodeRequest::StatProjections { segments });
+        reply.await.unwrap().is_stored[0]
     }
 
     pub async fn assert_stored(&self, projection: &Projection) {

@@ -1,8 +1,9 @@
 //! Deletion on positive evidence only (I9, I13).
 
 use crate::cluster::*;
+use coravel_protocol::node::{NodeFailure, NodeRequest, StoredProjections};
 use coravel_protocol::query::{IndexEntry, Verdict};
-use coravel_types::CatalogIncarnation;
+use coravel_types::{CatalogIncarnation, CommitIndex, Identity};
 use std::time::Duration;
 
 #[tokio::test]
@@ -109,7 +110,10 @@ async fn release_keeps_uncommitted_and_superseded_segments() {
     let checkpoint_path = node.config.data_dir.join("checkpoint");
     wait_until("the group is recorded", || checkpoint_path.exists()).await;
 
-    cluster.assign_group(get_node_id(1, 1), &[]);
+    let successor = cluster.start_node(1, |_| {}).await;
+    cluster.assign_group(successor.id, &[node.id]);
+    successor.wait_until_complete().await;
+    cluster.release_previous_owners();
     wait_until("the release", || {
         node.get_metrics_text().contains("reason=\"released\"")
     })
@@ -117,6 +121,108 @@ async fn release_keeps_uncommitted_and_superseded_segments() {
     assert!(!node.get_path(&live).exists());
     node.assert_stored(&superseded).await;
     node.assert_stored(&uncommitted).await;
+}
+
+#[tokio::test]
+async fn segment_that_the_new_owner_skipped_is_copied_from_the_released_node() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    node.wait_until_complete().await;
+    // One flipped bit in a replica's index. The segment's verdict is still "live".
+    cluster.catalog.update_state(|state| {
+        *state.log.last_mut().unwrap() = Some(IndexEntry::Dead(projection.get_id()));
+    });
+    let mut successor = cluster.start_node(1, |_| {}).await;
+    cluster.assign_group(successor.id, &[node.id]);
+    successor.wait_until_complete().await;
+    assert!(!successor.has_projection(&projection).await);
+
+    successor.stop_process().await;
+    cluster.release_previous_owners();
+    node.run_scrub().await;
+    node.assert_stored(&projection).await;
+
+    successor.start_process();
+    wait_until("the release", || {
+        node.get_metrics_text().contains("reason=\"released\"} 1")
+    })
+    .await;
+    assert!(!node.has_projection(&projection).await);
+    successor.assert_stored(&projection).await;
+}
+
+#[tokio::test]
+async fn only_the_current_owner_confirms_and_only_to_its_own_slot() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    let epoch = cluster.catalog.get_state().map.groups[0][SLOT.to_index()].epoch;
+    let request_confirmation = async |caller, epoch| {
+        let request = NodeRequest::ConfirmProjections {
+            group: GROUP,
+            epoch,
+            headers: vec![projection.header],
+            map_version: cluster.get_map_version(),
+        };
+        let reply = node.call_node::<StoredProjections>(caller, request).await;
+        reply.map(|reply| reply.is_stored)
+    };
+    let is_denied = |reply| matches!(reply, Err(NodeFailure::PermissionDenied { .. }));
+    let [same_slot, other_slot] = [get_node_id(1, 1), get_node_id(2, 0)].map(Identity::Node);
+    assert_eq!(request_confirmation(same_slot, epoch).await, Ok(vec![true]));
+    assert!(is_denied(request_confirmation(other_slot, epoch).await));
+    assert!(is_denied(request_confirmation(GATEWAY, epoch).await));
+    assert!(is_denied(
+        request_confirmation(same_slot, CommitIndex(epoch.0 + 1)).await
+    ));
+    cluster.assign_group(get_node_id(1, 1), &[node.id]);
+    assert!(is_denied(request_confirmation(same_slot, epoch).await));
+}
+
+#[tokio::test]
+async fn abandoned_upload_frees_a_full_node_without_a_sweep() {
+    let cluster = Cluster::start();
+    let node = cluster
+        .start_node(0, |config| config.capacity_bytes = Some(900_000))
+        .await;
+    let [abandoned, open, next] = [1, 2, 3].map(|counter| Projection::generate(counter, SLOT));
+    for projection in [&abandoned, &open] {
+        node.put_projection(GATEWAY, projection).await.unwrap();
+    }
+    assert_eq!(
+        node.put_projection(GATEWAY, &next).await,
+        Err(NodeFailure::DiskFull)
+    );
+    (cluster.catalog)
+        .update_state(|state| state.verdicts.insert(abandoned.get_id(), Verdict::Dead));
+    wait_until("the deletion", || {
+        node.get_metrics_text().contains("reason=\"orphan\"} 1")
+    })
+    .await;
+    node.put_projection(GATEWAY, &next).await.unwrap();
+    node.assert_stored(&open).await;
+}
+
+#[tokio::test]
+async fn undeletable_projection_does_not_stop_the_sweep() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    for counter in 0..5 {
+        let projection = Projection::generate(counter, SLOT);
+        match counter {
+            2 => std::fs::create_dir(node.get_path(&projection)).unwrap(),
+            _ => node
+                .put_projection(GATEWAY, &projection)
+                .await
+                .map(drop)
+                .unwrap(),
+        }
+        (cluster.catalog)
+            .update_state(|state| state.verdicts.insert(projection.get_id(), Verdict::Dead));
+    }
+    node.run_scrub().await;
+    assert!(node.get_metrics_text().contains("reason=\"orphan\"} 4"));
 }
 
 #[tokio::test]
@@ -158,10 +264,7 @@ async fn assignment_that_races_with_a_release_loses_nothing() {
                 .iter()
                 .all(|projection| owner.get_path(projection).exists())
         );
-        cluster.catalog.update_state(|state| {
-            state.map.previous_owners.clear();
-            state.advance_map_version();
-        });
+        cluster.release_previous_owners();
         // Varies how far the deletion has progressed at the next assignment.
         tokio::time::sleep(Duration::from_millis(round as u64 % 5)).await;
     }

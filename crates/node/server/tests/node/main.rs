@@ -2,6 +2,7 @@
 
 mod cluster;
 mod collection;
+mod limits;
 mod mock_catalog;
 mod reconciliation;
 mod requests;

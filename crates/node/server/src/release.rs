@@ -1,0 +1,255 @@
+//! Deletes the groups that the node has been released from (I9).
+//!
+//! The release is one replica's word, and the new owner may have skipped a segment on another's. So
+//! a live projection is deleted only once the new owner has confirmed that it stores it.
+
+use crate::checkpoint::GroupRecord;
+use crate::collector::{delete_confirmed_dead, select_dead};
+use crate::context::{NodeContext, QUERY_BATCH_SIZE};
+use crate::error::MaintenanceError;
+use coravel_protocol::node::{NodeRequest, StoredProjections};
+use coravel_protocol::query::Verdict;
+use coravel_rpc::NodeClient;
+use coravel_transport::StreamOptions;
+use coravel_types::{Assignment, ClusterMap, GroupId, NodeId, ProjectionHeader, SegmentId, Slot};
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+/// Released groups are listed again this often, for uploads that committed after the release.
+const RECHECK_INTERVAL: Duration = Duration::from_hours(1);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Orders the deletion of a released group before a new assignment of that group.
+///
+/// The release sets the fence, then checks the map, deletes and clears the fence. A task that
+/// has seen the group assigned waits for the fence before it relies on a stored file. So either
+/// the release sees the assignment, or the task sees the deletion.
+#[derive(Default)]
+pub struct ReleaseFence(watch::Sender<Option<GroupId>>);
+
+impl ReleaseFence {
+    pub async fn wait_for_deletion(&self, group: GroupId) {
+        if *self.0.borrow() == Some(group) {
+            drop(
+                self.0
+                    .subscribe()
+                    .wait_for(|fenced| *fenced != Some(group))
+                    .await,
+            );
+        }
+    }
+}
+
+/// Returns whether `map` releases `node` from a group that it owned under `record`.
+///
+/// A map that was restored from a backup may not know that the node has the only copy, so only
+/// the incarnation that assigned the group can release it.
+fn is_released(
+    map: &ClusterMap,
+    node: NodeId,
+    slot: Slot,
+    group: GroupId,
+    record: GroupRecord,
+) -> bool {
+    map.version.incarnation == record.incarnation
+        && (map.get_assignment(group, slot)).is_some_and(|current| current.epoch > record.epoch)
+        && map.list_sources(group, slot).all(|source| source != node)
+}
+
+pub async fn release_groups_on_map_changes(context: &NodeContext) -> Infallible {
+    let mut maps = context.view.subscribe_map();
+    let mut emptied = BTreeSet::new();
+    let mut retry_delay = MIN_RETRY_DELAY;
+    loop {
+        if !release_groups(context, &mut emptied).await {
+            sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+            continue;
+        }
+        retry_delay = MIN_RETRY_DELAY;
+        if timeout(RECHECK_INTERVAL, maps.changed()).await.is_err() {
+            emptied.clear();
+        }
+    }
+}
+
+/// Empties the released groups that are not in `emptied`, and adds them to it. Returns false if
+/// any needs another attempt.
+async fn release_groups(context: &NodeContext, emptied: &mut BTreeSet<GroupId>) -> bool {
+    let Some(slot) = context.store.get_slot() else {
+        return true;
+    };
+    let map = context.view.get_map();
+    let records = context.checkpointer.state.lock().groups.clone();
+    let releases: Vec<_> = (records.into_iter())
+        .filter(|(group, record)| is_released(&map, context.id, slot, *group, *record))
+        .filter_map(|(group, record)| {
+            let successor = map.get_assignment(group, slot)?;
+            Some(Release {
+                context,
+                slot,
+                group,
+                record,
+                successor,
+            })
+        })
+        .collect();
+    drop(map);
+    *emptied = (releases.iter().map(|release| release.group))
+        .filter(|group| emptied.contains(group))
+        .collect();
+    let mut failures = Vec::new();
+    for release in &releases {
+        if !emptied.contains(&release.group) {
+            match release.delete_projections().await {
+                Ok(()) => drop(emptied.insert(release.group)),
+                Err(error) => failures.push((release.group, release.successor.owner, error)),
+            }
+        }
+    }
+    if let Some((group, owner, error)) = failures.first() {
+        let group_count = failures.len();
+        tracing::warn!(group_count, %group, %owner, %error, "keeping released groups; retrying");
+    }
+    failures.is_empty()
+}
+
+struct Release<'a> {
+    context: &'a NodeContext,
+    slot: Slot,
+    group: GroupId,
+    record: GroupRecord,
+    /// A confirmation counts under this assignment only. Otherwise two nodes that exchange a group
+    /// could each delete on the word of the other.
+    successor: Assignment,
+}
+
+impl Release<'_> {
+    /// The new owner copies only live segments. A retained one stays: it may still be needed by a
+    /// read or a backup, or be committed with this node's acknowledgement if the group returns.
+    async fn delete_projections(&self) -> Result<(), MaintenanceError> {
+        let (context, group) = (self.context, self.group);
+        let mut listing = context.background_store.list_segments(group).await?;
+        let (mut deleted_count, mut unconfirmed_count) = (0, 0);
+        while let Some(segments) = listing.read_batch(QUERY_BATCH_SIZE).await? {
+            let verdicts = context.fetch_verdicts(&segments).await?;
+            deleted_count +=
+                delete_confirmed_dead(context, &select_dead(&verdicts), "orphan").await?;
+            let live: Vec<_> = (verdicts.iter())
+                .filter_map(|(_, verdict)| match verdict {
+                    Verdict::Live(live) => Some(live.descriptor.to_header(self.slot)),
+                    _ => None,
+                })
+                .collect();
+            if !live.is_empty() {
+                let confirmed = self.request_confirmation(&live).await?;
+                unconfirmed_count += live.len() - confirmed.len();
+                deleted_count += self.delete_if_released(confirmed).await?;
+            }
+        }
+        if deleted_count > 0 {
+            tracing::info!(%group, deleted_count, "deleted a released group");
+        }
+        match unconfirmed_count {
+            0 => Ok(()),
+            count => Err(MaintenanceError::Unconfirmed { count }),
+        }
+    }
+
+    /// Returns the segments that the new owner stores. It starts to restore the others.
+    async fn request_confirmation(
+        &self,
+        headers: &[ProjectionHeader],
+    ) -> Result<Vec<SegmentId>, MaintenanceError> {
+        let view = &self.context.view;
+        let request = NodeRequest::ConfirmProjections {
+            group: self.group,
+            epoch: self.successor.epoch,
+            headers: headers.to_vec(),
+            map_version: view.get_map().version,
+        };
+        let nodes = NodeClient::new(view.clone());
+        let call = nodes.call_node(
+            self.successor.owner,
+            self.slot,
+            &request,
+            StreamOptions::default(),
+        );
+        let reply: StoredProjections =
+            (timeout(CONFIRMATION_TIMEOUT, call).await).map_err(|_| {
+                MaintenanceError::Unconfirmed {
+                    count: headers.len(),
+                }
+            })??;
+        let confirmed = headers.iter().zip(reply.is_stored);
+        Ok(confirmed
+            .filter_map(|(header, is_stored)| is_stored.then_some(header.segment))
+            .collect())
+    }
+
+    async fn delete_if_released(&self, segments: Vec<SegmentId>) -> Result<u64, MaintenanceError> {
+        let Self {
+            context,
+            slot,
+            group,
+            record,
+            successor,
+        } = *self;
+        context.wait_for_current_map().await?;
+        context.release_fence.0.send_replace(Some(group));
+        let map = context.view.get_map();
+        let is_unchanged = is_released(&map, context.id, slot, group, record)
+            && map.get_assignment(group, slot) == Some(successor);
+        drop(map);
+        let result = match is_unchanged {
+            true => context.delete_projections(segments, "released").await,
+            false => Err(MaintenanceError::StaleMap),
+        };
+        context.release_fence.0.send_replace(None);
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_types::{CatalogIncarnation, CommitIndex, OperatorId, SLOT_COUNT};
+
+    #[test]
+    fn only_a_later_assignment_of_the_same_incarnation_releases() {
+        let [node, successor] = [0, 1].map(|index| NodeId {
+            operator: OperatorId(1),
+            index,
+        });
+        let (slot, group) = (Slot::ALL[1], GroupId(0));
+        let record = GroupRecord {
+            incarnation: CatalogIncarnation(7),
+            epoch: CommitIndex(10),
+            watermark: CommitIndex(0),
+        };
+        let check_map = |incarnation, assignment: Option<(NodeId, u64)>, previous: &[NodeId]| {
+            let mut map = ClusterMap::default();
+            map.version.incarnation = CatalogIncarnation(incarnation);
+            map.groups.extend(assignment.map(|(owner, epoch)| {
+                let epoch = CommitIndex(epoch);
+                [Assignment { owner, epoch }; SLOT_COUNT]
+            }));
+            map.previous_owners.insert((group, slot), previous.to_vec());
+            is_released(&map, node, slot, group, record)
+        };
+        assert!(check_map(7, Some((successor, 11)), &[]));
+        assert!(
+            !check_map(7, Some((successor, 11)), &[node]),
+            "previous owner"
+        );
+        assert!(!check_map(7, Some((node, 12)), &[]), "assigned again");
+        assert!(!check_map(7, Some((successor, 9)), &[]), "stale map");
+        assert!(!check_map(7, None, &[]), "no placement");
+        assert!(!check_map(8, Some((successor, 11)), &[]), "restored backup");
+    }
+}
