@@ -2,14 +2,15 @@
 
 use crate::config::load_credentials;
 use crate::{AdminConfig, DeploymentError, Enrolment, Trust};
-use coravel_pki::CertificateBundle;
+use coravel_pki::{CertificateBundle, find_operator_keys};
 use coravel_protocol::command::{AdminCommand, Command};
 use coravel_protocol::query::GetPosition;
 use coravel_protocol::status::ClusterStatus;
 use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_runtime::Executors;
 use coravel_transport::Endpoint;
-use coravel_types::{OperatorId, Slot};
+use coravel_types::{CatalogHostId, ClusterMap, OperatorId, Slot};
+use std::collections::BTreeMap;
 
 const GROUPS_PER_NODE: u32 = 16;
 const MIN_DEFAULT_GROUP_COUNT: u32 = 64;
@@ -40,6 +41,14 @@ impl Administrator {
         &self.catalog
     }
 
+    /// Returns the hosts of `map`. A configured address takes precedence over the map's.
+    pub fn list_catalog_addresses(&self, map: &ClusterMap) -> BTreeMap<CatalogHostId, String> {
+        let configured = &self.config.catalog_addresses.0;
+        (map.membership.catalog_addresses.iter())
+            .map(|(host, address)| (*host, configured.get(host).unwrap_or(address).clone()))
+            .collect()
+    }
+
     pub fn open_trust(&self) -> Result<Trust, DeploymentError> {
         Trust::open(&self.config)
     }
@@ -68,10 +77,10 @@ impl Administrator {
         slot: Option<Slot>,
     ) -> Result<CertificateBundle, DeploymentError> {
         let (trust, name) = (self.open_trust()?, enrolment.name);
+        let map = self.open_view().await?.get_map();
+        check_enrolment(&map, enrolment, slot)?;
         let bundle = trust.enrol_operator(enrolment, slot)?;
         let (operator, recorded_slot) = trust.find_operator(name)?;
-        let view = self.open_view().await?;
-        let map = view.get_map();
         let record = map.membership.operators.get(&operator);
         if let Some(record) = record
             && (record.name != name
@@ -110,7 +119,11 @@ impl Administrator {
         match trust.find_operator(new_name)? {
             (new, _) if new == old => return Err(DeploymentError::SelfReplacement { name }),
             // A grant is permanent, so it is not signed for a command that is bound to be refused.
-            (_, None) => check_replacement(&self.get_status().await?, old_name, new_name)?,
+            (new, None) => {
+                check_replacement(&self.get_status().await?, old_name, new_name)?;
+                self.run_command(AdminCommand::CheckReplacement { old, new })
+                    .await?;
+            }
             (_, Some(_)) => {}
         }
         let grant = trust.grant_slot(new_name, slot)?;
@@ -129,6 +142,34 @@ impl Administrator {
             name: name.to_owned(),
         })
     }
+}
+
+/// Checks against the catalog what the Trust's records miss if they are old, before they change.
+fn check_enrolment(
+    map: &ClusterMap,
+    enrolment: &Enrolment,
+    slot: Option<Slot>,
+) -> Result<(), DeploymentError> {
+    let operators = &map.membership.operators;
+    let find_other_name = |id| {
+        let name = &operators.get(&id)?.name;
+        (name != enrolment.name).then(|| name.clone())
+    };
+    let has_grant = (operators.values()).any(|it| it.name == enrolment.name && it.grant.is_some());
+    if let Some(slot) = slot.filter(|_| !has_grant)
+        && let Some(holder) =
+            map.membership.slot_operators[slot.to_index()].and_then(find_other_name)
+    {
+        return Err(DeploymentError::SlotTaken { slot, holder });
+    }
+    let key = enrolment.request.get_public_key()?;
+    for (used_key, operator) in find_operator_keys(map) {
+        if let Some(name) = find_other_name(operator).filter(|_| used_key == key) {
+            let kind = "operator";
+            return Err(DeploymentError::KeyInUse { kind, name });
+        }
+    }
+    Ok(())
 }
 
 fn check_replacement(status: &ClusterStatus, old: &str, new: &str) -> Result<(), DeploymentError> {

@@ -32,6 +32,8 @@ pub enum DeploymentError {
         "{name:?} is enrolled with another key; use another name, or --new-key if it lost its key"
     )]
     KeyChanged { name: String },
+    #[error("the key is already enrolled as {kind} {name:?}; each party needs a key of its own")]
+    KeyInUse { kind: &'static str, name: String },
     #[error("no more than {} hospitals can be enrolled", u16::MAX)]
     TooManyHospitals,
     #[error("operator {name:?} is bound to slot {slot} for life and cannot be given another")]

@@ -4,10 +4,12 @@
 
 use crate::DeploymentError;
 use coravel_pki::SigningRequest;
-use coravel_types::{HospitalId, OperatorId, Slot};
+use coravel_types::{HospitalId, OperatorId, PublicKey, Slot};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 
-pub(crate) const FORMAT_VERSION: u32 = 1;
+/// Version 1 lacks `public_keys`, and is rewritten by the next change.
+pub(crate) const FORMAT_VERSION: u32 = 2;
 const MAX_NAME_LENGTH: usize = 63;
 
 /// A party's request to be certified under `name`.
@@ -25,6 +27,11 @@ impl<'a> Enrolment<'a> {
             request,
             allow_new_key: false,
         }
+    }
+
+    fn compute_request_digest(&self) -> String {
+        let request: String = self.request.to_pem().split_whitespace().collect();
+        blake3::hash(request.as_bytes()).to_string()
     }
 }
 
@@ -46,6 +53,9 @@ struct PartyRecord {
     /// Identifies the key: Ed25519 signing requests for one key are identical.
     request_digest: String,
     slot: Option<Slot>,
+    /// Earlier keys are kept, because their certificates stay valid.
+    #[serde(default)]
+    public_keys: BTreeSet<PublicKey>,
 }
 
 /// Restricts names to characters that are safe in file names, logs and terminals.
@@ -66,14 +76,39 @@ impl TrustRecords {
     }
 
     pub fn enrol_operator(&mut self, enrolment: &Enrolment) -> Result<OperatorId, DeploymentError> {
+        self.check_key_is_unused("operator", enrolment)?;
         let next_id = self.operators.iter().map(|party| party.id + 1).max();
         enrol_party(&mut self.operators, enrolment, next_id.unwrap_or(0)).map(OperatorId)
     }
 
     pub fn enrol_hospital(&mut self, enrolment: &Enrolment) -> Result<HospitalId, DeploymentError> {
+        self.check_key_is_unused("hospital", enrolment)?;
         let new_id = self.choose_hospital_id(enrolment.name)?;
         let id = u16::try_from(enrol_party(&mut self.hospitals, enrolment, new_id)?);
         (id.map(HospitalId)).map_err(|_| DeploymentError::TooManyHospitals)
+    }
+
+    /// Fails if a party other than the `kind` of `enrolment.name` has ever enrolled the key.
+    fn check_key_is_unused(
+        &self,
+        kind: &str,
+        enrolment: &Enrolment,
+    ) -> Result<(), DeploymentError> {
+        let (key, digest) = (
+            enrolment.request.get_public_key()?,
+            enrolment.compute_request_digest(),
+        );
+        for (party_kind, parties) in [("operator", &self.operators), ("hospital", &self.hospitals)]
+        {
+            for party in parties {
+                let has_key = party.public_keys.contains(&key) || party.request_digest == digest;
+                if has_key && (party_kind, party.name.as_str()) != (kind, enrolment.name) {
+                    let (kind, name) = (party_kind, party.name.clone());
+                    return Err(DeploymentError::KeyInUse { kind, name });
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the first unused ID from a hash of `name`. With consecutive IDs, records restored
@@ -86,7 +121,10 @@ impl TrustRecords {
             .ok_or(DeploymentError::TooManyHospitals)
     }
 
+    /// `name` may also be the hospital's number.
     pub fn find_hospital(&self, name: &str) -> Result<HospitalId, DeploymentError> {
+        let numbered = self.hospitals.iter().find(|it| name.parse() == Ok(it.id));
+        let name = numbered.map_or(name, |party| &party.name);
         let id = self.hospitals[find_party(&self.hospitals, "hospital", name)?].id;
         (id.try_into().map(HospitalId)).map_err(|_| DeploymentError::TooManyHospitals)
     }
@@ -139,13 +177,14 @@ fn enrol_party(
 ) -> Result<u32, DeploymentError> {
     check_party_name(enrolment.name)?;
     let name = enrolment.name.to_owned();
-    let request: String = enrolment.request.to_pem().split_whitespace().collect();
-    let request_digest = blake3::hash(request.as_bytes()).to_string();
+    let request_digest = enrolment.compute_request_digest();
+    let public_key = enrolment.request.get_public_key()?;
     if let Some(party) = parties.iter_mut().find(|party| party.name == name) {
         if party.request_digest != request_digest && !enrolment.allow_new_key {
             return Err(DeploymentError::KeyChanged { name });
         }
         party.request_digest = request_digest;
+        party.public_keys.insert(public_key);
         return Ok(party.id);
     }
     parties.push(PartyRecord {
@@ -153,6 +192,7 @@ fn enrol_party(
         name,
         request_digest,
         slot: None,
+        public_keys: [public_key].into(),
     });
     Ok(new_id)
 }
@@ -193,11 +233,9 @@ mod tests {
 
     #[test]
     fn outdated_records_do_not_reuse_a_hospital_id() {
-        let request = PrivateKeys::generate()
-            .unwrap()
-            .create_signing_request()
-            .unwrap();
         let enrol_hospital = |records: &mut TrustRecords, name| {
+            let keys = PrivateKeys::generate().unwrap();
+            let request = keys.create_signing_request().unwrap();
             records
                 .enrol_hospital(&Enrolment::new(name, &request))
                 .unwrap()
@@ -211,6 +249,40 @@ mod tests {
     }
 
     #[test]
+    fn key_is_enrolled_under_one_name() {
+        let mut records = TrustRecords::new();
+        let [old_request, request] = [(); 2].map(|()| {
+            let keys = PrivateKeys::generate().unwrap();
+            keys.create_signing_request().unwrap()
+        });
+        let assert_refused = |records: &mut TrustRecords, request| {
+            for result in [
+                records
+                    .enrol_operator(&Enrolment::new("b", request))
+                    .map(drop),
+                records
+                    .enrol_hospital(&Enrolment::new("a", request))
+                    .map(drop),
+            ] {
+                assert!(matches!(result, Err(DeploymentError::KeyInUse { .. })));
+            }
+        };
+        for request in [&old_request, &request] {
+            let enrolment = Enrolment {
+                allow_new_key: true,
+                ..Enrolment::new("a", request)
+            };
+            records.enrol_operator(&enrolment).unwrap();
+        }
+        let mut records: TrustRecords =
+            toml::from_str(&toml::to_string(&records).unwrap()).unwrap();
+        assert_refused(&mut records, &old_request);
+        // A record of format version 1 has only the digest.
+        records.operators[0].public_keys.clear();
+        assert_refused(&mut records, &request);
+    }
+
+    #[test]
     fn name_is_renewed_only_for_its_key() {
         let mut records = TrustRecords::new();
         let [keys, other_keys] = [(); 2].map(|()| PrivateKeys::generate().unwrap());
@@ -219,7 +291,7 @@ mod tests {
         let result = enrol_operator(&mut records, "a", &other_keys);
         assert!(matches!(result, Err(DeploymentError::KeyChanged { .. })));
         for name in ["", "../a", "a b", "a\u{1b}[2J", "-a"] {
-            let result = enrol_operator(&mut records, name, &keys);
+            let result = enrol_operator(&mut records, name, &other_keys);
             assert!(matches!(result, Err(DeploymentError::InvalidName { .. })));
         }
     }

@@ -132,11 +132,11 @@ impl Trust {
     fn read_records(&self) -> Result<TrustRecords, DeploymentError> {
         let path = self.directory.join(RECORDS_FILE_NAME);
         let records: TrustRecords = ConfigFile::read(&path)?.parse_all()?;
-        if records.format_version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&records.format_version) {
             return Err(DeploymentError::InvalidSetting {
                 path,
                 setting: format!("format_version = {}", records.format_version),
-                reason: format!("expected {FORMAT_VERSION}"),
+                reason: format!("expected 1 to {FORMAT_VERSION}"),
             });
         }
         Ok(records)
@@ -151,6 +151,7 @@ impl Trust {
         let mut records = previous.clone();
         let result = update(&mut records)?;
         if records != previous {
+            records.format_version = FORMAT_VERSION;
             write_toml_file(&self.directory.join(RECORDS_FILE_NAME), &records)?;
         }
         Ok(result)

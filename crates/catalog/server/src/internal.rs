@@ -202,6 +202,8 @@ pub struct ReplicaDescription {
     pub last_log_index: Option<u64>,
     #[n(7)]
     pub applied_log_index: Option<u64>,
+    #[n(10)]
+    pub public_key: Option<coravel_types::PublicKey>,
 }
 
 /// Opens streams to catalog hosts.

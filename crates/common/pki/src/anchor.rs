@@ -6,8 +6,8 @@ use crate::{PkiError, Subject};
 use aws_lc_rs::{digest, signature};
 use bytes::Bytes;
 use coravel_types::{
-    CertificateChain, ClusterId, Identity, MaskPublicKey, NodeId, OperatorId, Revocation,
-    SignedRevocation, Slot, SlotGrant,
+    CertificateChain, ClusterId, Identity, MaskPublicKey, NodeId, OperatorId, PublicKey,
+    Revocation, SignedRevocation, Slot, SlotGrant,
 };
 use rustls_pki_types::{CertificateDer, UnixTime};
 use std::time::SystemTime;
@@ -37,6 +37,10 @@ impl TrustAnchor {
 
     pub fn get_cluster_id(&self) -> ClusterId {
         self.cluster
+    }
+
+    pub fn is_root_key(&self, key: PublicKey) -> bool {
+        self.public_key == key.0[..]
     }
 
     pub fn check_cluster_id(&self, actual: ClusterId) -> Result<(), PkiError> {

@@ -1,11 +1,12 @@
 //! The X.509 encoding of subjects and mask keys.
 
 use crate::{PkiError, Subject};
-use coravel_types::{CertificateChain, MaskPublicKey, PublicKey};
+use coravel_types::{CertificateChain, ClusterMap, MaskPublicKey, OperatorId, PublicKey};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyUsagePurpose, SanType,
 };
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
 
@@ -70,6 +71,17 @@ pub fn find_chain_expiry(chain: &CertificateChain) -> Result<SystemTime, PkiErro
 /// Returns the key of each certificate in `chain`, leaf first. Verifies nothing.
 pub fn list_public_keys(chain: &CertificateChain) -> Result<Vec<PublicKey>, PkiError> {
     chain.0.iter().map(|der| parse_public_key(der)).collect()
+}
+
+/// Returns each key that certifies a registered node, with the node's operator. Verifies nothing.
+pub fn find_operator_keys(map: &ClusterMap) -> BTreeSet<(PublicKey, OperatorId)> {
+    let issuers = (map.nodes.iter()).filter_map(|(id, node)| {
+        Some((id.operator, node.registration.certificate_chain.0.get(1)?))
+    });
+    let issuers: BTreeSet<_> = issuers.collect();
+    (issuers.into_iter())
+        .filter_map(|(operator, der)| Some((parse_public_key(der).ok()?, operator)))
+        .collect()
 }
 
 pub(crate) fn parse_public_key(der: &[u8]) -> Result<PublicKey, PkiError> {

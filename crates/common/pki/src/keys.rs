@@ -3,7 +3,7 @@
 use crate::PkiError;
 use crate::certificate::{build_name, decode_mask_key, encode_mask_key};
 use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
-use coravel_types::MaskPublicKey;
+use coravel_types::{MaskPublicKey, PublicKey};
 use rcgen::{CertificateParams, CertificateSigningRequestParams, KeyPair, PKCS_ED25519, SanType};
 use std::{fmt, sync::Arc};
 use zeroize::Zeroizing;
@@ -140,6 +140,11 @@ impl SigningRequest {
                 "expected an Ed25519 key and a mask key",
             )),
         }
+    }
+
+    pub fn get_public_key(&self) -> Result<PublicKey, PkiError> {
+        let key = rcgen::PublicKeyData::der_bytes(&self.public_key).try_into();
+        (key.map(PublicKey)).map_err(|error| PkiError::new_malformed("signing request", error))
     }
 
     pub fn to_pem(&self) -> String {

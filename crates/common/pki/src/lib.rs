@@ -30,7 +30,7 @@ mod tests;
 pub use anchor::TrustAnchor;
 pub use authority::{Authority, DEFAULT_INTERMEDIATE_VALIDITY, DEFAULT_LEAF_VALIDITY};
 pub use bundle::CertificateBundle;
-pub use certificate::{find_chain_expiry, list_public_keys};
+pub use certificate::{find_chain_expiry, find_operator_keys, list_public_keys};
 pub use credentials::Credentials;
 pub use error::PkiError;
 pub use keys::{MaskSecret, PrivateKeys, SigningRequest};

@@ -10,6 +10,7 @@ pub mod gateway;
 pub mod keyring;
 pub mod node;
 pub mod object;
+mod revocation_check;
 pub mod revoke;
 pub mod salvage;
 pub mod scrub;

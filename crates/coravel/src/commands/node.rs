@@ -4,7 +4,7 @@ use super::admin::{AdminArguments, ProcessReference};
 use crate::{server::run_server, terminal::print_line};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use coravel_admin::Role;
+use coravel_admin::{Role, parse_size};
 use coravel_protocol::command::AdminCommand;
 use std::path::PathBuf;
 
@@ -24,6 +24,14 @@ enum NodeCommand {
     Drain(NodeSelection),
     /// Let a drained or marked-out node own placement groups again
     MarkIn(NodeSelection),
+    /// Set the greatest capacity with which a node counts in placement, and rebalance its slot
+    Approve {
+        #[command(flatten)]
+        selection: NodeSelection,
+        /// A size such as 16TB. The node counts with the lesser of this and its capacity_bytes
+        #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+        capacity: u64,
+    },
 }
 
 #[derive(Args)]
@@ -40,7 +48,9 @@ impl NodeArguments {
             let path = self.config.context("--config is required")?;
             return run_server(&path, Role::Node, coravel_node::run_node).await;
         };
-        let (NodeCommand::Drain(selection) | NodeCommand::MarkIn(selection)) = &command;
+        let (NodeCommand::Drain(selection)
+        | NodeCommand::MarkIn(selection)
+        | NodeCommand::Approve { selection, .. }) = &command;
         let administrator = selection.admin.create_administrator()?;
         let node = selection.node.resolve_node(&administrator).await?;
         let (command, outcome) = match command {
@@ -49,6 +59,13 @@ impl NodeArguments {
                 "is draining; keep it running until `status --nodes` shows 0 unreleased groups",
             ),
             NodeCommand::MarkIn(_) => (AdminCommand::MarkNodeIn { node }, "is marked in"),
+            NodeCommand::Approve { capacity, .. } => (
+                AdminCommand::ApproveCapacity {
+                    node,
+                    capacity_bytes: capacity,
+                },
+                "has its capacity approved",
+            ),
         };
         administrator.run_command(command).await?;
         Ok(print_line(format_args!("Node {node} {outcome}."))?)

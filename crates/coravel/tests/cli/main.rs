@@ -3,5 +3,6 @@
 mod deployment;
 mod dev_cluster;
 mod files;
+mod guards;
 mod scenarios;
 mod support;

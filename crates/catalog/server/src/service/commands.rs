@@ -5,9 +5,10 @@ use super::{leadership::get_leadership, reads::wait_for_commits};
 use crate::clock::CatalogClock;
 use crate::replica::Replica;
 use coravel_catalog_state::{InternalCommand, LogCommand, is_planned_command, validate_command};
+use coravel_pki::{find_operator_keys, list_public_keys};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
-use coravel_types::Identity;
+use coravel_types::{CertificateChain, Identity, OperatorId};
 
 pub async fn run_command(
     replica: &Replica,
@@ -75,7 +76,7 @@ fn verify_signatures(replica: &Replica, caller: Identity, command: &Command) -> 
                     "the certificate chain is that of node {node}, expected {caller}"
                 )));
             }
-            Ok(())
+            check_operator_key(replica, node.operator, &registration.certificate_chain)
         }
         Command::Administer(
             AdminCommand::EnrolOperator {
@@ -87,6 +88,27 @@ fn verify_signatures(replica: &Replica, caller: Identity, command: &Command) -> 
                 .get_trust_anchor()
                 .verify_slot_grant(grant);
             result.map_err(|error| deny(format!("the slot grant is invalid: {error}")))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Refuses the first node that an operator certifies with another operator's key. The Trust's
+/// records prevent such an enrolment unless they are an outdated copy.
+fn check_operator_key(
+    replica: &Replica,
+    operator: OperatorId,
+    chain: &CertificateChain,
+) -> CommandOutcome {
+    let key = list_public_keys(chain)
+        .ok()
+        .and_then(|keys| keys.get(1).copied());
+    let mut users = find_operator_keys(&replica.state.get_map());
+    users.retain(|&(used_key, _)| Some(used_key) == key);
+    match users.first() {
+        Some(&(key, other)) if !users.contains(&(key, operator)) => {
+            let reason = format!("operators {operator} and {other} have the same key {key}");
+            Err(Refusal::PermissionDenied { reason })
         }
         _ => Ok(()),
     }

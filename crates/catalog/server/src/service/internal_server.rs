@@ -147,7 +147,9 @@ fn describe_replica(replica: &Replica) -> ReplicaDescription {
         Phase::Active => "active",
     };
     let is_connected = *replica.is_connected.borrow();
+    let keys = coravel_pki::list_public_keys(&replica.endpoint.get_credentials().get_chain());
     ReplicaDescription {
+        public_key: keys.ok().and_then(|keys| keys.first().copied()),
         raft_id: replica.id.to_string(),
         phase: phase.into(),
         is_ready: replica.is_ready(),

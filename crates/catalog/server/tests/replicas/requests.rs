@@ -2,6 +2,7 @@
 
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use coravel_catalog::CatalogAdmin;
+use coravel_pki::{Authority, Subject};
 use coravel_protocol::catalog::{CatalogFailure, CatalogRequest, ClusterUpdate, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_protocol::query::ListBuckets;
@@ -357,4 +358,40 @@ async fn repeated_query_is_answered_by_two_replicas() {
     assert_eq!(client.run_query_twice(query).await, Ok([vec![], vec![]]));
     let has_answered = |&host: &u32| cluster.get_metric(host, "query_duration_seconds_count") > 0.0;
     assert!((0..5).filter(has_answered).count() >= 2);
+}
+
+#[tokio::test]
+async fn node_certified_with_another_operators_key_is_refused() {
+    let cluster = Cluster::start().await;
+    let directory = cluster.get_path("authority");
+    let request = coravel_pki::directory::create_signing_request(&directory).unwrap();
+    let root = cluster.pki.get_authority(Subject::Root);
+    let mut outcomes = Vec::new();
+    for operator in [OperatorId(1), OperatorId(2)] {
+        let validity = coravel_pki::DEFAULT_INTERMEDIATE_VALIDITY;
+        let bundle = root.issue_certificate(&request, Subject::Operator(operator), validity);
+        // A directory refuses the certificate of a second party, so its old one is removed.
+        let _ = std::fs::remove_file(directory.join("certificates.pem"));
+        coravel_pki::directory::install_certificates(&directory, &bundle.unwrap()).unwrap();
+        let node = NodeId { operator, index: 0 };
+        let credentials = Authority::load(&directory)
+            .unwrap()
+            .issue_credentials(Identity::Node(node));
+        let Command::RegisterNode(mut registration) = build_registration(&cluster, node) else {
+            unreachable!();
+        };
+        registration.certificate_chain = credentials.unwrap().get_chain();
+        let client = cluster.create_client(Identity::Node(node));
+        outcomes.push(
+            client
+                .run_command(Command::RegisterNode(registration))
+                .await,
+        );
+    }
+    outcomes.remove(0).unwrap();
+    let error = outcomes.remove(0).unwrap_err().to_string();
+    assert!(
+        error.contains("operators 2 and 1 have the same key"),
+        "{error}"
+    );
 }

@@ -2,7 +2,8 @@
 
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use coravel_protocol::catalog::CatalogFailure;
-use coravel_types::{CatalogHostId, Identity};
+use coravel_protocol::command::{AdminCommand, Command};
+use coravel_types::{CatalogHostId, Identity, Revocation};
 
 fn list_other_hosts(excluded: &[u32]) -> Vec<u32> {
     HOSTS
@@ -307,4 +308,30 @@ async fn dead_host_is_replaced_by_a_new_one() {
     cluster.crash_hosts(&[0, 1]).await;
     cluster.create_bucket("second").await;
     cluster.assert_buckets(&["first", "second"]).await;
+}
+
+#[tokio::test]
+async fn revoked_voters_do_not_block_a_restart_of_the_others() {
+    let mut cluster = Cluster::start().await;
+    cluster.create_bucket("first").await;
+    let client = cluster.create_client(Identity::Admin);
+    for host in [3, 4] {
+        let revocation = Revocation::Identity(Identity::Catalog(CatalogHostId(host)));
+        let command = Command::Administer(AdminCommand::Revoke(revocation));
+        client.run_command(command).await.unwrap();
+    }
+    wait_until("three voters", async || {
+        let replicas = client.get_status().await.ok()?.catalog.replicas;
+        (replicas.iter().filter(|replica| replica.is_voter).count() == 3).then_some(())
+    })
+    .await;
+    cluster.crash_hosts(&[0, 1, 2]).await;
+    (0..3).for_each(|host| cluster.spawn_host(host));
+    for host in 0..3 {
+        wait_until("the replica is ready", async || {
+            cluster.describe_host(host).await.is_ready.then_some(())
+        })
+        .await;
+    }
+    cluster.create_bucket("second").await;
 }

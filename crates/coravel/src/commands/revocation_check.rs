@@ -1,0 +1,61 @@
+//! Refuses a revocation that names nobody or would end service, before it is signed.
+
+use anyhow::{Result, bail, ensure};
+use coravel_admin::{Administrator, DeploymentError};
+use coravel_catalog::CatalogAdmin;
+use coravel_pki::list_public_keys;
+use coravel_protocol::command::{AdminCommand, Refusal};
+use coravel_rpc::CatalogError;
+use coravel_types::{Identity, PublicKey, Revocation};
+use std::collections::BTreeSet;
+
+pub async fn check_revocation(administrator: &Administrator, revocation: Revocation) -> Result<()> {
+    let revocations = match revocation {
+        Revocation::Key(key) => {
+            let identities = find_key_users(administrator, key).await?;
+            identities.into_iter().map(Revocation::Identity).collect()
+        }
+        _ => BTreeSet::from([revocation]),
+    };
+    let check = AdminCommand::CheckRevocation { revocations };
+    match administrator.run_command(check).await {
+        Err(DeploymentError::Catalog(CatalogError::Refused(Refusal::InvalidRequest {
+            reason,
+        }))) => {
+            bail!(
+                "nothing was revoked: {reason}. A revocation is permanent; --force skips this check"
+            )
+        }
+        result => Ok(result?),
+    }
+}
+
+/// Returns the nodes and the running catalog hosts that depend on `key`. Another administrator's
+/// key is harmless, because the one that sends this command remains.
+async fn find_key_users(administrator: &Administrator, key: PublicKey) -> Result<Vec<Identity>> {
+    let endpoint = administrator.get_catalog().get_endpoint();
+    let credentials = endpoint.get_credentials();
+    ensure!(
+        !credentials.get_trust_anchor().is_root_key(key),
+        "nothing was revoked: {key} is the root key, on which every process depends"
+    );
+    ensure!(
+        !list_public_keys(&credentials.get_chain())?.contains(&key),
+        "nothing was revoked: {key} is this administrator's key, and it may be the last; issue \
+         another administrator certificate, and revoke with that"
+    );
+    let map = administrator.open_view().await?.get_map();
+    let mut identities = Vec::new();
+    for (&id, node) in &map.nodes {
+        if list_public_keys(&node.registration.certificate_chain)?.contains(&key) {
+            identities.push(Identity::Node(id));
+        }
+    }
+    let catalog = CatalogAdmin::new(endpoint.clone(), administrator.list_catalog_addresses(&map));
+    for (host, description) in catalog.describe_replicas().await {
+        if description.is_ok_and(|replica| replica.public_key == Some(key)) {
+            identities.push(Identity::Catalog(host));
+        }
+    }
+    Ok(identities)
+}

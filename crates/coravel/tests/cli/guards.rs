@@ -1,0 +1,76 @@
+//! Commands that cannot be undone, against a running cluster.
+
+use crate::support::{Workspace, wait_until};
+use std::fs;
+
+const ADMIN_CONFIG: &str = "cluster/admin.toml";
+
+fn start_cluster() -> Workspace {
+    let workspace = Workspace::new();
+    workspace.run_command("dev up --dir cluster --detach");
+    workspace
+}
+
+fn add_config(arguments: &str) -> String {
+    format!("{arguments} --config {ADMIN_CONFIG}")
+}
+
+#[test]
+fn revocation_that_ends_service_or_names_nobody_needs_force() {
+    let workspace = start_cluster();
+    for (party, expected_message) in [
+        ("operator nobody", "no operator is named"),
+        ("hospital 7", "no hospital is named"),
+        ("node op0.9", "node 0.9 is not registered"),
+        ("gateway hospital0.9", "has never connected"),
+        ("catalog 9", "host 9 is not a catalog host"),
+    ] {
+        workspace.assert_failure(&add_config(&format!("revoke {party}")), expected_message);
+    }
+    let wait_for_voters = |voter_count: usize| {
+        wait_until("the voters", || {
+            let status = workspace.get_status(ADMIN_CONFIG);
+            let replicas = status["catalog"]["replicas"].as_array().unwrap().iter();
+            let voters: Vec<_> = replicas.filter(|it| it["is_voter"] == true).collect();
+            voters.len() == voter_count && voters.iter().all(|it| it["is_up"] == true)
+        })
+    };
+    wait_for_voters(5);
+    for index in 0..2 {
+        workspace.run_command(&add_config(&format!("revoke operator op{index}")));
+        workspace.run_command(&add_config(&format!("revoke catalog {index}")));
+        wait_for_voters(4 - index);
+    }
+    for (party, expected_message) in [
+        ("operator op2", "fewer than 4 complete and reachable slots"),
+        ("node op2.0", "fewer than 4 complete and reachable slots"),
+        ("catalog 2", "only 2 of 5 catalog hosts would be voting"),
+    ] {
+        workspace.assert_failure(&add_config(&format!("revoke {party}")), expected_message);
+    }
+    let is_reachable = || workspace.get_status(ADMIN_CONFIG)["operators"][2]["reachable"] == true;
+    assert!(is_reachable());
+    workspace.run_command(&add_config("revoke operator op2 --force"));
+    assert!(!is_reachable());
+}
+
+#[test]
+fn key_of_an_operator_is_refused_under_another_name() {
+    let workspace = start_cluster();
+    workspace.run_command("certificate request --dir cluster/operators/op0 --output request");
+    let records_path = workspace.get_path("cluster/root/records.toml");
+    let records = fs::read_to_string(&records_path).unwrap();
+    for kind in ["operator", "hospital"] {
+        let command = format!("{kind} enrol twin --request request --output reply");
+        workspace.assert_failure(
+            &add_config(&command),
+            "already enrolled as operator \"op0\"",
+        );
+    }
+    assert_eq!(fs::read_to_string(&records_path).unwrap(), records);
+
+    // Records that lack the operator: the catalog still knows its key.
+    fs::write(&records_path, "format_version = 1\n").unwrap();
+    let command = add_config("operator enrol twin --request request --output reply");
+    workspace.assert_failure(&command, "already enrolled as operator \"op0\"");
+}
