@@ -51,7 +51,7 @@ enum Command {
     /// Request, issue, install and renew certificates
     #[command(subcommand)]
     Certificate(certificate::CertificateCommand),
-    /// Permanently refuse a node, gateway, operator, hospital or catalog host
+    /// Permanently refuse a node, gateway, operator, hospital, catalog host or key
     Revoke(revoke::RevokeArguments),
     /// Manage a hospital's encryption keys
     #[command(subcommand)]

@@ -2,14 +2,14 @@
 
 use crate::config::load_credentials;
 use crate::{AdminConfig, DeploymentError, Enrolment, Trust};
-use coravel_pki::{CertificateBundle, find_operator_keys};
+use coravel_pki::{CertificateBundle, Credentials, find_operator_keys};
 use coravel_protocol::command::{AdminCommand, Command};
 use coravel_protocol::query::GetPosition;
 use coravel_protocol::status::ClusterStatus;
 use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_runtime::Executors;
 use coravel_transport::Endpoint;
-use coravel_types::{CatalogHostId, ClusterMap, OperatorId, Slot};
+use coravel_types::{CatalogHostId, ClusterMap, Identity, OperatorId, Revocation, Slot};
 use std::collections::BTreeMap;
 
 const GROUPS_PER_NODE: u32 = 16;
@@ -32,6 +32,20 @@ impl Administrator {
     /// Loads the credentials. Requires a Tokio runtime; connects on first use.
     pub fn new(config: AdminConfig) -> Result<Self, DeploymentError> {
         let credentials = load_credentials(&config.credentials_dir, None)?;
+        Self::with_credentials(config, credentials)
+    }
+
+    /// Uses a key that the root key certifies now and that is never stored. This works while the
+    /// key in `credentials_dir` is disclosed or revoked.
+    pub fn from_root_key(config: AdminConfig) -> Result<Self, DeploymentError> {
+        let credentials = (Trust::open(&config)?.get_root()).issue_credentials(Identity::Admin)?;
+        Self::with_credentials(config, credentials)
+    }
+
+    fn with_credentials(
+        config: AdminConfig,
+        credentials: Credentials,
+    ) -> Result<Self, DeploymentError> {
         let endpoint = Endpoint::new(credentials, Executors::from_current_runtime())?;
         let catalog = CatalogClient::new(endpoint, config.catalog_addresses.0.clone());
         Ok(Self { config, catalog })
@@ -68,6 +82,12 @@ impl Administrator {
     pub async fn run_command(&self, command: AdminCommand) -> Result<(), DeploymentError> {
         let command = Command::Administer(command);
         Ok(self.catalog.run_command(command).await?)
+    }
+
+    /// Signs `revocation` with the root key and sends it to the catalog. Nothing undoes it.
+    pub async fn revoke(&self, revocation: Revocation) -> Result<(), DeploymentError> {
+        let signed = self.open_trust()?.get_root().sign_revocation(revocation)?;
+        Ok(self.catalog.run_command(Command::Revoke(signed)).await?)
     }
 
     /// Certifies an operator and adds it to the cluster map. Repeating it renews the certificate.

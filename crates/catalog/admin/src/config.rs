@@ -117,7 +117,7 @@ impl Default for RuntimeConfig {
 #[serde(deny_unknown_fields)]
 pub struct AdminConfig {
     pub credentials_dir: PathBuf,
-    /// The root key and the Trust's records. Only enrolment and replacement need them.
+    /// The root key and the Trust's records. Enrolment, replacement and revocation need them.
     pub root_dir: Option<PathBuf>,
     pub catalog_addresses: CatalogAddresses,
 }

@@ -35,6 +35,7 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
             require_node(caller)?;
             validate_registration(registration)
         }
+        Command::Revoke(_) => Ok(()),
         Command::Administer(command) if caller == Identity::Admin => {
             validate_admin_command(command)
         }

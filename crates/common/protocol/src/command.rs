@@ -6,7 +6,7 @@ use bytes::Bytes;
 use coravel_types::tagged;
 use coravel_types::{
     CatalogIncarnation, CommitIndex, DiskIncarnation, LeaseId, Manifest, NodeId, NodeRegistration,
-    OperatorId, Revocation, SegmentId, SlotGrant, UploadId, VersionId,
+    OperatorId, Revocation, SegmentId, SignedRevocation, SlotGrant, UploadId, VersionId,
 };
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -40,6 +40,9 @@ pub enum Command {
     /// Administrators.
     #[n(4)]
     Administer(#[n(0)] AdminCommand),
+    /// Any caller, so that every process can return a revocation to a restored catalog.
+    #[n(10)]
+    Revoke(#[n(0)] SignedRevocation),
 }
 
 /// A point in the catalog's history.
@@ -267,6 +270,7 @@ pub enum AdminCommand {
         #[n(0)]
         node: NodeId,
     },
+    /// Only in a log of format version 1. A leader accepts `Command::Revoke` in its place.
     #[n(5)]
     Revoke(#[n(0)] Revocation),
     /// Sets the greatest capacity with which the node counts in placement.

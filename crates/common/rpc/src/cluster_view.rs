@@ -1,14 +1,15 @@
 //! A process's copy of the cluster map, and the verification of its signed claims.
 
+use crate::revocations::return_lost_revocations;
 use crate::{CatalogClient, replica_router::Route};
-use coravel_pki::PkiError;
+use coravel_pki::{PkiError, list_public_keys};
 use coravel_protocol::catalog::ClusterUpdate;
 use coravel_protocol::status::ClusterHints;
 use coravel_runtime::Priority;
 use coravel_transport::Endpoint;
 use coravel_types::{
     ClusterMap, DeltaMismatch, Identity, MapDelta, MapVersion, MaskPublicKey, NodeId, NodeRecord,
-    OperatorId, Slot,
+    OperatorId, PublicKey, Slot,
 };
 use parking_lot::RwLock;
 use std::collections::HashMap;
@@ -73,8 +74,15 @@ struct ViewState {
     hints: watch::Receiver<Arc<ClusterHints>>,
     /// Never changes for an operator, whatever later maps claim.
     slots: RwLock<HashMap<OperatorId, Slot>>,
-    mask_keys: RwLock<HashMap<NodeId, (Arc<NodeRecord>, MaskPublicKey)>>,
+    node_keys: RwLock<HashMap<NodeId, Arc<NodeKeys>>>,
     _watcher: AbortOnDropHandle<()>,
+}
+
+/// The verified keys of the certificate chain in `record`.
+struct NodeKeys {
+    record: Arc<NodeRecord>,
+    mask_key: MaskPublicKey,
+    chain_keys: Vec<PublicKey>,
 }
 
 impl ClusterView {
@@ -87,13 +95,16 @@ impl ClusterView {
             hints: hints_sender,
         };
         let executors = catalog.get_endpoint().get_executors();
-        let watcher = executors.spawn(Priority::Foreground, watcher.follow_catalog());
+        let revocations = return_lost_revocations(catalog.clone(), map.clone());
+        let watcher = executors.spawn(Priority::Foreground, async {
+            tokio::join!(watcher.follow_catalog(), revocations);
+        });
         Self(Arc::new(ViewState {
             catalog,
             map,
             hints,
             slots: RwLock::default(),
-            mask_keys: RwLock::default(),
+            node_keys: RwLock::default(),
             _watcher: AbortOnDropHandle::new(watcher),
         }))
     }
@@ -160,42 +171,47 @@ impl ClusterView {
 
     pub fn get_certified_node(&self, id: NodeId) -> Result<CertifiedNode, CertificationError> {
         let map = self.get_map();
-        if map.is_revoked(Identity::Node(id)) {
-            return Err(CertificationError::Revoked(id));
-        }
         let record = map
             .nodes
             .get(&id)
             .ok_or(CertificationError::UnknownNode(id))?;
-        let slot = self.get_certified_slot(id.operator)?;
+        let keys = self.verify_keys(id, record)?;
+        if (self.get_endpoint()).is_revoked(Identity::Node(id), &keys.chain_keys) {
+            return Err(CertificationError::Revoked(id));
+        }
         Ok(CertifiedNode {
             id,
-            slot,
-            mask_public_key: self.verify_mask_key(id, record)?,
+            slot: self.get_certified_slot(id.operator)?,
+            mask_public_key: keys.mask_key,
         })
     }
 
-    fn verify_mask_key(
+    fn verify_keys(
         &self,
         id: NodeId,
         record: &Arc<NodeRecord>,
-    ) -> Result<MaskPublicKey, CertificationError> {
-        if let Some((verified_record, key)) = self.0.mask_keys.read().get(&id)
-            && Arc::ptr_eq(verified_record, record)
+    ) -> Result<Arc<NodeKeys>, CertificationError> {
+        if let Some(keys) = self.0.node_keys.read().get(&id)
+            && Arc::ptr_eq(&keys.record, record)
         {
-            return Ok(*key);
+            return Ok(keys.clone());
         }
         let credentials = self.get_endpoint().get_credentials();
         let chain = &record.registration.certificate_chain;
-        let (actual, key) = credentials.get_trust_anchor().verify_node_chain(chain)?;
+        let (actual, mask_key) = credentials.get_trust_anchor().verify_node_chain(chain)?;
         if actual != id {
             return Err(CertificationError::WrongCertificate {
                 expected: id,
                 actual,
             });
         }
-        self.0.mask_keys.write().insert(id, (record.clone(), key));
-        Ok(key)
+        let keys = Arc::new(NodeKeys {
+            record: record.clone(),
+            mask_key,
+            chain_keys: list_public_keys(chain)?,
+        });
+        self.0.node_keys.write().insert(id, keys.clone());
+        Ok(keys)
     }
 }
 
@@ -265,7 +281,7 @@ impl MapWatcher {
     }
 
     fn apply_membership(&self, map: &ClusterMap) {
-        (self.catalog.get_endpoint()).set_revocations(map.membership.revocations.clone());
+        (self.catalog.get_endpoint()).apply_map_revocations(&map.membership);
         self.catalog
             .get_router()
             .lock()

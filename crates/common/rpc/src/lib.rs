@@ -4,6 +4,7 @@ mod catalog_client;
 mod cluster_view;
 mod node_client;
 mod replica_router;
+mod revocations;
 
 pub use catalog_client::{CatalogClient, CatalogError};
 pub use cluster_view::{CertificationError, CertifiedNode, ClusterView, StaleMap};

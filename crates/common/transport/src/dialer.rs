@@ -29,7 +29,7 @@ const LOAD_INTERVAL: Duration = Duration::from_secs(1);
 /// No pool grows while the endpoint has this many connections.
 const MAX_CONNECTION_COUNT_FOR_GROWTH: usize = 4096;
 /// How long a pool does not dial a peer that refused this process as revoked. It is finite because
-/// a catalog restore can undo a revocation.
+/// the process can continue under a new key.
 const REVOKED_REDIAL_DELAY: Duration = Duration::from_secs(10);
 const REVOKED_ALERT: rustls::Error =
     rustls::Error::AlertReceived(AlertDescription::CertificateRevoked);
@@ -84,7 +84,7 @@ impl Dialer {
         if let Some(stream) = pool.try_open_stream(&self.context, shard_index, options) {
             return Ok(stream);
         }
-        if self.context.registry.is_revoked(peer) {
+        if self.context.registry.is_revoked(peer, &[]) {
             return Err(TransportError::Revoked { peer });
         }
         // Boxed, because this rare path would otherwise enlarge every caller's future.

@@ -2,6 +2,7 @@
 
 use crate::dialer::Dialer;
 use crate::registry::Registry;
+use crate::revocations::RevocationTracker;
 use crate::tls::TlsConfig;
 use crate::{MAX_MESSAGE_SIZE, MessageSizeLimit, Stream, StreamOptions, TransportError, listener};
 use coravel_pki::Credentials;
@@ -17,7 +18,7 @@ pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// executors running: it fails once the last clone of its `Executors` is dropped.
 #[derive(Clone)]
 pub struct Endpoint {
-    context: Arc<EndpointContext>,
+    pub(crate) context: Arc<EndpointContext>,
     dialer: Arc<Dialer>,
 }
 
@@ -26,6 +27,7 @@ pub(crate) struct EndpointContext {
     tls: RwLock<Arc<TlsConfig>>,
     pub executors: Executors,
     pub registry: Arc<Registry>,
+    pub revocations: RevocationTracker,
 }
 
 impl EndpointContext {
@@ -40,6 +42,7 @@ impl Endpoint {
             tls: RwLock::new(Arc::new(TlsConfig::new(credentials)?)),
             executors,
             registry: Arc::default(),
+            revocations: RevocationTracker::default(),
         });
         let dialer = Arc::new(Dialer::new(context.clone()));
         Ok(Self { context, dialer })
@@ -75,7 +78,8 @@ impl Endpoint {
         self.context.registry.get_connection_count()
     }
 
-    /// Closes the connections of revoked peers, and refuses new ones.
+    /// Closes the connections of revoked peers, and refuses new ones. A process that follows the
+    /// cluster map calls `apply_map_revocations` instead.
     pub fn set_revocations(&self, revocations: BTreeSet<Revocation>) {
         self.context.registry.set_revocations(revocations);
     }

@@ -2,7 +2,7 @@
 
 use crate::ConnectionError;
 use crate::connection::Connection;
-use coravel_types::{Identity, Revocation};
+use coravel_types::{Identity, PublicKey, Revocation};
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,13 +27,15 @@ pub(crate) struct Registration {
 }
 
 impl Entries {
-    fn is_revoked(&self, peer: Identity) -> bool {
+    fn is_revoked(&self, peer: Identity, keys: &[PublicKey]) -> bool {
         (self.revocations.iter()).any(|revocation| revocation.covers_identity(peer))
+            || (keys.iter()).any(|&key| self.revocations.contains(&Revocation::Key(key)))
     }
 
-    fn check_admission(&self, peer: Identity) -> Result<(), ConnectionError> {
+    fn check_admission(&self, connection: &Connection) -> Result<(), ConnectionError> {
+        let peer = connection.peer;
         let peer_connections = self.connections.range((peer, 0)..=(peer, u64::MAX));
-        let (resource, limit) = if self.is_revoked(peer) {
+        let (resource, limit) = if self.is_revoked(peer, &connection.peer_keys) {
             return Err(ConnectionError::Revoked);
         } else if peer_connections.count() >= MAX_CONNECTIONS_PER_PEER {
             ("connections per peer", MAX_CONNECTIONS_PER_PEER)
@@ -52,7 +54,7 @@ impl Registry {
         connection: &Arc<Connection>,
     ) -> Result<Registration, ConnectionError> {
         let mut entries = self.0.write();
-        (entries.check_admission(connection.peer))
+        (entries.check_admission(connection))
             .inspect_err(|cause| connection.close(cause.clone()))?;
         entries.registration_count += 1;
         let key = (connection.peer, entries.registration_count);
@@ -61,8 +63,8 @@ impl Registry {
         Ok(Registration { registry, key })
     }
 
-    pub fn is_revoked(&self, peer: Identity) -> bool {
-        self.0.read().is_revoked(peer)
+    pub fn is_revoked(&self, peer: Identity, keys: &[PublicKey]) -> bool {
+        self.0.read().is_revoked(peer, keys)
     }
 
     pub fn get_connection_count(&self) -> usize {
@@ -76,7 +78,7 @@ impl Registry {
         }
         entries.revocations = revocations;
         for connection in entries.connections.values() {
-            if entries.is_revoked(connection.peer) {
+            if entries.is_revoked(connection.peer, &connection.peer_keys) {
                 connection.close(ConnectionError::Revoked);
             }
         }

@@ -2,7 +2,7 @@
 
 use crate::{
     CatalogHostId, CatalogIncarnation, CertificateChain, CommitIndex, DiskIncarnation, GroupId,
-    Identity, NodeId, OperatorId, Revocation, SLOT_COUNT, Slot, SlotGrant,
+    Identity, NodeId, OperatorId, Revocation, SLOT_COUNT, SignedRevocation, Slot, SlotGrant,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -134,6 +134,9 @@ pub struct Membership {
     /// Hosts that have been replaced.
     #[cbor(n(10), default)]
     pub former_catalog_hosts: BTreeSet<CatalogHostId>,
+    /// Those of `revocations` that the root key signed: all but the ones from format version 1.
+    #[cbor(n(11), default)]
+    pub signed_revocations: BTreeSet<SignedRevocation>,
 }
 
 /// The catalog's description of the cluster. Slots and keys in it are claims until their

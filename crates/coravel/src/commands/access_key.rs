@@ -5,7 +5,10 @@ use crate::terminal::print_line;
 use anyhow::Result;
 use clap::{ArgGroup, Subcommand};
 use coravel_client::Client;
-use coravel_s3::{AccessKey, Grants, create_access_key, list_access_keys, revoke_access_key};
+use coravel_s3::{
+    AccessKey, Grants, create_access_key, list_access_keys, record_revoked_access_key,
+    revoke_access_key,
+};
 use serde_json::{Value, json};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -28,7 +31,7 @@ pub enum AccessKeyCommand {
     },
     /// Print each key as a line of JSON, without its secret
     List(GatewayArguments),
-    /// Remove a key; running gateways refuse it within a second
+    /// Revoke a key permanently; running gateways refuse it within a second
     Revoke {
         /// The `access_key` that `create` or `list` printed
         access_key: String,
@@ -69,8 +72,13 @@ impl AccessKeyCommand {
                     print_line(describe_key(&key))?;
                 }
             }
-            Self::Revoke { access_key, .. } => {
+            Self::Revoke {
+                access_key,
+                gateway,
+            } => {
                 revoke_access_key(client, &access_key).await?;
+                record_revoked_access_key(client, &gateway.create_context()?.1, &access_key)
+                    .await?;
                 print_line(format_args!("Revoked {access_key}."))?;
             }
         }

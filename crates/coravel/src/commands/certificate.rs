@@ -137,10 +137,10 @@ pub fn read_request(path: &Path) -> Result<SigningRequest> {
 
 fn print_certificate(bundle: &CertificateBundle) -> Result<()> {
     Ok(print_line(format_args!(
-        "{} of cluster {}, expires {}, key {}",
+        "{} of cluster {}, key {}, expires {}",
         bundle.get_subject(),
         bundle.get_trust_anchor().get_cluster_id(),
-        humantime::format_rfc3339_seconds(bundle.get_expiry()),
         bundle.get_public_key()?,
+        humantime::format_rfc3339_seconds(bundle.get_expiry()),
     ))?)
 }

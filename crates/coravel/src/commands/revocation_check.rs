@@ -30,19 +30,14 @@ pub async fn check_revocation(administrator: &Administrator, revocation: Revocat
     }
 }
 
-/// Returns the nodes and the running catalog hosts that depend on `key`. Another administrator's
-/// key is harmless, because the one that sends this command remains.
+/// Returns the nodes and the running catalog hosts that depend on `key`. An administrator's key
+/// is harmless, because the root key can certify another.
 async fn find_key_users(administrator: &Administrator, key: PublicKey) -> Result<Vec<Identity>> {
     let endpoint = administrator.get_catalog().get_endpoint();
     let credentials = endpoint.get_credentials();
     ensure!(
         !credentials.get_trust_anchor().is_root_key(key),
         "nothing was revoked: {key} is the root key, on which every process depends"
-    );
-    ensure!(
-        !list_public_keys(&credentials.get_chain())?.contains(&key),
-        "nothing was revoked: {key} is this administrator's key, and it may be the last; issue \
-         another administrator certificate, and revoke with that"
     );
     let map = administrator.open_view().await?.get_map();
     let mut identities = Vec::new();

@@ -5,14 +5,16 @@ use super::revocation_check::check_revocation;
 use crate::terminal::print_line;
 use anyhow::{Context, Error, Result};
 use clap::{Args, ValueEnum};
-use coravel_protocol::command::AdminCommand;
-use coravel_types::{CatalogHostId, GatewayId, HospitalId, Identity, Revocation};
+use coravel_admin::{AdminConfig, Administrator, read_text_file};
+use coravel_pki::CertificateBundle;
+use coravel_types::{CatalogHostId, GatewayId, HospitalId, Identity, PublicKey, Revocation};
+use std::path::Path;
 
 #[derive(Args)]
 pub struct RevokeArguments {
     kind: RevokedKind,
     /// An operator's or hospital's name; for a node or gateway, OWNER.INDEX; a catalog host's
-    /// number
+    /// number; for a key, the hexadecimal text that `certificate show` prints, or a certificate file
     name: String,
     /// Revoke even a name that the catalog does not know, or if that ends service
     #[arg(long)]
@@ -28,11 +30,13 @@ enum RevokedKind {
     Operator,
     Hospital,
     Catalog,
+    Key,
 }
 
 impl RevokeArguments {
     pub async fn run_command(self) -> Result<()> {
-        let (administrator, name) = (self.admin.create_administrator()?, &self.name);
+        let administrator = Administrator::from_root_key(AdminConfig::load(&self.admin.config)?)?;
+        let name = &self.name;
         let parse_reference = || name.parse::<ProcessReference>().map_err(Error::msg);
         let resolve_hospital = |name: &str| match name.parse() {
             Ok(id) if self.force => Ok(HospitalId(id)),
@@ -55,13 +59,26 @@ impl RevokeArguments {
             }
             RevokedKind::Operator => Revocation::Operator(administrator.find_operator(name).await?),
             RevokedKind::Hospital => Revocation::Hospital(resolve_hospital(name)?),
+            RevokedKind::Key => Revocation::Key(resolve_key(name)?),
         };
         if !self.force {
             check_revocation(&administrator, revocation).await?;
         }
-        administrator
-            .run_command(AdminCommand::Revoke(revocation))
-            .await?;
+        administrator.revoke(revocation).await?;
         Ok(print_line(format_args!("Revoked {name}."))?)
     }
+}
+
+fn resolve_key(text: &str) -> Result<PublicKey> {
+    if let Ok(key) = text.parse() {
+        return Ok(key);
+    }
+    let read_key = || {
+        Ok::<_, Error>(
+            CertificateBundle::from_pem(&read_text_file(Path::new(text))?)?.get_public_key()?,
+        )
+    };
+    read_key().with_context(|| {
+        format!("expected 64 hexadecimal digits or a certificate file, got {text:?}")
+    })
 }

@@ -88,6 +88,7 @@ fn build_section(role: Role, listen_address: &str) -> Table {
         },
         Role::Gateway => toml! {
             listen_address = listen_address
+            data_dir = "data"
             keyring_file = "keyring"
             audit_log_file = "audit.jsonl"
         },

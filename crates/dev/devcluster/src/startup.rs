@@ -210,7 +210,7 @@ impl DevCluster {
         let key = key?;
         Ok(S3Access {
             access_key: key.id,
-            secret_key: key.secret,
+            secret_key: key.secret.expect("a new key has its secret"),
             ..self.description.s3.clone()
         })
     }

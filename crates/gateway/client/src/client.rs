@@ -15,7 +15,8 @@ use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_runtime::Priority;
 use coravel_segment::{Keyring, SealError, open_document, seal_document};
 use coravel_service::ServiceContext;
-use coravel_types::{HospitalId, Identity};
+use coravel_transport::Endpoint;
+use coravel_types::{HospitalId, Identity, MapVersion};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use std::time::Duration;
@@ -147,6 +148,15 @@ impl Client {
         self.0.shutdown.cancel();
         self.0.lease_maintenance.close();
         self.0.lease_maintenance.wait().await;
+    }
+
+    pub fn get_endpoint(&self) -> &Endpoint {
+        self.0.monitor.get_view().get_endpoint()
+    }
+
+    /// Returns the default version until the first cluster map has arrived.
+    pub fn get_map_version(&self) -> MapVersion {
+        self.0.monitor.get_view().get_map().version
     }
 
     /// New segments and documents are sealed under the sealing key of `keyring`.

@@ -17,6 +17,9 @@ pub struct GatewayConfig {
     pub keyring_file: PathBuf,
     /// Receives one JSON line per request. Reopened when it is renamed or removed.
     pub audit_log_file: PathBuf,
+    /// Holds the record of revocations. See `get_data_directory` for the default.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_dir: Option<PathBuf>,
     /// Permits a non-loopback `listen_address` without `tls`.
     #[serde(default)]
     pub allow_plain_http: bool,
@@ -92,6 +95,7 @@ impl GatewayConfig {
             listen_address,
             keyring_file,
             audit_log_file,
+            data_dir: None,
             allow_plain_http: false,
             region: get_default_region(),
             virtual_host_domains: get_default_domains(),
@@ -99,6 +103,18 @@ impl GatewayConfig {
             limits: LimitsConfig::default(),
             client: ClientConfig::default(),
         }
+    }
+
+    /// Without `data_dir`, the audit log's directory is the only one that is known to be writable.
+    /// If the audit log is a device, the keyring's directory is used.
+    pub(crate) fn get_data_directory(&self) -> PathBuf {
+        let file = match self.audit_log_file.starts_with("/dev")
+            && !self.audit_log_file.starts_with("/dev/shm")
+        {
+            true => &self.keyring_file,
+            false => &self.audit_log_file,
+        };
+        (self.data_dir.clone()).unwrap_or_else(|| file.with_file_name("."))
     }
 
     pub(crate) fn listens_on_loopback(&self) -> bool {

@@ -28,6 +28,10 @@ pub enum GatewayError {
     AuditOpen { path: PathBuf, cause: io::Error },
     #[error("the last records could not be written to audit_log_file {}", path.display())]
     AuditIncomplete { path: PathBuf },
+    #[error("cannot update {}, the record of revocations in gateway.data_dir: {cause}", path.display())]
+    SafetyRecord { path: PathBuf, cause: io::Error },
+    #[error("cannot seal the access keys: {0}")]
+    Sealing(#[from] coravel_pki::PkiError),
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     #[error("setting {name} cannot be decoded: {reason}")]

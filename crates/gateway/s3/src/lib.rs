@@ -16,6 +16,7 @@ mod md5_pool;
 mod metrics;
 mod operations;
 mod reload;
+mod safety_record;
 mod server;
 mod setting;
 
@@ -24,4 +25,4 @@ pub use access::{
 };
 pub use config::{GatewayConfig, LimitsConfig, TlsConfig};
 pub use error::GatewayError;
-pub use server::{run_gateway, start_client};
+pub use server::{record_revoked_access_key, run_gateway, start_client};

@@ -1,6 +1,6 @@
 //! Startup and shutdown of the gateway.
 
-use crate::access::{AccessKeyCache, AccessPolicy};
+use crate::access::{AccessKeyCache, AccessPolicy, KeyRevocations};
 use crate::allocator::retain_freed_buffers;
 use crate::audit::AuditLog;
 use crate::http::{HostParser, HttpServer, RequestHandler, bind_listener};
@@ -10,6 +10,7 @@ use crate::operations::Operations;
 use crate::reload::{
     check_keyring_backup, load_keyring, load_tls_config, watch_keyring, watch_tls_config,
 };
+use crate::safety_record::SafetyRecord;
 use crate::{GatewayConfig, GatewayError};
 use arc_swap::ArcSwap;
 use coravel_client::Client;
@@ -18,13 +19,30 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use std::sync::Arc;
 use tokio::task::JoinSet;
 
-/// Starts a client with the gateway's keyring and settings.
+/// Starts a client with the gateway's keyring, settings and recorded revocations.
 pub async fn start_client(
     context: &ServiceContext,
     config: &GatewayConfig,
 ) -> Result<Client, GatewayError> {
     let keyring = load_keyring(&config.keyring_file)?;
+    SafetyRecord::open_existing(config, &context.endpoint).await?;
     Ok(Client::start(context, config.client.clone(), keyring)?)
+}
+
+/// Adds a revoked access key to the gateway's record. The gateway then refuses the key, even if
+/// it is stopped now or never gets the revocation from the catalog.
+pub async fn record_revoked_access_key(
+    client: &Client,
+    config: &GatewayConfig,
+    id: &str,
+) -> Result<(), GatewayError> {
+    if let Some(record) = SafetyRecord::open_existing(config, client.get_endpoint()).await? {
+        let mut revocations = KeyRevocations::default();
+        revocations.revoked_ids.insert(id.to_owned());
+        record.add_key_revocations(&revocations);
+        record.merge_facts(None).await?;
+    }
+    Ok(())
 }
 
 /// Serves S3 until `context.shutdown` is cancelled and the requests in flight have finished.
@@ -44,8 +62,11 @@ pub async fn run_gateway(
     }
     let (audit_log, audit_writer) = AuditLog::open(&config.audit_log_file)?;
     let listener = bind_listener(config.listen_address)?;
+    let record = SafetyRecord::open(&config, &context.endpoint).await?;
     let client = Client::start(&context, config.client.clone(), keyring.clone())?;
-    let access_keys = AccessKeyCache::new(client.clone());
+    let access_keys = AccessKeyCache::new(client.clone(), record.clone());
+    background_tasks
+        .spawn((record.clone()).maintain_record(client.clone(), context.metrics.clone()));
     let s3_service = build_s3_service(&config, &client, &access_keys)?;
 
     let keyring_file = config.keyring_file.clone();
@@ -62,6 +83,7 @@ pub async fn run_gateway(
         ready_client.wait_until_ready().await;
         tokio::select! {
             () = access_keys.clone().run_refresh_loop() => {}
+            () = access_keys.maintain_document() => {}
             () = access_keys.track_readiness(&readiness) => {}
             () = shutdown.cancelled() => readiness.set_ready(false),
         }
@@ -81,7 +103,9 @@ pub async fn run_gateway(
     server.serve_connections(listener, executors).await;
     background_tasks.shutdown().await;
     client.shut_down().await;
-    audit_writer.wait_until_flushed().await
+    let record_result = record.merge_facts(None).await;
+    audit_writer.wait_until_flushed().await?;
+    record_result.map(drop)
 }
 
 fn build_s3_service(

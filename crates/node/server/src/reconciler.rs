@@ -47,7 +47,8 @@ async fn follow_map(context: &NodeContext) -> StoreError {
         let map = maps.borrow_and_update().clone();
         let slot = context.view.get_certified_slot(context.id.operator).ok();
         apply_map(context, &map, slot);
-        if (context.safety_record).add_revocations(&map.membership.revocations) {
+        let revocations = context.view.get_endpoint().get_permanent_revocations();
+        if context.safety_record.add_revocations(&revocations) {
             context.wakeups.checkpoint.notify_one();
         }
         drop(map);

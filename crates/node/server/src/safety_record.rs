@@ -4,11 +4,11 @@
 
 use crate::NodeRunError;
 use coravel_runtime::DurableRecord;
+use coravel_transport::PermanentRevocations;
+use coravel_types::CatalogIncarnation;
 use coravel_types::tagged::{decode_value, encode_value};
-use coravel_types::{CatalogIncarnation, Revocation};
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -18,9 +18,8 @@ const RECORD_NAME: &str = "safety";
 /// What the node has learned about the catalog, and applies before it has a map.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct SafetyFacts {
-    /// Those of every map so far.
     #[n(0)]
-    pub revocations: BTreeSet<Revocation>,
+    pub revocations: PermanentRevocations,
     /// An incarnation that has lost commits. Its verdicts and releases delete nothing.
     #[n(1)]
     pub rolled_back_incarnation: Option<CatalogIncarnation>,
@@ -54,7 +53,9 @@ impl SafetyRecord {
             record,
             written_facts: facts.clone(),
         };
-        facts.revocations.extend(checkpoint_facts.revocations);
+        facts
+            .revocations
+            .merge_revocations(&checkpoint_facts.revocations);
         facts.rolled_back_incarnation =
             (facts.rolled_back_incarnation).or(checkpoint_facts.rolled_back_incarnation);
         file.write_facts(facts.clone())?;
@@ -64,16 +65,16 @@ impl SafetyRecord {
         })
     }
 
-    pub fn get_revocations(&self) -> BTreeSet<Revocation> {
+    pub fn get_revocations(&self) -> PermanentRevocations {
         self.facts.lock().revocations.clone()
     }
 
     /// Returns whether any of `revocations` is new.
-    pub fn add_revocations(&self, revocations: &BTreeSet<Revocation>) -> bool {
+    pub fn add_revocations(&self, revocations: &PermanentRevocations) -> bool {
         let recorded = &mut self.facts.lock().revocations;
-        let previous_count = recorded.len();
-        recorded.extend(revocations);
-        recorded.len() > previous_count
+        let previous = recorded.clone();
+        recorded.merge_revocations(revocations);
+        *recorded != previous
     }
 
     pub fn get_rolled_back_incarnation(&self) -> Option<CatalogIncarnation> {

@@ -100,7 +100,7 @@ async fn create_context(
     let background_store = store.with_priority(Background);
     let (checkpointer, checkpoint_facts) = Checkpointer::load_checkpoint(&store).await?;
     let safety_record = SafetyRecord::open(&config.data_dir, checkpoint_facts)?;
-    endpoint.set_revocations(safety_record.get_revocations());
+    endpoint.add_permanent_revocations(&safety_record.get_revocations());
     let catalog = CatalogClient::new(endpoint.clone(), service.catalog_addresses.clone());
     let view = ClusterView::start(catalog);
     let repairer = Repairer::new(

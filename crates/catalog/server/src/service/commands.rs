@@ -89,6 +89,12 @@ fn verify_signatures(replica: &Replica, caller: Identity, command: &Command) -> 
                 .verify_slot_grant(grant);
             result.map_err(|error| deny(format!("the slot grant is invalid: {error}")))
         }
+        Command::Administer(AdminCommand::Revoke(_)) => {
+            Err(deny("a revocation needs the root key's signature".into()))
+        }
+        Command::Revoke(signed) => (get_credentials().get_trust_anchor())
+            .verify_revocation(signed)
+            .map_err(|error| deny(error.to_string())),
         _ => Ok(()),
     }
 }

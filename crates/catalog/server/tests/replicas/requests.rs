@@ -253,12 +253,19 @@ async fn signatures_are_verified_before_a_command_is_proposed() {
 #[tokio::test]
 async fn revoked_identity_is_refused_by_every_replica() {
     let cluster = Cluster::start().await;
-    let revocation = AdminCommand::Revoke(Revocation::Identity(GATEWAY));
-    cluster
-        .create_client(Identity::Admin)
-        .run_command(Command::Administer(revocation))
-        .await
-        .unwrap();
+    let (revocation, admin) = (
+        Revocation::Identity(GATEWAY),
+        cluster.create_client(Identity::Admin),
+    );
+    let unsigned = Command::Administer(AdminCommand::Revoke(revocation));
+    assert_denied(admin.run_command(unsigned).await, "root key's signature");
+    let foreign = Command::Revoke(coravel_pki::TestCluster::new().sign_revocation(revocation));
+    assert_denied(
+        admin.run_command(foreign).await,
+        "not signed by the root key",
+    );
+    let signed = Command::Revoke(cluster.pki.sign_revocation(revocation));
+    admin.run_command(signed).await.unwrap();
     let endpoint = cluster.create_endpoint(GATEWAY);
     for (&host, address) in &cluster.addresses {
         let open_watch = async || {

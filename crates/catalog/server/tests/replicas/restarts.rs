@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use coravel_protocol::catalog::CatalogFailure;
-use coravel_protocol::command::{AdminCommand, Command};
+use coravel_protocol::command::Command;
 use coravel_types::{CatalogHostId, Identity, Revocation};
 
 fn list_other_hosts(excluded: &[u32]) -> Vec<u32> {
@@ -317,7 +317,7 @@ async fn revoked_voters_do_not_block_a_restart_of_the_others() {
     let client = cluster.create_client(Identity::Admin);
     for host in [3, 4] {
         let revocation = Revocation::Identity(Identity::Catalog(CatalogHostId(host)));
-        let command = Command::Administer(AdminCommand::Revoke(revocation));
+        let command = Command::Revoke(cluster.pki.sign_revocation(revocation));
         client.run_command(command).await.unwrap();
     }
     wait_until("three voters", async || {

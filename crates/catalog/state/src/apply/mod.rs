@@ -129,7 +129,7 @@ impl<'a> Batch<'a> {
             }
             Command::CloseLease { lease } => self.close_lease(require_gateway(caller)?, *lease),
             Command::Mutate(mutation) => self.apply_mutation(require_gateway(caller)?, mutation),
-            Command::RegisterNode(_) | Command::Administer(_) => {
+            Command::RegisterNode(_) | Command::Administer(_) | Command::Revoke(_) => {
                 Err(build_denial("only the leader's plan changes the cluster map".into()).into())
             }
         }

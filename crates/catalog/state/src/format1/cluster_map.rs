@@ -90,7 +90,7 @@ define_frozen! {
         slot_operators: [Option<OperatorId>; 6],
         catalog_addresses: BTreeMap<CatalogHostId, String>,
         revocations: RevocationSet,
-    } with { former_catalog_hosts: BTreeSet::new() }
+    } with { former_catalog_hosts: BTreeSet::new(), signed_revocations: BTreeSet::new() }
 
     struct MapDelta => live::MapDelta {
         base: MapVersion,

@@ -26,7 +26,10 @@ pub type PlanOutcome = Result<Option<InternalCommand>, Refusal>;
 /// Returns whether the leader passes `command` to [`StateMachine::plan_command`], and does not log
 /// it.
 pub fn is_planned_command(command: &Command) -> bool {
-    matches!(command, Command::RegisterNode(_) | Command::Administer(_))
+    matches!(
+        command,
+        Command::RegisterNode(_) | Command::Administer(_) | Command::Revoke(_)
+    )
 }
 
 impl StateMachine {
@@ -44,6 +47,18 @@ impl StateMachine {
                     Ok(draft.register_node(require_node(caller)?, registration)?)
                 }
                 Command::Administer(command) => draft.run_admin_command(command, health),
+                Command::Revoke(signed) => {
+                    if draft
+                        .map
+                        .membership
+                        .signed_revocations
+                        .insert(signed.clone())
+                    {
+                        draft
+                            .run_admin_command(&AdminCommand::Revoke(signed.revocation), health)?;
+                    }
+                    Ok(())
+                }
                 _ => Err(build_invalid("the command does not change the cluster map").into()),
             }
         })

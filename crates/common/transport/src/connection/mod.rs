@@ -24,7 +24,7 @@ pub(crate) use state::{Role, State};
 use crate::tls::Session;
 use crate::{ConnectionError, Stream};
 use coravel_runtime::Priority;
-use coravel_types::Identity;
+use coravel_types::{Identity, PublicKey};
 use parking_lot::Mutex;
 use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
@@ -38,6 +38,8 @@ pub(crate) type StreamHandler = Arc<dyn Fn(Stream) + Send + Sync>;
 
 pub(crate) struct Connection {
     pub peer: Identity,
+    /// The keys of the peer's certificate chain.
+    pub peer_keys: Vec<PublicKey>,
     pub priority: Priority,
     pub state: Mutex<State>,
     /// One permit, granted in FIFO order, so that streams take turns chunk by chunk.
@@ -67,6 +69,7 @@ impl Connection {
         let state = State::new(session.peer, role, Instant::now(), session.lifetime);
         let connection = Arc::new(Self {
             peer: session.peer,
+            peer_keys: session.peer_keys,
             priority: session.priority,
             state: Mutex::new(state),
             write_permit: Arc::new(Semaphore::new(1)),

@@ -2,9 +2,9 @@
 
 use crate::TransportError;
 use bytes::Bytes;
-use coravel_pki::{Credentials, PkiError, TrustAnchor, find_chain_expiry};
+use coravel_pki::{Credentials, PkiError, TrustAnchor, find_chain_expiry, list_public_keys};
 use coravel_runtime::Priority;
-use coravel_types::{CertificateChain, Identity};
+use coravel_types::{CertificateChain, Identity, PublicKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -80,12 +80,12 @@ impl TlsConfig {
         })
     }
 
-    /// Returns the peer, the priority and the time left to both ends' certificates, for a finished
+    /// Returns the peer, its keys, the priority and the time left to both ends' certificates, for a finished
     /// handshake.
     pub(super) fn identify_peer(
         &self,
         session: &CommonState,
-    ) -> Result<(Identity, Priority, Duration), rustls::Error> {
+    ) -> Result<(Identity, Vec<PublicKey>, Priority, Duration), rustls::Error> {
         let (priority, _) = (PROTOCOLS.into_iter())
             .find(|(_, name)| session.alpn_protocol() == Some(name))
             .ok_or(rustls::Error::NoApplicationProtocol)?;
@@ -96,7 +96,8 @@ impl TlsConfig {
         let peer_expiry = find_chain_expiry(&chain).map_err(convert_error)?;
         let expiry = peer_expiry.min(self.credentials.get_expiry());
         let lifetime = expiry.duration_since(now).unwrap_or_default();
-        Ok((peer, priority, lifetime.max(MIN_LIFETIME)))
+        let keys = list_public_keys(&chain).map_err(convert_error)?;
+        Ok((peer, keys, priority, lifetime.max(MIN_LIFETIME)))
     }
 }
 

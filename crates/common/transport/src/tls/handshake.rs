@@ -4,7 +4,7 @@ use super::record::{self, KeySchedule, RECORD_HEADER_SIZE};
 use super::{Opener, Sealer, TlsConfig};
 use crate::ConnectionError;
 use coravel_runtime::Priority;
-use coravel_types::Identity;
+use coravel_types::{Identity, PublicKey};
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
 use rustls::pki_types::ServerName;
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
@@ -24,6 +24,7 @@ pub(crate) struct Session {
     /// Non-blocking, and not registered with any runtime.
     pub socket: std::net::TcpStream,
     pub peer: Identity,
+    pub peer_keys: Vec<PublicKey>,
     pub priority: Priority,
     /// The time until a certificate of either end expires.
     pub lifetime: Duration,
@@ -59,13 +60,14 @@ pub(crate) async fn accept_session(
 impl Session {
     fn new(
         socket: TcpStream,
-        (peer, priority, lifetime): (Identity, Priority, Duration),
+        (peer, peer_keys, priority, lifetime): (Identity, Vec<PublicKey>, Priority, Duration),
         (secrets, schedule): (rustls::ExtractedSecrets, impl KeySchedule),
     ) -> Result<Self, ConnectionError> {
         let (sealer, opener) = record::create_record_layer(secrets, schedule)?;
         Ok(Self {
             socket: socket.into_std()?,
             peer,
+            peer_keys,
             priority,
             lifetime,
             sealer,

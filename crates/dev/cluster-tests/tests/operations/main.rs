@@ -5,4 +5,5 @@ mod format_fixture;
 mod keys;
 mod monitoring;
 mod restart;
+mod revocations;
 mod support;

@@ -7,7 +7,7 @@ use coravel_cluster_tests::{
 };
 use coravel_devcluster::{ProcessDescription, Role};
 use coravel_pki::{Authority, Credentials};
-use coravel_protocol::command::{AdminCommand, ObjectName};
+use coravel_protocol::command::ObjectName;
 use coravel_protocol::node::NodeRequest;
 use coravel_protocol::query::{GetPosition, LookupObject};
 use coravel_rpc::{CatalogClient, ClusterView, NodeError, receive_reply};
@@ -118,10 +118,9 @@ impl RelayedCluster {
     }
 
     pub async fn revoke_identity(&self, identity: Identity) -> Result<()> {
-        let command = AdminCommand::Revoke(Revocation::Identity(identity));
         let administrator = self.cluster.get_administrator();
         retry_until_ok("the revocation", async || {
-            Ok(administrator.run_command(command.clone()).await?)
+            Ok(administrator.revoke(Revocation::Identity(identity)).await?)
         })
         .await
     }

@@ -1,8 +1,10 @@
 //! The gateway's copy of the access keys.
 
-use super::keys::{AccessKey, list_access_keys};
+use super::document::KeyDocument;
+use super::keys::{AccessKey, read_document, update_document};
 use crate::GatewayError;
 use crate::error::IntoS3Result;
+use crate::safety_record::SafetyRecord;
 use arc_swap::ArcSwap;
 use coravel_client::Client;
 use coravel_service::Readiness;
@@ -18,13 +20,17 @@ const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_AGE: Duration = Duration::from_secs(1);
 /// Longer than an election of the catalog.
 const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
+const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
+const SEALED_SECRET_MESSAGE: &str = "the secret key is not sealed for this gateway yet: \
+    start another gateway of the hospital, or create a new access key";
 
 #[derive(Clone)]
 pub(crate) struct AccessKeyCache(Arc<Shared>);
 
 struct Shared {
     client: Client,
+    record: SafetyRecord,
     snapshot: ArcSwap<Snapshot>,
     /// Limits the catalog's load to one query, however many requests have unknown keys.
     refresh_lock: Mutex<()>,
@@ -34,13 +40,23 @@ struct Shared {
 struct Snapshot {
     /// When the query started: `keys` reflects every change that was acknowledged earlier.
     read_at: Option<Instant>,
+    document: KeyDocument,
+    /// Without those that this gateway knows to be revoked.
     keys: HashMap<String, Arc<AccessKey>>,
 }
 
+impl Snapshot {
+    /// True until another gateway has sealed the secrets for this one.
+    fn lacks_every_secret(&self) -> bool {
+        !self.keys.is_empty() && self.keys.values().all(|key| key.secret.is_none())
+    }
+}
+
 impl AccessKeyCache {
-    pub fn new(client: Client) -> Self {
+    pub fn new(client: Client, record: SafetyRecord) -> Self {
         Self(Arc::new(Shared {
             client,
+            record,
             snapshot: ArcSwap::default(),
             refresh_lock: Mutex::default(),
         }))
@@ -54,9 +70,53 @@ impl AccessKeyCache {
             return Ok(());
         }
         let read_at = Some(Instant::now());
-        let keys = list_access_keys(&self.0.client).await?.into_iter();
-        let keys = keys.map(|key| (key.id.clone(), Arc::new(key))).collect();
-        self.0.snapshot.store(Arc::new(Snapshot { read_at, keys }));
+        let document = read_document(&self.0.client).await?;
+        let revocations = self.0.record.add_key_revocations(&document.revocations);
+        let keys = document.open_keys(&self.0.client.get_endpoint().get_credentials());
+        let keys = (keys.into_iter())
+            .filter(|key| !revocations.revoked_ids.contains(&key.id))
+            .map(|key| (key.id.clone(), Arc::new(key)))
+            .collect();
+        let snapshot = Arc::new(Snapshot {
+            read_at,
+            document,
+            keys,
+        });
+        let previous = self.0.snapshot.swap(snapshot.clone());
+        if snapshot.lacks_every_secret() && !previous.lacks_every_secret() {
+            tracing::warn!("{SEALED_SECRET_MESSAGE}");
+        }
+        Ok(())
+    }
+
+    /// Gives the catalog the revocations that it has lost, and seals the secrets for the current
+    /// gateways. Never returns.
+    pub async fn maintain_document(&self) {
+        let mut was_failing = false;
+        loop {
+            let result = self.repair_document().await;
+            if let (Err(error), false) = (&result, was_failing) {
+                tracing::warn!(%error, "cannot update the access keys");
+            }
+            was_failing = result.is_err();
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+        }
+    }
+
+    async fn repair_document(&self) -> Result<(), GatewayError> {
+        let add_revocations = |document: &mut KeyDocument| {
+            let known = self.0.record.add_key_revocations(&document.revocations);
+            document.revocations.revoked_ids = known.revoked_ids;
+            Ok(())
+        };
+        let snapshot = self.0.snapshot.load_full();
+        let mut expected = snapshot.document.clone();
+        add_revocations(&mut expected)?;
+        expected.seal_secrets(self.0.client.get_endpoint())?;
+        if snapshot.read_at.is_some() && expected != snapshot.document {
+            update_document(&self.0.client, add_revocations).await?;
+            self.refresh_keys().await?;
+        }
         Ok(())
     }
 
@@ -73,14 +133,16 @@ impl AccessKeyCache {
         }
     }
 
-    /// Reports every `REFRESH_INTERVAL` whether the catalog has answered lately. A gateway that is
+    /// Reports every `READINESS_INTERVAL` whether the catalog has answered lately. A gateway that is
     /// revoked or cut off can authenticate no request. Never returns.
     pub async fn track_readiness(&self, readiness: &Readiness) {
-        let start = Instant::now();
         loop {
-            let read_at = self.0.snapshot.load().read_at.unwrap_or(start);
-            readiness.set_ready(read_at.elapsed() < READINESS_TIMEOUT);
-            tokio::time::sleep(REFRESH_INTERVAL).await;
+            let snapshot = self.0.snapshot.load_full();
+            let is_fresh = snapshot
+                .read_at
+                .is_some_and(|at| at.elapsed() < READINESS_TIMEOUT);
+            readiness.set_ready(is_fresh && !snapshot.lacks_every_secret());
+            tokio::time::sleep(READINESS_INTERVAL).await;
         }
     }
 
@@ -104,6 +166,8 @@ impl S3Auth for AccessKeyCache {
                 .map_err(|_| s3_error!(ServiceUnavailable, "the catalog does not answer"))?
                 .into_s3()?;
         }
-        Ok(self.get_cached_key(id)?.secret.as_str().into())
+        let key = self.get_cached_key(id)?;
+        let secret = key.secret.as_deref().map(SecretKey::from);
+        secret.ok_or_else(|| s3_error!(ServiceUnavailable, "{}", SEALED_SECRET_MESSAGE))
     }
 }

@@ -1,5 +1,6 @@
 //! A hospital's access keys, stored as one sealed setting in the catalog.
 
+use super::document::{KeyDocument, StoredKeys};
 use crate::GatewayError;
 use crate::setting::{read_setting, update_setting};
 use coravel_client::{Client, SettingName};
@@ -62,10 +63,11 @@ impl Grants {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessKey {
     pub id: String,
-    pub secret: String,
+    /// `None` if it is sealed, and not for this gateway.
+    pub secret: Option<String>,
     pub description: String,
     pub created_unix_seconds: u64,
     pub grants: Grants,
@@ -105,36 +107,63 @@ pub async fn create_access_key(
     let now = SystemTime::now().duration_since(UNIX_EPOCH);
     let key = AccessKey {
         id: format!("CV{}", generate_text(18).to_ascii_uppercase()),
-        secret: generate_text(40),
+        secret: Some(generate_text(40)),
         description: description.to_owned(),
         created_unix_seconds: now.unwrap_or_default().as_secs(),
         grants,
     };
-    let add_key = |keys: Option<Vec<AccessKey>>| {
-        let mut keys = keys.unwrap_or_default();
-        if keys.len() >= MAX_KEY_COUNT {
+    update_document(client, |document| {
+        if document.keys.len() >= MAX_KEY_COUNT {
             return Err(create_error(format!("{MAX_KEY_COUNT} keys already exist")));
         }
-        keys.push(key.clone());
-        Ok(Some(keys))
-    };
-    update_setting(client, &get_setting_name(), add_key).await?;
+        document.keys.push(key.clone());
+        Ok(())
+    })
+    .await?;
     Ok(key)
 }
 
 /// Returns the hospital's keys, oldest first.
 pub async fn list_access_keys(client: &Client) -> Result<Vec<AccessKey>, GatewayError> {
-    let setting = read_setting(client, &get_setting_name()).await?;
-    Ok(setting.map(|(_, keys)| keys).unwrap_or_default())
+    let document = read_document(client).await?;
+    Ok(document.open_keys(&client.get_endpoint().get_credentials()))
 }
 
-/// Removes a key. Every gateway refuses it, and URLs presigned with it, within a second.
+/// Revokes a key permanently. Every gateway refuses it, and URLs presigned with it, within a
+/// second. Repeating it succeeds.
 pub async fn revoke_access_key(client: &Client, id: &str) -> Result<(), GatewayError> {
-    let remove_key = |keys: Option<Vec<AccessKey>>| {
-        let mut keys = keys.unwrap_or_default();
-        let index = keys.iter().position(|key| key.id == id);
-        keys.remove(index.ok_or_else(|| GatewayError::NoSuchAccessKey { id: id.to_owned() })?);
-        Ok(Some(keys))
-    };
-    update_setting(client, &get_setting_name(), remove_key).await
+    update_document(client, |document| {
+        let is_new = document.revocations.revoked_ids.insert(id.to_owned());
+        if is_new && document.keys.iter().all(|key| key.id != id) {
+            return Err(GatewayError::NoSuchAccessKey { id: id.to_owned() });
+        }
+        Ok(())
+    })
+    .await
+}
+
+fn upgrade_document(stored: Option<StoredKeys>) -> Result<KeyDocument, GatewayError> {
+    let document = stored.map(KeyDocument::try_from).transpose();
+    (document.map(Option::unwrap_or_default)).map_err(|reason| GatewayError::InvalidSetting {
+        name: get_setting_name().name,
+        reason,
+    })
+}
+
+pub(super) async fn read_document(client: &Client) -> Result<KeyDocument, GatewayError> {
+    upgrade_document(read_setting(client, &get_setting_name()).await?.unzip().1)
+}
+
+/// Applies `update` atomically, and seals the secrets of the result.
+pub(super) async fn update_document(
+    client: &Client,
+    update: impl Fn(&mut KeyDocument) -> Result<(), GatewayError>,
+) -> Result<(), GatewayError> {
+    update_setting(client, &get_setting_name(), |stored| {
+        let mut document = upgrade_document(stored)?;
+        update(&mut document)?;
+        document.seal_secrets(client.get_endpoint())?;
+        Ok(Some(document.into()))
+    })
+    .await
 }

@@ -1,11 +1,14 @@
 //! Who may do what: access keys, signature checks and the table of supported operations.
 
 mod cache;
+mod document;
+mod envelope;
 mod keys;
 mod policy;
 mod signature;
 
 pub(crate) use cache::AccessKeyCache;
+pub(crate) use document::KeyRevocations;
 pub use keys::{
     ALL_BUCKETS, AccessKey, Grants, Right, create_access_key, list_access_keys, revoke_access_key,
 };

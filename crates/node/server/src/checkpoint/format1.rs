@@ -2,6 +2,7 @@
 
 use crate::safety_record::SafetyFacts;
 use coravel_protocol::query::IndexCursor;
+use coravel_transport::PermanentRevocations;
 use coravel_types as live;
 use coravel_types::{CatalogIncarnation, CommitIndex, GroupId, HospitalId, OperatorId};
 use serde::Deserialize;
@@ -67,7 +68,10 @@ pub fn decode_payload(bytes: &[u8]) -> postcard::Result<(super::NodeState, Safet
         Payload::WithFacts(state, facts) => (state, facts),
     };
     let facts = SafetyFacts {
-        revocations: (facts.revocations.into_iter().map(convert_revocation)).collect(),
+        revocations: PermanentRevocations {
+            unsigned: (facts.revocations.into_iter().map(convert_revocation)).collect(),
+            ..PermanentRevocations::default()
+        },
         rolled_back_incarnation: facts.rolled_back_incarnation.map(CatalogIncarnation),
     };
     Ok((convert_state(state), facts))

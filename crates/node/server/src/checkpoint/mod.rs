@@ -253,7 +253,7 @@ mod tests {
         check_payload(&tagged, &state, &facts);
         check_payload(&[0, 1, 2, 3, 4, 5, 6, 0, 7, 0, 0], &state, &facts);
 
-        facts.revocations = [Revocation::Operator(OperatorId(8))].into();
+        facts.revocations.unsigned = [Revocation::Operator(OperatorId(8))].into();
         facts.rolled_back_incarnation = Some(CatalogIncarnation(9));
         check_payload(
             &[1, 1, 2, 3, 4, 5, 6, 0, 7, 0, 0, 1, 1, 8, 1, 9],
@@ -265,7 +265,7 @@ mod tests {
             hospital: HospitalId(3),
             index: 4,
         };
-        facts.revocations = [Revocation::Identity(Identity::Gateway(gateway))].into();
+        facts.revocations.unsigned = [Revocation::Identity(Identity::Gateway(gateway))].into();
         let mut position = ScrubPosition::default();
         position.cursor.complete_through = CommitIndex(10);
         let state = NodeState {

@@ -88,7 +88,7 @@ impl Projection {
 pub struct Cluster {
     pub catalog: MockCatalog,
     catalog_address: String,
-    pki: TestCluster,
+    pub pki: TestCluster,
     directory: tempfile::TempDir,
 }
 

@@ -209,6 +209,8 @@ async fn revocation_survives_a_restart_without_the_catalog_and_the_checkpoint() 
     cluster.catalog.update_state(|state| {
         let revocation = coravel_types::Revocation::Identity(GATEWAY);
         state.map.membership.revocations.insert(revocation);
+        let signed = cluster.pki.sign_revocation(revocation);
+        state.map.membership.signed_revocations.insert(signed);
         state.advance_map_version();
     });
     node.wait_for_report("the new map", |report| {
