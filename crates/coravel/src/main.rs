@@ -9,6 +9,7 @@ mod terminal;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use commands::*;
+use coravel_catalog::ReplicaError;
 use std::io::{self, Write};
 use std::process::ExitCode;
 use tokio::runtime::Builder;
@@ -117,6 +118,9 @@ fn run_in_runtime(command: Command) -> Result<()> {
     result
 }
 
+/// `EX_IOERR`. The catalog's unit does not restart a replica that exits with it.
+const IO_ERROR_STATUS: u8 = 74;
+
 fn main() -> ExitCode {
     coravel_service::install_panic_hook();
     let Err(error) = run_in_runtime(Arguments::parse().command) else {
@@ -126,7 +130,12 @@ fn main() -> ExitCode {
     if io_error.is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         terminal::print_diagnostic(format_args!("error: {error:#}"));
     }
-    ExitCode::FAILURE
+    match error.downcast_ref() {
+        Some(ReplicaError::NeedsRefill { .. } | ReplicaError::SyncFailed { .. }) => {
+            ExitCode::from(IO_ERROR_STATUS)
+        }
+        _ => ExitCode::FAILURE,
+    }
 }
 
 #[test]

@@ -21,6 +21,12 @@ pub enum ReplicaError {
     Io { path: PathBuf, error: io::Error },
     #[error("{path}: fsync failed: {error}")]
     SyncFailed { path: PathBuf, error: io::Error },
+    #[error(
+        "{path} must not be used again: {reason}. Check its disk, then empty it so that the replica is refilled"
+    )]
+    NeedsRefill { path: PathBuf, reason: String },
+    #[error("{path} is in use by another process")]
+    Locked { path: PathBuf },
     #[error("{path} is corrupt: {reason}")]
     Corrupt { path: PathBuf, reason: String },
     #[error("{path} is not empty: a new catalog needs an empty data directory")]

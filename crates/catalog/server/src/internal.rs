@@ -10,7 +10,7 @@ use coravel_protocol::catalog::{CatalogReply, CatalogRequest};
 use coravel_runtime::Priority;
 use coravel_transport::{Endpoint, Stream, StreamOptions};
 use coravel_types::tagged::{self, Tagged};
-use coravel_types::{CatalogHostId, Identity};
+use coravel_types::{CatalogHostId, CommitIndex, Identity};
 use minicbor::{Decode, Encode};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
@@ -71,6 +71,12 @@ pub enum PeerRequest {
     /// Leader. Reply: `u64`, a log index that covers every earlier commit.
     #[n(3)]
     GetReadIndex,
+    /// Reply: `HashReply`.
+    #[n(11)]
+    GetStateHash {
+        #[n(0)]
+        index: CommitIndex,
+    },
     /// Leader. Reply: `()`, followed by an encoded `ClusterUpdate::Hints` at every change.
     #[n(4)]
     WatchHints,

@@ -10,11 +10,13 @@ mod clock;
 mod config;
 mod consensus;
 mod error;
+mod integrity;
 mod internal;
 mod metrics;
 mod replica;
 mod run;
 mod service;
+mod storage;
 
 pub use admin::CatalogAdmin;
 pub use backup::{RestoreSummary, restore_data_dir};

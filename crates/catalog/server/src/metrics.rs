@@ -38,6 +38,9 @@ define_metrics! {
     query_duration_seconds: Histogram = build_latency_histogram(), "Time to answer a query";
     failed_requests: Counter = Counter::default(), "Requests answered with Unavailable or OutcomeUnknown";
     map_watchers: Gauge = Gauge::default(), "Open cluster map streams";
+    state_hash_confirmations: Counter = Counter::default(), "Comparisons in which other voters had this replica's state hash";
+    state_scrubs: Counter = Counter::default(), "Completed recomputations of the state hash from the stored rows";
+    refills: Counter = Counter::default(), "1 if this process emptied a corrupt data directory";
     snapshots_installed: Counter = Counter::default(), "Snapshots received from a leader";
     archive_lag_entries: Gauge = Gauge::default(), "Applied log entries that the archive lacks";
     archive_errors: Counter = Counter::default(), "Failed attempts to write the archive";

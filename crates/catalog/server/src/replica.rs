@@ -2,6 +2,7 @@
 
 use crate::CatalogConfig;
 use crate::error::build_unavailable;
+use crate::integrity::HashComparer;
 use crate::internal::{Addresses, Dialer, InternalRequest, PeerRequest};
 use crate::metrics::CatalogMetrics;
 use crate::service::{ClusterFeed, Leadership, ProposalQueue, ReadQueue};
@@ -35,6 +36,7 @@ pub struct Replica {
     pub directory: DataDir,
     pub endpoint: Endpoint,
     pub dialer: Dialer,
+    pub hash_comparer: HashComparer,
     pub raft: Raft,
     pub log: LogStore,
     pub state: StateMachine,

@@ -1,18 +1,20 @@
 //! Starts a replica's tasks, and stops them in order.
 
 use crate::consensus::{self, NetworkFactory};
+use crate::integrity::{self, HashComparer, Quarantine, find_fault};
 use crate::internal::Dialer;
 use crate::metrics::CatalogMetrics;
 use crate::replica::Replica;
 use crate::service::{self, ClusterFeed, ProposalQueue, ReadQueue};
+use crate::storage::Storage;
 use crate::{CatalogConfig, backup};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::RestartState;
-use coravel_catalog_raft::storage::{DataDir, LogStore, StateStore, run_blocking};
+use coravel_catalog_raft::storage::DataDir;
 use coravel_catalog_raft::types::Raft;
-use coravel_catalog_state::StateMachine;
+use coravel_catalog_state::StorageFault;
 use coravel_service::ServiceContext;
-use coravel_types::{CatalogHostId, Identity};
+use coravel_types::Identity;
 use openraft::{Config, SnapshotPolicy};
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -24,10 +26,13 @@ use tokio::time::{Instant, timeout};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 const SHUTDOWN_STEP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The log reports a failure just after the Raft task that it fails.
+const LOG_FAILURE_TIMEOUT: Duration = Duration::from_millis(50);
 
 type Tasks = JoinSet<Result<(), ReplicaError>>;
 
-/// Runs one catalog replica until `context.shutdown` is cancelled or its storage fails.
+/// Runs one catalog replica until `context.shutdown` is cancelled or its storage fails. After corruption,
+/// the next call refills the data directory; after a failed fsync, it fails until that is emptied.
 ///
 /// An empty data directory joins the existing catalog; `initialize_data_dir` creates a new one.
 pub async fn run_catalog(
@@ -39,9 +44,17 @@ pub async fn run_catalog(
     let Identity::Catalog(host) = identity else {
         return Err(ReplicaError::WrongRole { identity });
     };
-    let storage = {
-        let config = config.clone();
-        run_blocking(move || Storage::open(&config, host)).await?
+    let directory = DataDir::open(&config.data_dir)?;
+    let _directory_lock = directory.acquire_lock()?;
+    let dialer = Dialer::new(context.endpoint.clone(), context.catalog_addresses.clone());
+    let opening = Storage::open(directory, &config, host, &dialer);
+    let Some(storage) = context
+        .shutdown
+        .run_until_cancelled(opening)
+        .await
+        .transpose()?
+    else {
+        return Ok(());
     };
     // Listening starts late, so that clients are refused at once during a long recovery.
     let address = config.listen_address;
@@ -49,7 +62,15 @@ pub async fn run_catalog(
         TcpListener::bind(address).map_err(|error| ReplicaError::Listen { address, error })?;
     let (failure_sender, mut failures) = mpsc::channel(1);
     let mut tasks = Tasks::new();
-    let replica = start_replica(&context, config, storage, failure_sender, &mut tasks).await?;
+    let replica = start_replica(
+        &context,
+        config,
+        storage,
+        dialer,
+        failure_sender,
+        &mut tasks,
+    )
+    .await?;
     let stopped = CancellationToken::new();
     let stop_guard = stopped.clone().drop_guard();
     let handlers = TaskTracker::new();
@@ -69,6 +90,7 @@ pub async fn run_catalog(
         () = context.shutdown.cancelled() => Ok(()),
     };
     context.readiness.set_ready(false);
+    let result = record_storage_fault(&replica, result).await;
     if result.is_ok() {
         let _ = timeout(
             SHUTDOWN_STEP_TIMEOUT,
@@ -88,32 +110,32 @@ pub async fn run_catalog(
     let _ = timeout(SHUTDOWN_STEP_TIMEOUT, handlers.wait()).await;
     let _ = timeout(SHUTDOWN_STEP_TIMEOUT, replica.raft.shutdown()).await;
     let _ = timeout(SHUTDOWN_STEP_TIMEOUT, replica.log.stop_writer()).await;
-    result
+    match result {
+        Ok(()) => record_storage_fault(&replica, Ok(())).await,
+        error => error,
+    }
 }
 
-struct Storage {
-    directory: DataDir,
-    state: StateMachine,
-    state_store: StateStore,
-    log: LogStore,
-}
-
-impl Storage {
-    fn open(config: &CatalogConfig, host: CatalogHostId) -> Result<Self, ReplicaError> {
-        let directory = DataDir::open(&config.data_dir)?;
-        directory.load_record(host)?;
-        let state = directory.open_state(config.storage.cache_size_bytes)?;
-        // Read again under the state machine's lock: a predecessor may have voted in between.
-        let record = directory.load_record(host)?;
-        let state_store = StateStore::new(state.clone())?;
-        let applied = *state_store.subscribe_applied().borrow();
-        let log = LogStore::open(directory.clone(), record, applied)?;
-        Ok(Self {
-            directory,
-            state,
-            state_store,
-            log,
-        })
+/// Puts the data directory in quarantine if it has a fault, which then replaces `result`. openraft
+/// passes storage errors on as text, so the state machine and the log are asked directly.
+async fn record_storage_fault(
+    replica: &Replica,
+    result: Result<(), ReplicaError>,
+) -> Result<(), ReplicaError> {
+    let log_timeout = if result.is_err() {
+        LOG_FAILURE_TIMEOUT
+    } else {
+        Duration::ZERO
+    };
+    let log_error = timeout(log_timeout, replica.log.wait_for_failure()).await;
+    let errors = [log_error.as_ref().ok(), result.as_ref().err()];
+    let faults = (errors.into_iter().flatten().filter_map(find_fault))
+        .chain(replica.state.get_faults().get_fault());
+    match faults.max_by_key(|fault| matches!(fault, StorageFault::SyncFailed(_))) {
+        Some(fault) => {
+            Err(Quarantine::for_replica(&replica.config.data_dir, replica.id).record_fault(fault))
+        }
+        None => result,
     }
 }
 
@@ -149,6 +171,7 @@ async fn start_replica(
     context: &ServiceContext,
     config: CatalogConfig,
     storage: Storage,
+    dialer: Dialer,
     failures: mpsc::Sender<ReplicaError>,
     tasks: &mut Tasks,
 ) -> Result<Arc<Replica>, ReplicaError> {
@@ -157,13 +180,19 @@ async fn start_replica(
         state,
         state_store,
         log,
+        was_refilled,
     } = storage;
     let record = log.get_record();
     let restart = watch::Sender::new(RestartState::new(record.id, record.promised_epoch));
-    let dialer = Dialer::new(context.endpoint.clone(), context.catalog_addresses.clone());
+    let hash_comparer = HashComparer::new(dialer.clone(), log.clone(), state.get_faults().clone());
     let applied = state_store.subscribe_applied();
     let awaited_index = state_store.get_awaited_index();
-    let network = NetworkFactory::new(dialer.clone(), log.clone(), restart.subscribe());
+    let network = NetworkFactory::new(
+        dialer.clone(),
+        log.clone(),
+        hash_comparer.clone(),
+        restart.subscribe(),
+    );
     let snapshot_count = network.get_snapshot_counter();
     let raft_config = Arc::new(build_raft_config(config.replication.election_timeout)?);
     let raft = Raft::new(record.id, raft_config, network, log.clone(), state_store).await;
@@ -177,6 +206,7 @@ async fn start_replica(
         directory,
         endpoint: context.endpoint.clone(),
         dialer,
+        hash_comparer,
         view: watch::Sender::new(consensus::read_view(&raft)),
         raft,
         log,
@@ -201,6 +231,7 @@ async fn start_replica(
         failures,
         config,
     });
+    replica.metrics.refills.inc_by(was_refilled.into());
     service::apply_map(&replica, &replica.state.get_map());
     tasks.spawn(consensus::follow_raft_state(replica.clone()));
     tasks.spawn(consensus::track_readiness(
@@ -213,6 +244,8 @@ async fn start_replica(
     tasks.spawn(consensus::run_election_timer(replica.clone()));
     tasks.spawn(consensus::watch_apply_progress(replica.clone()));
     tasks.spawn(consensus::run_compaction(replica.clone(), snapshot_count));
+    tasks.spawn(integrity::run_comparisons(replica.clone()));
+    tasks.spawn(integrity::run_scrubber(replica.clone()));
     tasks.spawn(service::run_proposer(replica.clone(), proposal_receiver));
     tasks.spawn(service::run_read_rounds(replica.clone(), read_receiver));
     tasks.spawn(service::follow_map(replica.clone()));

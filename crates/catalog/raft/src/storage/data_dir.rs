@@ -1,6 +1,8 @@
 //! The layout of a data directory, and the creation of a catalog.
 
-use super::record::{append_record, create_directory, decode_record, replace_file, strip_magic};
+use super::record::{
+    append_record, create_directory, decode_record, replace_file, strip_magic, sync_directory,
+};
 use super::state_store::AppliedState;
 use crate::error::{PathContext, ReplicaError};
 use crate::restart::Epoch;
@@ -10,7 +12,7 @@ use coravel_types::CatalogHostId;
 use coravel_types::tagged;
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs;
+use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 const RECORD_MAGIC: &[u8] = b"CVREPL01";
@@ -61,6 +63,31 @@ impl DataDir {
             return Err(ReplicaError::NotEmpty { path: directory.0 });
         }
         Ok(directory)
+    }
+
+    /// Excludes other replicas from the directory until the result is dropped.
+    pub fn acquire_lock(&self) -> Result<File, ReplicaError> {
+        let path = self.0.clone();
+        let file = File::open(&path).with_path(&path)?;
+        match file.try_lock() {
+            Ok(()) => Ok(file),
+            Err(TryLockError::WouldBlock) => Err(ReplicaError::Locked { path }),
+            Err(TryLockError::Error(error)) => Err(ReplicaError::Io { path, error }),
+        }
+    }
+
+    /// Removes the log, the state and, last, the record with the Raft ID.
+    pub fn remove_contents(&self) -> Result<(), ReplicaError> {
+        for name in [LOG_NAME, STATE_NAME, RECORD_NAME] {
+            sync_directory(&self.0)?;
+            let path = self.0.join(name);
+            if path.is_dir() {
+                fs::remove_dir_all(&path).with_path(&path)?;
+            } else if self.contains_any(&[name])? {
+                fs::remove_file(&path).with_path(&path)?;
+            }
+        }
+        sync_directory(&self.0)
     }
 
     pub fn get_path(&self) -> &Path {

@@ -3,6 +3,7 @@
 use super::commit_notices::merge_commit_notices;
 use super::transfer::send_export;
 use crate::error::{RequestError, build_unavailable};
+use crate::integrity::{HashComparer, Verdict};
 use crate::internal::{
     AppendReply, Connection, Dialer, InternalRequest, PeerRequest, RaftMessage, receive_reply,
 };
@@ -83,6 +84,7 @@ pub struct SnapshotCounter(Arc<()>);
 pub struct NetworkFactory {
     dialer: Dialer,
     log: LogStore,
+    hash_comparer: HashComparer,
     restart: watch::Receiver<RestartState>,
     snapshots: Arc<SnapshotCounter>,
 }
@@ -94,10 +96,16 @@ impl SnapshotCounter {
 }
 
 impl NetworkFactory {
-    pub fn new(dialer: Dialer, log: LogStore, restart: watch::Receiver<RestartState>) -> Self {
+    pub fn new(
+        dialer: Dialer,
+        log: LogStore,
+        hash_comparer: HashComparer,
+        restart: watch::Receiver<RestartState>,
+    ) -> Self {
         Self {
             dialer,
             log,
+            hash_comparer,
             restart,
             snapshots: Arc::default(),
         }
@@ -179,6 +187,17 @@ impl PeerClient {
         let _counted = SnapshotCounter::clone(&self.factory.snapshots);
         let permission = Permission::Replication(vote.leader_id);
         self.check_permission(permission)?;
+        let (hash, membership) = (transaction.get_state_hash(), &snapshot.meta.last_membership);
+        let verdict = self
+            .factory
+            .hash_comparer
+            .compare_hash(hash, membership)
+            .await;
+        // Without the only reachable copy, no follower could ever catch up.
+        if !matches!(verdict, Verdict::Confirmed | Verdict::SoleCopy) {
+            tracing::warn!(?verdict, "the other voters did not confirm a snapshot");
+            return Err(build_unavailable("the snapshot is not confirmed").into());
+        }
         let request = self.wrap_message(RaftMessage::Snapshot {
             vote,
             meta: snapshot.meta,

@@ -4,13 +4,13 @@ use super::dispatch::{build_role_failure, send_reply};
 use super::{feed, map_changes, reads};
 use crate::consensus::{admit_replica, answer_probe, send_export, serve_raft_message};
 use crate::error::{RequestError, build_unavailable};
+use crate::integrity::{answer_hash_request, open_confirmed_snapshot};
 use crate::internal::{
     AdminRequest, BULK_WINDOW_BYTES, InternalRequest, PeerRequest, ReplicaDescription,
     get_silence_timeout,
 };
 use crate::replica::Replica;
 use coravel_catalog_raft::restart::Phase;
-use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_raft::types::RaftGroupId;
 use coravel_protocol::{catalog::CommandOutcome, command::Refusal};
 use coravel_transport::Stream;
@@ -91,6 +91,10 @@ async fn serve_peer_request(
             send_reply(stream, Named((group, fresh_entry))).await
         }
         PeerRequest::Join { .. } => Err(build_role_failure(Identity::Catalog(host))),
+        PeerRequest::GetStateHash { index } => {
+            let reply = answer_hash_request(&replica.state, replica.applied.clone(), index).await;
+            send_reply(stream, reply).await
+        }
         PeerRequest::GetReadIndex => {
             replica.check_leader()?;
             send_reply(stream, replica.reads.get_read_index().await?).await
@@ -118,9 +122,7 @@ async fn serve_admin_request(
             let _permit =
                 permit.map_err(|_| build_unavailable("another snapshot is in transit"))?;
             reads::wait_for_commits(replica).await?;
-            let state = replica.state.clone();
-            let snapshot = run_blocking(move || state.open_snapshot()).await;
-            let snapshot = snapshot.map_err(|error| replica.stop_with_error(error))?;
+            let snapshot = open_confirmed_snapshot(replica).await?;
             send_reply(stream, snapshot.get_position()).await?;
             send_export(stream, snapshot).await
         }

@@ -3,6 +3,7 @@
 mod backups;
 mod clock;
 mod cluster;
+mod corruption;
 mod failover;
 mod limits;
 mod requests;

@@ -1,0 +1,157 @@
+//! Silent corruption of a replica's state (I16), and failed fsyncs.
+
+use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer};
+use coravel_catalog::ReplicaError;
+use coravel_catalog_state::tampering::{StoredHash, remove_all_rows};
+use coravel_protocol::query::ListBuckets;
+use std::fs::{self, File};
+use std::os::fd::{FromRawFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::{mem::ManuallyDrop, path::Path, time::Duration};
+use tokio::time::{sleep, timeout};
+
+async fn remove_buckets_from_disk(cluster: &mut Cluster, host: u32, stored_hash: StoredHash) {
+    cluster.stop_host(host).await;
+    let path = cluster.get_data_dir(host).join("state.redb");
+    remove_all_rows(&path, "BUCKETS", stored_hash).unwrap();
+}
+
+async fn assert_corrupt_exit(cluster: &mut Cluster, host: u32, expected: &str) {
+    match cluster.wait_for_exit(host).await {
+        Err(ReplicaError::Corrupt { reason, .. }) if reason.contains(expected) => {}
+        result => panic!("expected corruption with {expected:?}, got {result:?}"),
+    }
+}
+
+async fn assert_refill(cluster: &mut Cluster, host: u32, old_id: &str, buckets: &[&str]) {
+    cluster.start_hosts(&[host]).await;
+    assert_ne!(cluster.describe_host(host).await.raft_id, old_id);
+    assert_eq!(cluster.get_metric(host, "refills_total"), 1.0);
+    cluster.assert_buckets(buckets).await;
+}
+
+async fn start_with_bucket() -> Cluster {
+    let cluster = Cluster::start().await;
+    cluster.create_bucket("scans").await;
+    cluster.assert_buckets(&["scans"]).await;
+    cluster
+}
+
+#[tokio::test]
+async fn flipped_bit_on_the_running_leader_changes_no_answer() {
+    let mut cluster = Cluster::create();
+    cluster.adjust_config = Box::new(|config| {
+        config.storage.cache_size_bytes = 0;
+        config.storage.checkpoint_interval = Duration::from_millis(20);
+    });
+    cluster.start_hosts(&HOSTS).await;
+    // More than one page, because redb keeps a table's root page in memory.
+    let names = Vec::from_iter((0..80).map(|number| format!("{number:a>60}")));
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    for name in &names {
+        writer.create_bucket(name).await.unwrap();
+    }
+    let leader = cluster.find_leader().await;
+    let old_id = cluster.describe_host(leader).await.raft_id;
+    let path = cluster.get_data_dir(leader).join("state.redb");
+    let file = File::options().write(true).open(&path).unwrap();
+    let stored_key = Vec::from_iter(names[0].bytes().map(|byte| byte + 1));
+    for (offset, window) in (0..).zip(fs::read(&path).unwrap().windows(stored_key.len())) {
+        if window == stored_key {
+            file.write_all_at(&[window[0] ^ 1], offset).unwrap();
+        }
+    }
+    let entries = writer.client.run_query(ListBuckets {}).await.unwrap();
+    assert_eq!(entries.len(), names.len());
+    assert!(entries.iter().all(|entry| names.contains(&entry.bucket)));
+    assert_corrupt_exit(&mut cluster, leader, "fails its checksum").await;
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    assert_refill(&mut cluster, leader, &old_id, &names).await;
+}
+
+#[tokio::test]
+async fn replica_with_wrong_rows_stops_and_is_refilled() {
+    let mut cluster = start_with_bucket().await;
+    for (host, stored_hash, expected) in [
+        (1, StoredHash::Stale, "the rows at commit index"),
+        (2, StoredHash::Updated, "but the other voters have"),
+    ] {
+        let old_id = cluster.describe_host(host).await.raft_id;
+        remove_buckets_from_disk(&mut cluster, host, stored_hash).await;
+        cluster.spawn_host(host);
+        assert_corrupt_exit(&mut cluster, host, expected).await;
+        assert_refill(&mut cluster, host, &old_id, &["scans"]).await;
+    }
+}
+
+#[tokio::test]
+async fn corrupt_replica_keeps_its_files_until_the_others_have_a_quorum() {
+    let mut cluster = start_with_bucket().await;
+    let old_id = cluster.describe_host(0).await.raft_id;
+    remove_buckets_from_disk(&mut cluster, 0, StoredHash::Updated).await;
+    cluster.spawn_host(0);
+    assert_corrupt_exit(&mut cluster, 0, "state hash").await;
+    cluster.crash_hosts(&[1, 2]).await;
+    let record_path = cluster.get_data_dir(0).join("replica");
+    let record = fs::read(&record_path).unwrap();
+    cluster.spawn_host(0);
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(fs::read(&record_path).unwrap(), record);
+    cluster.stop_host(0).await;
+    cluster.spawn_host(1);
+    cluster.spawn_host(2);
+    assert_refill(&mut cluster, 0, &old_id, &["scans"]).await;
+}
+
+#[tokio::test]
+async fn unconfirmed_state_is_neither_backed_up_nor_copied() {
+    let mut cluster = start_with_bucket().await;
+    for host in HOSTS {
+        cluster.stop_host(host).await;
+    }
+    // No two replicas agree, so none is outvoted and stops.
+    for (host, table) in (0..).zip(["BUCKETS", "OUTCOMES", "LEASE_NUMBERS"]) {
+        let path = cluster.get_data_dir(host).join("state.redb");
+        remove_all_rows(&path, table, StoredHash::Updated).unwrap();
+    }
+    cluster.start_hosts(&[0, 1, 2, 3]).await;
+    cluster.wipe_disk(4);
+    cluster.spawn_host(4);
+    let (admin, path) = (cluster.create_admin(), cluster.get_path("backup"));
+    let backup = timeout(Duration::from_secs(4), admin.write_backup(&path)).await;
+    assert!(!matches!(backup, Ok(Ok(_))));
+    assert_eq!(cluster.get_metric(4, "snapshots_installed_total"), 0.0);
+}
+
+/// Redirects this process's descriptors of files under `path` to a device that fails every fsync.
+#[allow(unsafe_code)]
+fn break_fsync(path: &Path) {
+    let device = File::options().write(true).open("/dev/null").unwrap();
+    for entry in fs::read_dir("/proc/self/fd").unwrap().flatten() {
+        if fs::read_link(entry.path()).is_ok_and(|target| target.starts_with(path)) {
+            let number = entry.file_name().to_str().unwrap().parse().unwrap();
+            // SAFETY: the idle replica keeps the descriptor open, and it is not closed here.
+            let mut descriptor = ManuallyDrop::new(unsafe { OwnedFd::from_raw_fd(number) });
+            rustix::io::dup2(&device, &mut descriptor).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn replica_stays_stopped_after_a_failed_fsync_until_it_is_emptied() {
+    let mut cluster = start_with_bucket().await;
+    for (host, name, bucket) in [(1, "state.redb", "first"), (2, "state.redb", "second")] {
+        break_fsync(&cluster.get_data_dir(host).join(name));
+        cluster.create_bucket(bucket).await;
+        for _ in 0..2 {
+            let error = cluster.wait_for_exit(host).await.unwrap_err();
+            assert!(matches!(error, ReplicaError::NeedsRefill { .. }), "{error}");
+            assert!(error.to_string().contains("fsync failed"), "{error}");
+            cluster.spawn_host(host);
+        }
+        cluster.crash_hosts(&[host]).await;
+        cluster.wipe_disk(host);
+        cluster.start_hosts(&[host]).await;
+    }
+    cluster.assert_buckets(&["first", "scans", "second"]).await;
+}

@@ -1,0 +1,63 @@
+# Corruption of one catalog replica
+
+## The problem
+
+One flipped bit in one replica could lose an object. redb verifies its checksums only in a scan of
+the whole file, which ran at opening and only up to 1 GiB. A flipped key on a running leader gave 404
+through every gateway. A snapshot copied a flipped row with a new checksum, so two replicas agreed on
+the verdict `Dead`. And after a rolling restart every node asked the same replica, because a client
+that failed over never went back.
+
+## Page checksums
+
+| Option | Why not |
+|---|---|
+| Scan at opening, at any size | Minutes per restart, and blind while the replica runs |
+| A checksum in each row | Misses branch pages, so a key can still be absent |
+| A trailer after each page | Every page straddles two disk blocks, and a lost write keeps a valid old trailer |
+| **A checksum block before each 1,024 pages** | Chosen |
+
+The blocks stay in memory, 0.1% of the file, so a read costs one CRC-32C and no second system call.
+They are written at each sync, which adds at most one block for each 4 MiB extent that changed.
+
+Page and checksum are not written atomically. That is safe because redb copies on write and commits
+in two phases: a mismatch after a crash is in a page that no root reaches. A test loses random
+sectors at every sync to check it.
+
+redb's header is the exception, as it is overwritten in place. A lost header write would select an
+old root whose pages have been reused and have valid checksums. Hence two copies with a sequence number.
+
+Not covered: a page and its checksum block both revert to the same older sync, across a restart. The
+scrub finds the rows that this changes.
+
+## The state hash
+
+Page checksums cannot see faulty memory or a nondeterministic apply. The hash is the sum of XXH3-128
+over all rows, so a write updates it from the old and the new value, which redb has at hand.
+
+| Question | Options | Choice |
+|---|---|---|
+| At which point to compare | A log command that marks one; or a hash after every command | Every command, with the last 65,536 in memory. An export starts at an arbitrary index, which a marker would not cover, and an idle catalog writes nothing. It moved the header and group summary rows from the end of a batch to the end of each command |
+| How many must agree | A majority; or two, and more than for any other hash | Two. With two replicas dead and one behind, a majority could never confirm the snapshot that the third needs. If the leader has the only reachable copy, it sends that unconfirmed; never a backup |
+| How to recompute it | One read transaction; or steps between batches | Steps of 512 rows. A rate-limited transaction would keep redb from reusing pages for the whole scan. A write behind the cursor adjusts the partial sum |
+| How to refill | In the same process; or at the next start | At the next start, which also discards memory that may be the cause |
+
+A row that does not decode, or a missing referenced row, stops the replica but sets no marker: a bug
+would cause that on all five, and five markers would make the outage permanent.
+
+The hash covers the encoded bytes of rows. A release that changes them must do so under a new feature
+level, or the first upgraded replica is outvoted.
+
+Wrong guess: with the cache off, a flipped key in a small table still gave the right answer, because
+an open redb table holds its root page.
+
+## A failed fsync
+
+Linux marks the pages clean after it reports the failure, so a restarted process reads data that the
+disk lacks and syncs it successfully. The replica exits with a status that systemd does not restart,
+and writes a marker both to its data directory and to `/run`, which lives exactly as long as the page
+cache. It does not refill itself, because the disk needs a person.
+
+## Cost
+
+COST
