@@ -53,6 +53,26 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its archive."
           runbook: runbook.md#catalog-replica
+      - alert: CoravelCatalogDiskAlmostFull
+        expr: coravel_catalog_disk_free_bytes < 0.15 * coravel_catalog_disk_size_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The catalog disk of {{ $labels.instance }} is more than 85% full."
+          runbook: runbook.md#catalog-replica
+      - alert: CoravelCatalogFull
+        expr: max(coravel_catalog_is_full) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The catalog's disks are almost full, so uploads fail."
+          runbook: runbook.md#catalog-replica
+      - alert: CoravelCatalogReplicaRefilled
+        expr: coravel_catalog_refills_total > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} replaced corrupt files. Test its disk and memory, then restart it."
+          runbook: runbook.md#catalog-replica
       - alert: CoravelClusterNotWritable
         expr: max(coravel_cluster_writable) == 0
         for: 1m

@@ -42,6 +42,9 @@ pub struct StorageConfig {
     pub retained_log_bytes: u64,
     /// The size up to which the log grows for a replica that is catching up, or for the archive.
     pub max_log_bytes: u64,
+    /// Free space kept for reads and deletions. By default 1 GiB, or 5% of a smaller file system.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reserved_bytes: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,6 +77,7 @@ impl Default for StorageConfig {
             checkpoint_interval: Duration::from_secs(2),
             retained_log_bytes: 64 << 20,
             max_log_bytes: 8 << 30,
+            reserved_bytes: None,
         }
     }
 }

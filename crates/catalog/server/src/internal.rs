@@ -71,6 +71,9 @@ pub enum PeerRequest {
     /// Leader. Reply: `u64`, a log index that covers every earlier commit.
     #[n(3)]
     GetReadIndex,
+    /// Reply: `bool`, whether the free space is below `storage.reserved_bytes`.
+    #[n(12)]
+    IsDiskLow,
     /// Reply: `HashReply`.
     #[n(11)]
     GetStateHash {

@@ -34,6 +34,9 @@ define_metrics! {
     leader_changes: Counter = Counter::default(), "Leaders that this replica has seen elected";
     applied_log_index: Gauge = Gauge::default(), "The last applied Raft log index";
     log_bytes: Gauge = Gauge::default(), "The size of the Raft log";
+    disk_free_bytes: Gauge = Gauge::default(), "Free space on the data directory's file system";
+    disk_size_bytes: Gauge = Gauge::default(), "The size of the data directory's file system";
+    is_full: Gauge = Gauge::default(), "1 while new data is refused because no quorum has free space";
     command_duration_seconds: Histogram = build_latency_histogram(), "Time to decide a command";
     query_duration_seconds: Histogram = build_latency_histogram(), "Time to answer a query";
     failed_requests: Counter = Counter::default(), "Requests answered with Unavailable or OutcomeUnknown";

@@ -5,7 +5,7 @@ use crate::error::build_unavailable;
 use crate::integrity::HashComparer;
 use crate::internal::{Addresses, Dialer, InternalRequest, PeerRequest};
 use crate::metrics::CatalogMetrics;
-use crate::service::{ClusterFeed, Leadership, ProposalQueue, ReadQueue};
+use crate::service::{ClusterFeed, DiskSpace, Leadership, ProposalQueue, ReadQueue};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::RestartState;
 use coravel_catalog_raft::storage::{DataDir, LogStore};
@@ -34,6 +34,7 @@ pub struct Replica {
     pub config: CatalogConfig,
     pub configured_addresses: Addresses,
     pub directory: DataDir,
+    pub disk_space: DiskSpace,
     pub endpoint: Endpoint,
     pub dialer: Dialer,
     pub hash_comparer: HashComparer,

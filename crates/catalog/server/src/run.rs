@@ -204,6 +204,7 @@ async fn start_replica(
         boot_id: rand::random(),
         configured_addresses: context.catalog_addresses.clone(),
         directory,
+        disk_space: Default::default(),
         endpoint: context.endpoint.clone(),
         dialer,
         hash_comparer,
@@ -248,6 +249,7 @@ async fn start_replica(
     tasks.spawn(integrity::run_scrubber(replica.clone()));
     tasks.spawn(service::run_proposer(replica.clone(), proposal_receiver));
     tasks.spawn(service::run_read_rounds(replica.clone(), read_receiver));
+    tasks.spawn(service::watch_disk_space(replica.clone()));
     tasks.spawn(service::follow_map(replica.clone()));
     tasks.spawn(service::follow_role(replica.clone()));
     tasks.spawn(service::export_status(

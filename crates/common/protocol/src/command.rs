@@ -354,6 +354,10 @@ pub enum Refusal {
     #[error("the upload lease is not open")]
     #[n(11)]
     LeaseClosed,
+    /// The leader did not look for the outcome of an earlier attempt.
+    #[error("the catalog's disks are almost full, so it accepts no new data")]
+    #[n(30)]
+    CatalogFull,
     #[error("the request started in another catalog incarnation")]
     #[n(12)]
     WrongIncarnation,

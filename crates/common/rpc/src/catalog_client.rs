@@ -120,6 +120,7 @@ impl CatalogClient {
                 Err(
                     refusal @ (Refusal::LeaseClosed
                     | Refusal::WrongIncarnation
+                    | Refusal::CatalogFull
                     | Refusal::PermissionDenied { .. }),
                 ),
                 _,

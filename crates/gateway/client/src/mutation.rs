@@ -104,7 +104,10 @@ fn interpret_retry(result: Result<(), CatalogError>) -> Result<(), CatalogError>
         Err(
             error @ (CatalogError::Unavailable { .. }
             | CatalogError::Refused(
-                Refusal::LeaseClosed | Refusal::WrongIncarnation | Refusal::PermissionDenied { .. },
+                Refusal::LeaseClosed
+                | Refusal::WrongIncarnation
+                | Refusal::CatalogFull
+                | Refusal::PermissionDenied { .. },
             )),
         ) => Err(CatalogError::OutcomeUnknown {
             reason: error.to_string(),

@@ -59,6 +59,9 @@ fn find_first_needed_index(replica: &Replica, snapshots: &SnapshotCounter) -> u6
     if snapshots.has_transfers() {
         return 0;
     }
+    if replica.disk_space.is_low() {
+        return u64::MAX;
+    }
     let members = list_replicas(replica)
         .into_values()
         .filter(|member| member.is_up);

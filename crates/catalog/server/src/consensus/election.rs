@@ -21,8 +21,10 @@ const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// Ten checks take one election timeout. Checks are counted instead of time, so that a pause of
 /// this process is not a stall.
 const MAX_STALLED_CHECK_COUNT: u32 = 20;
-/// Bounds the leader changes when every replica's disk is slow.
-const MIN_HANDOVER_INTERVAL: Duration = Duration::from_secs(300);
+/// Each recent handover doubles the stall that the next one needs, up to this many times. That
+/// bounds the leader changes when every replica's disk is slow.
+const MAX_HANDOVER_BACKOFF_EXPONENT: u32 = 3;
+const HANDOVER_BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(300);
 
 /// Returns how long `vote` stands without word from a leader.
 fn sample_timeout(replica: &Replica, vote: &Vote, failure_count: u32) -> Duration {
@@ -99,6 +101,7 @@ async fn start_pre_vote(replica: &Replica, vote: &Vote) {
 pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     let election_timeout = replica.config.replication.election_timeout;
     let (mut previous_index, mut stalled_count) = (None, 0);
+    let (mut backoff_exponent, mut reset_time) = (0, Instant::now());
     loop {
         sleep(election_timeout / 10).await;
         let committed = replica.raft.metrics().borrow_watched().local_committed;
@@ -108,13 +111,17 @@ pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaEr
             && applied_index < committed.index();
         previous_index = applied_index;
         stalled_count = if is_stalled { stalled_count + 1 } else { 0 };
-        if stalled_count >= MAX_STALLED_CHECK_COUNT {
+        if Instant::now() >= reset_time {
+            backoff_exponent = 0;
+        }
+        if stalled_count >= MAX_STALLED_CHECK_COUNT << backoff_exponent {
             tracing::warn!(
                 applied_index,
                 "the state machine is stalled, probably by its disk; transferring leadership"
             );
             let _ = timeout(election_timeout, transfer_leadership(&replica)).await;
-            sleep(MIN_HANDOVER_INTERVAL).await;
+            backoff_exponent = MAX_HANDOVER_BACKOFF_EXPONENT.min(backoff_exponent + 1);
+            reset_time = Instant::now() + HANDOVER_BACKOFF_RESET_INTERVAL;
             stalled_count = 0;
         }
     }

@@ -25,6 +25,9 @@ pub async fn run_command(
             return Ok(Err(refusal));
         }
     }
+    if let Err(refusal) = replica.disk_space.check_command(&command) {
+        return Ok(Err(refusal));
+    }
     if is_planned_command(&command) {
         return Box::pin(run_planned_command(replica, caller, command)).await;
     }

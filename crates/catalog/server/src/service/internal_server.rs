@@ -91,6 +91,7 @@ async fn serve_peer_request(
             send_reply(stream, Named((group, fresh_entry))).await
         }
         PeerRequest::Join { .. } => Err(build_role_failure(Identity::Catalog(host))),
+        PeerRequest::IsDiskLow => send_reply(stream, replica.disk_space.is_low()).await,
         PeerRequest::GetStateHash { index } => {
             let reply = answer_hash_request(&replica.state, replica.applied.clone(), index).await;
             send_reply(stream, reply).await

@@ -2,6 +2,7 @@
 
 mod admission;
 mod commands;
+mod disk_space;
 mod dispatch;
 mod feed;
 mod internal_server;
@@ -11,6 +12,7 @@ mod proposals;
 mod reads;
 mod status_metrics;
 
+pub use disk_space::{DiskSpace, watch_disk_space};
 pub use dispatch::{send_reply, serve_listener};
 pub use feed::{ClusterFeed, apply_map, follow_map};
 pub use leadership::{Leadership, follow_role};

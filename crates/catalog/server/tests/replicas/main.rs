@@ -4,6 +4,7 @@ mod backups;
 mod clock;
 mod cluster;
 mod corruption;
+mod disk_limits;
 mod failover;
 mod limits;
 mod requests;

@@ -1,0 +1,63 @@
+//! Disks that are almost full or stall.
+
+use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
+use coravel_protocol::command::{Operation, Refusal};
+use coravel_rpc::CatalogError;
+use std::collections::BTreeSet;
+
+async fn restart_with_reserve(cluster: &mut Cluster, host: u32, reserved_bytes: u64) {
+    cluster.adjust_config =
+        Box::new(move |config| config.storage.reserved_bytes = Some(reserved_bytes));
+    cluster.stop_host(host).await;
+    cluster.start_hosts(&[host]).await;
+}
+
+async fn wait_for_fullness(cluster: &Cluster, expected: bool) {
+    wait_until("every replica has polled the others", async || {
+        let has_polled = |host| cluster.get_metric(host, "is_full") == f64::from(expected);
+        HOSTS.into_iter().all(has_polled).then_some(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn full_majority_refuses_new_data_and_serves_reads_and_deletions() {
+    let mut cluster = Cluster::start().await;
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    writer.create_bucket("first").await.unwrap();
+    for host in [0, 1, 2] {
+        restart_with_reserve(&mut cluster, host, u64::MAX).await;
+    }
+    wait_for_fullness(&cluster, true).await;
+    let result = writer.create_bucket("second").await;
+    assert_eq!(result, Err(CatalogError::Refused(Refusal::CatalogFull)));
+    cluster.assert_buckets(&["first"]).await;
+    let bucket = "first".into();
+    writer
+        .run_operation(Operation::DeleteBucket { bucket })
+        .await
+        .unwrap();
+
+    restart_with_reserve(&mut cluster, 2, 0).await;
+    wait_for_fullness(&cluster, false).await;
+    writer.create_bucket("third").await.unwrap();
+    cluster.assert_buckets(&["third"]).await;
+}
+
+#[tokio::test]
+async fn leader_hands_over_again_when_its_disk_stalls_a_second_time() {
+    let cluster = Cluster::start().await;
+    let mut stalled_hosts = BTreeSet::new();
+    loop {
+        let leader = cluster.find_leader().await;
+        let stall = cluster.stall_state_machine(leader).await;
+        cluster
+            .create_bucket(&format!("bucket{}", stalled_hosts.len()))
+            .await;
+        assert_ne!(cluster.find_leader().await, leader);
+        drop(stall);
+        if !stalled_hosts.insert(leader) {
+            return;
+        }
+    }
+}
