@@ -38,11 +38,11 @@ struct FixtureIndex {
     digests: BTreeMap<String, String>,
 }
 
-fn compute_digest(body: &[u8]) -> String {
+pub fn compute_digest(body: &[u8]) -> String {
     hex::encode(Md5::digest(body))
 }
 
-fn run_tar(directory: &Path, arguments: &[&str]) -> Result<()> {
+pub fn run_tar(directory: &Path, arguments: &[&str]) -> Result<()> {
     let status = Command::new("tar")
         .current_dir(directory)
         .args(arguments)

@@ -4,6 +4,7 @@ mod certificates;
 mod format_fixture;
 mod keys;
 mod monitoring;
+mod release_fixture;
 mod restart;
 mod revocations;
 mod support;
