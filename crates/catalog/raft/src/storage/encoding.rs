@@ -101,3 +101,50 @@ impl StoredValue for AppliedState {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_types::CatalogHostId;
+
+    /// Entry 7 of term 130 and leader 1/2, with `Trim { through_unix_ms: 9 }` at time 99.
+    const FORMAT1_ENTRY: &[u8] = &[0x82, 1, 1, 2, 7, 1, 4, 1, 4, 9, 99];
+    /// The same entry. The names are openraft's, so this fails if an update renames a field.
+    const FORMAT2_ENTRY: &[u8] = b"\x82\x00XO\xa2flog_id\xa2ileader_id\xa2dterm\x18\x82\
+        gnode_id\xa2dhost\x01ddisk\x02eindex\x07gpayload\xa1fNormalG\x82\x02D\x01\x04\x09c";
+
+    #[test]
+    fn entry_has_the_same_commands_in_both_versions() {
+        for bytes in [FORMAT1_ENTRY, FORMAT2_ENTRY] {
+            let entry: Entry = decode_value(bytes).unwrap();
+            assert_eq!(encode_value(&entry), FORMAT2_ENTRY);
+            assert_eq!((entry.log_id.leader_id.term, entry.log_id.index), (130, 7));
+            let original = Format1Command::decode_batch(&[1, 4, 9, 99])
+                .unwrap()
+                .remove(0);
+            let expected = CommandBatch::encode_commands(&[LogCommand::Format1(original)]);
+            assert_eq!(entry.payload, EntryPayload::Normal(expected));
+        }
+    }
+
+    #[test]
+    fn format1_replica_record_keeps_its_vote_and_epoch() {
+        let record: ReplicaRecord = decode_value(&[3, 1, 1, 5, 1, 6, 4, 1, 1, 8]).unwrap();
+        let get_id = |host| ReplicaId::from_founding_host(CatalogHostId(host));
+        assert_eq!((record.id, record.group), (get_id(3), Some(RaftGroupId(5))));
+        assert_eq!(record.vote, Some(Vote::new_committed(6, get_id(4))));
+        assert_eq!(record.promised_epoch, Epoch(8));
+        assert_eq!(
+            decode_value::<ReplicaRecord>(&encode_value(&record)).unwrap(),
+            record
+        );
+    }
+
+    #[test]
+    fn unknown_version_is_named() {
+        let error = decode_value::<Entry>(&[0x83, 0, 0])
+            .unwrap_err()
+            .to_string();
+        assert!(error.contains("must be in 1..=2, got 3"), "error={error}");
+    }
+}

@@ -186,7 +186,7 @@ async fn upgraded_cluster_survives_the_loss_of_an_operator() -> Result<()> {
     };
     let reader = S3Client::new(&config, BUCKET)?;
     let denial = reader.put_object("denied", "denied").await.unwrap_err();
-    assert_eq!(denial.get_status().map(u16::from), Some(403));
+    assert_eq!(denial.get_status(), Some(403));
     digests.extend([complete_upload(&cluster.s3[0], &index).await?]);
     cluster.wait_until_repaired().await?;
 
@@ -198,7 +198,14 @@ async fn upgraded_cluster_survives_the_loss_of_an_operator() -> Result<()> {
     // Every read now needs the rebuilt operator.
     cluster.kill_processes(&["op2-node0", "op3-node0"])?;
     check_digests(&reader, &digests).await?;
+    // No replica has stopped for a different state hash, or discarded its upgraded state.
     cluster.wait_for_catalog_voters().await?;
+    for name in cluster.list_names(Role::Catalog) {
+        let snapshot_count = cluster
+            .read_metric(&name, "catalog_snapshots_installed")
+            .await?;
+        assert_eq!(snapshot_count, 0.0, "name={name}");
+    }
     cluster.finish()
 }
 
