@@ -62,7 +62,11 @@ the allocator 11% and the kernel 44%, much of that in wakeups. The S3 layer is n
 s3s routes an unknown subresource to the plain operation: `DELETE /bucket?metadataConfiguration`
 deletes the bucket, and `PUT /bucket/key?renameObject` overwrites the key with nothing. It also parses
 dozens of headers that an implementation can forget. So `access/policy.rs` lists what each operation
-implements, and everything else is `NotImplemented`, including what S3 adds later.
+implements, and everything else is `NotImplemented`, including what S3 adds later. Only GetObject and
+HeadObject ignore unknown parameters, since they change nothing.
+
+A listing keeps an entry whose manifest fails authentication. Failing the page hid up to 999 good objects, and
+omitting the entry would make a mirroring tool delete its own good copy.
 
 ## What s3s 0.14.1 leaves to the gateway
 
@@ -74,7 +78,8 @@ Checksums, the decoded length and CORS. Found by reading its source:
 | A wrong hash of an XML body becomes a 500 | The access check reads and verifies the body first |
 | It writes CR into XML literally, which a parser reads as LF | Escaped afterwards |
 | It ignores headers that SDKs move into a presigned URL | Copied back into headers |
-| It parses a list in `If-Match` as one tag | The gateway reads the raw header |
+| It parses a list in `If-Match` as one tag, and refuses `Expires: 0`, several ranges and non-ASCII headers | It does not receive conditions, ranges or stored headers |
+| It refuses most character references above U+FFFF | Replaced by UTF-8 first |
 
 hyper sends no `100 Continue` for an empty body. botocore then hangs on its next upload over that
 connection, so such a response closes the connection.

@@ -11,7 +11,7 @@ from raw_client import RawClient
 
 # The clients must use neither the developer's settings nor any host but the cluster.
 for name in list(os.environ):
-    if name.startswith(("AWS_", "RCLONE_", "RESTIC_")):
+    if name.startswith(("AWS_", "MC_", "RCLONE_", "RESTIC_", "S3CMD_")):
         del os.environ[name]
 os.environ |= {
     "AWS_CONFIG_FILE": os.devnull,

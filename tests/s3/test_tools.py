@@ -1,16 +1,17 @@
-"""aws-cli, rclone and restic with default settings, over HTTP and HTTPS."""
+"""aws-cli, mc, rclone, restic and s3cmd with default settings, over HTTP and HTTPS."""
 
 import hashlib
 import json
 import os
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import pytest
 
 from cluster import run_command
 from samples import generate_bytes, list_keys, load_dicom_files
 
-TOOL_BUCKETS = ["aws-cli", "rclone", "restic"]
+TOOL_BUCKETS = ["aws-cli", "minio-client", "rclone", "restic", "s3cmd"]
 
 
 def hash_files(directory: Path) -> dict[Path, str]:
@@ -115,3 +116,45 @@ def test_restic(each_cluster, source_directory, tmp_path):
     run_restic("restore", "latest", "--target", tmp_path / "restored")
     assert hash_files(tmp_path / "restored") == hash_files(source_directory)
     assert not [key for key in list_keys(each_cluster.create_client(), "restic") if key.startswith("locks/")]
+
+
+def test_mc(each_cluster, source_directory, tmp_path):
+    settings, output_directory = each_cluster.description["s3"], tmp_path / "output"
+    credentials = f"://{settings['access_key']}:{settings['secret_key']}@"
+    environment = os.environ | {
+        "MC_CONFIG_DIR": str(tmp_path / "config"),
+        "MC_HOST_store": each_cluster.get_gateway()["s3_endpoint"].replace("://", credentials),
+        # Turns off the update check.
+        "MC_UPDATE": "off",
+        "MINIO_UPDATE": "off",
+    }
+    environment |= {"SSL_CERT_FILE": settings["ca_file"]} if settings["ca_file"] else {}
+
+    def run_mc(*arguments):
+        return run_command("mc", *arguments, env=environment)
+
+    run_mc("mb", "store/minio-client")
+    run_mc("mirror", "--preserve", source_directory, "store/minio-client/a")
+    run_mc("mv", "--recursive", "store/minio-client/a/", "store/minio-client/b/")
+    run_mc("mirror", "--preserve", "store/minio-client/b", output_directory)
+    assert hash_files(output_directory) == hash_files(source_directory)
+    run_mc("rm", "--recursive", "--force", "store/minio-client")
+    assert list_keys(each_cluster.create_client(), "minio-client") == []
+
+
+def test_s3cmd(each_cluster, source_directory, tmp_path):
+    endpoint = urlsplit(each_cluster.get_gateway()["s3_endpoint"])
+    options = ["--config", os.devnull, "--host", endpoint.netloc, "--host-bucket", endpoint.netloc]
+    options += list_ca_arguments(each_cluster, "--ca-certs") or ["--no-ssl"]
+
+    def run_s3cmd(*arguments):
+        return run_command("s3cmd", *options, *arguments, env=create_environment(each_cluster))
+
+    run_s3cmd("mb", "s3://s3cmd")
+    run_s3cmd("sync", f"{source_directory}/", "s3://s3cmd/a/")
+    assert "FULL_CONTROL" in run_s3cmd("info", "s3://s3cmd/a/large")
+    run_s3cmd("mv", "--recursive", "s3://s3cmd/a/", "s3://s3cmd/b/")
+    run_s3cmd("sync", "s3://s3cmd/b/", f"{tmp_path}/")
+    assert hash_files(tmp_path) == hash_files(source_directory)
+    run_s3cmd("del", "--recursive", "--force", "s3://s3cmd")
+    run_s3cmd("rb", "s3://s3cmd")

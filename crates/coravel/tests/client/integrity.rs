@@ -260,3 +260,31 @@ async fn commands_inspect_verify_and_salvage_an_object() {
     assert!(result.status.success(), "{result:?}");
     assert!(fs::read(output.path().join("objects/scans/key")).unwrap() == content);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unauthentic_manifest_is_listed_and_named_and_fails_only_its_own_read() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let s3 = fixture.cluster.create_s3_clients(BUCKET).unwrap().remove(0);
+    let etag = s3.put_object("good", "content").await.unwrap();
+    fixture
+        .client
+        .replace_keyring(coravel_client::Keyring::generate());
+    fixture.put_object("bad", &"content".into()).await.unwrap();
+
+    let objects = s3.list_objects("", None).await.unwrap().objects;
+    let entries = objects.into_iter().map(|object| (object.key, object.etag));
+    let zero_etag = format!("\"{}\"", "0".repeat(32));
+    assert_eq!(
+        Vec::from_iter(entries),
+        [("bad".into(), zero_etag), ("good".into(), etag)]
+    );
+    assert_eq!(
+        s3.get_object("bad").await.unwrap_err().get_status(),
+        Some(500)
+    );
+    wait_until("the audit record", async || {
+        let log = fs::read_to_string(&fixture.gateway.audit_log_file).unwrap();
+        log.contains(r#""unauthentic_keys":["bad"]"#)
+    })
+    .await;
+}

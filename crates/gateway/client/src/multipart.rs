@@ -33,6 +33,8 @@ pub struct UploadInfo {
     pub created_unix_ms: u64,
     pub attributes: ObjectAttributes,
     pub tags: Tags,
+    /// False only in a listing of uploads, which then has default `attributes` and `tags`.
+    pub is_authentic: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -96,13 +98,21 @@ impl Client {
                 after_upload,
             })
             .await?;
-        convert_page(page, |entry| {
+        Ok(convert_page(page, |entry| {
             let name = ObjectName {
                 bucket: bucket.into(),
                 key: entry.key.clone(),
             };
             self.open_upload(name, entry.upload, &entry)
-        })
+                .unwrap_or_else(|_| UploadInfo {
+                    key: entry.key,
+                    upload: entry.upload,
+                    created_unix_ms: entry.created_unix_ms,
+                    attributes: ObjectAttributes::default(),
+                    tags: Tags::new(),
+                    is_authentic: false,
+                })
+        }))
     }
 
     fn open_upload(
@@ -120,6 +130,7 @@ impl Client {
             created_unix_ms: entry.created_unix_ms,
             attributes,
             tags,
+            is_authentic: true,
         })
     }
 

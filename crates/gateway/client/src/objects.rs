@@ -29,6 +29,8 @@ pub struct ObjectInfo {
 pub struct ListedObject {
     pub key: String,
     pub info: ObjectInfo,
+    /// If false, `info` has the catalog's unverified values and default attributes.
+    pub is_authentic: bool,
 }
 
 /// The version of an object that was current at its lookup.
@@ -163,6 +165,7 @@ impl Client {
         .await
     }
 
+    /// An object whose manifest fails authentication is listed too, because it is not absent (I12).
     pub async fn list_objects(
         &self,
         bucket: &str,
@@ -175,14 +178,15 @@ impl Client {
             })
             .await?;
         let keyring = self.get_keyring();
-        convert_page(page, |ObjectEntry { key, summary }| {
+        Ok(convert_page(page, |ObjectEntry { key, summary }| {
             let attributes =
-                open_summary(&keyring, self.build_context(bucket, &key, None), &summary)?;
-            Ok(ListedObject {
+                open_summary(&keyring, self.build_context(bucket, &key, None), &summary);
+            ListedObject {
                 key,
-                info: ObjectInfo::from_summary(&summary, attributes),
-            })
-        })
+                is_authentic: attributes.is_ok(),
+                info: ObjectInfo::from_summary(&summary, attributes.unwrap_or_default()),
+            }
+        }))
     }
 
     /// Replaces the tags of `version`, if it is current.
@@ -221,19 +225,10 @@ impl Client {
     }
 }
 
-pub(crate) fn convert_page<T, U>(
-    page: ListPage<T>,
-    convert: impl FnMut(T) -> Result<U>,
-) -> Result<ListPage<U>> {
-    let ListPage {
-        entries,
-        common_prefixes,
-        is_truncated,
-    } = page;
-    let entries = entries.into_iter().map(convert).collect::<Result<_>>()?;
-    Ok(ListPage {
-        entries,
-        common_prefixes,
-        is_truncated,
-    })
+pub(crate) fn convert_page<T, U>(page: ListPage<T>, convert: impl FnMut(T) -> U) -> ListPage<U> {
+    ListPage {
+        entries: page.entries.into_iter().map(convert).collect(),
+        common_prefixes: page.common_prefixes,
+        is_truncated: page.is_truncated,
+    }
 }

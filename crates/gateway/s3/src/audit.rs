@@ -42,6 +42,9 @@ pub(crate) struct AuditRecord {
     /// The keys of DeleteObjects.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub keys: Vec<String>,
+    /// The listed keys whose metadata failed authentication.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unauthentic_keys: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub copy_source: Option<String>,
     /// Absent if the connection ended before the response.
@@ -66,6 +69,7 @@ impl AuditRecord {
             bucket: None,
             key: None,
             keys: Vec::new(),
+            unauthentic_keys: Vec::new(),
             copy_source: None,
             status: None,
             error: None,

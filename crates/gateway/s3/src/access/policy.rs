@@ -4,7 +4,7 @@
 //! `DELETE /bucket?unknown` would delete the bucket.
 
 use super::{AccessKey, AccessKeyCache, Right, is_signature_parameter};
-use crate::http::{Query, RequestState, is_header_parameter};
+use crate::http::{Query, RequestState, get_header_text, is_header_parameter, parse_http_date};
 use hyper::HeaderMap;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::S3Auth;
@@ -45,6 +45,10 @@ const COMMON_HEADERS: &[&str] = &[
     "x-amz-api-version",
     "x-amz-content-sha256",
     "x-amz-date",
+    // A hospital can address only its own buckets, and pays for all requests.
+    "x-amz-expected-bucket-owner",
+    "x-amz-request-payer",
+    "x-amz-source-expected-bucket-owner",
     "x-amz-te",
     "x-amz-user-agent",
 ];
@@ -61,6 +65,9 @@ const STREAM_HEADERS: &[&str] = &["x-amz-decoded-content-length", "x-amz-trailer
 const CREATE_HEADERS: &[&str] = &[
     "x-amz-acl",
     "x-amz-meta-*",
+    // Without a copy source, both directives mean the request's own metadata.
+    "x-amz-metadata-directive",
+    "x-amz-server-side-encryption",
     "x-amz-storage-class",
     "x-amz-tagging",
 ];
@@ -73,8 +80,10 @@ const CONDITION_HEADERS: &[&str] = &[
     "x-amz-if-*",
 ];
 const WRITE_CONDITIONS: &[&str] = &["if-match", "if-none-match"];
-const READ_HEADERS: &[&str] = &["if-*", "x-amz-checksum-mode"];
-const READ_PARAMETERS: &[&str] = &["partNumber", "response-*", "versionId"];
+/// With the directive, mc asks MinIO for the tags in the response. S3 ignores it.
+const READ_HEADERS: &[&str] = &["if-*", "x-amz-checksum-mode", "x-amz-tagging-directive"];
+/// A read changes nothing, so an unknown parameter, such as one that bypasses a cache, is harmless.
+const READ_PARAMETERS: &[&str] = &["*"];
 
 const fn define_rule(
     name: &'static str,
@@ -101,15 +110,20 @@ const RULES: &[OperationRule] = &[
         &[CREATE_HEADERS, CHECKSUM_HEADERS, STREAM_HEADERS, WRITE_CONDITIONS]),
     define_rule("CopyObject", WRITE, &[],
         &[CREATE_HEADERS, COPY_HEADERS, WRITE_CONDITIONS,
-          &["x-amz-checksum-algorithm", "x-amz-metadata-directive", "x-amz-tagging-directive",
+          &["x-amz-checksum-algorithm", "x-amz-tagging-directive",
             "x-amz-object-annotation-directive"]]),
     define_rule("DeleteObject", WRITE, &["versionId"], &[&["if-match"]]),
     define_rule("DeleteObjects", WRITE, &["delete"], &[CHECKSUM_HEADERS]),
+    // `metadata` asks MinIO for more fields. Its clients also work with S3, which ignores it.
     define_rule("ListObjects", READ,
-        &["delimiter", "encoding-type", "marker", "max-keys", "prefix"], &[]),
+        &["delimiter", "encoding-type", "marker", "max-keys", "metadata", "prefix"], &[]),
     define_rule("ListObjectsV2", READ,
         &["continuation-token", "delimiter", "encoding-type", "fetch-owner", "list-type",
-          "max-keys", "prefix", "start-after"], &[]),
+          "max-keys", "metadata", "prefix", "start-after"], &[]),
+    define_rule("GetObjectAttributes", READ, &["attributes", "versionId"],
+        &[&["x-amz-max-parts", "x-amz-object-attributes", "x-amz-part-number-marker"]]),
+    define_rule("GetObjectAcl", READ, &["acl", "versionId"], &[]),
+    define_rule("PutObjectAcl", WRITE, &["acl", "versionId"], &[CHECKSUM_HEADERS, &["x-amz-acl"]]),
     define_rule("GetObjectTagging", READ, &["tagging", "versionId"], &[]),
     define_rule("PutObjectTagging", WRITE, &["tagging", "versionId"], &[CHECKSUM_HEADERS]),
     define_rule("DeleteObjectTagging", WRITE, &["tagging", "versionId"], &[]),
@@ -135,18 +149,25 @@ const RULES: &[OperationRule] = &[
     define_rule("HeadBucket", None, &[], &[]),
     define_rule("GetBucketLocation", None, &["location"], &[]),
     define_rule("GetBucketVersioning", None, &["versioning"], &[]),
+    define_rule("GetBucketAcl", None, &["acl"], &[]),
+    define_rule("GetBucketPolicy", None, &["policy"], &[]),
+    define_rule("GetObjectLockConfiguration", None, &["object-lock"], &[]),
     define_rule("GetBucketCors", READ, &["cors"], &[]),
     define_rule("PutBucketCors", WRITE, &["cors"], &[CHECKSUM_HEADERS]),
     define_rule("DeleteBucketCors", WRITE, &["cors"], &[]),
 ];
 
-/// Headers and parameters of which only the value that describes Coravel's behaviour is accepted.
-const FIXED_VALUES: &[(&str, &str)] = &[
-    ("x-amz-acl", "private"),
-    ("x-amz-bucket-object-lock-enabled", "false"),
-    ("x-amz-object-annotation-directive", "EXCLUDE"),
-    ("x-amz-object-ownership", "BucketOwnerEnforced"),
-    ("versionId", "null"),
+/// Headers and parameters of which only the values that describe Coravel's behaviour are accepted.
+const FIXED_VALUES: &[(&str, &[&str])] = &[
+    (
+        "x-amz-acl",
+        &["private", "bucket-owner-full-control", "bucket-owner-read"],
+    ),
+    ("x-amz-bucket-object-lock-enabled", &["false"]),
+    ("x-amz-object-annotation-directive", &["EXCLUDE"]),
+    ("x-amz-object-ownership", &["BucketOwnerEnforced"]),
+    ("x-amz-server-side-encryption", &["AES256"]),
+    ("versionId", &["null"]),
 ];
 
 fn match_name(patterns: &[&str], name: &str) -> bool {
@@ -159,10 +180,12 @@ fn match_name(patterns: &[&str], name: &str) -> bool {
 }
 
 fn check_fixed_value(name: &str, value: &[u8]) -> S3Result {
+    let is_equal = |expected: &&str| expected.as_bytes().eq_ignore_ascii_case(value);
     match FIXED_VALUES.iter().find(|(fixed, _)| *fixed == name) {
-        Some((_, expected)) if !expected.as_bytes().eq_ignore_ascii_case(value) => Err(s3_error!(
+        Some((_, expected)) if !expected.iter().any(is_equal) => Err(s3_error!(
             NotImplemented,
-            "the only supported value of {name} is {expected}"
+            "{name} is supported only as {}",
+            expected.join(" or ")
         )),
         _ => Ok(()),
     }
@@ -175,6 +198,13 @@ fn check_write_condition(headers: &HeaderMap, name: &str) -> S3Result {
             InvalidArgument,
             "header {name} is empty or repeated"
         ));
+    }
+    if name.ends_with("-since")
+        && get_header_text(headers, name)
+            .and_then(parse_http_date)
+            .is_none()
+    {
+        return Err(s3_error!(InvalidArgument, "header {name} is not a date"));
     }
     Ok(())
 }
@@ -265,16 +295,14 @@ impl S3Access for AccessPolicy {
         let caller = self.authenticate_caller(&state).await?;
         let rule = rule.ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
         if let Some(bucket) = context.s3_path().get_bucket_name() {
-            rule.check_caller(&caller, bucket, context.headers())?;
+            rule.check_caller(&caller, bucket, &state.head.headers)?;
         }
         rule.check_parameters(&state.head.query)?;
-        rule.check_headers(context.headers())?;
+        rule.check_headers(&state.head.headers)?;
         if !matches!(rule.name, "PutObject" | "UploadPart") {
             // The checksum headers of CompleteMultipartUpload describe the object.
             let has_body_checksum = rule.name != "CompleteMultipartUpload";
-            state
-                .buffer_document(context.headers(), has_body_checksum)
-                .await?;
+            state.buffer_document(has_body_checksum).await?;
         }
         context.extensions_mut().insert(caller);
         Ok(())

@@ -1,5 +1,6 @@
 //! One request, from its header to its response: admission, audit and CORS around s3s.
 
+use super::documents::{add_request_id, escape_control_characters, find_error_code, unquote_etag};
 use super::headers::{check_headers, copy_header_parameters, parse_framing, parse_query};
 use super::rate_guard::RateGuard;
 use super::request_state::{BodySource, RequestBody, RequestHead, ResponseBody};
@@ -27,6 +28,7 @@ const DOCUMENT_BUDGET_BYTES: usize = 128 << 20;
 /// Bounds the audit record of an unauthenticated request.
 const MAX_CLAIM_SIZE: usize = 128;
 const MAX_COPY_SOURCE_SIZE: usize = 4096;
+const ENCRYPTION_HEADER: &str = "x-amz-server-side-encryption";
 
 pub(crate) struct RequestHandler {
     s3_service: S3Service,
@@ -88,6 +90,9 @@ impl RequestHandler {
         state.update_record(|record| {
             record.status = Some(response.status().as_u16());
             record.error = find_error_code(&response);
+            if record.error.is_some() {
+                add_request_id(response.body_mut(), &record.request_id);
+            }
             if let Ok(id) = HeaderValue::try_from(&record.request_id) {
                 response.headers_mut().insert("x-amz-request-id", id);
             }
@@ -152,6 +157,7 @@ impl RequestHandler {
         }
         Ok(RequestHead {
             query,
+            headers: parts.headers.clone(),
             signature,
             framing,
         })
@@ -214,29 +220,22 @@ impl RequestHandler {
         let mut response =
             result.unwrap_or_else(|_| create_error_response(s3_error!(InternalError)));
         escape_control_characters(response.body_mut());
+        if state.head.query.contains_key("attributes") {
+            unquote_etag(response.body_mut());
+        }
+        if let Some(algorithm) = state.head.headers.get(ENCRYPTION_HEADER)
+            && response.status().is_success()
+        {
+            response
+                .headers_mut()
+                .insert(ENCRYPTION_HEADER, algorithm.clone());
+        }
         // s3s drops the status of a HeadObject response.
         if response.status() == StatusCode::OK && response.headers().contains_key("content-range") {
             *response.status_mut() = StatusCode::PARTIAL_CONTENT;
         }
         response
     }
-}
-
-/// s3s writes control characters into XML literally, and a parser would read a key's CR as LF.
-/// Only XML bodies are in memory; objects are streams.
-fn escape_control_characters(body: &mut s3s::Body) {
-    let needs_escape = |byte: &u8| *byte < b' ' && !b"\t\n".contains(byte);
-    let Some(document) = body.bytes().filter(|bytes| bytes.iter().any(needs_escape)) else {
-        return;
-    };
-    let mut escaped = Vec::with_capacity(document.len());
-    for byte in document {
-        match needs_escape(&byte) {
-            true => escaped.extend_from_slice(format!("&#{byte};").as_bytes()),
-            false => escaped.push(byte),
-        }
-    }
-    *body = escaped.into();
 }
 
 fn truncate_text(text: &str, max_size: usize) -> String {
@@ -249,14 +248,4 @@ fn create_error_response(error: S3Error) -> HttpResponse {
         *response.status_mut() = StatusCode::INTERNAL_SERVER_ERROR;
         response
     })
-}
-
-/// Returns the `Code` of an error document, the only form in which s3s reports its own errors.
-fn find_error_code(response: &HttpResponse) -> Option<String> {
-    if response.status().as_u16() < 400 {
-        return None;
-    }
-    let document = response.body().bytes()?;
-    let (_, text) = str::from_utf8(&document).ok()?.split_once("<Code>")?;
-    Some(text.split_once('<')?.0.to_owned())
 }

@@ -54,8 +54,10 @@ pub(crate) fn parse_query(uri: &Uri) -> S3Result<Query> {
 /// as part of the query in version 4, and as headers in version 2.
 pub(super) fn copy_header_parameters(query: &Query, headers: &mut HeaderMap) -> S3Result {
     for (name, value) in query.iter().filter(|(name, _)| is_header_parameter(name)) {
-        let (Ok(name), Ok(value)) = (HeaderName::try_from(name), HeaderValue::try_from(value))
-        else {
+        let (Ok(name), Ok(value)) = (
+            HeaderName::try_from(name),
+            HeaderValue::from_bytes(value.as_bytes()),
+        ) else {
             return Err(s3_error!(
                 InvalidArgument,
                 "parameter {name:?} is not a valid header"

@@ -2,6 +2,7 @@
 
 mod chunk_decoder;
 mod connection;
+mod documents;
 mod handler;
 mod headers;
 mod host;

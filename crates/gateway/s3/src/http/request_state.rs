@@ -2,6 +2,7 @@
 
 use super::Query;
 use super::chunk_decoder::{ChunkDecoder, Framing};
+use super::documents::prepare_request_document;
 use super::rate_guard::RateGuard;
 use crate::access::{ChunkVerifier, SignedRequest};
 use crate::audit::{AuditPermit, AuditRecord};
@@ -29,6 +30,8 @@ const MAX_DOCUMENT_SIZE: u64 = 4 << 20;
 #[derive(Default)]
 pub(crate) struct RequestHead {
     pub query: Query,
+    /// Includes the headers that s3s does not receive.
+    pub headers: HeaderMap,
     /// `None` for an anonymous request.
     pub signature: Option<SignedRequest>,
     pub(super) framing: Option<Framing>,
@@ -145,7 +148,7 @@ impl RequestState {
     }
 
     /// Reads and verifies an XML body, which s3s then parses.
-    pub async fn buffer_document(&self, headers: &HeaderMap, has_checksum: bool) -> S3Result {
+    pub async fn buffer_document(&self, has_checksum: bool) -> S3Result {
         let size = match self.body.lock().incoming.size_hint().exact() {
             Some(0) => return Ok(()),
             Some(size @ ..=MAX_DOCUMENT_SIZE) => size,
@@ -171,14 +174,8 @@ impl RequestState {
         while let Some(chunk) = poll_fn(|context| self.body.lock().poll_chunk(context)).await? {
             document.extend_from_slice(&chunk);
         }
-        verify_document(headers, has_checksum, &document)?;
-        // s3s skips the section's text, so DeleteObjects would delete another key.
-        if (document.array_windows()).any(|bytes| bytes == b"<![CDATA[") {
-            return Err(s3_error!(
-                NotImplemented,
-                "CDATA sections are not supported; use character references"
-            ));
-        }
+        verify_document(&self.head.headers, has_checksum, &document)?;
+        let document = prepare_request_document(&document)?;
         let mut body = self.body.lock();
         body.document = Some(document.into());
         body.document_permit = Some(permit);

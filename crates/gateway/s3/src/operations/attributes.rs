@@ -11,7 +11,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use std::time::{Duration, UNIX_EPOCH};
 
 /// Request headers that are stored with an object and returned when it is read.
-pub(super) const STORED_HEADERS: [&str; 6] = [
+pub(crate) const STORED_HEADERS: [&str; 6] = [
     "cache-control",
     "content-disposition",
     "content-encoding",
@@ -71,12 +71,12 @@ pub(super) fn parse_metadata(
     };
     metadata.user_metadata.sort();
     for name in STORED_HEADERS {
-        let mut value = get_header_text(headers, name)
-            .unwrap_or_default()
-            .to_owned();
-        if name == "content-encoding" && value.contains("aws-chunked") {
-            let encodings = value.split(',').map(str::trim);
-            value = Vec::from_iter(encodings.filter(|name| *name != "aws-chunked")).join(",");
+        let values = Vec::from_iter(headers.get_all(name).iter().map(HeaderValue::as_bytes));
+        let mut value = String::from_utf8(values.join(&b','))
+            .map_err(|_| s3_error!(InvalidArgument, "header {name} is not UTF-8"))?;
+        if name == "content-encoding" {
+            let encodings = value.split(',').filter(|name| name.trim() != "aws-chunked");
+            value = Vec::from_iter(encodings).join(",").trim().to_owned();
         }
         if !value.is_empty() {
             metadata.headers.push((name.to_owned(), value));
@@ -109,7 +109,7 @@ pub(super) fn insert_header(
     name: &'static str,
     value: impl AsRef<str>,
 ) -> S3Result {
-    let value = HeaderValue::try_from(value.as_ref());
+    let value = HeaderValue::from_bytes(value.as_ref().as_bytes());
     let value = value.map_err(|_| s3_error!(InvalidArgument, "invalid value for header {name}"))?;
     headers
         .try_insert(name, value)

@@ -135,6 +135,35 @@ pub(super) async fn get_bucket_versioning(
     Ok(S3Response::new(GetBucketVersioningOutput::default()))
 }
 
+/// Reports that the bucket has no policy.
+pub(super) async fn get_bucket_policy(
+    operations: &Operations,
+    request: S3Request<GetBucketPolicyInput>,
+) -> Reply<GetBucketPolicyOutput> {
+    operations
+        .client
+        .get_bucket(&request.input.bucket)
+        .await
+        .into_s3()?;
+    Err(s3_error!(NoSuchBucketPolicy, "the bucket has no policy"))
+}
+
+/// Reports that Object Lock has never been enabled.
+pub(super) async fn get_object_lock_configuration(
+    operations: &Operations,
+    request: S3Request<GetObjectLockConfigurationInput>,
+) -> Reply<GetObjectLockConfigurationOutput> {
+    operations
+        .client
+        .get_bucket(&request.input.bucket)
+        .await
+        .into_s3()?;
+    Err(s3_error!(
+        ObjectLockConfigurationNotFoundError,
+        "the bucket does not have Object Lock"
+    ))
+}
+
 pub(super) async fn get_bucket_cors(
     operations: &Operations,
     request: S3Request<GetBucketCorsInput>,

@@ -2,9 +2,10 @@
 
 use super::attributes::{convert_etag, convert_time};
 use crate::error::{IntoS3Result, convert_client_error, create_conflict_error};
+use crate::http::{get_header_text, parse_http_date};
 use coravel_client::{Client, ClientError, ObjectInfo, ObjectName, Precondition, Refusal};
 use hyper::HeaderMap;
-use s3s::dto::{ETag, ETagCondition, Timestamp, TimestampFormat};
+use s3s::dto::{ETag, ETagCondition, Timestamp};
 use s3s::{S3Result, s3_error};
 
 /// Whether the header `name`, a list of entity tags or `*`, matches. `None` if it is absent.
@@ -30,9 +31,8 @@ fn match_etag(
 }
 
 fn is_modified_since(headers: &HeaderMap, name: &str, info: &ObjectInfo) -> Option<bool> {
-    let text = crate::http::get_header_text(headers, name)?;
-    let time = Timestamp::parse(TimestampFormat::HttpDate, text).ok()?;
-    Some(convert_time(info.modified_unix_ms) > time)
+    let time = parse_http_date(get_header_text(headers, name)?)?;
+    Some(convert_time(info.modified_unix_ms) > Timestamp::from(time))
 }
 
 /// Evaluates the conditions whose header names start with `prefix`, in the order of RFC 9110.

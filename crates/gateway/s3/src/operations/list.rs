@@ -6,9 +6,10 @@ use super::attributes::{
 };
 use super::{Operations, Reply};
 use crate::error::IntoS3Result;
-use crate::http::ESCAPED_PATH_BYTES;
+use crate::http::{ESCAPED_PATH_BYTES, RequestState};
 use base64_simd::URL_SAFE_NO_PAD as TOKEN_ENCODING;
 use coravel_client::{ListPage, ListRange, ListedObject};
+use hyper::http::Extensions;
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
@@ -75,7 +76,7 @@ impl NameEncoder {
     ) -> Option<Vec<Object>> {
         let objects = objects
             .into_iter()
-            .map(|ListedObject { key, info }| Object {
+            .map(|ListedObject { key, info, .. }| Object {
                 key: self.encode_name(key),
                 size: Some(info.size as i64),
                 e_tag: Some(convert_etag(&info.attributes)),
@@ -100,6 +101,27 @@ fn get_next_marker<T>(page: &ListPage<T>, get_key: impl Fn(&T) -> &String) -> Op
     last_name.filter(|_| page.is_truncated).cloned()
 }
 
+/// Names the keys in the audit record, because no other log may hold them.
+fn report_unauthentic_keys<'a>(
+    extensions: &Extensions,
+    entries: impl Iterator<Item = (&'a String, bool)>,
+) -> S3Result {
+    let keys = entries.filter(|(_, is_authentic)| !is_authentic);
+    let keys: Vec<_> = keys.map(|(key, _)| key.clone()).collect();
+    if !keys.is_empty() {
+        RequestState::from_extensions(extensions)?.update_record(|record| {
+            tracing::warn!(
+                request_id = record.request_id,
+                key_count = keys.len(),
+                "listed metadata failed authentication: it is corrupt, or the keyring lacks its \
+                 key; see unauthentic_keys in the audit log"
+            );
+            record.unauthentic_keys = keys;
+        });
+    }
+    Ok(())
+}
+
 pub(super) async fn list_objects(
     operations: &Operations,
     request: S3Request<ListObjectsInput>,
@@ -117,6 +139,10 @@ pub(super) async fn list_objects(
         .list_objects(&input.bucket, range.clone())
         .await
         .into_s3()?;
+    report_unauthentic_keys(
+        &request.extensions,
+        page.entries.iter().map(|it| (&it.key, it.is_authentic)),
+    )?;
     let next_marker = get_next_marker(&page, |object| &object.key);
     Ok(S3Response::new(ListObjectsOutput {
         name: Some(input.bucket),
@@ -157,6 +183,10 @@ pub(super) async fn list_objects_v2(
         .list_objects(&input.bucket, range.clone())
         .await
         .into_s3()?;
+    report_unauthentic_keys(
+        &request.extensions,
+        page.entries.iter().map(|it| (&it.key, it.is_authentic)),
+    )?;
     let next_marker = get_next_marker(&page, |object| &object.key);
     let owner = create_owner().filter(|_| input.fetch_owner == Some(true));
     Ok(S3Response::new(ListObjectsV2Output {
@@ -197,6 +227,10 @@ pub(super) async fn list_multipart_uploads(
         .client
         .list_uploads(&input.bucket, range.clone(), after_upload);
     let page = page.await.into_s3()?;
+    report_unauthentic_keys(
+        &request.extensions,
+        page.entries.iter().map(|it| (&it.key, it.is_authentic)),
+    )?;
     let next_marker = get_next_marker(&page, |upload| &upload.key);
     let last_upload = page
         .entries

@@ -1,6 +1,7 @@
 //! The S3 operations. `access::AccessPolicy` has authorized each request and refused every
 //! parameter and header that its operation does not implement.
 
+mod acl;
 mod attributes;
 mod bucket;
 mod conditions;
@@ -8,11 +9,15 @@ mod copy;
 mod delete;
 mod list;
 mod multipart;
+mod object_attributes;
 mod read;
 mod tagging;
 mod upload_completion;
 mod write;
 
+pub(crate) use attributes::STORED_HEADERS;
+
+use crate::http::RequestState;
 use crate::md5_pool::Md5Pool;
 use coravel_client::Client;
 use s3s::dto::*;
@@ -30,7 +35,9 @@ macro_rules! dispatch_operations {
     ($($module:ident::$name:ident($input:ty) -> $output:ty;)*) => {
         #[async_trait::async_trait]
         impl s3s::S3 for Operations {
-            $(async fn $name(&self, request: S3Request<$input>) -> Reply<$output> {
+            $(async fn $name(&self, mut request: S3Request<$input>) -> Reply<$output> {
+                let state = RequestState::from_extensions(&request.extensions)?;
+                request.headers.clone_from(&state.head.headers);
                 $module::$name(self, request).await
             })*
         }
@@ -47,6 +54,13 @@ dispatch_operations! {
     bucket::get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput;
     bucket::put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput;
     bucket::delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput;
+    bucket::get_bucket_policy(GetBucketPolicyInput) -> GetBucketPolicyOutput;
+    bucket::get_object_lock_configuration(GetObjectLockConfigurationInput)
+        -> GetObjectLockConfigurationOutput;
+    acl::get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput;
+    acl::get_object_acl(GetObjectAclInput) -> GetObjectAclOutput;
+    acl::put_object_acl(PutObjectAclInput) -> PutObjectAclOutput;
+    object_attributes::get_object_attributes(GetObjectAttributesInput) -> GetObjectAttributesOutput;
     read::get_object(GetObjectInput) -> GetObjectOutput;
     read::head_object(HeadObjectInput) -> HeadObjectOutput;
     write::put_object(PutObjectInput) -> PutObjectOutput;

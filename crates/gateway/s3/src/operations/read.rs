@@ -28,7 +28,7 @@ pub(super) async fn get_object(
     let input = &request.input;
     let name = create_name(&input.bucket, &input.key);
     let object = operations.client.lookup_object(&name).await.into_s3()?;
-    let (range, headers) = plan_response(&request, &object, input.range, input.part_number)?;
+    let (range, headers) = plan_response(&request, &object, input.part_number)?;
     let mut reader = operations.client.read_object(&object, range).into_s3()?;
     // An unreadable object gets an error status instead of a truncated body.
     let first_chunk = reader.read_chunk().await.into_s3()?;
@@ -48,7 +48,7 @@ pub(super) async fn head_object(
     let input = &request.input;
     let name = create_name(&input.bucket, &input.key);
     let object = operations.client.lookup_object(&name).await.into_s3()?;
-    let (_, headers) = plan_response(&request, &object, input.range, input.part_number)?;
+    let (_, headers) = plan_response(&request, &object, input.part_number)?;
     let output = HeadObjectOutput {
         metadata: get_user_metadata(object.get_info()),
         ..Default::default()
@@ -71,7 +71,6 @@ fn get_user_metadata(info: &ObjectInfo) -> Option<Metadata> {
 fn plan_response<T>(
     request: &S3Request<T>,
     object: &StoredObject,
-    range_header: Option<RangeHeader>,
     part_number: Option<i32>,
 ) -> S3Result<(Range<u64>, HeaderMap)> {
     let info = object.get_info();
@@ -81,7 +80,15 @@ fn plan_response<T>(
         error.set_headers(headers);
         return Err(error);
     }
-    let range_header = range_header.filter(|_| allow_range(&request.headers, info));
+    // RFC 9110 lets a server ignore an invalid range or several ranges, as S3 does.
+    let ranges = Vec::from_iter(request.headers.get_all("range"));
+    let range_header = match ranges[..] {
+        [text] if allow_range(&request.headers, info) => text
+            .to_str()
+            .ok()
+            .and_then(|text| RangeHeader::parse(text).ok()),
+        _ => None,
+    };
     let selection = select_range(info, range_header, part_number)?;
     let range = selection.clone().unwrap_or(0..info.size);
     if selection.is_some() && !range.is_empty() {

@@ -1,0 +1,71 @@
+//! The one ACL of every bucket and object: its hospital has full control.
+
+use super::attributes::{create_name, create_owner};
+use super::{Operations, Reply};
+use crate::error::IntoS3Result;
+use s3s::dto::*;
+use s3s::{S3Request, S3Response, s3_error};
+
+fn create_owner_grant() -> Grant {
+    let Owner { display_name, id } = create_owner().unwrap_or_default();
+    Grant {
+        grantee: Some(Grantee {
+            display_name,
+            id,
+            email_address: None,
+            type_: Type::from_static(Type::CANONICAL_USER),
+            uri: None,
+        }),
+        permission: Some(Permission::from_static(Permission::FULL_CONTROL)),
+    }
+}
+
+pub(super) async fn get_bucket_acl(
+    operations: &Operations,
+    request: S3Request<GetBucketAclInput>,
+) -> Reply<GetBucketAclOutput> {
+    operations
+        .client
+        .get_bucket(&request.input.bucket)
+        .await
+        .into_s3()?;
+    Ok(S3Response::new(GetBucketAclOutput {
+        grants: Some(vec![create_owner_grant()]),
+        owner: create_owner(),
+    }))
+}
+
+pub(super) async fn get_object_acl(
+    operations: &Operations,
+    request: S3Request<GetObjectAclInput>,
+) -> Reply<GetObjectAclOutput> {
+    let name = create_name(&request.input.bucket, &request.input.key);
+    operations.client.lookup_object(&name).await.into_s3()?;
+    Ok(S3Response::new(GetObjectAclOutput {
+        grants: Some(vec![create_owner_grant()]),
+        owner: create_owner(),
+        request_charged: None,
+    }))
+}
+
+/// Accepts only the ACL that the object has. Tools send it back after a copy.
+pub(super) async fn put_object_acl(
+    operations: &Operations,
+    request: S3Request<PutObjectAclInput>,
+) -> Reply<PutObjectAclOutput> {
+    let input = request.input;
+    let summarize_grant =
+        |grant: Grant| (grant.grantee.map(|it| (it.type_, it.id)), grant.permission);
+    if let Some(policy) = input.access_control_policy {
+        let grants = policy.grants.into_iter().flatten().map(summarize_grant);
+        if !grants.eq([summarize_grant(create_owner_grant())]) {
+            return Err(s3_error!(
+                NotImplemented,
+                "the only supported grant is FULL_CONTROL for the owner"
+            ));
+        }
+    }
+    let name = create_name(&input.bucket, &input.key);
+    operations.client.lookup_object(&name).await.into_s3()?;
+    Ok(S3Response::new(PutObjectAclOutput::default()))
+}
