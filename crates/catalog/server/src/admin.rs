@@ -2,10 +2,12 @@
 
 use crate::consensus::receive_export;
 use crate::error::{RequestError, build_unavailable};
-use crate::internal::{Addresses, AdminRequest, Dialer, InternalRequest, ReplicaDescription};
+use crate::internal::{
+    Addresses, AdminRequest, Dialer, HostProbe, InternalRequest, PeerRequest, ReplicaDescription,
+};
 use coravel_catalog_raft::storage::{PendingFile, run_blocking};
 use coravel_protocol::catalog::CommandOutcome;
-use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::command::{CatalogPosition, Refusal};
 use coravel_runtime::Priority;
 use coravel_transport::{Endpoint, Stream};
 use coravel_types::CatalogHostId;
@@ -59,10 +61,45 @@ impl CatalogAdmin {
     }
 
     /// Asserts that the disk of `host` has not been rolled back, so that it votes at once. A false
-    /// assertion can lose acknowledged commands.
+    /// assertion can lose acknowledged commands, so it is refused while the catalog serves.
     pub async fn confirm_disk(&self, host: CatalogHostId) -> Result<(), RequestError> {
+        let replicas = self.describe_replicas().await;
+        let is_ready = |host| matches!(replicas.get(host), Some(Ok(replica)) if replica.is_ready);
+        if !is_ready(&host) && replicas.keys().any(is_ready) {
+            let reason = format!(
+                "the catalog has a quorum, so host {host} catches up without a confirmation"
+            );
+            return Ok(CommandOutcome::Err(Refusal::InvalidRequest { reason })?);
+        }
         let request = InternalRequest::Admin(AdminRequest::ConfirmDisk);
         Ok(self.call_host::<CommandOutcome>(host, &request).await?.0?)
+    }
+
+    /// Returns the hosts other than `own_host` that answer and belong to a Raft group, and for each
+    /// whether its catalog has started. The endpoint has the credentials of `own_host`.
+    pub async fn probe_other_hosts(
+        &self,
+        own_host: CatalogHostId,
+    ) -> BTreeMap<CatalogHostId, bool> {
+        let promise = Default::default();
+        let request = &InternalRequest::Peer {
+            group: None,
+            request: PeerRequest::Probe { promise },
+        };
+        let probe_host = async |host| {
+            let (probe, _) = self.call_host::<HostProbe>(host, request).await.ok()?;
+            probe.group.map(|_| (host, !probe.addresses.is_empty()))
+        };
+        let hosts = self
+            .0
+            .list_hosts()
+            .into_iter()
+            .filter(|&host| host != own_host);
+        join_all(hosts.map(probe_host))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// Writes a backup with every command acknowledged before the call. `path` is replaced only by

@@ -24,7 +24,7 @@ pub async fn maintain_registration(context: &NodeContext, address: String) -> In
     let mut maps = context.view.subscribe_map();
     let first_map = maps.wait_for(|map| map.version != MapVersion::default());
     drop(timeout(FIRST_MAP_TIMEOUT, first_map).await);
-    let mut last_error = None;
+    let (mut last_error, mut last_weight) = (None, None);
     loop {
         let registration = NodeRegistration {
             address: address.clone(),
@@ -34,7 +34,16 @@ pub async fn maintain_registration(context: &NodeContext, address: String) -> In
             certificate_chain: context.view.get_endpoint().get_credentials().get_chain(),
         };
         let record = maps.borrow_and_update().nodes.get(&context.id).cloned();
-        if record.is_some_and(|record| record.registration == registration) {
+        if let Some(record) = record.filter(|record| record.registration == registration) {
+            let (weight, capacity_bytes) = (record.get_weight(), registration.capacity_bytes);
+            if last_weight.replace(weight) != Some(weight) && weight < capacity_bytes {
+                tracing::warn!(
+                    approved_bytes = weight,
+                    capacity_bytes,
+                    "placement counts only the approved capacity; the Trust can raise it with \
+                     `coravel node approve`"
+                );
+            }
             drop(timeout(RECHECK_INTERVAL, maps.changed()).await);
             continue;
         }

@@ -335,3 +335,14 @@ async fn revoked_voters_do_not_block_a_restart_of_the_others() {
     }
     cluster.create_bucket("second").await;
 }
+
+#[tokio::test]
+async fn disk_confirmation_is_refused_while_a_quorum_serves() {
+    let mut cluster = Cluster::start().await;
+    cluster.crash_hosts(&[4]).await;
+    cluster.create_bucket("first").await;
+    cluster.start_hosts(&[]).await;
+    let result = cluster.create_admin().confirm_disk(CatalogHostId(4)).await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("the catalog has a quorum"), "{error}");
+}

@@ -3,6 +3,7 @@
 use crate::support::*;
 use anyhow::Result;
 use coravel_cluster_tests::{TestCluster, TestOptions, wait_until};
+use coravel_protocol::status::NodeStatus;
 use coravel_types::NodeState;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -99,5 +100,69 @@ async fn replaced_operator_that_returns_is_a_source_until_it_is_released() -> Re
     })
     .await?;
     cluster.start_and_wait(&["op1-node0", "op2-node0"]).await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stated_capacity_raises_a_share_only_when_it_is_approved() -> Result<()> {
+    let options = TestOptions::default().with_nodes_per_operator(2);
+    let mut cluster =
+        TestCluster::start(&options.with_settings(&["node.capacity_bytes=1000000000"])).await?;
+    let name = "op0-node0";
+    let wait_for_group_counts = async |cluster: &TestCluster| {
+        let nodes = cluster.wait_for("the status", |_| true).await?.nodes;
+        anyhow::Ok([nodes[0].group_count, nodes[1].group_count])
+    };
+    let [share, _] = wait_for_group_counts(&cluster).await?;
+    cluster.stop_processes(&[name])?;
+    cluster.set_config_value(name, "node.capacity_bytes", 10_i64.pow(18))?;
+    cluster.start_and_wait(&[name]).await?;
+    wait_until("the registration", async || {
+        Ok(cluster
+            .read_log(name)?
+            .contains("only the approved capacity"))
+    })
+    .await?;
+    assert_eq!(wait_for_group_counts(&cluster).await?, [share, share]);
+    cluster
+        .run_command(&["node", "approve", "op0.0", "--capacity", "3GB"])
+        .await?;
+    assert_eq!(
+        wait_for_group_counts(&cluster).await?,
+        [share * 3 / 2, share / 2]
+    );
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn successor_that_is_too_small_is_refused_and_stays_unbound() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let objects = preload_objects(&cluster, "object", 20).await?;
+    cluster.add_operator("small", None).await?;
+    let name = "small-node0";
+    let restart_with_capacity = async |cluster: &mut TestCluster, capacity_bytes: i64| {
+        cluster.stop_processes(&[name])?;
+        cluster.set_config_value(name, "node.capacity_bytes", capacity_bytes)?;
+        cluster.start_and_wait(&[name]).await?;
+        let has_capacity = |node: &NodeStatus| {
+            node.disk_health.is_some() && (node.free_bytes > 50_000) == (capacity_bytes > 50_000)
+        };
+        wait_for_node(cluster, name, "the new capacity", has_capacity)
+            .await
+            .map(drop)
+    };
+    restart_with_capacity(&mut cluster, 50_000).await?;
+    let arguments = ["operator", "replace", "op0", "--with", "small"];
+    let error = format!("{:#}", cluster.run_command(&arguments).await.unwrap_err());
+    assert!(
+        error.contains("the data does not fit: node 6.0 would need"),
+        "{error}"
+    );
+
+    // The refusal signed nothing, so the operator can still take another slot.
+    restart_with_capacity(&mut cluster, 1 << 30).await?;
+    cluster
+        .run_command(&["operator", "replace", "op1", "--with", "small"])
+        .await?;
     finish_with_objects(cluster, &objects).await
 }
