@@ -1,5 +1,6 @@
 //! Authorization by role (I2), and the bounds of a command's fields.
 
+use crate::apply::structure::check_operation_structure;
 use crate::error::ensure_valid;
 use bytes::Bytes;
 use coravel_protocol::command::{
@@ -29,7 +30,8 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
         }
         Command::Mutate(mutation) => {
             require_gateway(caller)?;
-            validate_operation(&mutation.operation)
+            validate_operation(&mutation.operation)?;
+            check_operation_structure(&mutation.operation)
         }
         Command::RegisterNode(registration) => {
             require_node(caller)?;
@@ -157,10 +159,6 @@ fn validate_operation(operation: &Operation) -> Validation {
             ..
         } => {
             check_range("part count", parts.len(), 1..=MAX_PART_COUNT)?;
-            ensure_valid!(
-                parts.is_sorted_by(|left, right| left.0 < right.0),
-                "part numbers must be strictly ascending"
-            );
             validate_tags(sealed_tags)?;
             validate_manifest(name, object)
         }
@@ -177,26 +175,9 @@ fn validate_manifest(name: &ObjectName, stored: &StoredManifest) -> Validation {
     validate_object_name(name)?;
     let (summary, segments) = (&stored.manifest.summary, &stored.manifest.segments);
     validate_attributes(&summary.sealed_attributes)?;
-    let segment_count = segments.len();
-    check_range("segment count", segment_count, 1..=MAX_SEGMENTS_PER_OBJECT)?;
-    let list_count = stored.acknowledgements.len();
-    ensure_valid!(
-        list_count == segment_count,
-        "the manifest has {segment_count} segments and {list_count} acknowledgement lists"
-    );
+    check_range("segment count", segments.len(), 1..=MAX_SEGMENTS_PER_OBJECT)?;
     for list in &stored.acknowledgements {
         check_range("acknowledgement count", list.len(), 0..=2 * SLOT_COUNT)?;
-    }
-    let data_size: u64 = segments.iter().map(|item| u64::from(item.data_size)).sum();
-    ensure_valid!(
-        data_size == summary.size,
-        "the manifest's size is {}, but its segments hold {data_size} bytes",
-        summary.size
-    );
-    let mut ids: Vec<_> = segments.iter().map(|item| item.descriptor.id).collect();
-    ids.sort_unstable();
-    for pair in ids.windows(2) {
-        ensure_valid!(pair[0] != pair[1], "segment {} is listed twice", pair[0]);
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Upload leases and the recorded outcomes of their requests (I11, I13).
 
+use super::structure::check_operation_structure;
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid, extract_outcome};
 use crate::keys::Key;
@@ -67,6 +68,7 @@ impl Batch<'_> {
         gateway: GatewayId,
         mutation: &Mutation,
     ) -> RequestResult<()> {
+        check_operation_structure(&mutation.operation)?;
         self.check_incarnation(mutation.start.incarnation)?;
         let request = Request {
             hospital: gateway.hospital,

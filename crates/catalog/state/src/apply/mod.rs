@@ -10,6 +10,7 @@ mod leases;
 mod map_change;
 mod objects;
 mod segments;
+pub(crate) mod structure;
 mod uploads;
 
 use crate::error::{RequestResult, StateResult, extract_outcome};
