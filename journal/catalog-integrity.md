@@ -60,4 +60,27 @@ cache. It does not refill itself, because the disk needs a person.
 
 ## Cost
 
-COST
+`metadata_scale` with 100,000 objects on tmpfs, release builds, both versions at the same time, three
+runs. The machine was busy, at a load average near 78 on 32 cores, so the ranges are wide.
+
+| | Before | After |
+|---|---|---|
+| Lookup from the cache, p50 | 10 to 14 µs | 9 to 14 µs |
+| Commits/s in batches of 1 | 3,455 to 4,111 | 2,799 to 3,926 |
+| In batches of 16 | 5,530 to 6,189 | 4,284 to 5,239 |
+| In batches of 256 | 6,704 to 7,255 | 5,603 to 7,749 |
+| Small objects in batches of 256 | 10,081 to 16,125 | 8,703 to 16,198 |
+| Export | 185 to 195 ms | 208 to 224 ms |
+| File size | 84.02 MB | 84.12 MB |
+
+A profile of the whole run gives each part by itself: 0.5% of the samples are in the row hash, and 0.4% in
+the page checksums. Not separated from redb's other work: two more inserts for each command, the header and the
+time. If they matter later, those two rows can be hashed in memory and stored once for each batch.
+Lookups that miss the cache were not measured.
+
+## Full disks
+
+Equal disks fill together, and without a quorum that can append there are no reads either. So new data is
+refused while a reserve remains. The leader's own disk is the wrong measure: one small disk would then refuse
+writes for as long as it leads, and three full followers would still end the quorum. Every replica polls the voters
+instead. Another program that fills the file systems still stops the replicas.
