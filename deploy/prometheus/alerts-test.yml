@@ -50,6 +50,19 @@ tests:
         eval_time: 4m
         exp_samples: [{labels: '{alertname="CoravelCatalogRolledBack", instance="a"}', value: 1}]
 
+  - name: one archive is frozen, and later the other
+    interval: 1m
+    input_series:
+      - {series: 'coravel_catalog_archive_age_seconds{instance="a"}', values: 0+60x30}
+      - {series: 'coravel_catalog_backup_age_seconds{instance="a"}', values: 1x15 60+60x15}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples: [{labels: '{alertname="CoravelCatalogArchiveStale"}', value: 1}]
+      - expr: count(ALERTS{alertname="CoravelCatalogBackupStale", alertstate="firing"})
+        eval_time: 25m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: a missing key, an expiring certificate and a full disk
     interval: 1m
     input_series:

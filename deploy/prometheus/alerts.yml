@@ -73,6 +73,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} replaced corrupt files. Test its disk and memory, then restart it."
           runbook: runbook.md#catalog-replica
+      - alert: CoravelCatalogArchiveStale
+        expr: coravel_catalog_archive_age_seconds > 60
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive of {{ $labels.instance }} is {{ $value | humanizeDuration }} old."
+          runbook: runbook.md#catalog-replica
+      - alert: CoravelCatalogBackupStale
+        expr: min(coravel_catalog_backup_age_seconds) > 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No catalog archive has been current for {{ $value | humanizeDuration }}."
+          runbook: runbook.md#catalog-replica
       - alert: CoravelClusterNotWritable
         expr: max(coravel_cluster_writable) == 0
         for: 1m

@@ -1,5 +1,6 @@
 //! The errors of a replica and of its data directory.
 
+use crate::storage::EntryRange;
 use coravel_catalog_state::StateError;
 use coravel_types::{CatalogHostId, Identity};
 use std::path::{Path, PathBuf};
@@ -39,10 +40,21 @@ pub enum ReplicaError {
     },
     #[error("{path} contains no catalog backup")]
     NoBackup { path: PathBuf },
+    #[error("no snapshot is intact:{}", format_lines(damage))]
+    NoIntactSnapshot { damage: Vec<String> },
+    #[error("a restore would lose {lost_entries}:{}", format_lines(damage))]
+    IncompleteBackup {
+        lost_entries: EntryRange,
+        damage: Vec<String>,
+    },
     #[error("catalog state machine: {0}")]
     State(#[from] StateError),
     #[error("the catalog replica stopped: {reason}")]
     Stopped { reason: String },
+}
+
+fn format_lines(lines: &[String]) -> String {
+    lines.iter().map(|line| format!("\n  {line}")).collect()
 }
 
 impl ReplicaError {

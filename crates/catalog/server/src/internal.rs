@@ -83,6 +83,9 @@ pub enum PeerRequest {
     /// Leader. Reply: `()`, followed by an encoded `ClusterUpdate::Hints` at every change.
     #[n(4)]
     WatchHints,
+    /// Reply: `Option<u64>`, the milliseconds since the replica's archive held every commit.
+    #[n(10)]
+    GetArchiveAge,
 }
 
 #[derive(Debug, Encode, Decode)]

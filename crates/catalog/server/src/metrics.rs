@@ -46,5 +46,7 @@ define_metrics! {
     refills: Counter = Counter::default(), "1 if this process emptied a corrupt data directory";
     snapshots_installed: Counter = Counter::default(), "Snapshots received from a leader";
     archive_lag_entries: Gauge = Gauge::default(), "Applied log entries that the archive lacks";
+    archive_age_seconds: Gauge = Gauge::default(), "Time since this replica's archive held every commit; 0 without an archive";
+    backup_age_seconds: Gauge = Gauge::default(), "Time since any replica's archive held every commit, or since the start if none has";
     archive_errors: Counter = Counter::default(), "Failed attempts to write the archive";
 }

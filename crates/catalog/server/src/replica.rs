@@ -1,6 +1,7 @@
 //! The state that a running replica's tasks share.
 
 use crate::CatalogConfig;
+use crate::backup::BackupAge;
 use crate::error::build_unavailable;
 use crate::integrity::HashComparer;
 use crate::internal::{Addresses, Dialer, InternalRequest, PeerRequest};
@@ -61,6 +62,7 @@ pub struct Replica {
     pub feed: ClusterFeed,
     /// The first log index that the archive lacks; `u64::MAX` without an archive.
     pub archive_next_index: AtomicU64,
+    pub backup_age: BackupAge,
     pub metrics: CatalogMetrics,
     pub failures: mpsc::Sender<ReplicaError>,
 }

@@ -228,6 +228,7 @@ async fn start_replica(
         } else {
             u64::MAX
         }),
+        backup_age: Default::default(),
         metrics: CatalogMetrics::register(&context.metrics),
         failures,
         config,
@@ -256,6 +257,7 @@ async fn start_replica(
         replica.clone(),
         context.metrics.clone(),
     ));
+    tasks.spawn(backup::track_backup_age(replica.clone()));
     if let Some(archive_directory) = replica.config.archive.directory.clone() {
         tasks.spawn(backup::run_archiver(replica.clone(), archive_directory));
     }

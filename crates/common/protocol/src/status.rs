@@ -247,6 +247,9 @@ pub struct CatalogStatus {
     pub commit_index: CommitIndex,
     #[n(2)]
     pub replicas: Vec<ReplicaStatus>,
+    /// The time since an archive held every commit. `None` if no replica has a working archive.
+    #[n(10)]
+    pub backup_age_seconds: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

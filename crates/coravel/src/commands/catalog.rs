@@ -7,7 +7,10 @@ use clap::{Args, Subcommand};
 use coravel_admin::{
     AdminConfig, Administrator, ConfigFile, OutputFile, OutputKind, Role, ServiceConfig,
 };
-use coravel_catalog::{CatalogAdmin, CatalogConfig, initialize_data_dir, restore_data_dir};
+use coravel_catalog::{
+    CatalogAdmin, CatalogConfig, ReplicaError, RestoreOptions, initialize_data_dir,
+    restore_data_dir,
+};
 use coravel_pki::Credentials;
 use coravel_types::{CatalogHostId, HostAndPort, Identity};
 use std::path::{Path, PathBuf};
@@ -67,9 +70,13 @@ enum CatalogCommand {
     /// Start a new catalog incarnation from a backup, on one stopped replica with an empty data
     /// directory. The other replicas then start with empty data directories
     Restore {
-        /// A backup file, or a host-N directory of an archive, or one generation in it
-        #[arg(long, value_name = "PATH")]
-        from: PathBuf,
+        /// A backup file, an archive directory, a host-N directory in it, or one generation.
+        /// Repeat it to combine archives, so that one supplies what is damaged in another
+        #[arg(long, value_name = "PATH", required = true)]
+        from: Vec<PathBuf>,
+        /// If archived commits are unreadable, restore those before them instead of failing
+        #[arg(long)]
+        accept_loss: bool,
         /// The replica's configuration
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
@@ -116,7 +123,17 @@ impl CatalogArguments {
                     position.index
                 )
             }
-            CatalogCommand::Restore { from, config } => restore_replica(&from, &config)?,
+            CatalogCommand::Restore {
+                from,
+                accept_loss,
+                config,
+            } => {
+                let options = RestoreOptions {
+                    paths: from,
+                    accepts_loss: accept_loss,
+                };
+                restore_replica(&options, &config)?
+            }
         };
         Ok(print_line(message)?)
     }
@@ -166,11 +183,30 @@ async fn describe_replicas(admin: &CatalogAdmin) -> String {
     text
 }
 
-fn restore_replica(source: &Path, config_path: &Path) -> Result<String> {
+fn restore_replica(options: &RestoreOptions, config_path: &Path) -> Result<String> {
     let (host, service, config) = load_replica_config(config_path)?;
-    let summary = restore_data_dir(&config.data_dir, host, &service.catalog_addresses.0, source)?;
+    let result = restore_data_dir(
+        &config.data_dir,
+        host,
+        &service.catalog_addresses.0,
+        options,
+    );
+    if let Err(error @ ReplicaError::IncompleteBackup { .. }) = &result {
+        bail!(
+            "{error}\nAdd another host's archive with --from, or name only intact archives. \
+             If there is none, --accept-loss restores the commits before the damage."
+        );
+    }
+    let summary = result?;
+    let mut warnings = String::new();
+    for damage in &summary.damage {
+        warnings += &format!("Warning: {damage}\n");
+    }
+    if let Some(lost_entries) = summary.lost_entries {
+        warnings += &format!("Warning: the restored catalog lacks {lost_entries}.\n");
+    }
     Ok(format!(
-        "Restored {} and {} log entries, through commit index {}.\n\
+        "{warnings}Restored {} and {} log entries, through commit index {}.\n\
          Start this replica, and every other one with an empty data directory.",
         summary.snapshot_path.display(),
         summary.replayed_entry_count,

@@ -196,7 +196,10 @@ fn format_catalog(catalog: &CatalogStatus) -> String {
             (true, true) => {}
         }
     }
-    text
+    match catalog.backup_age_seconds {
+        Some(seconds) => format!("{text}; backup {seconds} s old"),
+        None => format!("{text}; NO BACKUP"),
+    }
 }
 
 fn format_operators(operators: &[OperatorStatus]) -> String {

@@ -1,65 +1,22 @@
 //! Consecutive log entries in a directory of append-only files.
 //!
 //! A file is named after its first index, and holds a format marker and one record per entry.
-//! Every file but the last is complete and durable.
+//! Every file but the last is complete and durable, and the end marker says how much of the last is.
 
-use super::record::{
-    append_record, create_directory, decode_record, replace_file, split_record, strip_magic,
-    sync_directory,
-};
+use super::log_end::{MarkerWriter, sync_marker};
+use super::log_scan::{LogDamage, LogFile, MAGIC, scan_log};
+use super::record::{append_record, decode_record, replace_file, sync_directory};
 use crate::error::{PathContext, ReplicaError};
 use crate::types::Entry;
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-const MAGIC: &[u8] = b"CVRLOG01";
 /// The size at which the next file starts.
 const FILE_SIZE_BYTES: u64 = 8 << 20;
-
-struct LogFile {
-    path: PathBuf,
-    first_index: u64,
-    /// The offset of each record, then the end of the last one.
-    offsets: Vec<u64>,
-}
-
-impl LogFile {
-    fn get_size(&self) -> u64 {
-        self.offsets[self.offsets.len() - 1]
-    }
-
-    fn get_next_index(&self) -> u64 {
-        self.first_index + self.offsets.len() as u64 - 1
-    }
-
-    /// Indexes the intact records. Only the last file may end in an interrupted write.
-    fn scan_records(path: PathBuf, first_index: u64, is_last: bool) -> Result<Self, ReplicaError> {
-        let bytes = fs::read(&path).with_path(&path)?;
-        let mut remainder = strip_magic(&bytes, MAGIC, &path)?;
-        let mut offsets = vec![MAGIC.len() as u64];
-        while let Some((_, following)) = split_record(remainder) {
-            remainder = following;
-            offsets.push((bytes.len() - remainder.len()) as u64);
-        }
-        let file = Self {
-            path,
-            first_index,
-            offsets,
-        };
-        if !remainder.is_empty() {
-            let reason = format!("entry {} fails its checksum", file.get_next_index());
-            if !is_last {
-                return Err(ReplicaError::from_corruption(&file.path, reason));
-            }
-            let discarded_bytes = remainder.len();
-            tracing::warn!(path = ?file.path, discarded_bytes, reason, "ignoring the end of the log");
-        }
-        Ok(file)
-    }
-}
 
 /// Records that can be read without access to the `LogFiles`.
 pub struct LogExtent {
@@ -96,44 +53,64 @@ pub struct LogFiles {
     files: VecDeque<LogFile>,
     /// The last file, opened by the first write.
     writer: Option<File>,
+    /// Created by the first write.
+    marker: Option<MarkerWriter>,
 }
 
 impl LogFiles {
-    /// Reads the files of `directory`, and changes nothing.
+    /// Reads the files of `directory`, and changes nothing. Any damage is an error.
     pub fn open(directory: &Path) -> Result<Self, ReplicaError> {
-        let mut paths = Vec::new();
-        if directory.try_exists().with_path(directory)? {
-            for entry in fs::read_dir(directory).with_path(directory)? {
-                let path = entry.with_path(directory)?.path();
-                let name = path.file_name().and_then(|name| name.to_str());
-                if let Some(Ok(index)) = name
-                    .and_then(|name| name.strip_suffix(".log"))
-                    .map(str::parse::<u64>)
-                {
-                    paths.push((index, path));
-                }
-            }
-        }
-        paths.sort();
-        let file_count = paths.len();
-        let mut files = VecDeque::<LogFile>::new();
-        for (first_index, path) in paths {
-            let expected = files.back().map_or(first_index, LogFile::get_next_index);
-            if first_index != expected {
-                let reason = format!("it starts at entry {first_index}, expected entry {expected}");
-                return Err(ReplicaError::from_corruption(&path, reason));
-            }
-            files.push_back(LogFile::scan_records(
-                path,
-                first_index,
-                files.len() + 1 == file_count,
-            )?);
-        }
-        Ok(Self {
+        let (files, damage) = Self::open_damaged(directory, false)?;
+        damage
+            .into_iter()
+            .next()
+            .map_or(Ok(files), |damage| Err(damage.into()))
+    }
+
+    /// Returns the readable entries, and the damage in index order. A damaged log has gaps, and
+    /// must not be written. `needs_marker` is false if the log may be of format version 1.
+    pub fn open_damaged(
+        directory: &Path,
+        needs_marker: bool,
+    ) -> Result<(Self, Vec<LogDamage>), ReplicaError> {
+        let scan = scan_log(directory, needs_marker)?;
+        let files = Self {
             directory: directory.to_owned(),
-            files,
+            files: scan.files,
             writer: None,
-        })
+            marker: None,
+        };
+        Ok((files, scan.damage))
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Returns the file that holds entry `index`.
+    fn find_file(&self, index: u64) -> Option<&LogFile> {
+        let earlier_count = self.files.partition_point(|file| file.first_index <= index);
+        let file = &self.files[earlier_count.checked_sub(1)?];
+        (index < file.get_next_index()).then_some(file)
+    }
+
+    /// If entry `index` is readable, returns the index after the last entry of its file.
+    pub fn find_file_end(&self, index: u64) -> Option<u64> {
+        self.find_file(index).map(LogFile::get_next_index)
+    }
+
+    /// Fails if the file that receives the appends has been removed or truncated.
+    pub fn check_last_file(&self) -> Result<(), ReplicaError> {
+        let Some(file) = self.files.back() else {
+            return Ok(());
+        };
+        let actual = fs::metadata(&file.path).with_path(&file.path)?.len();
+        let expected = file.get_size();
+        if actual < expected {
+            let reason = format!("it has {actual} bytes, expected {expected}");
+            return Err(ReplicaError::from_corruption(&file.path, reason));
+        }
+        Ok(())
     }
 
     pub fn get_indexes(&self) -> Range<u64> {
@@ -166,13 +143,9 @@ impl LogFiles {
         indexes: Range<u64>,
         max_bytes: u64,
     ) -> Result<Option<LogExtent>, ReplicaError> {
-        if indexes.is_empty() || !self.get_indexes().contains(&indexes.start) {
+        let (Some(file), false) = (self.find_file(indexes.start), indexes.is_empty()) else {
             return Ok(None);
-        }
-        let file = &self.files[self
-            .files
-            .partition_point(|file| file.first_index <= indexes.start)
-            - 1];
+        };
         let end_index = indexes.end.min(file.get_next_index());
         let offsets = &file.offsets
             [(indexes.start - file.first_index) as usize..=(end_index - file.first_index) as usize];
@@ -192,6 +165,22 @@ impl LogFiles {
         }
     }
 
+    /// Replaces the `error` of a read with the damage that explains it, if there is any.
+    pub fn diagnose_error(&self, error: ReplicaError) -> ReplicaError {
+        // A data directory that was moved or unmounted is not damaged.
+        if !self.directory.parent().is_some_and(Path::is_dir) {
+            return error;
+        }
+        let damage = scan_log(&self.directory, true).map(|scan| scan.damage.into_iter().next());
+        match (damage, error) {
+            (Ok(Some(damage)), _) => damage.into(),
+            (_, ReplicaError::Io { path, error }) if error.kind() == ErrorKind::NotFound => {
+                ReplicaError::from_corruption(&path, "it is missing")
+            }
+            (_, error) => error,
+        }
+    }
+
     /// Durably appends consecutive `entries`, which follow the last entry if there is one.
     pub fn append_entries(&mut self, entries: &[Entry]) -> Result<(), ReplicaError> {
         let Some(first_index) = entries.first().map(|entry| entry.log_id.index) else {
@@ -205,10 +194,13 @@ impl LogFiles {
             let reason = format!("appending entry {first_index}, expected entry {expected}");
             return Err(ReplicaError::from_corruption(&self.directory, reason));
         }
+        if self.marker.is_none() {
+            self.sync_entries()?;
+        }
         if self
             .files
             .back()
-            .is_none_or(|file| file.get_size() >= FILE_SIZE_BYTES)
+            .is_none_or(|file| file.is_version_1 || file.get_size() >= FILE_SIZE_BYTES)
         {
             self.start_file(first_index)?;
         }
@@ -223,9 +215,20 @@ impl LogFiles {
         writer
             .write_all_at(&bytes, file.get_size())
             .with_path(&file.path)?;
-        writer.sync_data().with_path(&file.path)?;
+        writer.sync_data().with_sync_path(&file.path)?;
         file.offsets.extend(offsets);
         self.writer = Some(writer);
+        let marker = self.marker.as_ref().expect("the marker was created");
+        marker.raise_end(file.get_next_index())
+    }
+
+    /// Makes the end marker durable, which an append does not.
+    pub fn sync_end_marker(&self) -> Result<(), ReplicaError> {
+        sync_marker(&self.directory)
+    }
+
+    fn replace_marker(&mut self, end_index: u64) -> Result<(), ReplicaError> {
+        self.marker = Some(MarkerWriter::create(&self.directory, end_index)?);
         Ok(())
     }
 
@@ -234,7 +237,7 @@ impl LogFiles {
         if !self.files.is_empty() {
             self.writer = Some(self.take_writer()?);
         }
-        Ok(())
+        self.replace_marker(self.get_indexes().end)
     }
 
     /// Returns the last file, durably cut to its last indexed record.
@@ -248,27 +251,29 @@ impl LogFiles {
             .open(&file.path)
             .with_path(&file.path)?;
         writer.set_len(file.get_size()).with_path(&file.path)?;
-        writer.sync_data().with_path(&file.path)?;
+        writer.sync_data().with_sync_path(&file.path)?;
         Ok(writer)
     }
 
     fn start_file(&mut self, first_index: u64) -> Result<(), ReplicaError> {
-        self.sync_entries()?;
         self.writer = None;
-        create_directory(&self.directory)?;
         let path = self.directory.join(format!("{first_index:020}.log"));
         replace_file(&path, MAGIC)?;
-        let offsets = vec![MAGIC.len() as u64];
-        self.files.push_back(LogFile {
-            path,
-            first_index,
-            offsets,
-        });
+        // The new file has replaced an empty one of format version 1.
+        self.files.pop_back_if(|file| file.path == path);
+        self.files.push_back(LogFile::new(path, first_index));
         Ok(())
     }
 
     /// Durably removes the entries from `index` on.
     pub fn truncate_from(&mut self, index: u64) -> Result<(), ReplicaError> {
+        let indexes = self.get_indexes();
+        let is_emptied = index <= indexes.start;
+        self.replace_marker(if is_emptied {
+            0
+        } else {
+            index.min(indexes.end)
+        })?;
         self.writer = None;
         while let Some(file) = self.files.pop_back_if(|file| file.first_index >= index) {
             self.remove_file(&file)?;
@@ -284,6 +289,9 @@ impl LogFiles {
     /// is beyond its end.
     pub fn purge_before(&mut self, index: u64) -> Result<(), ReplicaError> {
         let kept_count = usize::from(index <= self.get_indexes().end);
+        if kept_count == 0 {
+            self.replace_marker(0)?;
+        }
         while self.files.len() > kept_count
             && let Some(file) = self
                 .files

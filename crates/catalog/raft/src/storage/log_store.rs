@@ -2,6 +2,8 @@
 //!
 //! Appends that queue during one `fdatasync` share the next one.
 
+use super::log_end::sync_marker;
+use super::log_files::LogExtent;
 use super::{DataDir, LogFiles, ReplicaRecord, run_blocking};
 use crate::error::{PathContext, ReplicaError};
 use crate::types::{Entry, LogId, TypeConfig, Vote, estimate_entry_size};
@@ -61,7 +63,7 @@ struct Shared {
     memory: Mutex<Memory>,
     files: Mutex<LogFiles>,
     /// The error that stopped the writer thread.
-    failure: Mutex<Option<String>>,
+    failure: Mutex<Option<ReplicaError>>,
 }
 
 #[derive(Clone)]
@@ -78,6 +80,9 @@ impl LogStore {
         applied: Option<LogId>,
     ) -> Result<Self, ReplicaError> {
         let path = directory.get_log_path();
+        if record.vote.is_some() && !path.try_exists().with_path(&path)? {
+            return Err(ReplicaError::from_corruption(&path, "it is missing"));
+        }
         let mut files = LogFiles::open(&path)?;
         files.sync_entries()?;
         let (last_purged, last) = reconcile_log(&mut files, &directory, applied)?;
@@ -165,14 +170,29 @@ impl LogStore {
             indexes.start..indexes.end.min(first_cached_index)
         };
         let shared = self.shared.clone();
+        match run_blocking(move || shared.read_durable_entries(uncached_indexes)).await {
+            Ok(entries) => Ok(entries),
+            Err(error) => Err(self.stop_with_error(error).await),
+        }
+    }
+
+    /// Makes the end marker durable without delaying appends. Damage to entries before it is then
+    /// not mistaken for an interrupted append, even after a power failure.
+    pub async fn sync_end_marker(&self) -> Result<(), ReplicaError> {
+        let shared = self.shared.clone();
         run_blocking(move || {
-            let extent = shared
-                .files
-                .lock()
-                .locate_entries(uncached_indexes, MAX_READ_BYTES as u64)?;
-            extent.map_or(Ok(Vec::new()), |extent| extent.read_entries())
+            sync_marker(&shared.directory.get_log_path())
+                .map_err(|error| shared.files.lock().diagnose_error(error))
         })
         .await
+    }
+
+    /// Stops the writer thread, so that the replica acknowledges no further entry or vote.
+    async fn stop_with_error(&self, error: ReplicaError) -> ReplicaError {
+        let _ = self
+            .queue_operation(Operation::Run(Box::new(|_| Err(error))))
+            .await;
+        self.wait_for_failure().await
     }
 
     /// Returns the error that stops the writer thread, when one does.
@@ -189,8 +209,17 @@ impl LogStore {
     }
 
     fn get_failure(&self) -> ReplicaError {
-        let failure = self.shared.failure.lock();
-        ReplicaError::from_cause(failure.as_deref().unwrap_or("the log is closed"))
+        match &*self.shared.failure.lock() {
+            Some(ReplicaError::Corrupt { path, reason }) => {
+                ReplicaError::from_corruption(path, reason)
+            }
+            Some(ReplicaError::SyncFailed { path, error }) => ReplicaError::SyncFailed {
+                path: path.clone(),
+                error: io::Error::new(error.kind(), error.to_string()),
+            },
+            Some(error) => ReplicaError::from_cause(error),
+            None => ReplicaError::from_cause("the log is closed"),
+        }
     }
 
     async fn queue_operation(&self, operation: Operation) -> Result<(), ReplicaError> {
@@ -252,10 +281,26 @@ fn reconcile_log(
 }
 
 impl Shared {
+    /// Reads without the lock. That can race with a truncation, so only a second failure counts.
+    fn read_durable_entries(&self, indexes: Range<u64>) -> Result<Vec<Entry>, ReplicaError> {
+        let locate =
+            |files: &LogFiles| files.locate_entries(indexes.clone(), MAX_READ_BYTES as u64);
+        let read = |extent: Option<LogExtent>| {
+            extent.map_or(Ok(Vec::new()), |extent| extent.read_entries())
+        };
+        let extent = locate(&self.files.lock());
+        extent.and_then(read).or_else(|_| {
+            let files = self.files.lock();
+            locate(&files)
+                .and_then(read)
+                .map_err(|error| files.diagnose_error(error))
+        })
+    }
+
     /// After an error nothing more is written: the state of the page cache is unknown.
     fn run_writer(&self, mut receiver: mpsc::Receiver<Operation>) {
         if let Err(error) = self.perform_operations(&mut receiver) {
-            *self.failure.lock() = Some(error.to_string());
+            *self.failure.lock() = Some(error);
         }
     }
 
@@ -325,6 +370,12 @@ impl RaftLogReader<TypeConfig> for LogStore {
                 .await
                 .map_err(io::Error::other)?;
             if page.is_empty() {
+                // A log need not start right after the last purged entry.
+                let first_cached_index = self.shared.memory.lock().get_first_cached_index();
+                if entries.is_empty() && next_index < first_cached_index {
+                    next_index = first_cached_index;
+                    continue;
+                }
                 break;
             }
             next_index += page.len() as u64;

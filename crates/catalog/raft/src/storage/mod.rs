@@ -1,8 +1,14 @@
 //! A replica's data directory: its identity and vote, its log and its state machine.
 
+#[cfg(test)]
+mod conformance_tests;
+#[cfg(test)]
+mod damage_tests;
 mod data_dir;
 pub(crate) mod encoding;
+mod log_end;
 mod log_files;
+mod log_scan;
 mod log_store;
 mod record;
 mod state_store;
@@ -10,9 +16,10 @@ mod state_store;
 mod tests;
 
 pub use data_dir::{DataDir, ReplicaRecord, check_host_is_listed, initialize_data_dir};
-pub use log_files::LogFiles;
+pub use log_files::{LogExtent, LogFiles};
+pub use log_scan::{EntryRange, LogDamage};
 pub use log_store::LogStore;
-pub use record::{PendingFile, create_directory};
+pub use record::{PendingFile, create_directory, sync_directory};
 pub use state_store::{AppliedState, SnapshotData, StateStore, apply_entries};
 
 use crate::ReplicaError;

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
 /// The payload's size and the CRC-32C of that size and the payload, both little-endian `u32`.
-const HEADER_SIZE: usize = 8;
+pub const HEADER_SIZE: usize = 8;
 
 fn compute_checksum(size_bytes: &[u8], payload: &[u8]) -> [u8; 4] {
     let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
@@ -60,9 +60,8 @@ pub fn strip_magic<'a>(
 }
 
 pub fn sync_directory(path: &Path) -> Result<(), ReplicaError> {
-    File::open(path)
-        .and_then(|file| file.sync_all())
-        .with_path(path)
+    let file = File::open(path).with_path(path)?;
+    file.sync_all().with_sync_path(path)
 }
 
 fn get_parent(path: &Path) -> &Path {
@@ -107,7 +106,7 @@ impl PendingFile {
 
     pub fn commit(self) -> Result<(), ReplicaError> {
         let path = &self.destination;
-        self.get_file().sync_all().with_path(path)?;
+        self.get_file().sync_all().with_sync_path(path)?;
         self.file
             .persist(path)
             .map_err(|error| error.error)

@@ -8,7 +8,7 @@ use openraft::{EntryPayload, RaftLogReader};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::{fs, path::Path};
 
-fn build_log_id(term: u64, index: u64) -> LogId {
+pub(super) fn build_log_id(term: u64, index: u64) -> LogId {
     LogId::new(
         LeaderId {
             term,
@@ -18,7 +18,7 @@ fn build_log_id(term: u64, index: u64) -> LogId {
     )
 }
 
-fn build_entry(term: u64, index: u64, size: usize) -> Entry {
+pub(super) fn build_entry(term: u64, index: u64, size: usize) -> Entry {
     let payload = EntryPayload::Normal(CommandBatch(vec![index as u8; size].into()));
     Entry {
         log_id: build_log_id(term, index),
@@ -26,7 +26,7 @@ fn build_entry(term: u64, index: u64, size: usize) -> Entry {
     }
 }
 
-fn open_store(path: &Path, applied: Option<LogId>) -> Result<LogStore, ReplicaError> {
+pub(super) fn open_store(path: &Path, applied: Option<LogId>) -> Result<LogStore, ReplicaError> {
     let directory = DataDir::open(path)?;
     let record = directory.load_record(CatalogHostId(0))?;
     LogStore::open(directory, record, applied)
@@ -119,72 +119,6 @@ async fn log_is_reconciled_with_the_state_machine() {
         error.ends_with("it starts at entry 5, but the state machine needs entry 4"),
         "{error}"
     );
-}
-
-#[test]
-fn damage_before_the_last_file_is_an_error() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut files = LogFiles::open(directory.path()).unwrap();
-    for index in 0..3 {
-        files
-            .append_entries(&[build_entry(1, index, 8 << 20)])
-            .unwrap();
-    }
-    let path = directory.path().join(format!("{:020}.log", 1));
-    let get_open_error = || LogFiles::open(directory.path()).err().unwrap().to_string();
-    let mut bytes = fs::read(&path).unwrap();
-    bytes[1000] ^= 1;
-    fs::write(&path, bytes).unwrap();
-    assert!(get_open_error().ends_with("entry 1 fails its checksum"));
-    assert!(files.read_entry(1).is_err());
-    fs::remove_file(&path).unwrap();
-    assert!(get_open_error().ends_with("it starts at entry 2, expected entry 1"));
-}
-
-#[test]
-fn every_prefix_of_the_last_file_opens_as_a_prefix_of_the_log() {
-    let directory = tempfile::tempdir().unwrap();
-    let entries = [0, 1, 2].map(|index| build_entry(1, index, 5));
-    LogFiles::open(directory.path())
-        .unwrap()
-        .append_entries(&entries)
-        .unwrap();
-    let path = directory.path().join(format!("{:020}.log", 0));
-    let bytes = fs::read(&path).unwrap();
-    let record_size = (bytes.len() - 8) / 3;
-    for size in 8..=bytes.len() {
-        // A crash can leave zeros where the file had grown.
-        fs::write(&path, [&bytes[..size], &[0xff], &[0; 16]].concat()).unwrap();
-        let count = (size - 8) / record_size;
-        assert_eq!(
-            LogFiles::open(directory.path()).unwrap().get_indexes(),
-            0..count as u64,
-            "size {size}"
-        );
-    }
-}
-
-#[test]
-fn fuzzed_log_file_opens_as_a_prefix_of_the_log_or_is_refused() {
-    let directory = tempfile::tempdir().unwrap();
-    let entries = [0, 1, 2].map(|index| build_entry(1, index, 5));
-    let mut files = LogFiles::open(directory.path()).unwrap();
-    files.append_entries(&entries).unwrap();
-    let path = directory.path().join(format!("{:020}.log", 0));
-    for mutant in generate_mutants(&fs::read(&path).unwrap()) {
-        fs::write(&path, mutant).unwrap();
-        let Ok(files) = LogFiles::open(directory.path()) else {
-            continue;
-        };
-        for index in files.get_indexes() {
-            if let Ok(entry) = files.read_entry(index) {
-                assert!(
-                    entry.as_ref() == entries.get(index as usize),
-                    "index={index}"
-                );
-            }
-        }
-    }
 }
 
 #[test]

@@ -1,22 +1,20 @@
-//! Copies snapshots and applied log entries to the archive. Its failures never stop the replica.
+//! Copies applied log entries to the archive, and decides when a generation starts. Its failures
+//! never stop the replica.
 
-use super::generation::{
-    Generation, find_latest_generation, get_log_path, get_snapshot_path, list_generations,
-};
+use super::generation::{Generation, list_generations};
+use super::snapshot_writer::{create_generation, remove_old_generations};
+use crate::error::RequestError;
 use crate::replica::Replica;
-use coravel_catalog_raft::storage::{
-    AppliedState, LogFiles, PendingFile, create_directory, run_blocking,
-};
+use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::storage::{LogFiles, create_directory, run_blocking};
 use coravel_catalog_raft::types::{LogId, RaftGroupId};
-use coravel_catalog_raft::{PathContext, ReplicaError};
-use coravel_catalog_state::StateMachine;
 use coravel_runtime::read_wall_clock_ms;
 use openraft::LogIdOptionExt;
-use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, atomic::Ordering};
-use std::{fs, time::Duration};
-use tokio::time::sleep;
+use std::{fmt, time::Duration};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
@@ -27,78 +25,144 @@ struct OpenGeneration {
 
 impl OpenGeneration {
     fn open(generation: Generation) -> Result<Self, ReplicaError> {
-        let log = LogFiles::open(&get_log_path(&generation.path))?;
+        let (mut log, damage) = generation.open_log()?;
+        if let Some(damage) = damage.into_iter().next() {
+            return Err(damage.into());
+        }
+        log.sync_entries()?;
         Ok(Self { generation, log })
     }
 
     fn get_next_index(&self) -> u64 {
         self.log.get_indexes().end.max(self.generation.next_index)
     }
+
+    /// Completes the appends, and fails if files were removed or the file system was unmounted.
+    fn confirm_files(&self) -> Result<(), ReplicaError> {
+        if !self.generation.has_snapshot() {
+            let path = &self.generation.path;
+            return Err(ReplicaError::from_corruption(path, "it has no snapshot"));
+        }
+        self.log
+            .check_last_file()
+            .and_then(|()| self.log.sync_end_marker())
+            .map_err(|error| self.log.diagnose_error(error))
+    }
+}
+
+struct Archiver {
+    replica: Arc<Replica>,
+    path: PathBuf,
+    /// Receives the entries, also while the next generation's snapshot is written.
+    current: Option<OpenGeneration>,
+    /// Whether `current` must be read from the archive: at the start, and after an error.
+    needs_resume: bool,
+    /// At most one call of `create_generation`.
+    creation: JoinSet<Result<Generation, RequestError>>,
+    /// The replica's log is retained from here while `creation` runs.
+    creation_next_index: u64,
+    creation_retry_time: Instant,
 }
 
 pub async fn run_archiver(replica: Arc<Replica>, directory: PathBuf) -> Result<(), ReplicaError> {
-    let path = directory.join(format!("host-{}", replica.id.host));
     replica.wait_until_active().await;
-    let mut current = None;
+    let mut archiver = Archiver {
+        path: directory.join(format!("host-{}", replica.id.host)),
+        replica: replica.clone(),
+        current: None,
+        needs_resume: true,
+        creation: JoinSet::new(),
+        creation_next_index: 0,
+        creation_retry_time: Instant::now(),
+    };
     loop {
-        match update_archive(&replica, &path, current.take()).await {
-            Ok(generation) => current = generation,
-            Err(error) => {
-                replica.metrics.archive_errors.inc();
-                tracing::error!(%error, "cannot write the catalog archive");
+        if let (Some(group), true) = (replica.log.get_record().group, replica.is_started())
+            && let Err(error) = archiver.update_archive(group).await
+        {
+            archiver.report_error(&error);
+            archiver.needs_resume = true;
+            if !matches!(error, ReplicaError::Corrupt { .. }) {
                 sleep(RETRY_DELAY).await;
             }
         }
-        let next_index = replica.applied.borrow().next_index();
-        let lag = next_index.saturating_sub(replica.archive_next_index.load(Ordering::Relaxed));
-        replica.metrics.archive_lag_entries.set(lag as i64);
         sleep(replica.config.archive.log_interval).await;
     }
 }
 
-async fn update_archive(
-    replica: &Replica,
-    path: &Path,
-    current: Option<OpenGeneration>,
-) -> Result<Option<OpenGeneration>, ReplicaError> {
-    let applied = *replica.applied.borrow();
-    let (Some(group), Some(applied), true) = (
-        replica.log.get_record().group,
-        applied,
-        replica.is_started(),
-    ) else {
-        return Ok(None);
-    };
-    let mut current = match current {
-        Some(current) => Some(current),
-        None => {
-            let path = path.to_owned();
-            run_blocking(move || resume_generation(&path, group)).await?
-        }
-    };
-    if let Some(open) = current {
-        current = append_applied_entries(replica, open, applied).await?;
+impl Archiver {
+    fn report_error(&self, error: &impl fmt::Display) {
+        self.replica.metrics.archive_errors.inc();
+        tracing::error!(%error, "cannot write the catalog archive");
     }
-    let config = &replica.config.archive;
-    let is_recent = |open: &OpenGeneration| {
-        Duration::from_millis(read_wall_clock_ms().saturating_sub(open.generation.created_unix_ms))
-            < config.snapshot_interval
-    };
-    let current = match current.filter(is_recent) {
-        Some(current) => current,
-        None => {
-            let (state, path, count) = (
-                replica.state.clone(),
-                path.to_owned(),
-                config.snapshot_count,
-            );
-            run_blocking(move || start_generation(&state, &path, group, count)).await?
+
+    async fn update_archive(&mut self, group: RaftGroupId) -> Result<(), ReplicaError> {
+        let created = self.take_created_generation();
+        if std::mem::take(&mut self.needs_resume) {
+            let path = self.path.clone();
+            self.current = None;
+            match run_blocking(move || resume_generation(&path, group)).await {
+                Err(error @ ReplicaError::Corrupt { .. }) => self.report_error(&error),
+                result => self.current = result?,
+            }
         }
-    };
-    replica
-        .archive_next_index
-        .store(current.get_next_index(), Ordering::Relaxed);
-    Ok(Some(current))
+        self.extend_current_generation().await?;
+        if let Some(generation) = created {
+            self.current = Some(run_blocking(move || OpenGeneration::open(generation)).await?);
+            self.extend_current_generation().await?;
+            let (path, count) = (
+                self.path.clone(),
+                self.replica.config.archive.snapshot_count,
+            );
+            run_blocking(move || remove_old_generations(&path, group, count)).await?;
+        }
+        let snapshot_interval = self.replica.config.archive.snapshot_interval;
+        let is_recent = self.current.as_ref().is_some_and(|open| {
+            let age_ms = read_wall_clock_ms().saturating_sub(open.generation.created_unix_ms);
+            Duration::from_millis(age_ms) < snapshot_interval
+        });
+        if !is_recent && self.creation.is_empty() && Instant::now() >= self.creation_retry_time {
+            self.creation_next_index = self.replica.applied.borrow().next_index();
+            let (replica, path) = (self.replica.clone(), self.path.clone());
+            self.creation.spawn(create_generation(replica, path, group));
+        }
+        let needed_indexes = [
+            self.current.as_ref().map(OpenGeneration::get_next_index),
+            (!self.creation.is_empty()).then_some(self.creation_next_index),
+        ];
+        if let Some(index) = needed_indexes.into_iter().flatten().min() {
+            let archive_next_index = &self.replica.archive_next_index;
+            archive_next_index.store(index, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    fn take_created_generation(&mut self) -> Option<Generation> {
+        match self.creation.try_join_next()? {
+            Ok(Ok(generation)) => return Some(generation),
+            Ok(Err(error)) => self.report_error(&error),
+            Err(error) => self.report_error(&error),
+        }
+        self.creation_retry_time = Instant::now() + RETRY_DELAY;
+        None
+    }
+
+    async fn extend_current_generation(&mut self) -> Result<(), ReplicaError> {
+        let replica = &self.replica;
+        let (time, is_connected) = (Instant::now(), *replica.is_connected.borrow());
+        let applied = *replica.applied.borrow();
+        let (Some(open), Some(applied)) = (self.current.take(), applied) else {
+            return Ok(());
+        };
+        let Some(open) = append_applied_entries(replica, open, applied).await? else {
+            return Ok(());
+        };
+        self.current = Some(run_blocking(move || open.confirm_files().map(|()| open)).await?);
+        // Without a leader's heartbeats, the replica may lack commits.
+        if is_connected {
+            replica.backup_age.set_local_time(time);
+        }
+        Ok(())
+    }
 }
 
 /// Returns `None` if the latest generation cannot be continued.
@@ -107,14 +171,11 @@ fn resume_generation(
     group: RaftGroupId,
 ) -> Result<Option<OpenGeneration>, ReplicaError> {
     create_directory(path)?;
-    let latest = find_latest_generation(path)?.filter(|generation| generation.group == group);
-    match latest.map(OpenGeneration::open).transpose() {
-        Err(error @ ReplicaError::Corrupt { .. }) => {
-            tracing::warn!(%error, "starting a new generation of the catalog archive");
-            Ok(None)
-        }
-        result => result,
-    }
+    list_generations(path)?
+        .pop()
+        .filter(|latest| latest.group == group && !latest.is_version_1 && latest.has_snapshot())
+        .map(OpenGeneration::open)
+        .transpose()
 }
 
 /// Returns `None` if the replica's log lacks entries that `open` needs.
@@ -146,49 +207,4 @@ async fn append_applied_entries(
         open = run_blocking(move || open.log.append_entries(&entries).map(|()| open)).await?;
     }
     Ok(Some(open))
-}
-
-fn start_generation(
-    state: &StateMachine,
-    path: &Path,
-    group: RaftGroupId,
-    kept_count: usize,
-) -> Result<OpenGeneration, ReplicaError> {
-    let (mut older, incomplete): (Vec<_>, Vec<_>) = list_generations(path)?
-        .into_iter()
-        .partition(Generation::is_complete);
-    remove_generations(&incomplete)?;
-    let snapshot = state.open_snapshot()?;
-    let next_index = AppliedState::decode(snapshot.get_raft_metadata())?
-        .last_applied
-        .next_index();
-    // Names stay in order if the clock moves back.
-    let min_unix_ms = older
-        .last()
-        .map_or(0, |generation| generation.created_unix_ms + 1);
-    let generation = Generation::new(
-        path,
-        read_wall_clock_ms().max(min_unix_ms),
-        group,
-        next_index,
-    );
-    create_directory(&generation.path)?;
-    let snapshot_path = get_snapshot_path(&generation.path);
-    let file = PendingFile::create(&snapshot_path)?;
-    let mut writer = BufWriter::new(file.get_file());
-    snapshot.export_to_writer(&mut writer)?;
-    writer.flush().with_path(&snapshot_path)?;
-    drop(writer);
-    file.commit()?;
-    tracing::info!(path = ?generation.path, "archived a catalog snapshot");
-    // A restore from a wrong backup must not cost the archive that it should have used.
-    older.retain(|generation| generation.group == group);
-    remove_generations(&older[..(older.len() + 1).saturating_sub(kept_count)])?;
-    OpenGeneration::open(generation)
-}
-
-fn remove_generations(generations: &[Generation]) -> Result<(), ReplicaError> {
-    generations
-        .iter()
-        .try_for_each(|generation| fs::remove_dir_all(&generation.path).with_path(&generation.path))
 }

@@ -3,9 +3,13 @@
 //! A backup file is an export of the state machine. An archive is a directory of *generations*,
 //! each a directory with such a file and the committed log entries that follow it.
 
+mod age;
 mod archiver;
 mod generation;
 mod restore;
+mod snapshot_writer;
+mod sources;
 
+pub use age::{BackupAge, track_backup_age};
 pub use archiver::run_archiver;
-pub use restore::{RestoreSummary, restore_data_dir};
+pub use restore::{RestoreOptions, RestoreSummary, restore_data_dir};

@@ -1,13 +1,13 @@
 //! Creates a new catalog incarnation from a backup.
 
-use super::generation::{find_latest_generation, get_log_path, get_snapshot_path};
+use super::sources::Sources;
 use crate::clock::CatalogClock;
 use crate::internal::Addresses;
+use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::{
-    AppliedState, DataDir, LogFiles, apply_entries, check_host_is_listed,
+    AppliedState, DataDir, EntryRange, apply_entries, check_host_is_listed,
 };
 use coravel_catalog_raft::types::{RaftGroupId, ReplicaId, encode_value};
-use coravel_catalog_raft::{PathContext, ReplicaError};
 use coravel_catalog_state::{Durability, InternalCommand, LogCommand, StateMachine};
 use coravel_protocol::command::CatalogPosition;
 use coravel_types::{CatalogHostId, CatalogIncarnation};
@@ -16,7 +16,22 @@ use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
-const REPLAY_BATCH_BYTES: u64 = 4 << 20;
+#[derive(Clone, Debug)]
+pub struct RestoreOptions {
+    /// One backup file, or any number of generations, hosts' archives and directories of those.
+    pub paths: Vec<PathBuf>,
+    /// Whether to restore the longest readable prefix if archived entries are lost.
+    pub accepts_loss: bool,
+}
+
+impl RestoreOptions {
+    pub fn from_path(path: &Path) -> Self {
+        Self {
+            paths: vec![path.to_owned()],
+            accepts_loss: false,
+        }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RestoreSummary {
@@ -25,10 +40,14 @@ pub struct RestoreSummary {
     /// The last command of the old incarnation that the restored catalog includes.
     pub restored_position: CatalogPosition,
     pub new_incarnation: CatalogIncarnation,
+    /// `None` unless `accepts_loss` was set.
+    pub lost_entries: Option<EntryRange>,
+    /// One description for each damaged file that the restore met.
+    pub damage: Vec<String>,
 }
 
-/// Fills the empty `data_dir` of `host` from `source`: a backup file, one generation of an archive,
-/// or a host's archive directory, of which it uses the latest generation.
+/// Fills the empty `data_dir` of `host` with every commit that `options.paths` have held, or fails.
+/// Where a file is damaged, it uses another generation or another host's archive among them.
 ///
 /// Restore on one host only. The other hosts of `catalog_addresses` start with empty directories
 /// and copy from it. The catalog accepts commands once four of five have joined.
@@ -36,65 +55,64 @@ pub fn restore_data_dir(
     data_dir: &Path,
     host: CatalogHostId,
     catalog_addresses: &Addresses,
-    source: &Path,
+    options: &RestoreOptions,
 ) -> Result<RestoreSummary, ReplicaError> {
     check_host_is_listed(host, catalog_addresses)?;
-    let (snapshot_path, log) = open_source(source)?;
-    let snapshot = File::open(&snapshot_path).with_path(&snapshot_path)?;
+    let sources = Sources::open(&options.paths)?;
     let directory = DataDir::open_empty(data_dir)?;
     let restore = || {
-        let state = directory.open_offline_state()?;
-        state.import_snapshot(BufReader::new(snapshot))?;
-        let replayed_entry_count = log.map_or(Ok(0), |log| replay_log(&state, &log, source))?;
+        let mut damage = sources.damage.clone();
+        let (state, snapshot_path) = import_snapshot(&directory, &sources, &mut damage)?;
+        let mut applied = AppliedState::decode(state.get_raft_metadata()?.as_deref())?;
+        let first_index = applied.last_applied.next_index();
+        let end_index = sources.find_readable_end(first_index);
+        let lost_entries = sources.find_lost_entries(end_index);
+        if let (Some(lost_entries), false) = (lost_entries, options.accepts_loss) {
+            return Err(ReplicaError::IncompleteBackup {
+                lost_entries,
+                damage,
+            });
+        }
+        while let Some(extent) = sources.locate_entries(applied.last_applied.next_index())? {
+            apply_entries(&state, &mut applied, &extent.read_entries()?)?;
+            state.apply_batch(&[], &encode_value(&applied), Durability::Immediate)?;
+        }
         let restored_position = state.get_position();
         let new_incarnation = start_incarnation(&state, catalog_addresses)?;
         let id = ReplicaId::generate(host);
         directory.create_group(&state, RaftGroupId(new_incarnation.0), id, [id].into())?;
         Ok(RestoreSummary {
             snapshot_path,
-            replayed_entry_count,
+            replayed_entry_count: end_index - first_index,
             restored_position,
             new_incarnation,
+            lost_entries,
+            damage,
         })
     };
     restore().inspect_err(|_| directory.discard_state())
 }
 
-fn open_source(source: &Path) -> Result<(PathBuf, Option<LogFiles>), ReplicaError> {
-    if !source.is_dir() {
-        return Ok((source.to_owned(), None));
-    }
-    let generation_path = match find_latest_generation(source)? {
-        Some(generation) => generation.path,
-        None if get_snapshot_path(source).is_file() => source.to_owned(),
-        None => {
-            return Err(ReplicaError::NoBackup {
-                path: source.to_owned(),
-            });
+/// Imports the first intact snapshot of `sources`, and adds the others' errors to `damage`.
+fn import_snapshot(
+    directory: &DataDir,
+    sources: &Sources,
+    damage: &mut Vec<String>,
+) -> Result<(StateMachine, PathBuf), ReplicaError> {
+    let state = directory.open_offline_state()?;
+    for snapshot in &sources.snapshots {
+        let path = &snapshot.path;
+        let result = File::open(path)
+            .map_err(Into::into)
+            .and_then(|file| state.import_snapshot(BufReader::new(file)));
+        match result {
+            Ok(()) => return Ok((state, path.clone())),
+            Err(error) => damage.push(format!("{}: {error}", path.display())),
         }
-    };
-    let log = LogFiles::open(&get_log_path(&generation_path))?;
-    Ok((get_snapshot_path(&generation_path), Some(log)))
-}
-
-fn replay_log(state: &StateMachine, log: &LogFiles, source: &Path) -> Result<u64, ReplicaError> {
-    let mut applied = AppliedState::decode(state.get_raft_metadata()?.as_deref())?;
-    let (first_index, indexes) = (applied.last_applied.next_index(), log.get_indexes());
-    if indexes.start > first_index {
-        let reason = format!(
-            "the log starts at entry {}, expected entry {first_index}",
-            indexes.start
-        );
-        return Err(ReplicaError::from_corruption(source, reason));
     }
-    while let Some(extent) = log.locate_entries(
-        applied.last_applied.next_index()..indexes.end,
-        REPLAY_BATCH_BYTES,
-    )? {
-        apply_entries(state, &mut applied, &extent.read_entries()?)?;
-        state.apply_batch(&[], &encode_value(&applied), Durability::Immediate)?;
-    }
-    Ok(applied.last_applied.next_index() - first_index)
+    Err(ReplicaError::NoIntactSnapshot {
+        damage: std::mem::take(damage),
+    })
 }
 
 fn start_incarnation(

@@ -34,6 +34,7 @@ pub async fn run_compaction(
         )
         .await;
         write_checkpoint(&replica).await;
+        replica.log.sync_end_marker().await?;
         let inspection = replica.log.inspect_files(move |files| {
             (
                 files.get_size(),

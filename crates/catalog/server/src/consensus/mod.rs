@@ -19,4 +19,4 @@ pub use observer::{follow_raft_state, read_view, track_readiness};
 pub use raft_server::serve_raft_message;
 pub use read_index::ReadIndexSource;
 pub use rejoin::{answer_probe, run_activation, run_rejoin};
-pub use transfer::{receive_export, send_export};
+pub use transfer::{forward_export, receive_export, send_export};

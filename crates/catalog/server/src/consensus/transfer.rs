@@ -37,7 +37,11 @@ impl Write for ChunkWriter {
     }
 }
 
-pub async fn send_export(stream: &mut Stream, snapshot: Snapshot) -> Result<(), RequestError> {
+/// Passes the export to `write_chunk`, and fails if one call takes `CHUNK_TIMEOUT`.
+pub async fn forward_export<F: Future<Output = Result<(), RequestError>>>(
+    snapshot: Snapshot,
+    mut write_chunk: impl FnMut(Vec<u8>) -> F,
+) -> Result<(), RequestError> {
     let (sender, mut chunks) = mpsc::channel(MAX_QUEUED_CHUNK_COUNT);
     let export = run_blocking(move || {
         let mut writer = BufWriter::with_capacity(CHUNK_SIZE_BYTES, ChunkWriter(sender));
@@ -46,12 +50,20 @@ pub async fn send_export(stream: &mut Stream, snapshot: Snapshot) -> Result<(), 
     });
     let forward_chunks = async {
         while let Some(chunk) = chunks.recv().await {
-            timeout(CHUNK_TIMEOUT, stream.send_bytes(&chunk)).await??;
+            timeout(CHUNK_TIMEOUT, write_chunk(chunk)).await??;
         }
         Ok::<_, RequestError>(())
     };
     tokio::try_join!(async { Ok(export.await?) }, forward_chunks)?;
-    Ok(stream.send_bytes(&[]).await?)
+    Ok(())
+}
+
+pub async fn send_export(stream: &mut Stream, snapshot: Snapshot) -> Result<(), RequestError> {
+    let stream = &tokio::sync::Mutex::new(stream);
+    let send_chunk =
+        |chunk: Vec<u8>| async move { Ok(stream.lock().await.send_bytes(&chunk).await?) };
+    forward_export(snapshot, send_chunk).await?;
+    send_chunk(Vec::new()).await
 }
 
 /// Appends the export to `file`. `path` names the file in errors.

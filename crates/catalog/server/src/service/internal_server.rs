@@ -101,6 +101,10 @@ async fn serve_peer_request(
             send_reply(stream, replica.reads.get_read_index().await?).await
         }
         PeerRequest::WatchHints => feed::serve_hints(replica, stream).await,
+        PeerRequest::GetArchiveAge => {
+            let age = replica.backup_age.get_local_age();
+            send_reply(stream, age.map(|age| age.as_millis() as u64)).await
+        }
     }
 }
 

@@ -336,6 +336,10 @@ pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogF
         leader: replica.id.host,
         commit_index: replica.state.get_position().index,
         replicas,
+        backup_age_seconds: replica
+            .backup_age
+            .get_catalog_age()
+            .map(|age| age.as_secs()),
     };
     leadership
         .run_on_monitor(replica, |monitor, state| {

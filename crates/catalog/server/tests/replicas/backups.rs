@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use crate::restarts::wait_for_voters;
-use coravel_catalog::{ReplicaError, RestoreSummary, restore_data_dir};
+use coravel_catalog::{ReplicaError, RestoreOptions, RestoreSummary, restore_data_dir};
 use coravel_protocol::catalog::{CatalogFailure, CatalogRequest, CommandOutcome};
 use coravel_protocol::command::{Command, Refusal};
 use coravel_protocol::query::GetPosition;
@@ -18,7 +18,7 @@ fn restore_host(
         &cluster.get_data_dir(host),
         CatalogHostId(host),
         &cluster.addresses,
-        source,
+        &RestoreOptions::from_path(source),
     )
 }
 
@@ -27,7 +27,7 @@ async fn destroy_catalog(cluster: &mut Cluster) {
     HOSTS.into_iter().for_each(|host| cluster.wipe_disk(host));
 }
 
-async fn start_with_archive(snapshot_interval: Duration) -> Cluster {
+pub async fn start_with_archive(snapshot_interval: Duration) -> Cluster {
     let mut cluster = Cluster::create();
     let directory = cluster.get_path("archive");
     cluster.adjust_config = Box::new(move |config| {
@@ -40,7 +40,7 @@ async fn start_with_archive(snapshot_interval: Duration) -> Cluster {
 }
 
 /// Waits until a restore from the archive of `host` includes every acknowledged command.
-async fn wait_for_archive(cluster: &Cluster, host: u32) -> RestoreSummary {
+pub async fn wait_for_archive(cluster: &Cluster, host: u32) -> RestoreSummary {
     let expected = cluster
         .create_client(GATEWAY)
         .run_query(GetPosition {})
@@ -54,7 +54,7 @@ async fn wait_for_archive(cluster: &Cluster, host: u32) -> RestoreSummary {
             directory.path(),
             CatalogHostId(0),
             &cluster.addresses,
-            &source,
+            &RestoreOptions::from_path(&source),
         );
         summary
             .ok()
@@ -175,7 +175,7 @@ async fn damaged_backup_is_refused_and_leaves_the_directory_empty() {
         fs::write(&damaged, contents).unwrap();
         assert!(matches!(
             restore_host(&cluster, 0, &damaged),
-            Err(ReplicaError::State(_))
+            Err(ReplicaError::NoIntactSnapshot { .. })
         ));
     }
     assert!(matches!(

@@ -2,6 +2,7 @@
 
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use coravel_catalog::restore_data_dir;
+use coravel_catalog_raft::{storage::AppliedState, types::encode_value};
 use coravel_catalog_state::{Durability, LogCommand, StateMachine};
 use coravel_protocol::command::*;
 use coravel_protocol::query::{ListRange, ListUploads};
@@ -53,7 +54,8 @@ fn write_old_backup(state_path: &Path, backup_path: &Path) {
         command,
         unix_ms,
     });
-    let outcomes = machine.apply_batch(&commands, &[], Durability::Deferred);
+    let metadata = encode_value(&AppliedState::default());
+    let outcomes = machine.apply_batch(&commands, &metadata, Durability::Deferred);
     assert_eq!(outcomes.unwrap(), vec![Ok(()); 4]);
     let snapshot = machine.open_snapshot().unwrap();
     snapshot
@@ -73,7 +75,7 @@ async fn wall_clock_far_ahead_of_the_last_command_expires_nothing_early() {
         &cluster.get_data_dir(0),
         CatalogHostId(0),
         &cluster.addresses,
-        &backup,
+        &coravel_catalog::RestoreOptions::from_path(&backup),
     )
     .unwrap();
     cluster.start_hosts(&HOSTS).await;

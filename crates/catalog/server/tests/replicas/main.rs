@@ -1,5 +1,6 @@
 //! Tests of five catalog replicas on real sockets and disks.
 
+mod archive_faults;
 mod backups;
 mod clock;
 mod cluster;

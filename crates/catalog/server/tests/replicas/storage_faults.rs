@@ -88,10 +88,9 @@ async fn interrupted_log_write_is_discarded() {
     for host in HOSTS {
         let path = fs::read_dir(cluster.get_data_dir(host).join("log"))
             .unwrap()
-            .next()
-            .unwrap()
-            .unwrap()
-            .path();
+            .map(|entry| entry.unwrap().path())
+            .find(|path| path.extension() == Some("log".as_ref()))
+            .unwrap();
         fs::write(
             &path,
             [fs::read(&path).unwrap(), vec![200, 0, 0, 0, 1, 2, 3, 4, 5]].concat(),

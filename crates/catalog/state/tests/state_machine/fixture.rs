@@ -139,6 +139,7 @@ pub fn compute_status(
     now: Instant,
 ) -> ClusterStatus {
     let catalog = CatalogStatus {
+        backup_age_seconds: None,
         leader: CatalogHostId(0),
         commit_index: machine.get_position().index,
         replicas: Vec::new(),

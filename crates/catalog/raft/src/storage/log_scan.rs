@@ -1,0 +1,203 @@
+//! Indexes the files of a log directory, and distinguishes an interrupted append from damage.
+
+use super::log_end::{StoredEnd, get_marker_path, read_marker};
+use super::record::{HEADER_SIZE, split_record};
+use crate::error::{PathContext, ReplicaError};
+use std::collections::VecDeque;
+use std::path::{Path, PathBuf};
+use std::{fmt, fs};
+
+pub const MAGIC: &[u8] = b"CVRLOG02";
+/// The same records, in a log that may lack an end marker.
+const VERSION_1_MAGIC: &[u8] = b"CVRLOG01";
+
+pub struct LogFile {
+    pub path: PathBuf,
+    pub first_index: u64,
+    /// The offset of each intact record, then the end of the last one.
+    pub offsets: Vec<u64>,
+    pub is_version_1: bool,
+}
+
+impl LogFile {
+    pub fn new(path: PathBuf, first_index: u64) -> Self {
+        Self {
+            path,
+            first_index,
+            offsets: vec![MAGIC.len() as u64],
+            is_version_1: false,
+        }
+    }
+
+    pub fn get_size(&self) -> u64 {
+        self.offsets[self.offsets.len() - 1]
+    }
+
+    pub fn get_next_index(&self) -> u64 {
+        self.first_index + self.offsets.len() as u64 - 1
+    }
+}
+
+/// Log entries that were durable, or may have been.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EntryRange {
+    pub first_index: u64,
+    /// Exclusive. `None` if the end is unknown.
+    pub end_index: Option<u64>,
+}
+
+impl fmt::Display for EntryRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let first_index = self.first_index;
+        match self.end_index {
+            None => write!(formatter, "any log entries from {first_index} on"),
+            Some(end_index) if end_index <= first_index => write!(formatter, "no log entries"),
+            Some(end_index) => write!(formatter, "log entries {first_index} to {}", end_index - 1),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LogDamage {
+    pub path: PathBuf,
+    pub reason: &'static str,
+    pub lost_entries: EntryRange,
+}
+
+impl From<LogDamage> for ReplicaError {
+    fn from(damage: LogDamage) -> Self {
+        let reason = format!("{}; lost: {}", damage.reason, damage.lost_entries);
+        Self::from_corruption(&damage.path, reason)
+    }
+}
+
+pub struct LogScan {
+    /// Where there is damage, a file ends before the next one starts.
+    pub files: VecDeque<LogFile>,
+    pub damage: Vec<LogDamage>,
+}
+
+/// What follows the intact records of a file.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum FileTail {
+    Empty,
+    /// The prefix of one record.
+    Truncated,
+    BadChecksum,
+    BadMagic,
+}
+
+impl FileTail {
+    fn from_bytes(bytes: &[u8]) -> Self {
+        let Some((size_bytes, after_size)) = bytes.split_first_chunk::<4>() else {
+            return if bytes.is_empty() {
+                Self::Empty
+            } else {
+                Self::Truncated
+            };
+        };
+        if HEADER_SIZE + u32::from_le_bytes(*size_bytes) as usize <= bytes.len() {
+            return Self::BadChecksum;
+        }
+        // A damaged size field also points beyond the end, but its record is whole, or has successors.
+        let actual_size = bytes.len().saturating_sub(HEADER_SIZE) as u32;
+        let is_whole = split_record(&[&actual_size.to_le_bytes(), after_size].concat()).is_some();
+        if is_whole || (1..bytes.len()).any(|offset| split_record(&bytes[offset..]).is_some()) {
+            return Self::BadChecksum;
+        }
+        Self::Truncated
+    }
+
+    fn describe_damage(self) -> &'static str {
+        match self {
+            Self::Empty => "it is truncated, or the next log file is missing",
+            Self::Truncated => "it is truncated",
+            Self::BadChecksum => "a record fails its checksum",
+            Self::BadMagic => "its format marker is unknown",
+        }
+    }
+}
+
+fn list_log_files(directory: &Path) -> Result<Vec<LogFile>, ReplicaError> {
+    let mut files = Vec::new();
+    if directory.try_exists().with_path(directory)? {
+        for entry in fs::read_dir(directory).with_path(directory)? {
+            let path = entry.with_path(directory)?.path();
+            let name = path.file_name().and_then(|name| name.to_str());
+            let index = name.and_then(|name| name.strip_suffix(".log")?.parse().ok());
+            files.extend(index.map(|index| LogFile::new(path, index)));
+        }
+    }
+    files.sort_by_key(|file| file.first_index);
+    Ok(files)
+}
+
+fn index_records(file: &mut LogFile) -> Result<FileTail, ReplicaError> {
+    let bytes = fs::read(&file.path).with_path(&file.path)?;
+    file.is_version_1 = bytes.starts_with(VERSION_1_MAGIC);
+    if !file.is_version_1 && !bytes.starts_with(MAGIC) {
+        return Ok(FileTail::BadMagic);
+    }
+    let mut remainder = &bytes[MAGIC.len()..];
+    while let Some((_, following)) = split_record(remainder) {
+        remainder = following;
+        file.offsets.push((bytes.len() - remainder.len()) as u64);
+    }
+    Ok(FileTail::from_bytes(remainder))
+}
+
+/// Reads `directory` and changes nothing. Only a log of format version 1 may lack its end marker.
+pub fn scan_log(directory: &Path, needs_marker: bool) -> Result<LogScan, ReplicaError> {
+    // The marker is read first, because another process may be appending.
+    let stored_end = read_marker(directory)?;
+    let mut files = list_log_files(directory)?;
+    let mut damage = Vec::new();
+    let mut add_damage = |path: &Path, reason, first_index, end_index| {
+        damage.push(LogDamage {
+            path: path.to_owned(),
+            reason,
+            lost_entries: EntryRange {
+                first_index,
+                end_index,
+            },
+        });
+    };
+    let marked_end = match stored_end {
+        StoredEnd::Index(end_index) => Some(end_index),
+        StoredEnd::Absent | StoredEnd::Damaged => None,
+    };
+    for file_index in 0..files.len() {
+        let successor_index = files.get(file_index + 1).map(|file| file.first_index);
+        let file = &mut files[file_index];
+        let tail = index_records(file)?;
+        let next_index = file.get_next_index();
+        let is_intact = match (successor_index, marked_end) {
+            _ if tail == FileTail::BadMagic => false,
+            (Some(successor_index), _) => next_index == successor_index,
+            (None, Some(end_index)) => next_index >= end_index,
+            (None, None) => tail != FileTail::BadChecksum,
+        };
+        if !is_intact {
+            let end_index = successor_index.or(marked_end);
+            add_damage(&file.path, tail.describe_damage(), next_index, end_index);
+        } else if tail != FileTail::Empty {
+            tracing::info!(path = ?file.path, next_index, "ignoring an interrupted append");
+        }
+    }
+    let next_index = files.last().map_or(0, LogFile::get_next_index);
+    let marker_path = get_marker_path(directory);
+    match stored_end {
+        StoredEnd::Index(1..) if files.is_empty() => {
+            add_damage(directory, "its log files are missing", 0, marked_end)
+        }
+        StoredEnd::Absent if needs_marker || files.iter().any(|file| !file.is_version_1) => {
+            add_damage(&marker_path, "it is missing", next_index, None)
+        }
+        StoredEnd::Damaged => add_damage(&marker_path, "it fails its checksum", next_index, None),
+        StoredEnd::Index(_) | StoredEnd::Absent => {}
+    }
+    Ok(LogScan {
+        files: files.into(),
+        damage,
+    })
+}

@@ -1,0 +1,224 @@
+//! Damaged, frozen and missing archives (I16).
+
+use crate::backups::{start_with_archive, wait_for_archive};
+use crate::cluster::{Cluster, GATEWAY, HOSTS, wait_until};
+use coravel_catalog::{ReplicaError, RestoreOptions, RestoreSummary, restore_data_dir};
+use coravel_protocol::catalog::CatalogRequest;
+use coravel_protocol::query::GetPosition;
+use coravel_protocol::status::ClusterStatus;
+use coravel_types::{CatalogHostId, CommitIndex, Identity};
+use std::path::{Path, PathBuf};
+use std::{fs, process::Command, time::Duration};
+
+const NEVER: Duration = Duration::from_secs(3600);
+
+fn restore_paths(
+    cluster: &Cluster,
+    paths: &[&Path],
+    accepts_loss: bool,
+) -> Result<RestoreSummary, ReplicaError> {
+    let directory = tempfile::tempdir().unwrap();
+    let options = RestoreOptions {
+        paths: paths.iter().map(PathBuf::from).collect(),
+        accepts_loss,
+    };
+    let host = CatalogHostId(0);
+    restore_data_dir(directory.path(), host, &cluster.addresses, &options).inspect_err(|_| {
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    })
+}
+
+fn list_paths(directory: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(directory).unwrap();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+/// Calls `check` once for each kind of damage to `path`, and then restores the file.
+fn for_each_damage(path: &Path, mut check: impl FnMut(&str)) {
+    let bytes = fs::read(path).unwrap();
+    for offset in [0, 8, bytes.len() / 4, bytes.len() / 2, bytes.len() - 1] {
+        let mut flipped = bytes.clone();
+        flipped[offset] ^= 1;
+        for (kind, contents) in [("flipped", &flipped[..]), ("truncated", &bytes[..offset])] {
+            fs::write(path, contents).unwrap();
+            check(&format!("{path:?} {kind} at {offset}"));
+        }
+    }
+    fs::remove_file(path).unwrap();
+    check(&format!("{path:?} removed"));
+    fs::write(path, bytes).unwrap();
+}
+
+/// Returns the commit index that the archives of `hosts` include.
+async fn commit_and_archive(cluster: &Cluster, prefix: &str, hosts: &[u32]) -> CommitIndex {
+    for index in 0..4 {
+        cluster.create_bucket(&format!("{prefix}{index}")).await;
+    }
+    let client = cluster.create_client(GATEWAY);
+    let position = client.run_query(GetPosition {}).await.unwrap().position;
+    for &host in hosts {
+        wait_for_archive(cluster, host).await;
+    }
+    position.index
+}
+
+#[tokio::test]
+async fn damaged_archive_fails_unless_another_host_covers_it_or_the_loss_is_accepted() {
+    let mut cluster = start_with_archive(NEVER).await;
+    wait_for_archive(&cluster, 1).await;
+    let expected = commit_and_archive(&cluster, "bucket", &[1, 2]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    let [damaged, intact] = ["archive/host-1", "archive/host-2"].map(|it| cluster.get_path(it));
+    let generation = list_paths(&damaged).remove(0);
+    let [marker_path, log_path] = &list_paths(&generation.join("log"))[..] else {
+        panic!("expected an end marker and one log file");
+    };
+    let check_coverage = |case: &str| {
+        for paths in [&[&*damaged, &intact][..], &[&cluster.get_path("archive")]] {
+            let summary = restore_paths(&cluster, paths, false).expect(case);
+            assert!(summary.restored_position.index >= expected, "{case}");
+        }
+    };
+    let whole = restore_paths(&cluster, &[&damaged], false).unwrap();
+    for_each_damage(log_path, |case| {
+        let error = restore_paths(&cluster, &[&damaged], false).expect_err(case);
+        let prefix = restore_paths(&cluster, &[&damaged], true).unwrap();
+        let lost = prefix.lost_entries.expect(case);
+        let lost_count = lost.end_index.unwrap() - lost.first_index;
+        assert_eq!(
+            prefix.replayed_entry_count + lost_count,
+            whole.replayed_entry_count
+        );
+        let message = format!("a restore would lose log entries {} to ", lost.first_index);
+        assert!(error.to_string().starts_with(&message), "{case}: {error}");
+        check_coverage(case);
+    });
+    for_each_damage(&generation.join("snapshot"), |case| {
+        let result = restore_paths(&cluster, &[&damaged], true);
+        assert!(matches!(result, Err(ReplicaError::NoIntactSnapshot { .. })));
+        check_coverage(case);
+    });
+    let check_unknown_end = |case: &str| {
+        let error = restore_paths(&cluster, &[&damaged], false).expect_err(case);
+        assert!(error.to_string().contains("any log entries from"), "{case}");
+    };
+    for_each_damage(marker_path, check_unknown_end);
+    fs::remove_dir_all(generation.join("log")).unwrap();
+    check_unknown_end("no log directory");
+}
+
+#[tokio::test]
+async fn earlier_generation_replaces_a_damaged_snapshot() {
+    let mut cluster = start_with_archive(Duration::from_millis(300)).await;
+    let archive = cluster.get_path("archive/host-1");
+    let first = wait_for_archive(&cluster, 1).await.snapshot_path;
+    let mut round = 0;
+    let expected = wait_until("two later generations exist", async || {
+        round += 1;
+        let index = commit_and_archive(&cluster, &format!("round{round}-"), &[1]).await;
+        (!first.exists()).then_some(index)
+    })
+    .await;
+    cluster.crash_hosts(&HOSTS).await;
+    let latest = restore_paths(&cluster, &[&archive], false).unwrap();
+    for_each_damage(&latest.snapshot_path, |case| {
+        let summary = restore_paths(&cluster, &[&archive], false).expect(case);
+        assert_ne!(summary.snapshot_path, latest.snapshot_path);
+        assert!(summary.restored_position.index >= expected, "{case}");
+        assert_eq!(summary.damage.len(), 1, "{case}");
+    });
+}
+
+#[tokio::test]
+async fn archives_of_different_catalogs_are_not_combined() {
+    let mut clusters = Vec::new();
+    for prefix in ["first", "second"] {
+        let mut cluster = start_with_archive(NEVER).await;
+        wait_for_archive(&cluster, 1).await;
+        commit_and_archive(&cluster, prefix, &[1]).await;
+        cluster.crash_hosts(&HOSTS).await;
+        clusters.push(cluster);
+    }
+    let [first, second] = [0, 1].map(|index| clusters[index].get_path("archive/host-1"));
+    let error = restore_paths(&clusters[0], &[&first, &second], true).unwrap_err();
+    assert!(error.to_string().contains("differs from"), "{error}");
+}
+
+#[tokio::test]
+async fn archiver_starts_a_generation_when_its_log_file_is_removed() {
+    let cluster = start_with_archive(NEVER).await;
+    let first = wait_for_archive(&cluster, 1).await.snapshot_path;
+    commit_and_archive(&cluster, "before", &[1]).await;
+    fs::remove_file(&list_paths(&first.with_file_name("log"))[1]).unwrap();
+    commit_and_archive(&cluster, "after", &[1]).await;
+    assert_ne!(wait_for_archive(&cluster, 1).await.snapshot_path, first);
+    assert!(cluster.get_metric(1, "archive_errors_total") > 0.0);
+}
+
+async fn wait_for_backup_age(cluster: &Cluster, is_expected: impl Fn(Option<u64>) -> bool) {
+    let endpoint = cluster.create_endpoint(Identity::Admin);
+    wait_until("status has the expected backup age", async || {
+        let (leader, request) = (cluster.find_leader().await, CatalogRequest::GetStatus);
+        let (reply, _) = cluster
+            .call_host::<ClusterStatus>(&endpoint, leader, &request)
+            .await;
+        is_expected(reply.ok()?.catalog.backup_age_seconds).then_some(())
+    })
+    .await
+}
+
+/// Opening a FIFO blocks as a call on a frozen file system does.
+#[tokio::test]
+async fn frozen_archive_has_a_growing_age_and_blocks_no_replica() {
+    let mut cluster = Cluster::create();
+    let directory = cluster.get_path("archive");
+    cluster.adjust_config = Box::new(move |config| {
+        config.archive.directory = config
+            .data_dir
+            .ends_with("data1")
+            .then(|| directory.clone());
+        config.archive.log_interval = Duration::from_millis(10);
+    });
+    cluster.start_hosts(&HOSTS).await;
+    let snapshot_path = wait_for_archive(&cluster, 1).await.snapshot_path;
+    wait_for_backup_age(&cluster, |age| age.is_some()).await;
+
+    let fifo_path = cluster.get_path("fifo");
+    let status = Command::new("mkfifo").arg(&fifo_path).status().unwrap();
+    assert!(status.success());
+    fs::rename(fifo_path, snapshot_path.with_file_name("log/0.end")).unwrap();
+    wait_for_backup_age(&cluster, |age| age >= Some(2)).await;
+    // The quorum now needs the replica whose archive is frozen.
+    cluster.crash_hosts(&[3, 4]).await;
+    cluster.create_bucket("first").await;
+    wait_until("the metrics show the frozen archive", async || {
+        let metrics = [
+            (1, "archive_age_seconds"),
+            (1, "archive_lag_entries"),
+            (2, "backup_age_seconds"),
+        ];
+        let is_raised = |&(host, name)| cluster.get_metric(host, name) >= 2.0;
+        metrics.iter().all(is_raised).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn unusable_archive_directory_stops_no_replica_and_shows_no_backup() {
+    let mut cluster = Cluster::create();
+    let mount_path = cluster.get_path("mount");
+    fs::write(&mount_path, "").unwrap();
+    cluster.adjust_config =
+        Box::new(move |config| config.archive.directory = Some(mount_path.join("archive")));
+    cluster.start_hosts(&HOSTS).await;
+    cluster.create_bucket("first").await;
+    wait_until("the metrics show the missing archive", async || {
+        let names = ["archive_errors_total", "backup_age_seconds"];
+        let is_raised = |name| cluster.get_metric(0, name) > 0.0;
+        names.into_iter().all(is_raised).then_some(())
+    })
+    .await;
+    wait_for_backup_age(&cluster, |age| age.is_none()).await;
+}
