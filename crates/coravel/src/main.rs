@@ -63,6 +63,9 @@ enum Command {
     /// Verify every stored projection
     #[command(subcommand)]
     Scrub(scrub::ScrubCommand),
+    /// Finish an upgrade of the cluster
+    #[command(subcommand)]
+    Upgrade(upgrade::UpgradeCommand),
     /// Inspect or verify one object's stored projections
     #[command(subcommand)]
     Object(object::ObjectCommand),
@@ -90,6 +93,7 @@ impl Command {
             Self::Keyring(command) => command.run_command(),
             Self::AccessKey(command) => command.run_command().await,
             Self::Scrub(command) => command.run_command().await,
+            Self::Upgrade(command) => command.run_command().await,
             Self::Object(command) => command.run_command().await,
             Self::Salvage(arguments) => arguments.run_command(),
             Self::Completions { shell } => {

@@ -3,8 +3,9 @@
 use anyhow::{Context, Result, bail};
 use coravel_admin::{ConfigFile, Role};
 use coravel_runtime::{Executors, Priority};
-use coravel_service::{CredentialsReloader, ServiceContext, TerminationSignals};
+use coravel_service::{CredentialsReloader, ProcessRecorder, ServiceContext, TerminationSignals};
 use coravel_service::{initialize_logging, serve_monitoring};
+use coravel_types::FeatureRange;
 use serde::de::DeserializeOwned;
 use std::error::Error;
 use std::path::Path;
@@ -29,6 +30,10 @@ where
     let (service, config) = ConfigFile::read(config_path)?.parse_process::<C>(role)?;
     let describe_file = || config_path.display().to_string();
     initialize_logging(&service.log).with_context(describe_file)?;
+    if let Some(level) = service.max_feature_level {
+        (FeatureRange::limit_supported(level))
+            .with_context(|| format!("{}: max_feature_level = {level}", describe_file()))?;
+    }
     let executors = Executors::with_thread_model(
         service.runtime.foreground_thread_count.get(),
         service.runtime.background_thread_count.get(),
@@ -55,11 +60,15 @@ where
 
     let (identity, shutdown) = (context.endpoint.get_identity(), context.shutdown.clone());
     tracing::info!(%identity, version = env!("CARGO_PKG_VERSION"), "starting");
+    let recorder = ProcessRecorder::new(&context);
     let mut task = executors.spawn(Priority::Foreground, run_role(context, config));
     tokio::select! {
-        result = &mut task => return result?.with_context(describe_file),
-        () = signals.wait_for_signal() => tracing::info!("shutting down"),
+            result = &mut task => return result?.with_context(describe_file),
+            error = recorder.maintain_record() => {
+     return Err(error).context("this process cannot serve the cluster");
     }
+            () = signals.wait_for_signal() => tracing::info!("shutting down"),
+        }
     readiness.set_ready(false);
     shutdown.cancel();
     tokio::select! {

@@ -14,6 +14,8 @@ pub enum StateError {
     Io(#[from] std::io::Error),
     #[error("catalog format version must be in 1..={FORMAT_VERSION}, got {0}")]
     FormatVersion(u32),
+    #[error(transparent)]
+    UnsupportedLevel(#[from] coravel_types::UnsupportedLevel),
     #[error("catalog table {table} is corrupt: {reason}")]
     Corrupt { table: &'static str, reason: String },
     #[error("invalid catalog snapshot: {reason}")]

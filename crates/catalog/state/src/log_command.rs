@@ -4,8 +4,8 @@ use crate::format1::Format1Command;
 use crate::limits::Limits;
 use coravel_protocol::command::Command;
 use coravel_types::{
-    CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, GroupId, Identity, LeaseId,
-    MapDelta, NodeId, OperatorId, SegmentId,
+    CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GroupId,
+    Identity, LeaseId, MapDelta, NodeId, OperatorId, SegmentId,
 };
 use minicbor::{Decode, Encode};
 use std::collections::BTreeMap;
@@ -88,6 +88,9 @@ pub enum InternalCommand {
         #[n(1)]
         removed: Vec<(NodeId, SegmentId)>,
     },
+    /// Starts a new catalog at the highest level of its first leader.
+    #[n(20)]
+    RaiseFeatureLevel(#[n(0)] FeatureLevel),
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

@@ -17,7 +17,7 @@ use arc_swap::ArcSwap;
 use coravel_protocol::catalog::{CommandOutcome, QueryOutcome};
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::Query;
-use coravel_types::{ClusterMap, CommitIndex, Identity};
+use coravel_types::{ClusterMap, CommitIndex, FeatureRange, Identity};
 use minicbor::bytes::ByteVec;
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, WriteTransaction};
@@ -83,6 +83,7 @@ impl View {
             groups: GroupSummaries::load(&tables)?,
             unix_ms: tables.get(TIME_ROW.0, &Key::from_integer(TIME_ROW.1))?,
         };
+        FeatureRange::get_supported().check_level(state.map.membership.feature_level)?;
         let (table, key) = STATE_HASH_ROW;
         Ok(Self {
             state_hash: tables.get_required(table, &Key::from_integer(key))?,

@@ -6,6 +6,7 @@ use crate::keys::{Key, KeyReader};
 use crate::records::*;
 use crate::state_hash::RunningHashes;
 use coravel_protocol::catalog::CommandOutcome;
+use coravel_protocol::process::ProcessRecord;
 use coravel_protocol::query::Setting;
 use coravel_types::tagged::{self, DecodeError};
 use coravel_types::{CommitIndex, HospitalId, MapDelta};
@@ -134,6 +135,8 @@ define_tables! {
     19 UPLOAD_QUEUE: HospitalId;
     /// Operator, node index, segment ID.
     20 FINDINGS: ();
+    /// Role, party, index.
+    21 PROCESSES: ProcessRecord;
 }
 
 pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {

@@ -6,13 +6,15 @@ use bytes::Bytes;
 use coravel_protocol::command::{
     AdminCommand, Command, ObjectName, Operation, Refusal, SettingName, StoredManifest,
 };
+use coravel_protocol::process::{MAX_PROBLEM_COUNT, MAX_PROBLEM_SIZE};
 use coravel_types::{
-    ClusterMap, GatewayId, Identity, MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE, MAX_PART_COUNT,
-    MAX_SEGMENTS_PER_OBJECT, NodeId, NodeRegistration, Revocation, SLOT_COUNT,
+    ClusterMap, FeatureLevel, GatewayId, Identity, MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE,
+    MAX_PART_COUNT, MAX_SEGMENTS_PER_OBJECT, NodeId, NodeRegistration, Revocation, SLOT_COUNT,
 };
 use std::ops::RangeInclusive;
 
 const MAX_NAME_SIZE: usize = 255;
+const MAX_RELEASE_SIZE: usize = 64;
 const MAX_SEALED_SIZE: usize = 64 << 10;
 const MAX_SETTING_SIZE: usize = 1 << 20;
 const MAX_CERTIFICATE_CHAIN_SIZE: usize = 16 << 10;
@@ -24,7 +26,26 @@ type Validation = Result<(), Refusal>;
 /// `command`, so a release may change these bounds. Signatures are not verified here.
 pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -> Validation {
     check_not_revoked(map, caller)?;
+    check_feature_level(map, command.get_feature_level())?;
     match command {
+        Command::RegisterSoftware(_) | Command::ReportHealth(_) if caller == Identity::Admin => {
+            Err(build_denial(
+                "an administrator is not a server process".into(),
+            ))
+        }
+        Command::RegisterSoftware(software) => {
+            check_range("release size", software.release.len(), 1..=MAX_RELEASE_SIZE)
+        }
+        Command::ReportHealth(health) => {
+            check_range(
+                "problem count",
+                health.problems.len(),
+                0..=MAX_PROBLEM_COUNT,
+            )?;
+            (health.problems.iter())
+                .try_for_each(|it| check_range("problem size", it.len(), 1..=MAX_PROBLEM_SIZE))
+        }
+        Command::FinalizeUpgrade { .. } if caller == Identity::Admin => Ok(()),
         Command::RenewLease { .. } | Command::CloseLease { .. } => {
             require_gateway(caller).map(drop)
         }
@@ -41,8 +62,20 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
         Command::Administer(command) if caller == Identity::Admin => {
             validate_admin_command(command)
         }
-        Command::Administer(_) => Err(build_denial(format!("{caller} is not an administrator"))),
+        Command::Administer(_) | Command::FinalizeUpgrade { .. } => {
+            Err(build_denial(format!("{caller} is not an administrator")))
+        }
     }
+}
+
+pub(crate) fn check_feature_level(map: &ClusterMap, required: FeatureLevel) -> Validation {
+    let level = map.membership.feature_level;
+    ensure_valid!(
+        required <= level,
+        "the command needs feature level {required}, and the cluster is at level {level} until \
+         `coravel upgrade finalize`"
+    );
+    Ok(())
 }
 
 pub(crate) fn build_denial(reason: String) -> Refusal {

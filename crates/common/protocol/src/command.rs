@@ -2,11 +2,13 @@
 //!
 //! Buckets and settings belong to the caller's hospital, which comes from its certificate.
 
+use crate::process::ProcessHealth;
 use bytes::Bytes;
 use coravel_types::tagged;
 use coravel_types::{
-    CatalogIncarnation, CommitIndex, DiskIncarnation, LeaseId, Manifest, NodeId, NodeRegistration,
-    OperatorId, Revocation, SegmentId, SignedRevocation, SlotGrant, UploadId, VersionId,
+    CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, LeaseId, Manifest, NodeId,
+    NodeRegistration, OperatorId, Revocation, SegmentId, SignedRevocation, SlotGrant, Software,
+    UploadId, VersionId,
 };
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -43,6 +45,36 @@ pub enum Command {
     /// Any caller, so that every process can return a revocation to a restored catalog.
     #[n(10)]
     Revoke(#[n(0)] SignedRevocation),
+    /// Replicas, nodes and gateways. Refused unless it supports the cluster's feature level.
+    #[n(20)]
+    RegisterSoftware(#[n(0)] Software),
+    /// Administrators. Raises the feature level to the highest that a replica supports, or to
+    /// `min_level` if that is higher.
+    #[n(21)]
+    FinalizeUpgrade {
+        #[n(0)]
+        min_level: FeatureLevel,
+    },
+    /// Replicas, nodes and gateways.
+    #[n(22)]
+    ReportHealth(#[n(0)] ProcessHealth),
+}
+
+impl Command {
+    /// Returns the lowest level at which the command may be sent and logged.
+    pub fn get_feature_level(&self) -> FeatureLevel {
+        match self {
+            Self::RenewLease { .. }
+            | Self::CloseLease { .. }
+            | Self::Mutate(_)
+            | Self::RegisterNode(_)
+            | Self::Administer(_)
+            | Self::Revoke(_)
+            | Self::RegisterSoftware(_)
+            | Self::FinalizeUpgrade { .. } => FeatureLevel::INITIAL,
+            Self::ReportHealth(_) => FeatureLevel::HEALTH_REPORTS,
+        }
+    }
 }
 
 /// A point in the catalog's history.
@@ -361,4 +393,13 @@ pub enum Refusal {
     #[error("the request started in another catalog incarnation")]
     #[n(12)]
     WrongIncarnation,
+    #[error("these processes do not support feature level {level}:\n  {}", processes.join("\n  "))]
+    #[n(20)]
+    OutdatedProcesses {
+        #[n(0)]
+        level: FeatureLevel,
+        /// One line for each release.
+        #[n(1)]
+        processes: Vec<String>,
+    },
 }

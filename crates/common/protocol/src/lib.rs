@@ -6,5 +6,6 @@
 pub mod catalog;
 pub mod command;
 pub mod node;
+pub mod process;
 pub mod query;
 pub mod status;

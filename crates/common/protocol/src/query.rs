@@ -1,6 +1,7 @@
 //! Linearizable reads of the catalog.
 
 use crate::command::{CatalogPosition, ObjectName, SettingName};
+use crate::process::ProcessResponse;
 use bytes::Bytes;
 use coravel_types::tagged::{self, DecodeError, Tagged};
 use coravel_types::{
@@ -96,6 +97,8 @@ define_queries! {
     } -> GroupChanges;
     /// Nodes, and gateways for their own hospital. One verdict per segment, in order.
     10: GetVerdicts { #[n(0)] segments: Vec<SegmentId> } -> Vec<Verdict>;
+    /// Every role. The feature level and the caller's own record.
+    20: GetProcess {} -> ProcessResponse;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -1,5 +1,6 @@
 //! Soft state: reports and summaries that never enter the Raft log.
 
+use crate::process::ProcessSummary;
 use crate::query::IndexCursor;
 use coravel_types::{
     CatalogHostId, CommitIndex, DiskHealth, DiskIncarnation, GroupId, HospitalId, MapVersion,
@@ -162,6 +163,9 @@ pub struct ClusterStatus {
     /// Nodes that cannot restore their pending projections, because their disks are full.
     #[n(12)]
     pub repair_blocking_nodes: Vec<NodeId>,
+    #[n(13)]
+    #[serde(flatten)]
+    pub processes: ProcessSummary,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

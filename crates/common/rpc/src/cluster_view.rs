@@ -8,12 +8,12 @@ use coravel_protocol::status::ClusterHints;
 use coravel_runtime::Priority;
 use coravel_transport::Endpoint;
 use coravel_types::{
-    ClusterMap, DeltaMismatch, Identity, MapDelta, MapVersion, MaskPublicKey, NodeId, NodeRecord,
-    OperatorId, PublicKey, Slot,
+    ClusterMap, DeltaMismatch, FeatureLevel, FeatureRange, Identity, MapDelta, MapVersion,
+    MaskPublicKey, NodeId, NodeRecord, OperatorId, PublicKey, Slot, UnsupportedLevel,
 };
 use parking_lot::RwLock;
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -56,12 +56,16 @@ pub enum CertificationError {
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
-#[error(
-    "the cluster map is at {current:?}, and {expected:?} did not arrive in {VERSION_TIMEOUT:?}"
-)]
-pub struct StaleMap {
-    pub current: MapVersion,
-    pub expected: MapVersion,
+pub enum StaleMap {
+    #[error(
+        "the cluster map is at {current:?}, and {expected:?} did not arrive in {VERSION_TIMEOUT:?}"
+    )]
+    Timeout {
+        current: MapVersion,
+        expected: MapVersion,
+    },
+    #[error(transparent)]
+    Unsupported(UnsupportedLevel),
 }
 
 /// Follows the cluster map until the last clone is dropped. The map starts empty.
@@ -72,6 +76,7 @@ struct ViewState {
     catalog: CatalogClient,
     map: watch::Receiver<Arc<ClusterMap>>,
     hints: watch::Receiver<Arc<ClusterHints>>,
+    level_error: Arc<OnceLock<UnsupportedLevel>>,
     /// Never changes for an operator, whatever later maps claim.
     slots: RwLock<HashMap<OperatorId, Slot>>,
     node_keys: RwLock<HashMap<NodeId, Arc<NodeKeys>>>,
@@ -89,7 +94,9 @@ impl ClusterView {
     pub fn start(catalog: CatalogClient) -> Self {
         let (map_sender, map) = watch::channel(Arc::default());
         let (hints_sender, hints) = watch::channel(Arc::default());
+        let level_error = Arc::<OnceLock<_>>::default();
         let watcher = MapWatcher {
+            level_error: level_error.clone(),
             catalog: catalog.clone(),
             map: map_sender,
             hints: hints_sender,
@@ -103,6 +110,7 @@ impl ClusterView {
             catalog,
             map,
             hints,
+            level_error,
             slots: RwLock::default(),
             node_keys: RwLock::default(),
             _watcher: AbortOnDropHandle::new(watcher),
@@ -146,7 +154,8 @@ impl ClusterView {
         let arrival = receiver.wait_for(|map| map.version.includes_version(expected));
         match timeout(VERSION_TIMEOUT, arrival).await {
             Ok(Ok(map)) => Ok(map.clone()),
-            _ => Err(StaleMap {
+            _ if let Some(&error) = self.0.level_error.get() => Err(StaleMap::Unsupported(error)),
+            _ => Err(StaleMap::Timeout {
                 current: self.get_map().version,
                 expected,
             }),
@@ -216,6 +225,7 @@ impl ClusterView {
 }
 
 struct MapWatcher {
+    level_error: Arc<OnceLock<UnsupportedLevel>>,
     catalog: CatalogClient,
     map: watch::Sender<Arc<ClusterMap>>,
     hints: watch::Sender<Arc<ClusterHints>>,
@@ -247,8 +257,14 @@ impl MapWatcher {
         let retry_time = Instant::now() + HOME_RETRY_INTERVAL;
         loop {
             match timeout(UPDATE_TIMEOUT, stream.receive_message()).await?? {
-                ClusterUpdate::Map(map) => self.publish_map(*map),
-                ClusterUpdate::Delta(delta) => self.apply_delta(*delta)?,
+                ClusterUpdate::Map(map) => {
+                    self.check_level(map.membership.feature_level)?;
+                    self.publish_map(*map);
+                }
+                ClusterUpdate::Delta(delta) => {
+                    (delta.get_feature_level()).map_or(Ok(()), |it| self.check_level(it))?;
+                    self.apply_delta(*delta)?;
+                }
                 ClusterUpdate::Hints(hints) => drop(self.hints.send_replace(Arc::new(hints))),
             }
             let router = self.catalog.get_router();
@@ -256,6 +272,12 @@ impl MapWatcher {
                 return Ok(());
             }
         }
+    }
+
+    /// A process serves nothing without a current map, so it never acts at an unsupported level.
+    fn check_level(&self, level: FeatureLevel) -> Result<(), UnsupportedLevel> {
+        let result = FeatureRange::get_supported().check_level(level);
+        result.map_err(|error| *self.level_error.get_or_init(|| error))
     }
 
     fn publish_map(&self, map: ClusterMap) {

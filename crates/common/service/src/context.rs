@@ -1,11 +1,9 @@
 //! What a process passes to the role that it runs.
 
-use crate::MetricsRegistry;
+use crate::{MetricsRegistry, Readiness};
 use coravel_transport::Endpoint;
 use coravel_types::CatalogHostId;
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use tokio_util::sync::CancellationToken;
 
 #[derive(Clone)]
@@ -28,19 +26,5 @@ impl ServiceContext {
             readiness: Readiness::default(),
             shutdown: CancellationToken::new(),
         }
-    }
-}
-
-/// The value that `/health/ready` reports. Initially false.
-#[derive(Clone, Debug, Default)]
-pub struct Readiness(Arc<AtomicBool>);
-
-impl Readiness {
-    pub fn set_ready(&self, is_ready: bool) {
-        self.0.store(is_ready, Ordering::Release);
-    }
-
-    pub fn is_ready(&self) -> bool {
-        self.0.load(Ordering::Acquire)
     }
 }

@@ -69,8 +69,19 @@ fn build_response(
     let (status, body) = match path {
         "/metrics" => (StatusCode::OK, metrics.encode_text().into()),
         "/health/live" => (StatusCode::OK, "live\n".into()),
-        "/health/ready" if readiness.is_ready() => (StatusCode::OK, "ready\n".into()),
-        "/health/ready" => (StatusCode::SERVICE_UNAVAILABLE, "not ready\n".into()),
+        "/health/ready" => {
+            let (status, verdict) = match readiness.is_ready() {
+                true => (StatusCode::OK, "ready"),
+                false => (StatusCode::SERVICE_UNAVAILABLE, "not ready"),
+            };
+            let lines = [verdict.to_owned()]
+                .into_iter()
+                .chain(readiness.list_problems());
+            (
+                status,
+                lines.map(|line| line + "\n").collect::<String>().into(),
+            )
+        }
         _ => (StatusCode::NOT_FOUND, "not found\n".into()),
     };
     let content_type = match path {

@@ -1,8 +1,9 @@
 //! The cluster map: operators, nodes and the owners of each placement group.
 
 use crate::{
-    CatalogHostId, CatalogIncarnation, CertificateChain, CommitIndex, DiskIncarnation, GroupId,
-    Identity, NodeId, OperatorId, Revocation, SLOT_COUNT, SignedRevocation, Slot, SlotGrant,
+    CatalogHostId, CatalogIncarnation, CertificateChain, CommitIndex, DiskIncarnation,
+    FeatureLevel, GroupId, Identity, NodeId, OperatorId, Revocation, SLOT_COUNT, SignedRevocation,
+    Slot, SlotGrant,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -137,6 +138,8 @@ pub struct Membership {
     /// Those of `revocations` that the root key signed: all but the ones from format version 1.
     #[cbor(n(11), default)]
     pub signed_revocations: BTreeSet<SignedRevocation>,
+    #[cbor(n(12), default)]
+    pub feature_level: FeatureLevel,
 }
 
 /// The catalog's description of the cluster. Slots and keys in it are claims until their
@@ -182,6 +185,13 @@ type Changes<K, V> = Vec<(K, Option<V>)>;
 pub struct DeltaMismatch {
     pub base: MapVersion,
     pub version: MapVersion,
+}
+
+impl MapDelta {
+    /// Returns `None` if the delta leaves the membership unchanged.
+    pub fn get_feature_level(&self) -> Option<FeatureLevel> {
+        self.membership.as_ref().map(|it| it.feature_level)
+    }
 }
 
 impl ClusterMap {

@@ -4,6 +4,7 @@
 
 mod address;
 mod cluster_map;
+mod feature_level;
 mod geometry;
 mod identity;
 mod ids;
@@ -16,6 +17,7 @@ pub mod tagged;
 pub use address::HostAndPort;
 pub use cluster_map::*;
 pub use coravel_reprojection::{COLUMN_SIZE, ROW_COUNT, SLOT_COUNT, SYMBOL_SIZE, Slot};
+pub use feature_level::*;
 pub use geometry::*;
 pub use identity::*;
 pub use ids::*;

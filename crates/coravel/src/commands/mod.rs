@@ -16,3 +16,4 @@ pub mod salvage;
 pub mod scrub;
 pub mod status;
 pub mod trust;
+pub mod upgrade;

@@ -5,6 +5,7 @@ use crate::terminal::{ProgressBar, format_bytes, print_diagnostic, print_line};
 use anyhow::Result;
 use clap::Args;
 use coravel_admin::Administrator;
+use coravel_protocol::process::{ProcessSummary, ReleaseStatus};
 use coravel_protocol::status::{
     AffectedObject, AffectedObjectCursor, CatalogStatus, ClusterStatus, NodeStatus, OperatorStatus,
 };
@@ -69,6 +70,10 @@ impl StatusArguments {
             return Ok(serde_json::to_string(status)?);
         }
         let mut sections = vec![format_summary(status), format_operators(&status.operators)];
+        sections.push(format_releases(&status.processes.releases));
+        if status.processes.problem_count > 0 {
+            sections.push(format_problems(&status.processes));
+        }
         if self.nodes {
             sections.push(format_nodes(&status.nodes));
         }
@@ -107,6 +112,7 @@ fn format_summary(status: &ClusterStatus) -> String {
         ["Objects:".to_owned(), objects],
         ["Repair:".to_owned(), format_repair(status)],
         ["Catalog:".to_owned(), format_catalog(&status.catalog)],
+        ["Features:".to_owned(), format_features(&status.processes)],
     ])
 }
 
@@ -200,6 +206,37 @@ fn format_catalog(catalog: &CatalogStatus) -> String {
         Some(seconds) => format!("{text}; backup {seconds} s old"),
         None => format!("{text}; NO BACKUP"),
     }
+}
+
+fn format_features(processes: &ProcessSummary) -> String {
+    let (level, available) = (processes.feature_level, processes.available_feature_level);
+    match available > level {
+        true => format!("level {level}; `coravel upgrade finalize` turns on level {available}"),
+        false => format!("level {level}"),
+    }
+}
+
+fn format_releases(releases: &[ReleaseStatus]) -> String {
+    let header = ["REPLICAS", "NODES", "GATEWAYS", "SOFTWARE"].map(String::from);
+    let rows = releases.iter().map(|release| {
+        [
+            release.replica_count.to_string(),
+            release.node_count.to_string(),
+            release.gateway_count.to_string(),
+            (release.software.as_ref()).map_or("unknown".to_owned(), ToString::to_string),
+        ]
+    });
+    format_table([header].into_iter().chain(rows))
+}
+
+fn format_problems(processes: &ProcessSummary) -> String {
+    let mut text = format!("{} PROBLEMS:", processes.problem_count);
+    for problem in &processes.problems {
+        // Another party wrote the description.
+        let description = problem.description.replace(char::is_control, " ");
+        text += &format!("\n  {}: {description}", problem.process);
+    }
+    text
 }
 
 fn format_operators(operators: &[OperatorStatus]) -> String {

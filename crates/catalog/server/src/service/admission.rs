@@ -5,7 +5,7 @@ use coravel_protocol::catalog::{CatalogFailure, CatalogRequest, QueryOutcome};
 use coravel_runtime::Buffer;
 use coravel_transport::{FairQuota, MAX_MESSAGE_SIZE, Party, QuotaPermit};
 use coravel_types::tagged::{DecodeError, decode_value};
-use coravel_types::{Identity, MAX_SEGMENTS_PER_OBJECT};
+use coravel_types::{Identity, MAX_SEGMENTS_PER_OBJECT, Software};
 use minicbor::{Decoder, data::Type};
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -75,7 +75,8 @@ impl RequestQuotas {
         let item_count = count_items(&message).map_err(refuse_message)?;
         let size = MIN_MEMORY_PER_REQUEST + message.len() + item_count * MEMORY_PER_ITEM;
         let mut memory = acquire_permit(&self.memory, size, "request memory")?;
-        let request = decode_value(&message).map_err(refuse_message)?;
+        let request = decode_value(&message)
+            .map_err(|error| build_unavailable(Software::describe_unknown_request(error)))?;
         let kind = match request {
             CatalogRequest::Command(_) => {
                 Some((&self.command_bytes, message.len(), "command bytes"))

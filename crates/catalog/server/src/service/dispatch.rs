@@ -7,7 +7,9 @@ use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest};
 use coravel_transport::Stream;
+use coravel_transport::TransportError;
 use coravel_types::Identity;
+use coravel_types::Software;
 use minicbor::Encode;
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -51,6 +53,10 @@ async fn serve_stream(replica: &Replica, quotas: &RequestQuotas, mut stream: Str
         // Handlers fail in this way only in place of a reply, and a failure's encoding does not
         // depend on the reply's type.
         Err(RequestError::Failed(failure)) => {
+            let _ = stream.send_message(&CatalogReply::<()>::Err(failure)).await;
+        }
+        Err(RequestError::Transport(TransportError::Decode { error, .. })) => {
+            let failure = build_unavailable(Software::describe_unknown_request(error));
             let _ = stream.send_message(&CatalogReply::<()>::Err(failure)).await;
         }
         Err(error) => tracing::debug!(peer = %stream.get_peer(), %error, "a catalog stream ended"),

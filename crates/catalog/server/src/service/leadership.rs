@@ -16,7 +16,7 @@ use coravel_protocol::status::{
 };
 use coravel_runtime::read_wall_clock_ms;
 use coravel_transport::Stream;
-use coravel_types::{CatalogIncarnation, GatewayId, NodeId, SegmentId};
+use coravel_types::{CatalogIncarnation, FeatureRange, GatewayId, NodeId, SegmentId};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -117,6 +117,7 @@ async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
     if !replica.is_started() {
         let commands = vec![
             InternalCommand::StartIncarnation(CatalogIncarnation(rand::random_range(1..=u64::MAX))),
+            InternalCommand::RaiseFeatureLevel(FeatureRange::get_supported().max),
             InternalCommand::SetCatalogAddresses(replica.configured_addresses.clone()),
         ];
         let clock = CatalogClock::resume_from(&replica.state);

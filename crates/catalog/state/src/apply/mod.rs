@@ -9,6 +9,7 @@ mod cluster;
 mod leases;
 mod map_change;
 mod objects;
+mod processes;
 mod segments;
 pub(crate) mod structure;
 mod uploads;
@@ -123,11 +124,15 @@ impl<'a> Batch<'a> {
     }
 
     fn apply_client_command(&mut self, caller: Identity, command: &Command) -> RequestResult<()> {
+        self.require_feature_level(command.get_feature_level())?;
         check_not_revoked(&self.state.map, caller)?;
         match command {
             Command::RenewLease { lease, incarnation } => {
                 self.renew_lease(require_gateway(caller)?, *lease, *incarnation)
             }
+            Command::RegisterSoftware(software) => self.register_software(caller, software),
+            Command::FinalizeUpgrade { min_level } => self.finalize_upgrade(*min_level),
+            Command::ReportHealth(health) => self.report_health(caller, health),
             Command::CloseLease { lease } => self.close_lease(require_gateway(caller)?, *lease),
             Command::Mutate(mutation) => self.apply_mutation(require_gateway(caller)?, mutation),
             Command::RegisterNode(_) | Command::Administer(_) | Command::Revoke(_) => {
@@ -211,6 +216,7 @@ impl<'a> Batch<'a> {
                 map.membership.catalog_addresses = addresses.clone();
                 Ok(())
             }),
+            InternalCommand::RaiseFeatureLevel(level) => self.raise_feature_level(*level),
             InternalCommand::ExpireLeases(leases) => Ok(self.expire_leases(leases)?),
             InternalCommand::EndGracePeriods { through_unix_ms } => {
                 Ok(self.end_grace_periods(*through_unix_ms)?)

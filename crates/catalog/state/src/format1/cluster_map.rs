@@ -90,7 +90,11 @@ define_frozen! {
         slot_operators: [Option<OperatorId>; 6],
         catalog_addresses: BTreeMap<CatalogHostId, String>,
         revocations: RevocationSet,
-    } with { former_catalog_hosts: BTreeSet::new(), signed_revocations: BTreeSet::new() }
+    } with {
+        former_catalog_hosts: BTreeSet::new(),
+        signed_revocations: BTreeSet::new(),
+        feature_level: live::FeatureLevel::INITIAL
+    }
 
     struct MapDelta => live::MapDelta {
         base: MapVersion,

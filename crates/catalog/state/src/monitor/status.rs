@@ -39,7 +39,7 @@ impl Monitor {
         hints
     }
 
-    /// `wall_clock_ms` dates the objects that were committed before this term.
+    /// `wall_clock_ms` dates certificates, and the objects that were committed before this term.
     pub fn compute_status(
         &mut self,
         machine: &StateMachine,
@@ -84,6 +84,7 @@ impl Monitor {
             catalog,
             object_count: header.object_count,
             segment_count: header.segment_count,
+            processes: view.summarize_processes(wall_clock_ms)?,
             readable: unreadable_count == 0,
             segments_by_reachable_projections: segment_counts,
             redundancy_lag_seconds: lag.as_millis() as f64 / 1000.0,

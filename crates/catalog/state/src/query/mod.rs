@@ -4,6 +4,7 @@ mod group_index;
 mod listing;
 mod live_segments;
 mod lookup;
+pub(crate) mod processes;
 mod segments;
 
 use crate::error::RequestResult;
@@ -67,6 +68,7 @@ impl View {
                 require_node(caller)?;
                 encode_response(query, self.list_group_changes(query)?)
             }
+            Query::GetProcess(query) => encode_response(query, self.get_process(caller)?),
             Query::GetVerdicts(query) => {
                 encode_response(query, self.get_verdicts(caller, &query.segments)?)
             }

@@ -16,4 +16,5 @@ mod placement;
 mod reachability;
 mod simulation;
 mod snapshots;
+mod upgrades;
 mod uploads;

@@ -9,4 +9,5 @@ mod reads;
 mod resources;
 mod status;
 mod support;
+mod upgrades;
 mod writes;

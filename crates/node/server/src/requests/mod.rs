@@ -101,6 +101,12 @@ impl RequestServer {
                 return Box::pin(repairer.serve_term_request(stream, *request)).await;
             }
             Ok(Ok(request)) => request,
+            Ok(Err(TransportError::Decode { error, .. })) => {
+                metrics.count_request("unknown", "invalid");
+                let reason = coravel_types::Software::describe_unknown_request(error);
+                let reply = NodeReply::<()>::Err(NodeFailure::InvalidRequest { reason });
+                return drop(send_message(&mut stream, &reply).await);
+            }
             Ok(Err(_)) | Err(_) => return metrics.count_request("unknown", "aborted"),
         };
         let kind = get_kind_label(&request);

@@ -1,0 +1,111 @@
+//! The processes' records and the cluster's feature level.
+//!
+//! One log orders both, so a process that is rolled back either delays a finalization or learns
+//! that it is too old.
+
+use super::Batch;
+use crate::error::{RequestResult, StateError, ensure_valid};
+use crate::query::processes::{build_party_key, build_process_key};
+use crate::tables::PROCESSES;
+use coravel_protocol::command::Refusal;
+use coravel_protocol::process::{ProcessHealth, ProcessRecord};
+use coravel_types::{FeatureLevel, FeatureRange, Identity, Software};
+use std::collections::BTreeMap;
+
+/// Changing it needs a feature level.
+const MAX_PROCESSES_PER_PARTY: usize = 4096;
+
+impl Batch<'_> {
+    /// A replica that does not support `level` stops, because the others may apply the command.
+    pub(super) fn require_feature_level(&self, level: FeatureLevel) -> RequestResult<()> {
+        let range = FeatureRange::get_supported();
+        if level > range.max {
+            range.check_level(level).map_err(StateError::from)?;
+        }
+        Ok(crate::validation::check_feature_level(
+            &self.state.map,
+            level,
+        )?)
+    }
+
+    pub(super) fn register_software(
+        &mut self,
+        identity: Identity,
+        software: &Software,
+    ) -> RequestResult<()> {
+        let level = self.state.map.membership.feature_level;
+        ensure_valid!(
+            software.feature_levels.contains_level(level),
+            "the cluster is at feature level {level}, and {identity} runs {software}"
+        );
+        let key = build_process_key(identity);
+        let current = self.tables.get(PROCESSES, &key)?;
+        if current.is_none() {
+            let prefix = build_party_key(identity);
+            let count = self.tables.list_rows(PROCESSES, &prefix, usize::MAX)?.len();
+            ensure_valid!(
+                count < MAX_PROCESSES_PER_PARTY,
+                "the party of {identity} already has {count} processes"
+            );
+        }
+        let record = ProcessRecord {
+            identity,
+            software: software.clone(),
+            health: current.and_then(|record| record.health),
+        };
+        Ok(self.tables.insert(PROCESSES, &key, &record)?)
+    }
+
+    pub(super) fn report_health(
+        &mut self,
+        identity: Identity,
+        health: &ProcessHealth,
+    ) -> RequestResult<()> {
+        let key = build_process_key(identity);
+        let Some(mut record) = self.tables.get(PROCESSES, &key)? else {
+            let reason = format!("{identity} has not registered its software");
+            return Err(Refusal::InvalidRequest { reason }.into());
+        };
+        record.health = Some(health.clone());
+        Ok(self.tables.insert(PROCESSES, &key, &record)?)
+    }
+
+    /// The replicas' releases count towards the target too, so that an outdated administration
+    /// command does not report success.
+    pub(super) fn finalize_upgrade(&mut self, min_level: FeatureLevel) -> RequestResult<()> {
+        let processes = self.tables.list_processes(&self.state.map)?;
+        let level = (processes.values().flatten())
+            .filter(|record| matches!(record.identity, Identity::Catalog(_)))
+            .map(|record| record.software.feature_levels.max)
+            .fold(min_level, FeatureLevel::max);
+        if level <= self.state.map.membership.feature_level {
+            return Ok(());
+        }
+        let mut blockers = BTreeMap::<_, Vec<_>>::new();
+        for (identity, record) in processes {
+            let software = record.map(|record| record.software);
+            if !(software.as_ref()).is_some_and(|it| it.feature_levels.contains_level(level)) {
+                let names = blockers.entry(software).or_default();
+                names.push(identity.to_string());
+            }
+        }
+        if blockers.is_empty() {
+            return self.raise_feature_level(level);
+        }
+        let lines = blockers.into_iter().map(|(software, names)| {
+            let software = software.map_or("an unknown release".into(), |it| it.to_string());
+            format!("{software}: {}", names.join(", "))
+        });
+        let processes = lines.collect();
+        Err(Refusal::OutdatedProcesses { level, processes }.into())
+    }
+
+    pub(super) fn raise_feature_level(&mut self, level: FeatureLevel) -> RequestResult<()> {
+        let level = level.max(self.state.map.membership.feature_level);
+        (FeatureRange::get_supported().check_level(level)).map_err(StateError::from)?;
+        self.update_map(|map| {
+            map.membership.feature_level = level;
+            Ok(())
+        })
+    }
+}

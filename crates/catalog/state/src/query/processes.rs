@@ -1,0 +1,101 @@
+//! Reads of the processes' records.
+
+use crate::error::StateResult;
+use crate::keys::Key;
+use crate::machine::View;
+use crate::tables::{PROCESSES, RawTable, Tables};
+use coravel_protocol::process::*;
+use coravel_types::{ClusterMap, Identity};
+use std::collections::BTreeMap;
+
+const MAX_LISTED_PROBLEM_COUNT: usize = 64;
+
+/// Returns the role, the party and the index.
+fn split_identity(identity: Identity) -> [u32; 3] {
+    match identity {
+        Identity::Admin => [0, 0, 0],
+        Identity::Catalog(host) => [1, 0, host.0],
+        Identity::Gateway(gateway) => [2, gateway.hospital.0.into(), gateway.index],
+        Identity::Node(node) => [3, node.operator.0, node.index],
+    }
+}
+
+pub(crate) fn build_party_key(identity: Identity) -> Key {
+    let [role, party, _] = split_identity(identity);
+    Key::from_integer(role).add_integer(party)
+}
+
+pub(crate) fn build_process_key(identity: Identity) -> Key {
+    build_party_key(identity).add_integer(split_identity(identity)[2])
+}
+
+impl<T: RawTable> Tables<T> {
+    /// Returns the processes that an upgrade waits for, whether they are up or down: the map's
+    /// replicas and nodes, and every gateway that has started, unless they are revoked.
+    pub fn list_processes(
+        &self,
+        map: &ClusterMap,
+    ) -> StateResult<BTreeMap<Identity, Option<ProcessRecord>>> {
+        let hosts = map.membership.catalog_addresses.keys().copied();
+        let nodes = map.nodes.keys().copied().map(Identity::Node);
+        let members = hosts.map(Identity::Catalog).chain(nodes);
+        let mut processes: BTreeMap<_, _> = members.map(|identity| (identity, None)).collect();
+        for (_, record) in self.list_all_rows(PROCESSES)? {
+            let identity = record.identity;
+            if matches!(identity, Identity::Gateway(_)) || processes.contains_key(&identity) {
+                processes.insert(identity, Some(record));
+            }
+        }
+        processes.retain(|&identity, _| !map.is_revoked(identity));
+        Ok(processes)
+    }
+}
+
+impl View {
+    pub(super) fn get_process(&self, identity: Identity) -> StateResult<ProcessResponse> {
+        Ok(ProcessResponse {
+            feature_level: self.state.map.membership.feature_level,
+            record: self.tables.get(PROCESSES, &build_process_key(identity))?,
+        })
+    }
+
+    pub fn summarize_processes(&self, wall_clock_ms: u64) -> StateResult<ProcessSummary> {
+        let feature_level = self.state.map.membership.feature_level;
+        let mut summary = ProcessSummary {
+            feature_level,
+            ..ProcessSummary::default()
+        };
+        let mut releases = BTreeMap::<_, ReleaseStatus>::new();
+        for (identity, record) in self.tables.list_processes(&self.state.map)? {
+            let (software, health) = record.map(|it| (it.software, it.health)).unzip();
+            let release = releases.entry(software).or_default();
+            match identity {
+                Identity::Node(_) => release.node_count += 1,
+                Identity::Gateway(_) => release.gateway_count += 1,
+                Identity::Catalog(_) | Identity::Admin => release.replica_count += 1,
+            }
+            let Some(mut health) = health.flatten() else {
+                continue;
+            };
+            // A process cannot connect to report this.
+            if health.certificate_expiry_unix_seconds < wall_clock_ms / 1000 {
+                health.problems = vec!["its certificate has expired".to_owned()];
+            }
+            summary.health_report_count += 1;
+            summary.problem_count += health.problems.len() as u32;
+            let problems = (health.problems.into_iter()).map(|description| ProcessProblem {
+                process: identity.to_string(),
+                description,
+            });
+            let free_count = MAX_LISTED_PROBLEM_COUNT - summary.problems.len();
+            summary.problems.extend(problems.take(free_count));
+        }
+        let max_levels = (releases.keys())
+            .map(|software| (software.as_ref()).map_or(feature_level, |it| it.feature_levels.max));
+        summary.available_feature_level = max_levels.min().unwrap_or_default().max(feature_level);
+        summary.releases = (releases.into_iter())
+            .map(|(software, counts)| ReleaseStatus { software, ..counts })
+            .collect();
+        Ok(summary)
+    }
+}

@@ -1,0 +1,79 @@
+//! What replicas, nodes and gateways state about themselves, and the status derived from it.
+
+use coravel_types::{FeatureLevel, Identity, Software};
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+
+pub const MAX_PROBLEM_COUNT: usize = 8;
+/// In bytes of UTF-8.
+pub const MAX_PROBLEM_SIZE: usize = 512;
+
+/// The last statements of one process. They stay while it is down.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ProcessRecord {
+    #[n(0)]
+    pub identity: Identity,
+    #[n(1)]
+    pub software: Software,
+    /// Needs `FeatureLevel::HEALTH_REPORTS`.
+    #[n(2)]
+    pub health: Option<ProcessHealth>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ProcessHealth {
+    #[n(0)]
+    pub certificate_expiry_unix_seconds: u64,
+    /// Why the process fails some or all of its requests.
+    #[n(1)]
+    pub problems: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct ProcessResponse {
+    #[n(0)]
+    pub feature_level: FeatureLevel,
+    #[n(1)]
+    pub record: Option<ProcessRecord>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct ProcessSummary {
+    #[n(0)]
+    pub feature_level: FeatureLevel,
+    /// The highest level that every process supports.
+    #[n(1)]
+    pub available_feature_level: FeatureLevel,
+    #[n(2)]
+    pub releases: Vec<ReleaseStatus>,
+    /// Some of the problems that processes have reported, and expired certificates.
+    #[n(3)]
+    pub problems: Vec<ProcessProblem>,
+    #[n(4)]
+    pub problem_count: u32,
+    /// The processes whose problems and certificates the catalog knows.
+    #[n(5)]
+    pub health_report_count: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct ReleaseStatus {
+    /// `None` for replicas and nodes of the cluster map that have never stated it.
+    #[n(0)]
+    pub software: Option<Software>,
+    #[n(1)]
+    pub replica_count: u32,
+    #[n(2)]
+    pub node_count: u32,
+    #[n(3)]
+    pub gateway_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct ProcessProblem {
+    /// Such as `gateway 0.1`.
+    #[n(0)]
+    pub process: String,
+    #[n(1)]
+    pub description: String,
+}

@@ -1,0 +1,47 @@
+//! Whether a process can serve, and why not.
+
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// What a problem concerns. A process has at most one problem of each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ProblemKind {
+    Certificate,
+    /// The catalog does not have the process's release yet.
+    Registration,
+}
+
+/// The value that `/health/ready` reports. Initially false.
+#[derive(Clone, Debug, Default)]
+pub struct Readiness(Arc<State>);
+
+#[derive(Debug, Default)]
+struct State {
+    is_role_ready: AtomicBool,
+    problems: Mutex<BTreeMap<ProblemKind, String>>,
+}
+
+impl Readiness {
+    pub fn set_ready(&self, is_ready: bool) {
+        self.0.is_role_ready.store(is_ready, Ordering::Release);
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.0.is_role_ready.load(Ordering::Acquire) && self.0.problems.lock().is_empty()
+    }
+
+    /// Sets or clears the problem of `kind`.
+    pub fn set_problem(&self, kind: ProblemKind, description: Option<String>) {
+        let mut problems = self.0.problems.lock();
+        match description {
+            Some(description) => problems.insert(kind, description),
+            None => problems.remove(&kind),
+        };
+    }
+
+    pub fn list_problems(&self) -> Vec<String> {
+        self.0.problems.lock().values().cloned().collect()
+    }
+}

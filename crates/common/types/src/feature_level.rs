@@ -1,0 +1,126 @@
+//! Feature levels: what a cluster may send, log and store, and what this process understands.
+
+use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
+use std::fmt;
+use std::sync::OnceLock;
+
+/// The cluster map holds the level in force. Only `coravel upgrade finalize` raises it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
+#[cbor(transparent)]
+pub struct FeatureLevel(#[n(0)] pub u32);
+
+impl FeatureLevel {
+    /// A catalog that release 0.1 wrote starts here.
+    pub const INITIAL: Self = Self(1);
+    /// Processes store their problems and their certificates' expiry in the catalog.
+    pub const HEALTH_REPORTS: Self = Self(2);
+
+    const RELEASE_RANGE: FeatureRange = FeatureRange {
+        min: Self::INITIAL,
+        max: Self::HEALTH_REPORTS,
+    };
+}
+
+impl Default for FeatureLevel {
+    fn default() -> Self {
+        Self::INITIAL
+    }
+}
+
+impl fmt::Display for FeatureLevel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode,
+)]
+pub struct FeatureRange {
+    #[n(0)]
+    pub min: FeatureLevel,
+    #[n(1)]
+    pub max: FeatureLevel,
+}
+
+static SUPPORTED_RANGE: OnceLock<FeatureRange> = OnceLock::new();
+
+impl FeatureRange {
+    /// Returns the levels that this process supports.
+    pub fn get_supported() -> Self {
+        *SUPPORTED_RANGE.get_or_init(|| FeatureLevel::RELEASE_RANGE)
+    }
+
+    /// Makes this process act as a release whose highest level is `max`. It must precede the first
+    /// `get_supported`.
+    pub fn limit_supported(max: FeatureLevel) -> Result<(), UnsupportedLevel> {
+        FeatureLevel::RELEASE_RANGE.check_level(max)?;
+        let range = Self {
+            max,
+            ..FeatureLevel::RELEASE_RANGE
+        };
+        assert_eq!(*SUPPORTED_RANGE.get_or_init(|| range), range);
+        Ok(())
+    }
+
+    pub fn contains_level(self, level: FeatureLevel) -> bool {
+        (self.min..=self.max).contains(&level)
+    }
+
+    pub fn check_level(self, level: FeatureLevel) -> Result<(), UnsupportedLevel> {
+        let error = UnsupportedLevel { level, range: self };
+        self.contains_level(level).then_some(()).ok_or(error)
+    }
+}
+
+impl fmt::Display for FeatureRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "feature levels {} to {}", self.min, self.max)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "feature level {level} is required, and this process (release {RELEASE}) supports {range}: \
+     install a release that supports level {level}"
+)]
+pub struct UnsupportedLevel {
+    pub level: FeatureLevel,
+    pub range: FeatureRange,
+}
+
+const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// What one process runs.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+pub struct Software {
+    #[n(0)]
+    pub release: String,
+    #[n(1)]
+    pub feature_levels: FeatureRange,
+}
+
+impl Software {
+    pub fn get_own() -> Self {
+        Self {
+            release: RELEASE.to_owned(),
+            feature_levels: FeatureRange::get_supported(),
+        }
+    }
+
+    /// Returns the reason with which a process refuses a request that it cannot decode.
+    pub fn describe_unknown_request(error: impl fmt::Display) -> String {
+        let software = Self::get_own();
+        format!("the receiver runs {software}, which does not know the request: {error}")
+    }
+}
+
+impl fmt::Display for Software {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let release = self.release.escape_debug();
+        write!(formatter, "release {release} with {}", self.feature_levels)
+    }
+}

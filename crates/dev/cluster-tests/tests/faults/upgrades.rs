@@ -1,0 +1,224 @@
+//! Upgrades from feature level 1 to 2. `max_feature_level = 1` makes a process the older release:
+//! it neither sends nor applies anything of level 2.
+
+use crate::support::*;
+use anyhow::{Context, Result, ensure};
+use coravel_cluster_tests::history::{Recorder, Workload, WorkloadOptions, check_history};
+use coravel_cluster_tests::{TestCluster, TestOptions, wait_until};
+use coravel_devcluster::Role;
+use coravel_protocol::catalog::CatalogReply;
+use coravel_protocol::command::Command;
+use coravel_protocol::node::NodeReply;
+use coravel_protocol::process::ProcessHealth;
+use coravel_rpc::CatalogClient;
+use coravel_runtime::Executors;
+use coravel_types::FeatureLevel;
+use std::sync::Arc;
+use std::time::Instant;
+
+const FINALIZE: [&str; 2] = ["upgrade", "finalize"];
+
+async fn start_old_cluster() -> Result<TestCluster> {
+    let options = TestOptions::default().with_gateways(2);
+    TestCluster::start(&options.with_settings(&["max_feature_level=1"])).await
+}
+
+/// Restarts one process at a time, and waits until it has caught up.
+async fn install_release(
+    cluster: &mut TestCluster,
+    names: &[impl AsRef<str>],
+    max_level: u32,
+) -> Result<()> {
+    for name in names.iter().map(AsRef::as_ref) {
+        cluster.stop_processes(&[name])?;
+        cluster.set_config_value(name, "max_feature_level", max_level)?;
+        cluster.start_and_wait(&[name]).await?;
+        let ready_at = Instant::now();
+        if cluster.get_process(name)?.role == Role::Node {
+            let condition = "the writes that the node missed";
+            let waiting = cluster.wait_for(condition, |status| {
+                status.redundancy_lag_seconds + 0.25 < ready_at.elapsed().as_secs_f64()
+            });
+            waiting.await?;
+        }
+    }
+    Ok(())
+}
+
+/// Checks that `upgrade finalize` fails and names exactly the processes `expected`.
+async fn check_blockers(cluster: &TestCluster, expected: &[impl AsRef<str>]) -> Result<()> {
+    let error = cluster.run_command(&FINALIZE).await.err();
+    let message = error.context("finalize succeeded")?.to_string();
+    for process in &cluster.get_description().processes {
+        let is_expected = expected.iter().any(|name| name.as_ref() == process.name);
+        let is_named = message.contains(&process.identity.to_string());
+        ensure!(is_named == is_expected, "{}: {message}", process.name);
+    }
+    Ok(())
+}
+
+fn connect_as_gateway(cluster: &TestCluster) -> Result<CatalogClient> {
+    let file = coravel_admin::ConfigFile::read(&cluster.get_process("gateway0")?.config_file)?;
+    let (service, _) = file.parse_process::<coravel_s3::GatewayConfig>(Role::Gateway)?;
+    let context = service.create_context(Role::Gateway, Executors::from_current_runtime())?;
+    Ok(CatalogClient::new(
+        context.endpoint,
+        context.catalog_addresses,
+    ))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn cluster_upgrades_rolls_back_and_finalizes_under_load() -> Result<()> {
+    let mut cluster = start_old_cluster().await?;
+    let objects = preload_objects(&cluster, "object", 8).await?;
+    let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
+    let mut workload = Workload::start(recorder.clone(), &WorkloadOptions::new(1));
+    let [replicas, nodes, gateways] = Role::ALL.map(|role| cluster.list_names(role));
+
+    install_release(&mut cluster, &nodes[..3], 2).await?;
+    install_release(&mut cluster, &replicas, 2).await?;
+    install_release(&mut cluster, &nodes[3..], 2).await?;
+    check_blockers(&cluster, &gateways).await?;
+    let events = recorder.list_events();
+    let failure = events.iter().find(|event| event.is_unavailable());
+    ensure!(failure.is_none(), "a request failed: {failure:?}");
+    // The workload has no load balancer, so the requests to a stopped gateway fail.
+    install_release(&mut cluster, &gateways, 2).await?;
+
+    // Every process supports level 2, and none may use it.
+    let report = Command::ReportHealth(ProcessHealth {
+        certificate_expiry_unix_seconds: u64::MAX,
+        problems: Vec::new(),
+    });
+    let error = (connect_as_gateway(&cluster)?.run_command(report).await).unwrap_err();
+    assert!(
+        error.to_string().contains("needs feature level 2"),
+        "{error}"
+    );
+    let summary = cluster.wait_for("a status", |_| true).await?.processes;
+    let levels = [summary.feature_level, summary.available_feature_level];
+    assert_eq!(
+        (levels, summary.health_report_count),
+        ([1, 2].map(FeatureLevel), 0)
+    );
+    let text = cluster.run_command(&["status"]).await?;
+    assert!(
+        text.contains("`coravel upgrade finalize` turns on level 2"),
+        "{text}"
+    );
+
+    // The emptied replica applies the whole log, and would stop at an entry of level 2.
+    let rolled_back = ["catalog1", "catalog3", "op2-node0", "gateway1"];
+    install_release(&mut cluster, &rolled_back, 1).await?;
+    cluster.wipe_processes(&["catalog3"])?;
+    cluster.start_and_wait(&["catalog3"]).await?;
+    check_blockers(&cluster, &rolled_back).await?;
+    let releases = cluster.wait_for_catalog_voters().await?.processes.releases;
+    let counts = (releases.iter()).map(|it| [it.replica_count, it.node_count, it.gateway_count]);
+    assert_eq!(Vec::from_iter(counts), [[2, 1, 1], [3, 5, 1]]);
+
+    install_release(&mut cluster, &rolled_back, 2).await?;
+    for expected in ["from 1 to 2", "level 2 is already on"] {
+        let text = cluster.run_command(&FINALIZE).await?;
+        assert!(text.contains(expected), "{text}");
+    }
+    let process_count = cluster.get_description().processes.len() as u32;
+    let condition = "a health report of every process";
+    (cluster.wait_for(condition, |it| {
+        it.processes.health_report_count == process_count
+    }))
+    .await?;
+
+    workload.stop_clients().await;
+    let keys = workload.read_all_keys().await?;
+    assert_eq!(check_history(&recorder.list_events()), []);
+    cluster.wait_until_repaired().await?;
+    cluster.verify_objects(&keys).await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() -> Result<()> {
+    let mut cluster = start_old_cluster().await?;
+    let names = Role::ALL.map(|role| cluster.list_names(role)).concat();
+    let old_names = ["catalog4", "op5-node0", "gateway1"];
+    cluster.kill_processes(&old_names)?;
+    let new_names: Vec<_> = (names.iter().filter(|it| !old_names.contains(&it.as_str()))).collect();
+    for name in &new_names {
+        cluster.set_config_value(name, "max_feature_level", 2)?;
+    }
+    cluster.stop_processes(&new_names)?;
+    cluster.start_and_wait(&new_names).await?;
+    check_blockers(&cluster, &old_names).await?;
+
+    install_release(&mut cluster, &old_names[..2], 2).await?;
+    check_blockers(&cluster, &old_names[2..]).await?;
+    let identity = cluster.get_process("gateway1")?.identity.to_string();
+    let (role, name) = identity
+        .split_once(' ')
+        .context("the identity has no role")?;
+    cluster.run_command(&["revoke", role, name]).await?;
+    // A process that is down with a sufficient release blocks nothing.
+    cluster.kill_processes(&["op0-node0"])?;
+    assert!(
+        cluster
+            .run_command(&FINALIZE)
+            .await?
+            .contains("from 1 to 2")
+    );
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let objects = preload_objects(&cluster, "object", 4).await?;
+    assert!(
+        cluster
+            .run_command(&FINALIZE)
+            .await?
+            .contains("level 2 is already on")
+    );
+    let names = ["catalog2", "op1-node0", "gateway0"];
+    cluster.stop_processes(&names)?;
+    for name in names {
+        cluster.set_config_value(name, "max_feature_level", 1)?;
+    }
+    cluster.start_processes(&names)?;
+    wait_until("the exits", async || Ok(!cluster.is_any_running(&names)?)).await?;
+    for name in names {
+        let log = cluster.read_log(name)?;
+        let last_line = log.lines().last().unwrap_or_default();
+        ensure!(
+            last_line.contains("feature level 2 is required") && last_line.contains("1 to 1"),
+            "{name}: {last_line}"
+        );
+    }
+    install_release(&mut cluster, &names, 2).await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_of_a_later_release_gets_an_error_reply() -> Result<()> {
+    let cluster = TestCluster::start(&TestOptions::default()).await?;
+    let endpoint = connect_as_gateway(&cluster)?.get_endpoint().clone();
+    for name in ["catalog0", "op0-node0"] {
+        let process = cluster.get_process(name)?;
+        let address = process.listen_address.to_string();
+        let opening = endpoint.open_stream(process.identity, &address, Default::default());
+        let mut stream = opening.await?;
+        stream
+            .send_message(&(999, "a field of variant 999"))
+            .await?;
+        let message = match process.role {
+            Role::Node => {
+                (stream.receive_message::<NodeReply<()>>().await?).map_err(|it| it.to_string())
+            }
+            _ => (stream.receive_message::<CatalogReply<()>>().await?).map_err(|it| it.to_string()),
+        };
+        let message = message.unwrap_err();
+        let expected = ["feature levels 1 to 2", "does not know the request", "999"];
+        assert!(expected.iter().all(|it| message.contains(it)), "{message}");
+    }
+    cluster.finish()
+}
