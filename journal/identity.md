@@ -15,7 +15,7 @@ Nothing here is on a data path, so these were decided by argument and not by mea
 | Confining an intermediate | Our check that the leaf's subject names its issuer (`Subject::get_issuer`) | X.509 name constraints: they restrict only the name types present, so the check would still be needed for the rest |
 | Where the slot is | A separate `SlotGrant` | In the operator's certificate: a replacement enrols and starts its nodes before it has a slot, so every node would need a new chain at the moment that the rebuild should start |
 | Who names the subject | The issuer. Only two public keys are copied from a request | The request: the Trust numbers operators at enrolment, and copying requested extensions is how a leaf becomes a CA |
-| Revocation | Identities in the cluster map | CRLs: a second distribution channel, and they close no existing connection |
+| Revocation | Root-signed identities or keys in the cluster map | CRLs: a second distribution channel, and they close no existing connection |
 | Files | One key file, one certificate file | One file per item: renewal would need several renames, and a crash between them leaves a mixed chain |
 
 ## Details that matter
@@ -36,3 +36,41 @@ Nothing here is on a data path, so these were decided by argument and not by mea
 - Renewal keeps the keys. A compromised key is replaced by revoking the identity and enrolling a new index.
 - The root key cannot be rotated: the cluster ID is derived from it.
 - `Authority` is stateless. Its caller must not reuse a number or grant one operator two slots.
+
+## Revocations that last
+
+A restore undid revocations, and a disclosed administrator key could revoke everyone and could not be revoked.
+
+| Option | Outcome |
+|---|---|
+| Each process keeps the union of all maps | Rejected. One flipped bit in one replica, or a stolen catalog key, would revoke a party for good in every process that read that map. A catalog also could not take revocations back from untrusted nodes |
+| The root key signs each revocation | Chosen. Any process can return one, and an administrator's key has no power over them. The cost: `revoke` needs `root_dir` |
+| Serial numbers instead of public keys | Rejected. Renewal keeps the key, so one disclosed key has many certificates |
+
+- Unsigned revocations of version 1 cannot be told from forged ones. No later catalog adds any, so a process
+  makes those of its first map permanent, and applies later ones only while they are listed.
+- `revoke` connects with a key that it certifies on the spot. With the stored key, revoking that key closes
+  the connection before the reply.
+- Version 1 revoked an access key by removing it, which leaves no tombstone. A gateway therefore records
+  which keys existed at the upgrade, and revokes any other that an older backup brings. Checked on a cluster
+  written by 0.1.0: the key got 403 on both gateways after the upgrade, and after restoring an earlier backup.
+
+## S3 secrets out of the keyring's reach
+
+SigV4 needs the secret itself, so a hash will not do. All gateways need a second key that no backup has.
+
+| Option | Why not, or why |
+|---|---|
+| Another shared file | It would be backed up beside the keyring, and every hospital must distribute it before upgrading |
+| Store that key as a segment on the operators | The strongest, and nothing to operate. But a hidden object shows in every count, quota and salvage, and authentication would need four operators |
+| Derive it from the catalog hosts' keys | The catalog is not trusted for secrecy |
+| Seal for each gateway's own key | The first design. It upgrades by itself, but fails `lost_gateway_is_replaced_from_the_backup`: the successor of a hospital's only gateway has nobody to get the secrets from |
+| Derive it from the authority's key, and deliver it in gateway certificates | Alone it needs every certificate reissued at once, and breaks when the authority's key changes |
+| The last two together | Chosen. The authority's key with the keyring already gave everything, so no new party gains access |
+
+## The keyring's first backup
+
+Making `keyring create` write a backup puts it on the same disk and asks nobody to move it. Refusing every
+keyring without a mark would stop existing gateways. So a new keyring carries a mark until `keyring backup`
+removes it. Scripts that create a throwaway keyring and copy it to loopback gateways keep working, because
+the mark names the original file. A rotation needed no change: `activate-key` already requires a backup with the key.

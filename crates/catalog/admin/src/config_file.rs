@@ -21,13 +21,12 @@ pub struct ConfigFile {
 
 impl ConfigFile {
     pub fn read(path: &Path) -> Result<Self, DeploymentError> {
-        let table = read_text_file(path)?.parse::<Table>();
-        let path = path.to_owned();
-        match table {
+        let (text, path) = (read_text_file(path)?, path.to_owned());
+        match text.parse::<Table>() {
             Ok(table) => Ok(Self { path, table }),
             Err(error) => Err(DeploymentError::InvalidFile {
                 path,
-                reason: error.to_string().trim_end().to_owned(),
+                reason: describe_syntax_error(&text, &error),
             }),
         }
     }
@@ -83,6 +82,25 @@ impl ConfigFile {
                 reason,
             }
         })
+    }
+}
+
+/// Names a non-ASCII space on the error's line, which the parser's excerpt shows as a plain one.
+fn describe_syntax_error(text: &str, error: &toml::de::Error) -> String {
+    let offset = error.span().map_or(0, |span| span.start);
+    let line_index = text
+        .bytes()
+        .take(offset)
+        .filter(|&byte| byte == b'\n')
+        .count();
+    let mut characters = text.lines().nth(line_index).unwrap_or_default().chars();
+    let message = error.to_string().trim_end().to_owned();
+    match characters.find(|character| character.is_whitespace() && !character.is_ascii()) {
+        Some(space) => format!(
+            "{message}; replace U+{:04X} with a plain space",
+            space as u32
+        ),
+        None => message,
     }
 }
 
@@ -161,6 +179,16 @@ mod tests {
         let (service, section) = parse_text(&format!("\u{feff}{VALID}")).unwrap();
         assert_eq!(service.credentials_dir, Path::new("/keys"));
         assert_eq!(section.data_dir, Path::new("/etc/data"));
+    }
+
+    #[test]
+    fn syntax_error_names_a_no_break_space() {
+        let text = VALID.replace("data_dir ", "data_dir\u{a0}");
+        let message = describe_syntax_error(&text, &text.parse::<Table>().unwrap_err());
+        assert!(
+            message.contains("line 5") && message.contains("U+00A0"),
+            "{message}"
+        );
     }
 
     #[test]
