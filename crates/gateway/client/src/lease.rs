@@ -32,6 +32,7 @@ pub(crate) struct Lease {
     segment_count: AtomicU32,
     request_count: AtomicU64,
     is_invalid: AtomicBool,
+    has_abandoned_write: AtomicBool,
 }
 
 impl Lease {
@@ -44,6 +45,7 @@ impl Lease {
             segment_count: AtomicU32::new(0),
             request_count: AtomicU64::new(0),
             is_invalid: AtomicBool::new(false),
+            has_abandoned_write: AtomicBool::new(false),
         }
     }
 
@@ -77,6 +79,11 @@ impl Lease {
         !self.is_invalid.load(Relaxed)
     }
 
+    /// Has the lease replaced at its next renewal, so that nodes can free the write's segments.
+    pub fn record_abandoned_write(&self) {
+        self.has_abandoned_write.store(true, Relaxed);
+    }
+
     fn needs_rotation(&self) -> bool {
         let request_count = self.request_count.load(Relaxed);
         let is_used = request_count > 0 || self.segment_count.load(Relaxed) > 0;
@@ -85,7 +92,9 @@ impl Lease {
         } else {
             MAX_UNUSED_LEASE_AGE
         };
-        request_count >= MAX_REQUEST_COUNT || self.opened_at.elapsed() >= max_age
+        self.has_abandoned_write.load(Relaxed)
+            || request_count >= MAX_REQUEST_COUNT
+            || self.opened_at.elapsed() >= max_age
     }
 }
 

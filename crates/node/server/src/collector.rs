@@ -56,7 +56,7 @@ pub async fn sweep_orphans(
 }
 
 fn log_listing_error(group: GroupId, error: &StoreError) {
-    tracing::error!(%group, %error, "the sweep skips a group that it cannot list");
+    tracing::error!(%group, %error, "the orphan sweep failed to list a group, and skips it");
 }
 
 async fn delete_orphans(

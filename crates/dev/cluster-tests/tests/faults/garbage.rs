@@ -90,6 +90,21 @@ async fn data_of_a_killed_gateway_and_of_an_expired_upload_is_collected() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn data_of_a_put_that_breaks_off_is_collected_with_default_settings() -> Result<()> {
+    let cluster = TestCluster::start(&TestOptions::default()).await?;
+    let objects = cluster.put_objects("kept", [1000; 3]).await?;
+    let content = generate_content(2, 4 * SEGMENT_SIZE);
+    let (_sender, put) = start_partial_put(&cluster.s3[0], "abandoned", content);
+    wait_until("uncommitted projections", async || {
+        Ok(count_projections(&cluster, &["op0-node0"])? > 4)
+    })
+    .await?;
+    put.abort();
+    wait_for_collection(&cluster, 3).await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn catalog_outage_and_failed_scan_delete_nothing() -> Result<()> {
     let options = TestOptions::default()
         .with_proxies()

@@ -40,7 +40,16 @@ struct Draft {
     template: RecoveryRecord,
     body_size: u64,
     stored: Vec<StoredSegment>,
+    is_committed: bool,
     _reservation: Reservation,
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        if !self.is_committed {
+            self.lease.record_abandoned_write();
+        }
+    }
 }
 
 /// Returns the peak memory of a write: the plaintext of two segments, a sixth projection of each
@@ -100,6 +109,7 @@ impl VersionWriter {
             template,
             body_size,
             stored: Vec::new(),
+            is_committed: false,
         };
         let current = SegmentWriter::start(
             client.clone(),
@@ -207,6 +217,7 @@ impl VersionWriter {
                 Err(error) => return Err(error.into()),
             }
         }
+        draft.is_committed = true;
         let RecoveryRecord {
             version,
             size,

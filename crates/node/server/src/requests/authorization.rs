@@ -45,7 +45,7 @@ pub async fn authorize_request(
         // A gateway's right does not depend on the map, so its reads never wait for the catalog.
         (NodeRequest::ReadProjection { header, .. }, _) => check_hospital(caller, header.segment),
         (NodeRequest::CheckProjection { segment }, _) => check_hospital(caller, *segment),
-        (NodeRequest::StatProjections { segments }, Identity::Gateway(_)) => {
+        (NodeRequest::StatProjections { segments }, _) => {
             (segments.iter()).try_for_each(|segment| check_hospital(caller, *segment))
         }
         (
@@ -70,7 +70,11 @@ pub async fn authorize_request(
             }
             check_assignment(&map, group, slot, assignment, headers)
         }
-        _ => Err(deny_request(format!("{caller} may not send this request"))),
+        (NodeRequest::Scrub, _) => Err(deny_request(format!("{caller} is not an administrator"))),
+        (NodeRequest::GetForegroundLoad | NodeRequest::ConfirmProjections { .. }, _) => {
+            Err(deny_request(format!("{caller} is not a node")))
+        }
+        (NodeRequest::ComputeTerm(_), _) => unreachable!("the repairer authorizes ComputeTerm"),
     }
 }
 
