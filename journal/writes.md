@@ -61,6 +61,33 @@ The catalog's hints and the client's own failures can both be out of date. Hints
 client's own failure excludes a node, but before a write is refused the excluded owners are probed, so the
 first write after a restart succeeds.
 
+## The order of overlapping writes
+
+Version 0.1.0 ordered writes by their start, the catalog position read when the request arrived. A slow PUT got
+200 and was never visible if a later one finished first, and a re-sent part got 200 and then `InvalidPart`. That is
+linearizable, so the history checker accepted it. The start exists to stop a stalled commit from undoing its retry.
+
+| Option | Consequence |
+|---|---|
+| Read the position after the last byte, then write the recovery record | The read no longer overlaps the body: a serial round trip for every PUT with `Expect: 100-continue` |
+| Read it after the last byte, while the nodes sync | The record is already on its way, so salvage would order by another position than the catalog |
+| Order by the leader's log, and only check the connection | A gateway that pauses between the check and the send undoes the retry |
+| **Keep the early start; the catalog refuses an overtaken first attempt** | No cost without overlap. With overlap: one more position read and commit, and the last segment is stored again |
+
+The second attempt may lose silently, but only to a write that committed after its last byte, so there is no third.
+The first two options also leave a tie: on an idle catalog a stalled commit and its retry read the same position, and
+the first to apply wins. The refusal takes a commit index, which breaks that tie. The start itself still decides
+whether an acknowledgement predates a release, which a late position would have weakened.
+
+A paused gateway finds whole requests in its sockets, and gives them fresh starts. hyper drops a request when it
+reads the end of the stream, but only after the bytes before it. So the client asks the kernel (`POLLRDHUP`) after
+each position read and before each commit.
+
+The history workload now holds back the last byte of some PUTs, and starts their events at that byte, which makes
+the rule a case of linearizability. A second check finds an unanswered write that undoes a later one.
+
+Salvage still needs the gateways' clocks for two second attempts with equal positions.
+
 ## Not done
 
 Over a 20 ms round trip a 60 MB write took 350 to 450 ms. The likely limit is the node's 1 MiB receive

@@ -8,8 +8,8 @@ use coravel_catalog::{CatalogConfig, initialize_data_dir, run_catalog};
 use coravel_pki::{Credentials, TestCluster};
 use coravel_protocol::catalog::CatalogRequest;
 use coravel_protocol::command::{
-    Acknowledgement, AdminCommand, Command, Mutation, ObjectName, Operation, Precondition,
-    RequestId, StoredManifest,
+    Acknowledgement, AdminCommand, Command, Mutation, MutationOrder, ObjectName, Operation,
+    Precondition, RequestId, StoredManifest,
 };
 use coravel_protocol::query::{GetPosition, IndexCursor, ListGroupChanges, LookupObject};
 use coravel_protocol::status::{GroupProgress, NodeReport};
@@ -285,6 +285,7 @@ impl Gateway {
             .unwrap()
             .position;
         let mutation = Mutation {
+            order: MutationOrder::Start,
             request_id: RequestId {
                 lease: self.lease,
                 sequence,

@@ -99,12 +99,30 @@ pub struct RequestId {
 pub struct Mutation {
     #[n(0)]
     pub request_id: RequestId,
-    /// Read linearizably after the client's request arrived. A mutation does not displace one
-    /// whose start is the same or later: it succeeds without effect, ordered before that one.
+    /// Read linearizably after the client's request arrived.
     #[n(1)]
     pub start: CatalogPosition,
     #[n(2)]
     pub operation: Operation,
+    #[n(3)]
+    pub order: MutationOrder,
+}
+
+/// Gives a mutation its order index (I11). A mutation is overtaken if one with the same or a
+/// greater order index has changed its key or part. It then succeeds without effect, or is refused
+/// with `Conflict` if either of the two has a precondition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum MutationOrder {
+    /// The index of the start. Every mutation of format version 1 has this order.
+    #[n(0)]
+    Start,
+    /// The index of the start, and an overtaken mutation is always refused.
+    #[n(1)]
+    StartOrConflict,
+    /// A commit index that was read after the request's last byte had arrived.
+    #[n(2)]
+    Index(#[n(0)] CommitIndex),
 }
 
 /// Its serde encoding is associated data of sealed documents, so it takes no further field.
@@ -125,6 +143,14 @@ pub enum Precondition {
     Absent,
     #[n(2)]
     Version(#[n(0)] VersionId),
+    /// `version` is current, and its tags have not changed since a lookup gave `tags_revision`.
+    #[n(3)]
+    Unmodified {
+        #[n(0)]
+        version: VersionId,
+        #[n(1)]
+        tags_revision: CommitIndex,
+    },
 }
 
 /// A node's statement that it stored a projection durably.
@@ -371,7 +397,7 @@ pub enum Refusal {
     #[error("the precondition does not hold")]
     #[n(8)]
     PreconditionFailed,
-    #[error("a conditional mutation that started later has committed")]
+    #[error("a mutation that is ordered later has committed")]
     #[n(9)]
     Conflict,
     #[error("segment {segment} has {count} acknowledgements from current owners, fewer than 5")]

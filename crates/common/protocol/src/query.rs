@@ -126,6 +126,9 @@ pub struct LookupResponse {
     pub sealed_tags: Option<Bytes>,
     #[n(2)]
     pub map_version: MapVersion,
+    /// Grows with every change of this version's tags.
+    #[n(3)]
+    pub tags_revision: CommitIndex,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -210,7 +210,13 @@ async fn verification_waits_for_a_node_beyond_the_silence_timeout() {
 async fn commands_inspect_verify_and_salvage_an_object() {
     let mut fixture = Fixture::start(1, |_| {}).await;
     let content = generate_content(2 * SEGMENT_SIZE + 1, 3);
-    store_object(&fixture, &content).await;
+    // Salvage must agree that the write which ends last is the newest, although it started first.
+    let writer = fixture.start_object("key", &content).await.unwrap();
+    for seed in [4, 5] {
+        store_object(&fixture, &generate_content(10, seed)).await;
+    }
+    commit_object(writer).await.unwrap();
+    fixture.wait_until_intact("key").await;
     let config = fixture
         .cluster
         .get_description()

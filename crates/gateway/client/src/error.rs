@@ -56,6 +56,8 @@ pub enum ClientError {
     MemoryExhausted { size: usize, timeout: Duration },
     #[error("the transfer has already failed")]
     AlreadyFailed,
+    #[error("the requester disconnected before the commit")]
+    RequesterDisconnected,
     #[error("the outcome of the commit is unknown: {reason}")]
     OutcomeUnknown { reason: String },
     #[error("cannot authenticate stored data: {0}")]
@@ -77,6 +79,7 @@ impl ClientError {
             | Self::Unreadable { .. }
             | Self::CatalogUnavailable { .. }
             | Self::MemoryExhausted { .. }
+            | Self::RequesterDisconnected
             | Self::AlreadyFailed => ErrorKind::Unavailable,
             Self::OutcomeUnknown { .. } => ErrorKind::OutcomeUnknown,
             Self::Unauthentic(_) => ErrorKind::Internal,

@@ -18,6 +18,7 @@ mod multipart;
 mod mutation;
 mod objects;
 mod read;
+mod requester;
 #[cfg(test)]
 mod test_support;
 mod write;
@@ -35,4 +36,5 @@ pub use inspection::{ObjectReport, ProjectionReport, ProjectionState, SegmentRep
 pub use multipart::{PartList, StoredPart, UploadInfo};
 pub use objects::{ListedObject, ObjectInfo, StoredObject, Tags};
 pub use read::ObjectReader;
+pub use requester::run_for_requester;
 pub use write::{ObjectWriter, PartWriter};

@@ -215,7 +215,8 @@ impl Client {
             .copied()
             .collect();
         let confirmed = self.confirm_segments(&segments).await?;
-        let sealed_tags = self.seal_tags(name, writer.get_version(), tags);
+        let mut version = writer.finish(attributes, confirmed).await?;
+        let sealed_tags = self.seal_tags(name, version.get_version(), tags);
         let build_operation = |object| Operation::CompleteUpload {
             name: name.clone(),
             upload,
@@ -224,7 +225,7 @@ impl Client {
             sealed_tags: sealed_tags.clone(),
             precondition,
         };
-        writer.commit(attributes, confirmed, build_operation).await
+        version.commit(build_operation).await
     }
 
     pub(crate) async fn confirm_segments(

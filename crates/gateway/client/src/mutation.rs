@@ -1,8 +1,15 @@
 //! Commits mutations at most once, and keeps an unknown outcome apart from a refusal (I11).
+//!
+//! A mutation is first ordered by its start. If a mutation with the same or a later start has
+//! changed the key, the catalog answers `Conflict`, and the mutation is sent once more, ordered at
+//! a position that is read then (journal/writes.md).
 
 use crate::lease::Lease;
+use crate::requester::check_requester;
 use crate::{Client, Result};
-use coravel_protocol::command::{CatalogPosition, Command, Mutation, Operation, Refusal};
+use coravel_protocol::command::{
+    CatalogPosition, Command, Mutation, MutationOrder, Operation, Refusal,
+};
 use coravel_protocol::query::GetPosition;
 use coravel_rpc::CatalogError;
 use coravel_types::{ClusterMap, MapVersion};
@@ -50,13 +57,24 @@ impl Client {
         start: CatalogPosition,
         operation: Operation,
     ) -> Result<()> {
-        let lease = self.0.leases.acquire_lease().await?;
-        match self.commit_mutation(&lease, start, operation.clone()).await {
-            Err(CatalogError::Refused(Refusal::LeaseClosed)) => {
-                let lease = self.0.leases.acquire_lease().await?;
-                Ok(self.commit_mutation(&lease, start, operation).await?)
+        let (mut order, mut has_replaced_lease) = (MutationOrder::StartOrConflict, false);
+        loop {
+            let lease = self.0.leases.acquire_lease().await?;
+            check_requester()?;
+            match self
+                .commit_mutation(&lease, start, order, operation.clone())
+                .await
+            {
+                Err(CatalogError::Refused(Refusal::LeaseClosed)) if !has_replaced_lease => {
+                    has_replaced_lease = true;
+                }
+                Err(CatalogError::Refused(Refusal::Conflict))
+                    if order == MutationOrder::StartOrConflict =>
+                {
+                    order = MutationOrder::Index(self.read_position().await?.index);
+                }
+                result => return Ok(result?),
             }
-            result => Ok(result?),
         }
     }
 
@@ -65,12 +83,14 @@ impl Client {
         &self,
         lease: &Lease,
         start: CatalogPosition,
+        order: MutationOrder,
         operation: Operation,
     ) -> Result<(), CatalogError> {
         let mutation = Mutation {
             request_id: lease.allocate_request_id(),
             start,
             operation,
+            order,
         };
         let catalog = self.0.monitor.get_view().get_catalog();
         let mut outcome = Ok(());

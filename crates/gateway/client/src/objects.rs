@@ -5,7 +5,7 @@ use bytes::Bytes;
 use coravel_protocol::command::{ObjectName, Operation, Precondition};
 use coravel_protocol::query::{ListObjects, ListPage, ListRange, LookupObject, ObjectEntry};
 use coravel_segment::{ManifestContext, ObjectAttributes, open_manifest, open_summary};
-use coravel_types::{Manifest, ManifestSegment, ManifestSummary, UploadId, VersionId};
+use coravel_types::{CommitIndex, Manifest, ManifestSegment, ManifestSummary, UploadId, VersionId};
 use quick_cache::Weighter;
 use std::ops::Range;
 use std::sync::Arc;
@@ -38,6 +38,7 @@ pub struct ListedObject {
 pub struct StoredObject {
     manifest: Arc<AuthenticManifest>,
     tags: Tags,
+    tags_revision: CommitIndex,
 }
 
 #[derive(Debug)]
@@ -95,6 +96,14 @@ impl StoredObject {
     pub fn get_segments(&self) -> &[ManifestSegment] {
         &self.manifest.segments
     }
+
+    /// Returns the condition that neither the key's version nor its tags have changed.
+    pub(crate) fn build_precondition(&self) -> Precondition {
+        Precondition::Unmodified {
+            version: self.manifest.info.version,
+            tags_revision: self.tags_revision,
+        }
+    }
 }
 
 impl Client {
@@ -126,6 +135,7 @@ impl Client {
         Ok(StoredObject {
             manifest,
             tags: tags.transpose()?.unwrap_or_default(),
+            tags_revision: response.tags_revision,
         })
     }
 

@@ -25,7 +25,7 @@ pub(crate) struct Extent {
 pub(crate) struct Inventory {
     /// By version, then offset. A retried segment has several entries for one offset.
     pub extents: Index<Extent>,
-    /// By name. Per write, the record of its last segment and at most one other record.
+    /// By name. Per write, the records of its last segment and at most one other record.
     pub records: Index<RecoveryRecord>,
 }
 
@@ -154,12 +154,14 @@ fn index_record(
     };
     extents.insert_entry(&[&version.0, &data_offset.to_be_bytes(), &segment], &extent)?;
     let name = encode_name_prefix(&record.bucket, &record.key);
+    // A write that was overtaken stores its last segment again, with a later position (I11).
+    let final_index = is_final_record(record).then(|| record.start_index.0.to_be_bytes());
     records.insert_entry(
         &[
             &name,
             &[0xff],
             &get_write_id(record),
-            &[is_final_record(record).into()],
+            final_index.as_ref().map_or(&[], |bytes| bytes),
         ],
         record,
     )

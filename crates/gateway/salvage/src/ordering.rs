@@ -2,12 +2,12 @@
 
 use coravel_segment::RecoveryRecord;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-/// Sorts final records from newest to oldest, as the catalog would have (I11): the later start
-/// wins, and of two equal starts the first commit. Only the gateways' clocks can order versions
-/// from different catalog incarnations.
-pub(crate) fn sort_newest_first(records: &mut [RecoveryRecord]) {
+/// Sorts final records from newest to oldest, as the catalog would have (I11): the later position
+/// wins, and of two equal positions the first commit. Only the gateways' clocks can order versions
+/// from different catalog incarnations. Keeps only the newest record of each version.
+pub(crate) fn sort_newest_first(records: &mut Vec<RecoveryRecord>) {
     let mut incarnation_times = BTreeMap::new();
     for record in &*records {
         let latest = incarnation_times
@@ -25,4 +25,6 @@ pub(crate) fn sort_newest_first(records: &mut [RecoveryRecord]) {
             record.modified_unix_ms,
         )
     });
+    let mut versions = BTreeSet::new();
+    records.retain(|record| versions.insert(record.version));
 }

@@ -40,7 +40,7 @@ pub struct RecoveryRecord {
     pub data_offset: u64,
     pub data_size: u32,
     pub modified_unix_ms: u64,
-    /// With `start_index`, the mutation's start, which orders the versions of a key (I11).
+    /// With `start_index`, the catalog position that orders the versions of a key (I11).
     pub start_incarnation: CatalogIncarnation,
     pub start_index: CommitIndex,
     /// The ETag and the checksum are valid only in the last segment of `version`.

@@ -28,6 +28,7 @@ fn write_old_backup(state_path: &Path, backup_path: &Path) {
     };
     let build_mutation = |sequence, operation| {
         Command::Mutate(Box::new(Mutation {
+            order: MutationOrder::Start,
             request_id: RequestId { lease, sequence },
             start: CatalogPosition {
                 incarnation,

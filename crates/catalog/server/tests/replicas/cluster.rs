@@ -6,7 +6,9 @@ use coravel_catalog::{
 };
 use coravel_pki::TestCluster;
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest};
-use coravel_protocol::command::{Command, Mutation, Operation, RequestId, SettingName};
+use coravel_protocol::command::{
+    Command, Mutation, MutationOrder, Operation, RequestId, SettingName,
+};
 use coravel_protocol::query::{GetPosition, ListBuckets};
 use coravel_rpc::{CatalogClient, CatalogError};
 use coravel_runtime::Executors;
@@ -394,6 +396,7 @@ impl Writer {
         };
         self.client
             .run_command(Command::Mutate(Box::new(Mutation {
+                order: MutationOrder::Start,
                 request_id,
                 start,
                 operation,

@@ -7,7 +7,7 @@ use crate::keys::Key;
 use crate::records::{LeaseNumber, LeaseRecord, OpenLease};
 use crate::tables::{LEASE_NUMBERS, LEASES, OPEN_LEASES, OUTCOMES};
 use crate::validation::build_denial;
-use coravel_protocol::command::{Mutation, Refusal};
+use coravel_protocol::command::{Mutation, MutationOrder, Refusal};
 use coravel_types::{CatalogIncarnation, CommitIndex, GatewayId, LeaseId};
 
 impl Batch<'_> {
@@ -75,13 +75,18 @@ impl Batch<'_> {
             lease: mutation.request_id.lease,
             lease_number: self.require_open_lease(gateway, mutation.request_id.lease)?,
             start: mutation.start.index,
+            order_index: match mutation.order {
+                MutationOrder::Start | MutationOrder::StartOrConflict => mutation.start.index,
+                MutationOrder::Index(index) => index,
+            },
+            must_take_effect: mutation.order == MutationOrder::StartOrConflict,
         };
         let key =
             Key::from_integer(request.lease_number.0).add_integer(mutation.request_id.sequence);
         if let Some(outcome) = self.tables.get(OUTCOMES, &key)? {
             return Ok(outcome?);
         }
-        let result = (self.check_start(request.start))
+        let result = (self.check_start(request.start.max(request.order_index)))
             .and_then(|()| self.apply_operation(&request, &mutation.operation));
         let outcome = extract_outcome(result)?;
         self.tables.insert(OUTCOMES, &key, &outcome)?;

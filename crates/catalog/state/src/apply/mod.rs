@@ -45,6 +45,9 @@ struct Request {
     lease: LeaseId,
     lease_number: LeaseNumber,
     start: CommitIndex,
+    /// Orders the mutation among those of its key. Rows store it as their `start`.
+    order_index: CommitIndex,
+    must_take_effect: bool,
 }
 
 impl<'a> Batch<'a> {

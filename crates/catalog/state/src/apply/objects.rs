@@ -1,4 +1,4 @@
-//! Writes and deletions of objects, ordered by their starts (I11).
+//! Writes and deletions of objects, in the order of their order indexes (I11).
 
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult};
@@ -45,6 +45,18 @@ pub(super) struct KeyChange {
     current: Option<ObjectRecord>,
     /// Whether it is ordered just before the key's last change, so that it has no effect.
     is_overtaken: bool,
+}
+
+impl Request {
+    /// Returns whether the mutation is ordered before the last change of what it writes, which has
+    /// the order index `last_index`. Refuses it instead if it must take effect.
+    pub(super) fn check_overtaken(&self, last_index: CommitIndex) -> Result<bool, Refusal> {
+        let is_overtaken = self.order_index <= last_index;
+        if is_overtaken && self.must_take_effect {
+            return Err(Refusal::Conflict);
+        }
+        Ok(is_overtaken)
+    }
 }
 
 impl Batch<'_> {
@@ -106,8 +118,8 @@ impl Batch<'_> {
         if record.summary.version != version {
             return Err(Refusal::PreconditionFailed.into());
         }
-        if request.start > record.tags_start {
-            record.tags_start = request.start;
+        if !request.check_overtaken(record.tags_start)? {
+            record.tags_start = request.order_index;
             record.sealed_tags = sealed_tags.clone();
             self.tables.insert(OBJECTS, &key, &record)?;
         }
@@ -128,10 +140,13 @@ impl Batch<'_> {
             None => self.find_marker(request, &Key::for_object_marker(bucket, key))?,
         };
         let order = WriteOrder {
-            start: request.start,
+            start: request.order_index,
             is_conditional: precondition != Precondition::None,
         };
-        let overtaking_order = last_order.filter(|last| order.start <= last.start);
+        let overtaking_order = match last_order {
+            Some(last) if request.check_overtaken(last.start)? => Some(last),
+            _ => None,
+        };
         // Either precondition was evaluated in the order of application, and might not hold in
         // the reverse order.
         if overtaking_order.is_some_and(|last| last.is_conditional || order.is_conditional) {
@@ -188,7 +203,7 @@ impl Batch<'_> {
         key: &Key,
     ) -> RequestResult<Option<WriteOrder>> {
         match self.tables.get(MARKERS, key)? {
-            None if request.start <= self.state.header.marker_horizon => {
+            None if request.order_index <= self.state.header.marker_horizon => {
                 Err(Refusal::Conflict.into())
             }
             marker => Ok(marker.map(|marker| marker.order)),
@@ -212,6 +227,13 @@ fn check_precondition(
         (Precondition::Version(version), Some(record)) if record.summary.version == version => {
             Ok(())
         }
+        (
+            Precondition::Unmodified {
+                version,
+                tags_revision,
+            },
+            Some(record),
+        ) if record.summary.version == version && record.tags_start == tags_revision => Ok(()),
         _ => Err(Refusal::PreconditionFailed),
     }
 }

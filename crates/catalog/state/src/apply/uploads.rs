@@ -49,7 +49,10 @@ impl Batch<'_> {
         let new_segments = self.check_segments(request, part, 0)?;
         let part_key = Key::for_part(upload.created_at, part_number);
         let current = self.tables.get(PARTS, &part_key)?;
-        let is_overtaken = (current.as_ref()).is_some_and(|current| request.start <= current.start);
+        let is_overtaken = match &current {
+            Some(current) => request.check_overtaken(current.start)?,
+            None => false,
+        };
         let replaced_segments = current.map_or(Vec::new(), |current| current.segments);
         let segment_count =
             upload.segment_count as usize + new_segments.len() - replaced_segments.len();
@@ -68,7 +71,7 @@ impl Batch<'_> {
         self.tables.insert(UPLOADS, &upload_key, &upload)?;
         let record = PartRecord {
             summary: part.manifest.summary.clone(),
-            start: request.start,
+            start: request.order_index,
             segments,
         };
         Ok(self.tables.insert(PARTS, &part_key, &record)?)

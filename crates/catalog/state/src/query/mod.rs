@@ -98,6 +98,7 @@ impl View {
         Ok(LookupResponse {
             manifest,
             sealed_tags: record.sealed_tags,
+            tags_revision: record.tags_start,
             map_version: self.state.map.version,
         })
     }

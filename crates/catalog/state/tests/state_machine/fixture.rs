@@ -174,6 +174,7 @@ impl Writer {
             request_id,
             start,
             operation,
+            order: MutationOrder::Start,
         }))
     }
 

@@ -12,6 +12,7 @@ mod map_changes;
 mod model;
 mod monitor;
 mod objects;
+mod ordering;
 mod placement;
 mod reachability;
 mod simulation;

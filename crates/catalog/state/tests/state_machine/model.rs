@@ -119,6 +119,7 @@ impl Model {
             Precondition::None => true,
             Precondition::Absent => version.is_none(),
             Precondition::Version(expected) => version == Some(expected),
+            Precondition::Unmodified { .. } => unreachable!("the model has no tags"),
         };
         if !is_satisfied {
             return Err(Refusal::PreconditionFailed);

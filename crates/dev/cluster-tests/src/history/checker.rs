@@ -14,6 +14,8 @@ pub enum Violation {
     UnwrittenVersion(Event),
     #[error("a write was acknowledged with fewer than five reachable operators: {0:?}")]
     WriteDuringOutage(Event),
+    #[error("a write that its client had given up undid a later acknowledged write: {0:?}")]
+    AbandonedVersion(Event),
     #[error("the events of key {key} are not linearizable")]
     NotLinearizable { key: String },
     #[error("the search for a linearization of key {key} timed out")]
@@ -100,10 +102,50 @@ fn check_key(key: &str, events: &[&Event]) -> Option<Violation> {
     if let Some(&event) = unwritten_read {
         return Some(Violation::UnwrittenVersion(event.clone()));
     }
+    if let Some(read) = events
+        .iter()
+        .find(|event| reads_abandoned_version(event, events))
+    {
+        return Some(Violation::AbandonedVersion((*read).clone()));
+    }
     let key = key.to_owned();
     match check_register(events) {
         CheckResult::Ok => None,
         CheckResult::Illegal => Some(Violation::NotLinearizable { key }),
         CheckResult::Unknown => Some(Violation::Undecided { key }),
     }
+}
+
+/// Whether `read` returned a version although all of its writes had ended without an answer, and
+/// then another write had started and been acknowledged. The register model permits that.
+fn reads_abandoned_version(read: &Event, events: &[&Event]) -> bool {
+    let Action::Read {
+        version: read_version @ Some(_),
+    } = &read.action
+    else {
+        return false;
+    };
+    let mut abandoned_us = 0;
+    for event in events {
+        match &event.action {
+            Action::Write {
+                version, outcome, ..
+            } if version == read_version => match outcome {
+                Outcome::Acknowledged => return false,
+                Outcome::Unknown => abandoned_us = abandoned_us.max(event.end_us),
+                Outcome::ConditionFailed | Outcome::Refused => {}
+            },
+            _ => {}
+        }
+    }
+    events.iter().any(|event| {
+        matches!(
+            event.action,
+            Action::Write {
+                outcome: Outcome::Acknowledged,
+                ..
+            }
+        ) && abandoned_us < event.start_us
+            && event.end_us < read.start_us
+    })
 }

@@ -70,7 +70,8 @@ pub enum Outcome {
     ConditionFailed,
     /// 503 or 409, or the request was never sent.
     Refused,
-    /// 500, a timeout or a broken connection: it may take effect at any later time.
+    /// 500, a timeout or a broken connection: it may take effect later, but not after an
+    /// acknowledged write that started after its end (I11).
     Unknown,
 }
 

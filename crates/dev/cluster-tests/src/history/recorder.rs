@@ -4,11 +4,14 @@ use super::{Action, Condition, Event, Outcome, Version};
 use crate::content::{compute_etag, compute_multipart_etag};
 use crate::generate_content;
 use bytes::Bytes;
-use coravel_s3_client::{S3Client, S3Error, S3Response};
+use coravel_s3_client::{RequestBody, S3Client, S3Error, S3Response};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
-use std::time::Instant;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::{Duration, Instant};
 
 /// The least size that S3 allows for every part but the last.
 const MIN_PART_SIZE: usize = 5 << 20;
@@ -174,6 +177,33 @@ impl Recorder {
                 Outcome::Refused
             }
         }
+    }
+
+    /// Sends a PUT whose last byte follows the others after `delay`. Its event starts with that
+    /// byte, because it must supersede every write that was acknowledged by then (I11).
+    pub async fn put_object_slowly(
+        &self,
+        gateway: usize,
+        key: &str,
+        upload: Upload,
+        delay: Duration,
+    ) -> Outcome {
+        let mut head = generate_content(upload.seed, upload.size);
+        let etag = compute_etag(&head);
+        self.uploads.lock().insert(etag.clone(), upload);
+        let last_byte = head.split_off(upload.size - 1);
+        let mut call = self.start_call(gateway, &format!("slow PUT {upload:?}"));
+        let start_us = Arc::new(AtomicI64::new(call.start_us));
+        let (last_byte_us, start_time) = (start_us.clone(), self.start_time);
+        let chunks = stream::iter([head]).chain(stream::once(async move {
+            tokio::time::sleep(delay).await;
+            last_byte_us.store(start_time.elapsed().as_micros() as i64, Ordering::Relaxed);
+            last_byte
+        }));
+        let body = RequestBody::from_stream(upload.size as u64, chunks);
+        let result = self.clients[gateway].put_object(key, body).await.map(drop);
+        call.start_us = start_us.load(Ordering::Relaxed);
+        call.record_write(key, Some(etag), None, result)
     }
 
     pub async fn delete_object(&self, gateway: usize, key: &str) -> Outcome {

@@ -112,6 +112,22 @@ fn unknown_write_may_apply_late_or_never() {
 }
 
 #[test]
+fn abandoned_write_must_not_undo_a_later_write() {
+    let check_retry = |retry_start_us| {
+        check_history(&[
+            build_event(0, 3, build_write("a", Unknown)),
+            build_event(retry_start_us, 5, build_write("b", Acknowledged)),
+            build_event(6, 7, build_read("a")),
+        ])
+    };
+    assert!(matches!(
+        check_retry(4)[..],
+        [Violation::AbandonedVersion(_)]
+    ));
+    assert_eq!(check_retry(2), []);
+}
+
+#[test]
 fn concurrent_writes_apply_in_either_order() {
     for etag in ["a", "b"] {
         let events = [

@@ -17,6 +17,8 @@ const HOT_KEY_COUNT: usize = 4;
 const HOT_KEY_LIFETIME_US: i64 = 10_000_000;
 /// Shorter bodies could be equal by chance.
 const MIN_UNIQUE_SIZE: usize = 16;
+/// Long enough for other clients to write the same key.
+const MAX_LAST_BYTE_DELAY: Duration = Duration::from_millis(400);
 const TWO_PART_SIZE: usize = (5 << 20) + 1000;
 
 #[derive(Clone, Debug)]
@@ -154,7 +156,8 @@ impl WorkloadClient {
             .collect();
         let key = &hot_keys[self.random.random_range(0..HOT_KEY_COUNT)];
         match self.random.random_range(0..100) {
-            0..22 => {
+            0..4 => self.put_slowly(gateway, key).await,
+            4..22 => {
                 _ = recorder
                     .put_object(gateway, key, self.choose_upload(), None)
                     .await
@@ -181,6 +184,20 @@ impl WorkloadClient {
         if let Some(version) = self.recorder.get_object(gateway, key, None).await {
             self.last_etags.insert(key.to_owned(), version);
         }
+    }
+
+    /// The read shows whether the upload superseded the writes that it overlapped.
+    async fn put_slowly(&mut self, gateway: usize, key: &str) {
+        let upload = Upload {
+            seed: self.random.random(),
+            size: self.choose_size(),
+            is_multipart: false,
+        };
+        let delay = MAX_LAST_BYTE_DELAY.mul_f64(self.random.random());
+        self.recorder
+            .put_object_slowly(gateway, key, upload, delay)
+            .await;
+        self.read_version(gateway, key).await;
     }
 
     async fn put_conditionally(&mut self, gateway: usize, key: &str) {

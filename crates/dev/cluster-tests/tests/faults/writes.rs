@@ -27,31 +27,28 @@ async fn object_written_during_an_outage_reaches_six_projections_without_a_read(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stalled_write_does_not_undo_one_that_started_later() -> Result<()> {
+async fn slow_write_supersedes_one_that_was_acknowledged_before_its_last_byte() -> Result<()> {
     let cluster = TestCluster::start(&TestOptions::default().with_gateways(2)).await?;
     let mut objects = Objects::new();
     for key in ["overwritten", "deleted"] {
         cluster.s3[0].put_object(key, "first").await?;
         cluster.wait_until_repaired().await?;
         let projection_count = count_projections(&cluster, &["op0-node0"])?;
-        let (sender, stalled_put) =
-            start_partial_put(&cluster.s3[1], key, generate_content(1, 4 * SEGMENT_SIZE));
+        let content = generate_content(1, 4 * SEGMENT_SIZE);
+        let (sender, slow_put) = start_partial_put(&cluster.s3[1], key, content.clone());
         wait_until("stored segments", async || {
             Ok(count_projections(&cluster, &["op0-node0"])? > projection_count + 1)
         })
         .await?;
-        // A mutation's start is the commit index, so one commit must lie between the two starts.
-        objects.extend(cluster.put_objects(&format!("{key}-other"), [10]).await?);
         if key == "deleted" {
             cluster.s3[0].delete_object(key).await?;
         } else {
-            cluster.s3[0].put_object(key, "newer").await?;
-            objects.insert(key.to_owned(), "newer".into());
+            cluster.s3[0].put_object(key, "earlier").await?;
         }
         drop(sender);
-        stalled_put.await??;
+        slow_put.await??;
+        objects.insert(key.to_owned(), content);
     }
-    check_absence(&cluster, "deleted").await?;
     finish_with_objects(cluster, &objects).await
 }
 

@@ -208,6 +208,7 @@ async fn check_other_hospital(fixture: &RelayedCluster, manifest: Manifest) -> R
     let build_mutation = |lease, sequence, start, operation| {
         let request_id = RequestId { lease, sequence };
         Command::Mutate(Box::new(Mutation {
+            order: MutationOrder::Start,
             request_id,
             start,
             operation,

@@ -3,16 +3,22 @@
 mod placement;
 mod segment_writer;
 mod transfer;
+mod uncommitted_version;
 mod version_writer;
 
 pub(crate) use placement::list_owners;
-pub(crate) use version_writer::{ConfirmedSegment, VersionWriter};
+pub(crate) use uncommitted_version::ConfirmedSegment;
+pub(crate) use version_writer::VersionWriter;
 
-use crate::{Client, ObjectInfo, Result, Tags};
+use crate::{Client, ClientError, ObjectInfo, Result, StoredObject, Tags};
 use bytes::Bytes;
-use coravel_protocol::command::{ObjectName, Operation, Precondition};
+use coravel_protocol::command::{ObjectName, Operation, Precondition, Refusal};
 use coravel_segment::{ObjectAttributes, ObjectMetadata, SegmentRole};
 use coravel_types::UploadId;
+use uncommitted_version::UncommittedVersion;
+
+/// How often a replacement follows a change of its object's tags.
+const MAX_TAG_CHANGE_COUNT: u32 = 3;
 
 /// Writes one object. Dropping it before `commit` commits nothing.
 pub struct ObjectWriter {
@@ -88,20 +94,57 @@ impl ObjectWriter {
         tags: &Tags,
         precondition: Precondition,
     ) -> Result<ObjectInfo> {
+        let mut version = self.writer.finish(attributes, Vec::new()).await?;
+        commit_object(&self.client, &self.name, &mut version, tags, precondition).await
+    }
+
+    /// Like `commit`, for a version that is derived from `original`, a version of the same key.
+    /// Fails with `PreconditionFailed` unless that is still current. Without `new_tags`, the new
+    /// version gets the tags that `original` has at the commit.
+    pub async fn commit_replacement(
+        self,
+        attributes: &ObjectAttributes,
+        original: &StoredObject,
+        new_tags: Option<&Tags>,
+    ) -> Result<ObjectInfo> {
         let Self {
             client,
             name,
             writer,
         } = self;
-        let sealed_tags = client.seal_tags(&name, writer.get_version(), tags);
-        let build_operation = |object| Operation::PutObject {
-            name: name.clone(),
-            object,
-            sealed_tags: sealed_tags.clone(),
-            precondition,
-        };
-        writer.commit(attributes, Vec::new(), build_operation).await
+        let mut version = writer.finish(attributes, Vec::new()).await?;
+        let mut current = original.clone();
+        for _ in 0..=MAX_TAG_CHANGE_COUNT {
+            let tags = new_tags.unwrap_or(current.get_tags());
+            let precondition = current.build_precondition();
+            match commit_object(&client, &name, &mut version, tags, precondition).await {
+                Err(ClientError::Refused(Refusal::PreconditionFailed)) => {}
+                result => return result,
+            }
+            current = client.lookup_object(&name).await?;
+            if current.get_info().version != original.get_info().version {
+                break;
+            }
+        }
+        Err(Refusal::PreconditionFailed.into())
     }
+}
+
+async fn commit_object(
+    client: &Client,
+    name: &ObjectName,
+    version: &mut UncommittedVersion,
+    tags: &Tags,
+    precondition: Precondition,
+) -> Result<ObjectInfo> {
+    let sealed_tags = client.seal_tags(name, version.get_version(), tags);
+    let build_operation = |object| Operation::PutObject {
+        name: name.clone(),
+        object,
+        sealed_tags: sealed_tags.clone(),
+        precondition,
+    };
+    version.commit(build_operation).await
 }
 
 impl PartWriter {
@@ -124,6 +167,7 @@ impl PartWriter {
             part_number,
             part,
         };
-        writer.commit(attributes, Vec::new(), build_operation).await
+        let mut version = writer.finish(attributes, Vec::new()).await?;
+        version.commit(build_operation).await
     }
 }

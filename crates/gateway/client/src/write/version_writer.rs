@@ -1,28 +1,20 @@
-//! Cuts one version of an object or of a part into segments, and commits its manifest.
+//! Cuts one version of an object or of a part into segments.
 
 use super::segment_writer::{MAX_BATCH_SIZE, SegmentWriter, StoredSegment};
+use super::uncommitted_version::{ConfirmedSegment, UncommittedVersion};
 use crate::lease::Lease;
 use crate::memory::Reservation;
-use crate::{Client, ClientError, ObjectInfo, ObjectReader, Placement, Result};
-use coravel_protocol::command::{
-    Acknowledgement, CatalogPosition, ObjectName, Operation, Refusal, StoredManifest,
-};
-use coravel_rpc::CatalogError;
+use crate::requester::check_requester;
+use crate::{Client, ClientError, Placement, Result};
+use coravel_protocol::command::{CatalogPosition, ObjectName};
 use coravel_runtime::read_wall_clock_ms;
-use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole, seal_manifest};
-use coravel_types::{
-    ClusterMap, MAX_SEGMENTS_PER_OBJECT, ManifestSegment, SLOT_COUNT, VersionId, WRITE_QUORUM,
-};
+use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole};
+use coravel_types::{MAX_SEGMENTS_PER_OBJECT, SLOT_COUNT, VersionId};
 use std::sync::Arc;
 use tokio_util::task::AbortOnDropHandle;
 
-const MAX_COMMIT_COUNT: u32 = 3;
-
-/// A segment of a committed part, with the nodes that have confirmed it.
-pub(crate) type ConfirmedSegment = (ManifestSegment, Vec<Acknowledgement>);
-
 pub(crate) struct VersionWriter {
-    draft: Draft,
+    version: VersionSegments,
     start: AbortOnDropHandle<Result<CatalogPosition>>,
     current: SegmentWriter,
     /// The previous segment, while its nodes make it durable.
@@ -32,19 +24,19 @@ pub(crate) struct VersionWriter {
     has_failed: bool,
 }
 
-/// The state that lasts until the commit is decided.
-struct Draft {
-    client: Client,
-    lease: Arc<Lease>,
+/// The new segments of a version, and the resources that they hold until the commit is decided.
+pub(super) struct VersionSegments {
+    pub client: Client,
+    pub lease: Arc<Lease>,
     /// The fields that all of the version's records share.
-    template: RecoveryRecord,
+    pub template: RecoveryRecord,
+    pub stored: Vec<StoredSegment>,
     body_size: u64,
-    stored: Vec<StoredSegment>,
-    is_committed: bool,
+    pub is_committed: bool,
     _reservation: Reservation,
 }
 
-impl Drop for Draft {
+impl Drop for VersionSegments {
     fn drop(&mut self) {
         if !self.is_committed {
             self.lease.record_abandoned_write();
@@ -102,7 +94,7 @@ impl VersionWriter {
             attributes,
         };
         let memory_size = estimate_memory(body_size, segment_size, template.compute_max_size());
-        let draft = Draft {
+        let version = VersionSegments {
             _reservation: client.0.write_memory.reserve_bytes(memory_size).await?,
             lease: client.0.leases.acquire_lease().await?,
             client: client.clone(),
@@ -113,13 +105,13 @@ impl VersionWriter {
         };
         let current = SegmentWriter::start(
             client.clone(),
-            draft.lease.clone(),
-            &draft.build_record(0),
+            version.lease.clone(),
+            &version.build_record(0),
             None,
         )
         .await?;
         Ok(Self {
-            draft,
+            version,
             start,
             current,
             finishing: None,
@@ -128,15 +120,14 @@ impl VersionWriter {
         })
     }
 
-    pub fn get_version(&self) -> VersionId {
-        self.draft.template.version
-    }
-
     pub async fn write_chunk(&mut self, mut bytes: &[u8]) -> Result<()> {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(ClientError::AlreadyFailed);
         }
-        let (expected, actual) = (self.draft.body_size, self.written_size + bytes.len() as u64);
+        let (expected, actual) = (
+            self.version.body_size,
+            self.written_size + bytes.len() as u64,
+        );
         if actual > expected {
             return Err(ClientError::WrongBodySize { expected, actual });
         }
@@ -154,82 +145,62 @@ impl VersionWriter {
     }
 
     async fn start_next_segment(&mut self) -> Result<()> {
-        let draft = &mut self.draft;
+        let version = &mut self.version;
         if let Some(task) = self.finishing.take() {
-            draft.stored.push(join_task(task).await?);
+            version.stored.push(join_task(task).await?);
         }
-        let index = draft.stored.len();
-        let is_per_object = draft.client.0.config.placement == Placement::PerObject;
+        let index = version.stored.len();
+        let is_per_object = version.client.0.config.placement == Placement::PerObject;
         let group = is_per_object.then(|| self.current.get_group());
-        let record = draft.build_record(index + 1);
-        let next =
-            SegmentWriter::start(draft.client.clone(), draft.lease.clone(), &record, group).await?;
+        let record = version.build_record(index + 1);
+        let next = SegmentWriter::start(
+            version.client.clone(),
+            version.lease.clone(),
+            &record,
+            group,
+        )
+        .await?;
         let finishing =
-            std::mem::replace(&mut self.current, next).finish(draft.build_record(index));
+            std::mem::replace(&mut self.current, next).finish(version.build_record(index));
         self.finishing = Some(AbortOnDropHandle::new(tokio::spawn(finishing)));
         Ok(())
     }
 
-    /// Commits the manifest of `part_segments` followed by the new segments.
-    pub async fn commit(
+    /// Stores the last segment. The version consists of `part_segments` and then the new segments.
+    pub async fn finish(
         self,
         attributes: &ObjectAttributes,
-        mut part_segments: Vec<ConfirmedSegment>,
-        build_operation: impl Fn(StoredManifest) -> Operation,
-    ) -> Result<ObjectInfo> {
-        let mut draft = self.draft;
+        part_segments: Vec<ConfirmedSegment>,
+    ) -> Result<UncommittedVersion> {
+        let mut version = self.version;
         if self.has_failed {
             return Err(ClientError::AlreadyFailed);
         }
-        if self.written_size != draft.body_size {
+        if self.written_size != version.body_size {
             return Err(ClientError::WrongBodySize {
-                expected: draft.body_size,
+                expected: version.body_size,
                 actual: self.written_size,
             });
         }
-        let template = &mut draft.template;
-        check_segment_count(part_segments.len() as u64 + u64::from(template.segment_count))?;
+        let segment_count = version.template.segment_count;
+        check_segment_count(part_segments.len() as u64 + u64::from(segment_count))?;
         let start = join_task(self.start).await?;
-        (template.start_incarnation, template.start_index) = (start.incarnation, start.index);
-        template.modified_unix_ms = read_wall_clock_ms();
-        template.attributes.etag = attributes.etag;
-        template
-            .attributes
-            .checksum
-            .clone_from(&attributes.checksum);
-        let last_index = template.segment_count as usize - 1;
-        let last = self.current.finish(draft.build_record(last_index)).await?;
+        version.set_record_position(start)?;
+        let record_attributes = &mut version.template.attributes;
+        record_attributes.etag = attributes.etag;
+        record_attributes.checksum.clone_from(&attributes.checksum);
+        let record = version.build_record(segment_count as usize - 1);
+        let last = self.current.finish(record).await?;
         if let Some(task) = self.finishing {
-            draft.stored.push(join_task(task).await?);
+            version.stored.push(join_task(task).await?);
         }
-        draft.stored.push(last);
-        for commit_count in 1.. {
-            let operation = build_operation(draft.seal_version(attributes, &part_segments));
-            match draft
-                .client
-                .commit_mutation(&draft.lease, start, operation)
-                .await
-            {
-                Ok(()) => break,
-                Err(CatalogError::Refused(refusal)) if commit_count < MAX_COMMIT_COUNT => {
-                    Box::pin(draft.recover_from_refusal(refusal, &mut part_segments)).await?;
-                }
-                Err(error) => return Err(error.into()),
-            }
-        }
-        draft.is_committed = true;
-        let RecoveryRecord {
+        version.stored.push(last);
+        Ok(UncommittedVersion::new(
             version,
-            size,
-            modified_unix_ms,
-            ..
-        } = draft.template;
-        Ok(ObjectInfo {
-            version,
-            size,
-            modified_unix_ms,
-            attributes: attributes.clone(),
-        })
+            start,
+            attributes.clone(),
+            part_segments,
+        ))
     }
 }
 
@@ -243,8 +214,8 @@ fn check_segment_count(count: u64) -> Result<u32> {
     }
 }
 
-impl Draft {
-    fn build_record(&self, index: usize) -> RecoveryRecord {
+impl VersionSegments {
+    pub fn build_record(&self, index: usize) -> RecoveryRecord {
         let segment_size = self.client.0.config.segment_size as u64;
         let data_offset = index as u64 * segment_size;
         RecoveryRecord {
@@ -255,122 +226,13 @@ impl Draft {
         }
     }
 
-    fn seal_version(
-        &self,
-        attributes: &ObjectAttributes,
-        part_segments: &[ConfirmedSegment],
-    ) -> StoredManifest {
-        let new_segments = self
-            .stored
-            .iter()
-            .map(|stored| (stored.segment, stored.progress.list_acknowledgements()));
-        let (segments, acknowledgements) =
-            part_segments.iter().cloned().chain(new_segments).unzip();
-        let RecoveryRecord {
-            bucket,
-            key,
-            version,
-            role,
-            modified_unix_ms,
-            ..
-        } = &self.template;
-        let part = match role {
-            SegmentRole::Part {
-                upload,
-                part_number,
-            } => Some((*upload, *part_number)),
-            _ => None,
-        };
-        let (keyring, context) = (
-            self.client.get_keyring(),
-            self.client.build_context(bucket, key, part),
-        );
-        let manifest = seal_manifest(
-            &keyring,
-            context,
-            *version,
-            *modified_unix_ms,
-            attributes,
-            segments,
-        );
-        StoredManifest {
-            manifest,
-            acknowledgements,
-        }
-    }
-
-    /// Stores or confirms the affected segments again if their owners changed or their lease
-    /// closed, and otherwise returns `refusal`. The mutation keeps its start (I11).
-    async fn recover_from_refusal(
-        &mut self,
-        refusal: Refusal,
-        part_segments: &mut Vec<ConfirmedSegment>,
-    ) -> Result<()> {
-        let is_new = |id| {
-            self.stored
-                .iter()
-                .any(|stored| stored.segment.descriptor.id == id)
-        };
-        let refused_segment = match refusal {
-            Refusal::TooFewAcknowledgements { segment, .. } if is_new(segment) => Some(segment),
-            Refusal::TooFewAcknowledgements { .. } => {
-                let segments: Vec<_> = part_segments.iter().map(|(segment, _)| *segment).collect();
-                *part_segments = self.client.confirm_segments(&segments).await?;
-                None
-            }
-            Refusal::LeaseClosed => None,
-            refusal => return Err(refusal.into()),
-        };
-        if !self.lease.is_valid() {
-            self.lease = self.client.0.leases.acquire_lease().await?;
-        }
-        let map = self.client.refresh_map().await?;
-        for index in 0..self.stored.len() {
-            let id = self.stored[index].segment.descriptor.id;
-            if Some(id) == refused_segment
-                || id.lease != self.lease.get_id()
-                || !has_quorum(&self.stored[index], &map)
-            {
-                self.stored[index] = self.rewrite_segment(index).await?;
-            }
-        }
+    /// Sets the position by which salvage orders the version, unless the requester has gone: a
+    /// position that was read after that could follow the requester's next write (I11).
+    pub fn set_record_position(&mut self, position: CatalogPosition) -> Result<()> {
+        check_requester()?;
+        self.template.start_incarnation = position.incarnation;
+        self.template.start_index = position.index;
+        self.template.modified_unix_ms = read_wall_clock_ms();
         Ok(())
     }
-
-    /// The plaintext has been released, so it is read back from the nodes that acknowledged it.
-    async fn rewrite_segment(&self, index: usize) -> Result<StoredSegment> {
-        self.client.0.metrics.segment_retries.inc();
-        let (segment, record) = (self.stored[index].segment, self.build_record(index));
-        let range = 0..u64::from(segment.data_size);
-        let mut reader =
-            ObjectReader::new(self.client.clone(), [segment].into(), range)?.without_reservation();
-        let mut writer =
-            SegmentWriter::start(self.client.clone(), self.lease.clone(), &record, None).await?;
-        while let Some(chunk) = reader.read_chunk().await? {
-            writer.write_bytes(&chunk).await?;
-        }
-        writer.finish(record).await
-    }
-}
-
-/// Applies the catalog's rule for a commit (I10) to `map`.
-fn has_quorum(stored: &StoredSegment, map: &ClusterMap) -> bool {
-    let group = stored.segment.descriptor.id.group;
-    let is_current = |Acknowledgement {
-                          node,
-                          disk_incarnation,
-                      }: &Acknowledgement| {
-        super::list_owners(map, group).any(|owner| owner.node == *node)
-            && map
-                .nodes
-                .get(node)
-                .is_some_and(|record| record.registration.disk_incarnation == *disk_incarnation)
-    };
-    stored
-        .progress
-        .list_acknowledgements()
-        .into_iter()
-        .filter(is_current)
-        .count()
-        >= WRITE_QUORUM
 }

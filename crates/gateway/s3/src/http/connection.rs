@@ -5,6 +5,7 @@ use super::rate_guard::{GuardedSocket, RateGuard};
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayError, LimitsConfig};
 use arc_swap::ArcSwap;
+use coravel_client::run_for_requester;
 use coravel_runtime::{Executors, Priority};
 use coravel_service::isolate_panics;
 use coravel_transport::configure_socket;
@@ -14,6 +15,7 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -51,6 +53,21 @@ pub(crate) fn bind_listener(listen_address: SocketAddr) -> Result<TcpListener, G
         listen_address,
         cause,
     })
+}
+
+/// Whether the kernel has received neither a FIN nor a reset. hyper learns of them later: after the
+/// reactor's next poll, and after all earlier bytes. Like hyper, this treats a half-close as a close.
+#[allow(unsafe_code)]
+fn is_connected(descriptor: RawFd) -> bool {
+    let mut entry = libc::pollfd {
+        fd: descriptor,
+        events: libc::POLLRDHUP,
+        revents: 0,
+    };
+    // SAFETY: the pointer is to one initialized `pollfd`, and `poll` does not retain it.
+    unsafe { libc::poll(&raw mut entry, 1, 0) };
+    // A signal interrupts the call only if no event is pending.
+    entry.revents == 0
 }
 
 pub(crate) struct HttpServer {
@@ -133,12 +150,13 @@ impl HttpServer {
     ) -> io::Result<()> {
         socket.set_nonblocking(true)?;
         let mut socket = TcpStream::from_std(socket)?;
+        let descriptor = socket.as_raw_fd();
         let guarded = GuardedSocket {
             socket: &mut socket,
             guard: RateGuard::new(&self.limits),
         };
         let needs_linger = match &self.tls_config {
-            None => self.serve_http(guarded, address).await?,
+            None => self.serve_http(guarded, descriptor, address).await?,
             Some(config) => {
                 let acceptor = TlsAcceptor::from(config.load_full());
                 let handshake = acceptor.accept_with(guarded, |connection| {
@@ -148,7 +166,7 @@ impl HttpServer {
                     stream = timeout(self.limits.header_timeout, handshake) => stream??,
                     () = self.wait_for_shutdown() => return Ok(()),
                 };
-                self.serve_http(stream, address).await?
+                self.serve_http(stream, descriptor, address).await?
             }
         };
         if needs_linger {
@@ -165,15 +183,18 @@ impl HttpServer {
         sleep(IDLE_SHUTDOWN_DELAY).await;
     }
 
-    /// Returns whether the client may still be sending a request body.
+    /// Returns whether the client may still be sending a request body. `descriptor` is the socket
+    /// under `stream`.
     async fn serve_http(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
+        descriptor: RawFd,
         address: SocketAddr,
     ) -> io::Result<bool> {
         let has_unread_body = AtomicBool::new(false);
         let service = service_fn(|request| async {
-            let mut response = self.handler.handle_request(request, address).await;
+            let handling = self.handler.handle_request(request, address);
+            let mut response = run_for_requester(move || is_connected(descriptor), handling).await;
             if response.headers().contains_key(CONNECTION) {
                 has_unread_body.store(true, Ordering::Relaxed);
             } else if self.shutdown.is_cancelled() {

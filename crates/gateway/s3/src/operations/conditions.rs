@@ -5,23 +5,22 @@ use crate::error::{IntoS3Result, convert_client_error, create_conflict_error};
 use crate::http::{get_header_text, parse_http_date};
 use coravel_client::{Client, ClientError, ObjectInfo, ObjectName, Precondition, Refusal};
 use hyper::HeaderMap;
+use hyper::header::HeaderValue;
 use s3s::dto::{ETag, ETagCondition, Timestamp};
 use s3s::{S3Result, s3_error};
 
-/// Whether the header `name`, a list of entity tags or `*`, matches. `None` if it is absent.
-/// The raw header is used because s3s parses a list as one tag.
+/// Whether the header `name`, a list of entity tags or `*`, matches. `None` if it is absent. An
+/// empty list matches nothing. The raw header is used because s3s parses a list as one tag.
 fn match_etag(
     headers: &HeaderMap,
     name: &str,
     info: &ObjectInfo,
     allows_weak: bool,
 ) -> Option<bool> {
-    let list = headers
-        .get(name)
-        .filter(|value| !value.is_empty())?
-        .as_bytes();
+    headers.get(name)?;
     let current = convert_etag(&info.attributes);
-    let tags = list.split(|&byte| byte == b',').map(<[u8]>::trim_ascii);
+    let lists = headers.get_all(name).iter().map(HeaderValue::as_bytes);
+    let tags = lists.flat_map(|list| list.split(|&byte| byte == b',').map(<[u8]>::trim_ascii));
     let mut conditions = tags.filter_map(|tag| ETagCondition::parse_http_header(tag).ok());
     Some(conditions.any(|condition| match condition {
         ETagCondition::Any => true,
@@ -61,31 +60,49 @@ pub(super) fn allow_range(headers: &HeaderMap, info: &ObjectInfo) -> bool {
     match_etag(headers, "if-range", info, false) != Some(false)
 }
 
+/// Returns whether the request has `If-None-Match: *`.
+fn requires_absence(headers: &HeaderMap) -> S3Result<bool> {
+    match headers.get("if-none-match") {
+        None => Ok(false),
+        Some(value) if value == "*" && !headers.contains_key("if-match") => Ok(true),
+        Some(_) => Err(s3_error!(
+            NotImplemented,
+            "a write supports If-None-Match only as * and without If-Match"
+        )),
+    }
+}
+
 /// Converts `If-Match` and `If-None-Match` to the condition that the catalog checks at commit.
 pub(super) async fn resolve_precondition(
     client: &Client,
     name: &ObjectName,
     headers: &HeaderMap,
 ) -> S3Result<Precondition> {
-    let get_value = |name| headers.get(name).filter(|value| !value.is_empty());
-    match (get_value("if-match"), get_value("if-none-match")) {
-        (None, None) => Ok(Precondition::None),
-        (None, Some(value)) if value == "*" => Ok(Precondition::Absent),
-        (_, Some(_)) => Err(s3_error!(
-            NotImplemented,
-            "a write supports If-None-Match only as * and without If-Match"
-        )),
-        (Some(_), None) => {
-            let object = client.lookup_object(name).await.into_s3()?;
-            match match_etag(headers, "if-match", object.get_info(), false) {
-                Some(true) => Ok(Precondition::Version(object.get_info().version)),
-                _ => Err(s3_error!(
-                    PreconditionFailed,
-                    "If-Match is not the object's ETag"
-                )),
-            }
-        }
+    if requires_absence(headers)? {
+        Ok(Precondition::Absent)
+    } else if headers.contains_key("if-match") {
+        require_version(
+            headers,
+            client.lookup_object(name).await.into_s3()?.get_info(),
+        )
+    } else {
+        Ok(Precondition::None)
     }
+}
+
+/// Evaluates a write's conditions against `current`, and returns the condition that it is still
+/// the key's version at commit.
+pub(super) fn require_version(headers: &HeaderMap, current: &ObjectInfo) -> S3Result<Precondition> {
+    if requires_absence(headers)? {
+        return Err(s3_error!(PreconditionFailed, "the object exists"));
+    }
+    if match_etag(headers, "if-match", current, false) == Some(false) {
+        return Err(s3_error!(
+            PreconditionFailed,
+            "If-Match is not the object's ETag"
+        ));
+    }
+    Ok(Precondition::Version(current.version))
 }
 
 /// Converts the result of a commit under `precondition`.

@@ -4,10 +4,12 @@ use super::attributes::{
     STORED_HEADERS, convert_checksum_type, convert_time, create_name, create_with_checksums,
     parse_metadata, parse_storage_class,
 };
-use super::conditions::{check_read_conditions, resolve_precondition};
+use super::conditions::{
+    check_read_conditions, convert_commit_result, require_version, resolve_precondition,
+};
 use super::multipart::store_part;
 use super::tagging::parse_tag_header;
-use super::write::{Content, store_object};
+use super::write::{Content, transfer_object};
 use super::{Operations, Reply};
 use crate::access::{Caller, Right};
 use crate::checksum::parse_algorithm;
@@ -108,10 +110,11 @@ pub(super) async fn copy_object(
         metadata.headers.extend(parse_storage_class(&headers)?);
         metadata
     };
-    let tags = match parse_directive(input.tagging_directive.as_ref().map(|name| name.as_str()))? {
-        true => parse_tag_header(input.tagging.as_deref())?,
-        false => source.get_tags().clone(),
-    };
+    let replaces_tags =
+        parse_directive(input.tagging_directive.as_ref().map(|name| name.as_str()))?;
+    let new_tags = replaces_tags
+        .then(|| parse_tag_header(input.tagging.as_deref()))
+        .transpose()?;
     let mut content = read_source(client, &source, 0..source_info.size)?;
     if let Some(name) = &input.checksum_algorithm {
         content
@@ -120,12 +123,22 @@ pub(super) async fn copy_object(
     } else if let Some(checksum) = &source_info.attributes.checksum {
         content.verifier.require_algorithm(checksum.algorithm)?;
     }
-    let mut precondition = resolve_precondition(client, &name, &headers).await?;
-    if name == source_name && precondition == coravel_client::Precondition::None {
-        // Otherwise a metadata update could undo a write that was acknowledged during the copy.
-        precondition = coravel_client::Precondition::Version(source_info.version);
-    }
-    let info = store_object(operations, &name, content, metadata, &tags, precondition).await?;
+    let precondition = if name == source_name {
+        require_version(&headers, source_info)?
+    } else {
+        resolve_precondition(client, &name, &headers).await?
+    };
+    let (writer, attributes) = transfer_object(operations, &name, content, metadata).await?;
+    let result = if name == source_name {
+        // An update of the metadata must not undo a change that was acknowledged during the copy.
+        writer
+            .commit_replacement(&attributes, &source, new_tags.as_ref())
+            .await
+    } else {
+        let tags = new_tags.as_ref().unwrap_or(source.get_tags());
+        writer.commit(&attributes, tags, precondition).await
+    };
+    let info = convert_commit_result(result, precondition)?;
     let result = create_with_checksums!(
         &info.attributes,
         CopyObjectResult {

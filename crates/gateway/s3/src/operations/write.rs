@@ -9,8 +9,7 @@ use crate::error::IntoS3Result;
 use crate::http::{RequestState, get_header_text};
 use bytes::Bytes;
 use coravel_client::{
-    ClientError, ObjectAttributes, ObjectInfo, ObjectMetadata, ObjectName, ObjectWriter,
-    PartWriter, Precondition, Tags,
+    ClientError, ObjectAttributes, ObjectMetadata, ObjectName, ObjectWriter, PartWriter,
 };
 use coravel_segment::ETag;
 use futures::stream::BoxStream;
@@ -133,14 +132,13 @@ impl Content {
     }
 }
 
-pub(super) async fn store_object(
+/// Streams `content` to the nodes. Returns the writer, and the attributes for its commit.
+pub(super) async fn transfer_object(
     operations: &Operations,
     name: &ObjectName,
     content: Content,
     metadata: ObjectMetadata,
-    tags: &Tags,
-    precondition: Precondition,
-) -> S3Result<ObjectInfo> {
+) -> S3Result<(ObjectWriter, ObjectAttributes)> {
     let client = &operations.client;
     if content.size >= MIN_BUCKET_CHECK_SIZE {
         client.get_bucket(&name.bucket).await.into_s3()?;
@@ -153,10 +151,7 @@ pub(super) async fn store_object(
         metadata,
         ..content.transfer_chunks(operations, &mut writer).await?
     };
-    convert_commit_result(
-        writer.commit(&attributes, tags, precondition).await,
-        precondition,
-    )
+    Ok((writer, attributes))
 }
 
 pub(super) async fn put_object(
@@ -169,7 +164,9 @@ pub(super) async fn put_object(
     let metadata = parse_metadata(&headers, input.metadata)?;
     let tags = parse_tag_header(input.tagging.as_deref())?;
     let precondition = resolve_precondition(&operations.client, &name, &headers).await?;
-    let info = store_object(operations, &name, content, metadata, &tags, precondition).await?;
+    let (writer, attributes) = transfer_object(operations, &name, content, metadata).await?;
+    let result = writer.commit(&attributes, &tags, precondition).await;
+    let info = convert_commit_result(result, precondition)?;
     let output = PutObjectOutput {
         e_tag: Some(convert_etag(&info.attributes)),
         ..Default::default()

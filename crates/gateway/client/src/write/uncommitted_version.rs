@@ -1,0 +1,216 @@
+//! Commits the manifest of a version whose segments are stored.
+
+use super::segment_writer::{SegmentWriter, StoredSegment};
+use super::version_writer::VersionSegments;
+use crate::requester::check_requester;
+use crate::{ObjectInfo, ObjectReader, Result};
+use coravel_protocol::command::{
+    Acknowledgement, CatalogPosition, MutationOrder, Operation, Refusal, StoredManifest,
+};
+use coravel_rpc::CatalogError;
+use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole, seal_manifest};
+use coravel_types::{ClusterMap, ManifestSegment, VersionId, WRITE_QUORUM};
+
+/// One of the commits may be refused for its order, and two for their segments or their lease.
+const MAX_COMMIT_COUNT: u32 = 4;
+
+/// A segment of a committed part, with the nodes that have confirmed it.
+pub(crate) type ConfirmedSegment = (ManifestSegment, Vec<Acknowledgement>);
+
+pub(crate) struct UncommittedVersion {
+    segments: VersionSegments,
+    start: CatalogPosition,
+    order: MutationOrder,
+    attributes: ObjectAttributes,
+    part_segments: Vec<ConfirmedSegment>,
+}
+
+impl UncommittedVersion {
+    pub(super) fn new(
+        segments: VersionSegments,
+        start: CatalogPosition,
+        attributes: ObjectAttributes,
+        part_segments: Vec<ConfirmedSegment>,
+    ) -> Self {
+        Self {
+            segments,
+            start,
+            order: MutationOrder::StartOrConflict,
+            attributes,
+            part_segments,
+        }
+    }
+
+    pub fn get_version(&self) -> VersionId {
+        self.segments.template.version
+    }
+
+    /// May be called again only after `ClientError::Refused`.
+    pub async fn commit(
+        &mut self,
+        build_operation: impl Fn(StoredManifest) -> Operation,
+    ) -> Result<ObjectInfo> {
+        for commit_count in 1.. {
+            let operation = build_operation(self.seal_version());
+            let VersionSegments { client, lease, .. } = &self.segments;
+            check_requester()?;
+            match client
+                .commit_mutation(lease, self.start, self.order, operation)
+                .await
+            {
+                Ok(()) => break,
+                Err(CatalogError::Refused(refusal)) if commit_count < MAX_COMMIT_COUNT => {
+                    Box::pin(self.recover_from_refusal(refusal)).await?;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.segments.is_committed = true;
+        let template = &self.segments.template;
+        Ok(ObjectInfo {
+            version: template.version,
+            size: template.size,
+            modified_unix_ms: template.modified_unix_ms,
+            attributes: self.attributes.clone(),
+        })
+    }
+
+    fn seal_version(&self) -> StoredManifest {
+        let new_segments = self
+            .segments
+            .stored
+            .iter()
+            .map(|stored| (stored.segment, stored.progress.list_acknowledgements()));
+        let (segments, acknowledgements) = self
+            .part_segments
+            .iter()
+            .cloned()
+            .chain(new_segments)
+            .unzip();
+        let RecoveryRecord {
+            bucket,
+            key,
+            version,
+            role,
+            modified_unix_ms,
+            ..
+        } = &self.segments.template;
+        let part = match role {
+            SegmentRole::Part {
+                upload,
+                part_number,
+            } => Some((*upload, *part_number)),
+            _ => None,
+        };
+        let (keyring, context) = (
+            self.segments.client.get_keyring(),
+            self.segments.client.build_context(bucket, key, part),
+        );
+        let manifest = seal_manifest(
+            &keyring,
+            context,
+            *version,
+            *modified_unix_ms,
+            &self.attributes,
+            segments,
+        );
+        StoredManifest {
+            manifest,
+            acknowledgements,
+        }
+    }
+
+    /// Stores or confirms the affected segments again if their owners changed, their lease closed
+    /// or the version was overtaken. Otherwise returns `refusal`.
+    async fn recover_from_refusal(&mut self, refusal: Refusal) -> Result<()> {
+        let is_new = |id| {
+            self.segments
+                .stored
+                .iter()
+                .any(|stored| stored.segment.descriptor.id == id)
+        };
+        let refused_segment = match refusal {
+            Refusal::TooFewAcknowledgements { segment, .. } if is_new(segment) => Some(segment),
+            Refusal::TooFewAcknowledgements { .. } => {
+                let segments: Vec<_> = self
+                    .part_segments
+                    .iter()
+                    .map(|(segment, _)| *segment)
+                    .collect();
+                self.part_segments = self.segments.client.confirm_segments(&segments).await?;
+                None
+            }
+            Refusal::LeaseClosed => None,
+            Refusal::Conflict if self.order == MutationOrder::StartOrConflict => {
+                let position = self.segments.client.read_position().await?;
+                self.segments.set_record_position(position)?;
+                self.order = MutationOrder::Index(position.index);
+                // Salvage takes the version's order from the record of its last segment.
+                self.segments
+                    .stored
+                    .last()
+                    .map(|last| last.segment.descriptor.id)
+            }
+            refusal => return Err(refusal.into()),
+        };
+        if !self.segments.lease.is_valid() {
+            self.segments.lease = self.segments.client.0.leases.acquire_lease().await?;
+        }
+        let map = self.segments.client.refresh_map().await?;
+        for index in 0..self.segments.stored.len() {
+            let id = self.segments.stored[index].segment.descriptor.id;
+            if Some(id) == refused_segment
+                || id.lease != self.segments.lease.get_id()
+                || !has_quorum(&self.segments.stored[index], &map)
+            {
+                self.segments.stored[index] = self.rewrite_segment(index).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The plaintext has been released, so it is read back from the nodes that acknowledged it.
+    async fn rewrite_segment(&self, index: usize) -> Result<StoredSegment> {
+        self.segments.client.0.metrics.segment_retries.inc();
+        let (segment, record) = (
+            self.segments.stored[index].segment,
+            self.segments.build_record(index),
+        );
+        let range = 0..u64::from(segment.data_size);
+        let mut reader = ObjectReader::new(self.segments.client.clone(), [segment].into(), range)?
+            .without_reservation();
+        let mut writer = SegmentWriter::start(
+            self.segments.client.clone(),
+            self.segments.lease.clone(),
+            &record,
+            None,
+        )
+        .await?;
+        while let Some(chunk) = reader.read_chunk().await? {
+            writer.write_bytes(&chunk).await?;
+        }
+        writer.finish(record).await
+    }
+}
+
+/// Applies the catalog's rule for a commit (I10) to `map`.
+fn has_quorum(stored: &StoredSegment, map: &ClusterMap) -> bool {
+    let group = stored.segment.descriptor.id.group;
+    let is_current = |Acknowledgement {
+                          node,
+                          disk_incarnation,
+                      }: &Acknowledgement| {
+        super::list_owners(map, group).any(|owner| owner.node == *node)
+            && map
+                .nodes
+                .get(node)
+                .is_some_and(|record| record.registration.disk_incarnation == *disk_incarnation)
+    };
+    stored
+        .progress
+        .list_acknowledgements()
+        .into_iter()
+        .filter(is_current)
+        .count()
+        >= WRITE_QUORUM
+}

@@ -1,0 +1,142 @@
+"""The order of writes that overlap (I11), and conditions that must not be ignored."""
+
+import contextlib
+import hashlib
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster import SEGMENT_SIZE, expect_error, wait_until
+from raw_client import RawClient, read_response
+from samples import check_object, generate_bytes, list_keys
+
+CONTENT = generate_bytes(SEGMENT_SIZE + 1000)
+SEGMENT_COUNTER = "coravel_client_segment_writes_total"
+
+
+@contextlib.contextmanager
+def delay_last_byte(cluster, raw, target, content):
+    """Send a PUT whose first segment is stored before the block, and whose last byte follows the block."""
+    headers = raw.sign_v4("PUT", target, {"content-length": str(len(content))})
+    segment_count = cluster.get_metric(SEGMENT_COUNTER)
+    with raw.open_connection() as connection:
+        connection.sendall(raw.encode_head("PUT", target, headers) + content[:-1])
+        wait_until(lambda: cluster.get_metric(SEGMENT_COUNTER) > segment_count, "the first segment")
+        yield
+        connection.sendall(content[-1:])
+        assert read_response(connection).outcome == (200, None)
+
+
+@contextlib.contextmanager
+def pause_processes(processes):
+    for process in processes:
+        os.kill(process["pid"], signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for process in processes:
+            os.kill(process["pid"], signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def delay_copy(cluster, s3, **arguments):
+    """Pause gateway 0 during the block, in the middle of a copy of several segments. Yield the copy's future."""
+    segment_count = cluster.get_metric("coravel_client_segment_reads_total")
+    with ThreadPoolExecutor(1) as pool:
+        copy = pool.submit(s3.copy_object, **arguments)
+        while cluster.get_metric("coravel_client_segment_reads_total") == segment_count:
+            assert not copy.done(), copy.result()
+        with pause_processes([cluster.get_gateway()]):
+            yield copy
+
+
+def test_put_supersedes_what_was_acknowledged_before_its_last_byte(cluster, s3, raw, bucket):
+    name, other_content = {"Bucket": bucket, "Key": "k"}, generate_bytes(len(CONTENT), seed=1)
+    for write in [s3.put_object, s3.delete_object]:
+        with delay_last_byte(cluster, raw, f"/{bucket}/k", CONTENT):
+            write(**name)
+        check_object(s3, bucket, "k", CONTENT)
+    outer, inner = (delay_last_byte(cluster, raw, f"/{bucket}/k", content) for content in [other_content, CONTENT])
+    with outer, inner:
+        pass
+    check_object(s3, bucket, "k", other_content)
+
+
+def test_part_supersedes_what_was_acknowledged_before_its_last_byte(cluster, s3, raw, bucket):
+    upload = {"Bucket": bucket, "Key": "k"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    with delay_last_byte(cluster, raw, f"/{bucket}/k?partNumber=1&uploadId={upload['UploadId']}", CONTENT):
+        s3.upload_part(**upload, PartNumber=1, Body=b"earlier")
+    parts = [{"PartNumber": 1, "ETag": hashlib.md5(CONTENT).hexdigest()}]
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    check_object(s3, bucket, "k", CONTENT)
+
+
+def test_copy_supersedes_what_was_acknowledged_during_it(cluster, s3, bucket):
+    content, other = CONTENT * 8, cluster.create_client(1)
+    s3.put_object(Bucket=bucket, Key="source", Body=content)
+    with delay_copy(cluster, s3, Bucket=bucket, Key="k", CopySource=f"{bucket}/source") as copy:
+        other.put_object(Bucket=bucket, Key="k", Body=b"earlier")
+    copy.result()
+    check_object(s3, bucket, "k", content)
+
+
+def test_copy_onto_itself_undoes_no_change(cluster, s3, bucket):
+    name, other = {"Bucket": bucket, "Key": "k"}, cluster.create_client(1)
+    arguments = name | {"CopySource": f"{bucket}/k", "MetadataDirective": "REPLACE", "Metadata": {"a": "1"}}
+    s3.put_object(**name, Body=CONTENT * 8, Tagging="state=old")
+    tags = [{"Key": "state", "Value": "new"}]
+    with delay_copy(cluster, s3, **arguments) as copy:
+        other.put_object_tagging(**name, Tagging={"TagSet": tags})
+        assert other.head_object(**name)["Metadata"] == {}
+    copy.result()
+    assert s3.get_object_tagging(**name)["TagSet"] == tags
+    assert s3.head_object(**name)["Metadata"] == {"a": "1"}
+    with delay_copy(cluster, s3, **arguments, IfMatch="*") as copy:
+        other.put_object(**name, Body=b"newer")
+    with expect_error("ConditionalRequestConflict"):
+        copy.result()
+    check_object(s3, bucket, "k", b"newer")
+
+
+def test_abandoned_request_does_not_undo_its_retry(cluster, s3, bucket):
+    """A paused gateway finds each request whole in its socket, after its client has moved to another gateway."""
+    stalled, keys = RawClient(cluster, 1), [str(index) for index in range(16)]
+    cluster.create_client(1).put_object(Bucket=bucket, Key="0")
+    with pause_processes([cluster.get_gateway(1)]):
+        for key, method in zip(keys, ["PUT", "DELETE"] * 8, strict=True):
+            headers = stalled.sign_v4(method, f"/{bucket}/{key}", {"content-length": "0"})
+            with stalled.open_connection() as connection:
+                # hyper does not read the end of the stream while the second request is buffered.
+                connection.sendall(stalled.encode_head(method, f"/{bucket}/{key}", headers) + b"GET /")
+            s3.put_object(Bucket=bucket, Key=key, Body=b"retry")
+
+    def count_records():
+        return sum(record["bucket"] == bucket for record in cluster.read_audit_records(1))
+
+    wait_until(lambda: count_records() > len(keys), "the end of the abandoned requests")
+    assert list_keys(s3, bucket) == sorted(keys)
+    for key in keys:
+        check_object(s3, bucket, key, b"retry")
+
+
+@pytest.mark.parametrize("name", ["if-match", "if-none-match", "if-unmodified-since", "x-amz-if-match-size"])
+def test_write_with_an_empty_or_repeated_condition_is_refused(s3, raw, bucket, name):
+    etag = s3.put_object(Bucket=bucket, Key="k", Body=b"original")["ETag"]
+    for method in ["PUT", "DELETE"]:
+        signed = raw.sign_v4(method, f"/{bucket}/k", {name: ""})
+        assert raw.send_request(method, f"/{bucket}/k", signed).outcome == (400, "InvalidArgument")
+        repeated = raw.sign_v4(method, f"/{bucket}/k", {}) | {name: etag, name.upper(): '"0"'}
+        assert raw.send_request(method, f"/{bucket}/k", repeated).outcome == (400, "InvalidArgument")
+    check_object(s3, bucket, "k", b"original")
+
+
+def test_empty_condition_on_a_source_is_not_ignored(s3, raw, bucket):
+    s3.put_object(Bucket=bucket, Key="k")
+    assert raw.send_signed("GET", f"/{bucket}/k", {"if-match": ""}).status == 412
+    repeated = raw.sign_v4("GET", f"/{bucket}/k", {}) | {"if-none-match": '"0"', "If-None-Match": "*"}
+    assert raw.send_request("GET", f"/{bucket}/k", repeated).status == 304
+    headers = {"x-amz-copy-source": f"{bucket}/k", "x-amz-copy-source-if-match": ""}
+    assert raw.send_signed("PUT", f"/{bucket}/copy", headers).outcome == (400, "InvalidArgument")
