@@ -44,7 +44,9 @@ then applies that command. Both must get the same bytes.
 The recording is about 1,300 seeded commands of every kind with six snapshots, made by 879daba. The test
 upgrades at each snapshot, replays the rest and compares all rows. It failed on both planted faults: a
 field removed from a frozen type, and another value for the marker horizon in the live handler. It cannot
-see a change in a branch that the recording does not reach, such as a limit.
+see a change in a branch that the recording does not reach, such as a limit. The cluster test starts replicas
+whose checkpoints are at commit indexes 21, 21, 45, 50 and 53. With a planted change to the header in each
+version 1 command, it fails on the state hash.
 
 ## Old files
 
