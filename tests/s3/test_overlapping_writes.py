@@ -30,14 +30,14 @@ def delay_last_byte(cluster, raw, target, content):
 
 
 @contextlib.contextmanager
-def pause_processes(processes):
+def pause_processes(cluster, processes):
     for process in processes:
-        os.kill(process["pid"], signal.SIGSTOP)
+        os.kill(cluster.get_pid(process), signal.SIGSTOP)
     try:
         yield
     finally:
         for process in processes:
-            os.kill(process["pid"], signal.SIGCONT)
+            os.kill(cluster.get_pid(process), signal.SIGCONT)
 
 
 @contextlib.contextmanager
@@ -48,7 +48,7 @@ def delay_copy(cluster, s3, **arguments):
         copy = pool.submit(s3.copy_object, **arguments)
         while cluster.get_metric("coravel_client_segment_reads_total") == segment_count:
             assert not copy.done(), copy.result()
-        with pause_processes([cluster.get_gateway()]):
+        with pause_processes(cluster, [cluster.get_gateway()]):
             yield copy
 
 
@@ -105,7 +105,7 @@ def test_abandoned_request_does_not_undo_its_retry(cluster, s3, bucket):
     """A paused gateway finds each request whole in its socket, after its client has moved to another gateway."""
     stalled, keys = RawClient(cluster, 1), [str(index) for index in range(16)]
     cluster.create_client(1).put_object(Bucket=bucket, Key="0")
-    with pause_processes([cluster.get_gateway(1)]):
+    with pause_processes(cluster, [cluster.get_gateway(1)]):
         for key, method in zip(keys, ["PUT", "DELETE"] * 8, strict=True):
             headers = stalled.sign_v4(method, f"/{bucket}/{key}", {"content-length": "0"})
             with stalled.open_connection() as connection:
