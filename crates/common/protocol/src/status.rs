@@ -254,6 +254,9 @@ pub struct CatalogStatus {
     /// The time since an archive held every commit. `None` if no replica has a working archive.
     #[n(10)]
     pub backup_age_seconds: Option<u64>,
+    /// No quorum of replicas has free space, so the catalog refuses new data.
+    #[n(11)]
+    pub is_full: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -128,6 +128,9 @@ fn format_writes(status: &ClusterStatus) -> String {
     if status.writable {
         return "accepted".to_owned();
     }
+    if status.catalog.is_full {
+        return "REFUSED: the catalog's disks are almost full".to_owned();
+    }
     let owners = || status.nodes.iter().filter(|node| node.group_count > 0);
     let causes = [
         (None, "nodes down"),

@@ -337,6 +337,7 @@ pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogF
         leader: replica.id.host,
         commit_index: replica.state.get_position().index,
         replicas,
+        is_full: replica.disk_space.is_quorum_low(),
         backup_age_seconds: replica
             .backup_age
             .get_catalog_age()
@@ -347,4 +348,8 @@ pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogF
             monitor.compute_status(state, catalog, Instant::now(), read_wall_clock_ms())
         })
         .await
+        .map(|status| ClusterStatus {
+            writable: status.writable && !status.catalog.is_full,
+            ..status
+        })
 }

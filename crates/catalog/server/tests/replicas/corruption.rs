@@ -140,7 +140,7 @@ fn break_fsync(path: &Path) {
 #[tokio::test]
 async fn replica_stays_stopped_after_a_failed_fsync_until_it_is_emptied() {
     let mut cluster = start_with_bucket().await;
-    for (host, name, bucket) in [(1, "state.redb", "first"), (2, "state.redb", "second")] {
+    for (host, name, bucket) in [(1, "state.redb", "first"), (2, "log", "second")] {
         break_fsync(&cluster.get_data_dir(host).join(name));
         cluster.create_bucket(bucket).await;
         for _ in 0..2 {

@@ -3,6 +3,7 @@
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use coravel_protocol::command::{Operation, Refusal};
 use coravel_rpc::CatalogError;
+use coravel_types::Identity;
 use std::collections::BTreeSet;
 
 async fn restart_with_reserve(cluster: &mut Cluster, host: u32, reserved_bytes: u64) {
@@ -31,6 +32,8 @@ async fn full_majority_refuses_new_data_and_serves_reads_and_deletions() {
     wait_for_fullness(&cluster, true).await;
     let result = writer.create_bucket("second").await;
     assert_eq!(result, Err(CatalogError::Refused(Refusal::CatalogFull)));
+    let status = cluster.create_client(Identity::Admin).get_status().await;
+    assert!(status.unwrap().catalog.is_full);
     cluster.assert_buckets(&["first"]).await;
     let bucket = "first".into();
     writer

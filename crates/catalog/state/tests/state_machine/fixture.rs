@@ -140,6 +140,7 @@ pub fn compute_status(
 ) -> ClusterStatus {
     let catalog = CatalogStatus {
         backup_age_seconds: None,
+        is_full: false,
         leader: CatalogHostId(0),
         commit_index: machine.get_position().index,
         replicas: Vec::new(),

@@ -1,6 +1,7 @@
 //! The promises and the recovery procedures, on clusters of real processes.
 
 mod catalog;
+mod catalog_corruption;
 mod damage;
 mod garbage;
 mod histories;
