@@ -65,6 +65,8 @@ pub async fn track_readiness(
 ) -> Result<(), ReplicaError> {
     let election_timeout = replica.config.replication.election_timeout;
     let mut restart = replica.restart.subscribe();
+    // The election timer counts the start as a contact, but it is no evidence of a leader.
+    let initial_contact = *replica.last_contact.lock();
     loop {
         let last_quorum_time = replica.raft.metrics().borrow_watched().last_quorum_acked;
         let silence = {
@@ -74,10 +76,11 @@ pub async fn track_readiness(
             {
                 *last_contact = time.max(*last_contact);
             }
-            last_contact.elapsed()
+            (*last_contact > initial_contact).then(|| last_contact.elapsed())
         };
-        let is_connected =
-            replica.is_active() && silence < election_timeout * DISCONNECTION_TIMEOUT_FACTOR;
+        let is_connected = replica.is_active()
+            && silence
+                .is_some_and(|silence| silence < election_timeout * DISCONNECTION_TIMEOUT_FACTOR);
         replica
             .is_connected
             .send_if_modified(|value| std::mem::replace(value, is_connected) != is_connected);
