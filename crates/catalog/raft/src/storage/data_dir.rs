@@ -47,6 +47,15 @@ impl ReplicaRecord {
     }
 }
 
+struct DirectoryLock(File);
+
+impl Drop for DirectoryLock {
+    /// Closing is not enough while a child process, between fork and exec, shares the descriptor.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct DataDir(PathBuf);
 
@@ -66,11 +75,11 @@ impl DataDir {
     }
 
     /// Excludes other replicas from the directory until the result is dropped.
-    pub fn acquire_lock(&self) -> Result<File, ReplicaError> {
+    pub fn acquire_lock(&self) -> Result<impl Send + use<>, ReplicaError> {
         let path = self.0.clone();
         let file = File::open(&path).with_path(&path)?;
         match file.try_lock() {
-            Ok(()) => Ok(file),
+            Ok(()) => Ok(DirectoryLock(file)),
             Err(TryLockError::WouldBlock) => Err(ReplicaError::Locked { path }),
             Err(TryLockError::Error(error)) => Err(ReplicaError::Io { path, error }),
         }
