@@ -82,7 +82,7 @@ async fn record_history(arguments: RecordArguments) -> Result<Summary> {
     };
     eprintln!("time 0 of the history is {start_time}");
     let recorder = Arc::new(Recorder::new(clients));
-    let mut workload = Workload::start(recorder.clone(), &options);
+    let workload = Workload::start(recorder.clone(), &options);
     tokio::time::sleep(arguments.duration).await;
     workload.stop_clients().await;
     let final_reads = workload.read_all_keys().await;

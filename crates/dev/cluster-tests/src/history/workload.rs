@@ -4,6 +4,7 @@ use super::{Condition, Outcome, Recorder, Upload};
 use crate::{SEGMENT_SIZE, STRIPE_SIZE, retry_until_ok};
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
 use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
@@ -50,7 +51,7 @@ pub struct Workload {
     key_prefix: String,
     /// Whether the clients must stop. Each holds a read guard during an operation.
     stop_flag: Arc<RwLock<bool>>,
-    clients: JoinSet<()>,
+    clients: Mutex<JoinSet<()>>,
 }
 
 impl Workload {
@@ -68,7 +69,7 @@ impl Workload {
             };
             client.run_operations(stop_flag.clone())
         });
-        let clients = clients.collect();
+        let clients = Mutex::new(clients.collect());
         Self {
             recorder,
             key_prefix: options.key_prefix.clone(),
@@ -92,9 +93,10 @@ impl Workload {
         keys
     }
 
-    pub async fn stop_clients(&mut self) {
+    pub async fn stop_clients(&self) {
         *self.suspend_clients().await = true;
-        std::mem::take(&mut self.clients).join_all().await;
+        let clients = std::mem::take(&mut *self.clients.lock());
+        clients.join_all().await;
     }
 
     /// Reads every key that any write named, with retries. Returns the keys that exist.

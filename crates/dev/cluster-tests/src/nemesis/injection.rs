@@ -1,7 +1,7 @@
 //! Begins and ends the faults of one round.
 
 use super::Nemesis;
-use super::plan::{Fault, FaultKind, Interruption, Target};
+use super::plan::{Corruption, Fault, FaultKind, Interruption, Target};
 use crate::disk::{Damage, list_files, list_projection_files};
 use crate::retry_until_ok;
 use anyhow::{Context, Result};
@@ -40,8 +40,15 @@ impl Nemesis<'_> {
             self.log_step(format!("end {:?} on {names:?}", fault.kind));
             self.end_fault(fault.kind, names)?;
         }
+        let mut corrupt_replicas = Vec::new();
         for (fault, names) in &resolved_faults {
             self.administer_recovery(fault, names).await?;
+            if matches!(fault.kind, FaultKind::CorruptSilently(it) if it != Corruption::Archive) {
+                corrupt_replicas.extend_from_slice(names);
+            }
+        }
+        if !corrupt_replicas.is_empty() {
+            self.recover_from_corruption(&corrupt_replicas).await?;
         }
         self.cluster
             .wait_until_ready(&self.list_expected_processes()?)
@@ -99,6 +106,7 @@ impl Nemesis<'_> {
             }
             FaultKind::RollBack => names.iter().try_for_each(|it| cluster.roll_back_disk(it))?,
             FaultKind::Corrupt => names.iter().try_for_each(|it| self.corrupt_disk(it))?,
+            FaultKind::CorruptSilently(it) => self.begin_corruption(it, &names[0])?,
         }
         Ok(())
     }
@@ -144,8 +152,7 @@ impl Nemesis<'_> {
         match (fault.kind, fault.target) {
             (FaultKind::Drain, _) => self.administer_node("mark-in", &names[0]).await?,
             (FaultKind::Corrupt, Target::Leader | Target::Follower) => {
-                let is_ready = self.cluster.wait_until_ready(names).await.is_ok();
-                if !is_ready && !self.cluster.is_any_running(names)? {
+                if !self.supervise_replicas(names).await? {
                     self.log_step(format!("wipe {names:?}, which refuses its data directory"));
                     self.cluster.wipe_processes(names)?;
                     self.cluster.start_processes(names)?;

@@ -2,6 +2,8 @@
 //!
 //! The seed fixes the schedule and each client's choices, but not the interleaving of processes.
 
+mod archive;
+mod corruption;
 mod injection;
 mod plan;
 mod quorum;
@@ -13,17 +15,21 @@ use anyhow::{Context, Result, ensure};
 use coravel_devcluster::Role;
 use coravel_protocol::status::NodeStatus;
 use coravel_types::{NodeState, SLOT_COUNT, Slot};
-use plan::{Round, generate_plan};
+use plan::{Round, generate_plan, insert_corruption_rounds};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 const ROUND_COUNT: usize = 4;
+const CORRUPTION_ROUND_COUNT: usize = 2;
 /// Short, so that clients abandon requests that faults have stalled.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Short periods make mark-out, release, garbage collection, audits and snapshots happen in a run.
-const SETTINGS: [&str; 10] = [
+const SETTINGS: &[&str] = &[
+    "catalog.archive.directory=../archive",
+    "catalog.archive.log_interval=100ms",
+    "catalog.archive.snapshot_interval=5s",
     "catalog.monitor.report_timeout=2500ms",
     "catalog.monitor.mark_out_timeout=1s",
     "catalog.monitor.mark_in_delay=500ms",
@@ -43,6 +49,7 @@ struct Nemesis<'a> {
     random: SmallRng,
     /// The name of each slot's current operator.
     operators: [String; SLOT_COUNT],
+    has_damaged_archive: bool,
 }
 
 /// Returns an error if a promise is broken. The cluster's directory then remains, with its logs and
@@ -51,13 +58,17 @@ pub async fn run_seed(seed: u64) -> Result<Summary> {
     let mut random = SmallRng::seed_from_u64(seed);
     let mut options = (TestOptions::default().with_proxies().with_gateways(2))
         .with_nodes_per_operator(random.random_range(1..=2))
-        .with_settings(&SETTINGS);
+        .with_settings(SETTINGS);
     if random.random() {
         options = options.with_settings(&["catalog.storage.retained_log_bytes=0"]);
     }
     if random.random_bool(0.3) {
         // Shorter than the renewal interval, so leases expire under writes in flight.
         options = options.with_settings(&["catalog.monitor.lease_timeout=1500ms"]);
+    }
+    if !seed.is_multiple_of(4) {
+        // Without a cache, every query reads the state file.
+        options = options.with_settings(&["catalog.storage.cache_size_bytes=0"]);
     }
     let mut cluster = TestCluster::start(&options).await?;
     let directory = cluster.get_directory().to_owned();
@@ -86,25 +97,32 @@ async fn run_rounds(
     recorder: &Arc<Recorder>,
     mut random: SmallRng,
 ) -> Result<()> {
-    let plan = generate_plan(&mut random, ROUND_COUNT);
-    let mut workload = Workload::start(recorder.clone(), &WorkloadOptions::new(random.random()));
+    let mut plan = generate_plan(&mut random, ROUND_COUNT);
+    let workload = Workload::start(recorder.clone(), &WorkloadOptions::new(random.random()));
+    insert_corruption_rounds(&mut plan, &mut random, CORRUPTION_ROUND_COUNT);
     let mut nemesis = Nemesis {
         cluster,
         recorder,
         workload: &workload,
         random,
         operators: Slot::ALL.map(|slot| format!("op{slot}")),
+        has_damaged_archive: false,
     };
     let result = nemesis.run_plan(&plan).await;
     // A write that is in flight must be in the history, also after an error.
     workload.stop_clients().await;
+    let stop_time = Instant::now();
     result?;
 
     // No read precedes this, so whatever was degraded has been restored without being read.
-    cluster.wait_until_repaired().await?;
+    nemesis.cluster.wait_until_repaired().await?;
     let keys = workload.read_all_keys().await?;
-    cluster.wait_until_repaired().await?;
-    cluster.verify_objects(&keys).await
+    nemesis.cluster.wait_until_repaired().await?;
+    nemesis.cluster.verify_objects(&keys).await?;
+    if nemesis.has_damaged_archive {
+        nemesis.restore_catalog(stop_time).await?;
+    }
+    Ok(())
 }
 
 impl Nemesis<'_> {

@@ -1,7 +1,8 @@
 //! The seeded schedule of faults.
 //!
 //! It stays within the promises. A round destroys data of at most one operator and one catalog
-//! replica, and the next round starts only after they have been restored (P1, I14).
+//! replica, or two replicas while no other fault affects the catalog, and
+//! the next round starts only after they have been restored (P1, I14).
 
 use crate::BlockedTraffic;
 use coravel_types::{SLOT_COUNT, Slot};
@@ -32,6 +33,19 @@ pub enum Interruption {
     Partition(BlockedTraffic),
 }
 
+/// What is corrupted in a replica that keeps running, and receives no error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Corruption {
+    StateFile,
+    Log,
+    /// A table is emptied during a restart, with valid page checksums.
+    Rows,
+    /// The replica is wiped, and the snapshot that it receives is changed before the import.
+    Snapshot,
+    /// Always the same host's, whatever the target.
+    Archive,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultKind {
     Interrupt(Interruption),
@@ -44,6 +58,7 @@ pub enum FaultKind {
     RollBack,
     /// Files are damaged: a node's while it runs, a replica's while it is down.
     Corrupt,
+    CorruptSilently(Corruption),
     /// A new operator takes over the slot. The old one is wiped, or returns with its data.
     Replace {
         does_return: bool,
@@ -89,6 +104,35 @@ pub fn generate_plan(random: &mut SmallRng, round_count: usize) -> Vec<Round> {
     rounds
 }
 
+/// Inserts `round_count` rounds of silent corruption, most of them while groups change owners.
+pub fn insert_corruption_rounds(plan: &mut Vec<Round>, random: &mut SmallRng, round_count: usize) {
+    use Corruption::*;
+    for _ in 0..round_count {
+        let slot = choose_one(random, &Slot::ALL);
+        let replace = FaultKind::Replace {
+            does_return: random.random(),
+        };
+        let mut choices = match random.random_range(0..5) {
+            0..2 => vec![(FaultKind::Drain, Target::Node(slot))],
+            2..4 => vec![(replace, Target::Operator(slot))],
+            _ => Vec::new(),
+        };
+        let corruption = choose_one(random, &[StateFile, StateFile, Log, Rows, Rows]);
+        let target = choose_one(random, &[Target::Leader, Target::Follower]);
+        choices.push((FaultKind::CorruptSilently(corruption), target));
+        // The corrupt leader is then the source of the snapshot.
+        if target == Target::Leader && random.random() {
+            choices.push((FaultKind::CorruptSilently(Snapshot), Target::Follower));
+        }
+        if random.random_bool(0.3) {
+            choices.push((FaultKind::CorruptSilently(Archive), Target::Follower));
+        }
+        let round = schedule_faults(random, choices);
+        // Not first, so that the catalog has rows to corrupt.
+        plan.insert(random.random_range(1..=plan.len()), round);
+    }
+}
+
 fn generate_round(random: &mut SmallRng) -> Round {
     let slots = shuffle_slots(random);
     let mut choices = Vec::new();
@@ -117,6 +161,10 @@ fn generate_round(random: &mut SmallRng) -> Round {
             choices.push((choose_lossless_kind(random), Target::Gateway));
         }
     }
+    schedule_faults(random, choices)
+}
+
+fn schedule_faults(random: &mut SmallRng, mut choices: Vec<(FaultKind, Target)>) -> Round {
     choices.shuffle(random);
     let faults = choices
         .into_iter()
