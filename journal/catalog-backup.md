@@ -1,0 +1,55 @@
+# Damage in the log and the archive, and the backup's age
+
+## Problem
+
+Release 0.1.0 took any bad record in the last log file for an interrupted append. One flipped bit in an
+archive gave a restore that exited with 0 and had 63 of about 300 commits. A replica cut its own log in
+the same way. A missing last file, or one truncated at a record boundary, left no trace at all.
+
+The archiver set its own lag metric after each write. With its file system frozen for 90 s, the lag and
+the error count stayed 0.
+
+## Telling an interrupted append from damage
+
+The bytes cannot tell: a power failure can leave any subset of the last write's sectors. Something else
+must record what was durable. None of these options was benchmarked; the costs are counts of operations.
+
+| Option | Finds | Cost on the commit path | Verdict |
+|---|---|---|---|
+| Look for a valid record after the bad one | Damage before the last record. It refuses a real torn write with a hole | None | Only for version 1 logs, which have nothing better |
+| Each batch names the previous batch's end | The same, without false alarms. Not the last batch, a truncation or a missing file | None | Rejected |
+| The durable end in the file's header | Also the last record and truncation. A missing last file needs a seal in its predecessor | A second dirty page in each `fdatasync` | Rejected |
+| A marker file, synced after each append | Everything | A second `fdatasync` | The archive |
+| A marker file, written after each append and synced at each checkpoint | Everything, except in the last 2 s before a power failure | One 20-byte `pwrite` | The replica. The restart rule covers the exception as an old disk |
+
+The marker's name sorts before the log files, so a copy of a live archive in name order has a marker that
+is not ahead of its log. In a version 1 log, a damaged size field looks like a truncated record; the scan
+therefore also tries the size that the file implies. A test flips every bit of both formats.
+
+## Restore
+
+All named generations are one pool of snapshots and logs. The restore imports the intact snapshot that the
+logs extend furthest, and compares the end with the highest index that any name or marker proves.
+
+- A generation's log used to end before the next snapshot began, so an earlier generation could not replace a
+  damaged snapshot. It now continues during the export, which also keeps the backup current meanwhile.
+- A generation gets its name by a rename. Otherwise a missing snapshot looks like an interrupted export.
+- A damaged marker is an error even beside an intact archive of another host. That host may have stopped
+  archiving a week earlier, and nothing would show it.
+
+## Age
+
+A task that never touches the archive's file system measures the time since the archive last held every
+applied entry. The time advances only while the replica has a leader, because a partitioned replica's
+archive has no lag and is still stale. Replicas poll each other, so the age survives an election and keeps
+growing when the only archiving host dies. A write that stalls for 60 s ends the export, whose read
+transaction would otherwise keep the state file from reusing pages.
+
+The test replaces the marker with a FIFO, whose `open` blocks. Its first version then stopped the replica,
+and hung: the test fixture drops the Tokio runtime, which waits for blocking threads. The binary does not.
+
+## openraft's storage suite
+
+Of its 46 single-store tests, 43 passed at once. Three read from index 0 in a log that starts at 1 with nothing
+purged, and got no entries; no replica has such a log, but the store now returns them. `transfer_snapshot`
+is not run, because it installs a snapshot without an export.
