@@ -1,16 +1,16 @@
 //! Damages one host's archive, and checks that a restore gives every commit or an error (I16).
 
 use super::Nemesis;
-use crate::disk::copy_directory;
+use crate::disk::{copy_directory, list_files};
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
 use coravel_devcluster::Role;
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 /// The host whose archive is damaged.
 const DAMAGED_HOST: usize = 0;
-const TRIAL_COUNT: usize = 4;
 /// Covers the rounding and the update interval of the age metric.
 const AGE_MARGIN_SECONDS: f64 = 3.0;
 
@@ -23,7 +23,6 @@ impl Nemesis<'_> {
     pub(super) fn damage_archive(&mut self) -> Result<()> {
         self.has_damaged_archive = true;
         self.damage_one_file(&self.get_archive_path(DAMAGED_HOST))
-            .map(drop)
     }
 
     /// Replaces the catalog with a restored one. No write has been acknowledged since `stop_time`,
@@ -58,15 +57,26 @@ impl Nemesis<'_> {
         self.workload.read_all_keys().await.map(drop)
     }
 
-    /// Compares restores from damaged copies of `intact_path` with one from the original.
-    async fn check_damaged_copies(&mut self, intact_path: &Path) -> Result<()> {
-        let expected = self.run_restore(&[intact_path.to_owned()]).await?;
-        ensure!(expected.is_some(), "the intact {intact_path:?} was refused");
-        let copy_path = self.cluster.get_directory().join("archive-copy");
-        for _ in 0..TRIAL_COUNT {
-            copy_directory(intact_path, &copy_path)?;
-            let path = self.damage_one_file(&copy_path)?;
-            let actual = self.run_restore(std::slice::from_ref(&copy_path)).await?;
+    /// Damages each file of the generation with the longest log in turn, in a copy. No other
+    /// generation can then conceal a restore that ends early.
+    async fn check_damaged_copies(&mut self, archive_path: &Path) -> Result<()> {
+        let log_path = list_files(archive_path)
+            .into_iter()
+            .filter(|path| path.extension().is_some_and(|it| it == "log"))
+            .max_by_key(|path| fs::metadata(path).map_or(0, |it| it.len()));
+        let generation_path = log_path.as_ref().and_then(|path| path.ancestors().nth(2));
+        let generation_path = generation_path.context("the archive has no log file")?;
+        let name = generation_path.file_name().context("no generation name")?;
+        let copy_paths = [self.cluster.get_directory().join("archive-copy").join(name)];
+        let expected = self.run_restore(&[generation_path.to_owned()]).await?;
+        ensure!(
+            expected.is_some(),
+            "the intact {generation_path:?} was refused"
+        );
+        for path in list_files(generation_path) {
+            copy_directory(generation_path, &copy_paths[0])?;
+            self.damage_file(&copy_paths[0].join(path.strip_prefix(generation_path)?))?;
+            let actual = self.run_restore(&copy_paths).await?;
             ensure!(
                 actual.is_none() || actual == expected,
                 "with damage in {path:?}, a restore reached commit index {actual:?}, expected {expected:?}"

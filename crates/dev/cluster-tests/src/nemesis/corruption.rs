@@ -6,6 +6,8 @@ use crate::disk::{Damage, list_files};
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
 use coravel_catalog_state::tampering::{StoredHash, remove_all_rows};
+use coravel_devcluster::Role;
+use futures::future::try_join_all;
 use rand::{Rng, seq::IndexedRandom};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -27,7 +29,7 @@ impl Nemesis<'_> {
         let data_dir = self.cluster.get_process(name)?.data_dir.clone();
         match corruption {
             Corruption::StateFile => self.flip_state_bits(&data_dir.join(STATE_NAME)),
-            Corruption::Log => self.damage_one_file(&data_dir.join("log")).map(drop),
+            Corruption::Log => self.damage_one_file(&data_dir.join("log")),
             Corruption::Rows => {
                 let table = TAMPERED_TABLES[self.random.random_range(0..TAMPERED_TABLES.len())];
                 let hash = [StoredHash::Stale, StoredHash::Updated][self.random.random_range(0..2)];
@@ -51,6 +53,23 @@ impl Nemesis<'_> {
         }
     }
 
+    pub(super) async fn find_most_queried_replica(&self) -> Result<String> {
+        let names = self.cluster.list_names(Role::Catalog);
+        let read_counts = || {
+            let metric = "catalog_query_duration_seconds_count";
+            try_join_all(
+                names
+                    .iter()
+                    .map(|name| self.cluster.read_metric(name, metric)),
+            )
+        };
+        let earlier_counts = read_counts().await?;
+        self.workload.read_all_keys().await?;
+        let counts = read_counts().await?;
+        let index = (0..names.len()).max_by_key(|&it| (counts[it] - earlier_counts[it]) as u64);
+        Ok(names[index.context("the catalog has no replica")?].clone())
+    }
+
     /// Changes object keys, which would make a lookup miss, and other bytes that are in use.
     fn flip_state_bits(&mut self, path: &Path) -> Result<()> {
         let bytes = fs::read(path)?;
@@ -67,15 +86,16 @@ impl Nemesis<'_> {
             .try_for_each(|offset| Damage::FlipBit.apply_to_file(path, offset as u64))
     }
 
-    /// Returns the damaged file, unless `directory` has none.
-    pub(super) fn damage_one_file(&mut self, directory: &Path) -> Result<Option<PathBuf>> {
-        let Some(path) = list_files(directory).choose(&mut self.random).cloned() else {
-            return Ok(None);
-        };
+    pub(super) fn damage_one_file(&mut self, directory: &Path) -> Result<()> {
+        let paths = list_files(directory);
+        let path = paths.choose(&mut self.random);
+        path.map_or(Ok(()), |path| self.damage_file(path))
+    }
+
+    pub(super) fn damage_file(&mut self, path: &Path) -> Result<()> {
         let damage = Damage::ALL[self.random.random_range(0..Damage::ALL.len())];
         self.log_step(format!("{damage:?} on {path:?}"));
-        damage.apply_to_file(&path, self.random.random())?;
-        Ok(Some(path))
+        damage.apply_to_file(path, self.random.random())
     }
 
     /// Reads every key while the corruption may still be undetected. Then restarts the replicas, so

@@ -16,7 +16,7 @@ impl Nemesis<'_> {
         let leader = self.cluster.find_leader().await?;
         let mut resolved_faults = Vec::new();
         for fault in faults {
-            let names = self.resolve_target(fault.target, &leader)?;
+            let names = self.resolve_target(fault.target, &leader).await?;
             if fault.kind == FaultKind::RollBack {
                 for name in &names {
                     self.cluster.save_disk(name).await?;
@@ -66,16 +66,17 @@ impl Nemesis<'_> {
         }
     }
 
-    fn resolve_target(&mut self, target: Target, leader: &str) -> Result<Vec<String>> {
+    async fn resolve_target(&mut self, target: Target, leader: &str) -> Result<Vec<String>> {
         let mut replicas = self.cluster.list_names(Role::Catalog);
         replicas.shuffle(&mut self.random);
         replicas.sort_by_key(|name| name != leader);
         let mut candidates = match target {
+            Target::MostQueriedReplica => vec![self.find_most_queried_replica().await?],
             Target::Leader => return Ok(replicas[..1].to_vec()),
             Target::Follower => return Ok(replicas[1..2].to_vec()),
             Target::LeaderAndFollower => return Ok(replicas[..2].to_vec()),
             Target::LeaderAndGateway => {
-                let gateways = self.resolve_target(Target::Gateway, leader)?;
+                let gateways = Box::pin(self.resolve_target(Target::Gateway, leader)).await?;
                 return Ok([&replicas[..1], &gateways].concat());
             }
             Target::CatalogMajority => return Ok(replicas[1..4].to_vec()),
@@ -152,7 +153,8 @@ impl Nemesis<'_> {
         match (fault.kind, fault.target) {
             (FaultKind::Drain, _) => self.administer_node("mark-in", &names[0]).await?,
             (FaultKind::Corrupt, Target::Leader | Target::Follower) => {
-                if !self.supervise_replicas(names).await? {
+                let has_recovered = self.supervise_replicas(names).await?;
+                if !has_recovered {
                     self.log_step(format!("wipe {names:?}, which refuses its data directory"));
                     self.cluster.wipe_processes(names)?;
                     self.cluster.start_processes(names)?;

@@ -30,6 +30,7 @@ const SETTINGS: &[&str] = &[
     "catalog.archive.directory=../archive",
     "catalog.archive.log_interval=100ms",
     "catalog.archive.snapshot_interval=5s",
+    "catalog.archive.snapshot_count=4",
     "catalog.monitor.report_timeout=2500ms",
     "catalog.monitor.mark_out_timeout=1s",
     "catalog.monitor.mark_in_delay=500ms",

@@ -17,6 +17,8 @@ pub enum Target {
     Gateway,
     Leader,
     Follower,
+    /// The replica that answers most of the gateways' lookups.
+    MostQueriedReplica,
     LeaderAndFollower,
     /// In a partition, the gateway still reaches the deposed leader.
     LeaderAndGateway,
@@ -118,7 +120,7 @@ pub fn insert_corruption_rounds(plan: &mut Vec<Round>, random: &mut SmallRng, ro
             _ => Vec::new(),
         };
         let corruption = choose_one(random, &[StateFile, StateFile, Log, Rows, Rows]);
-        let target = choose_one(random, &[Target::Leader, Target::Follower]);
+        let target = choose_one(random, &[Target::Leader, Target::MostQueriedReplica]);
         choices.push((FaultKind::CorruptSilently(corruption), target));
         // The corrupt leader is then the source of the snapshot.
         if target == Target::Leader && random.random() {

@@ -15,3 +15,5 @@ macro_rules! define_seed_tests {
 }
 
 define_seed_tests!(seed_1: 1, seed_2: 2, seed_3: 3, seed_4: 4, seed_5: 5, seed_6: 6);
+// These also empty a table, change a snapshot, and end with the restore of a damaged archive.
+define_seed_tests!(seed_8: 8, seed_14: 14);

@@ -85,7 +85,7 @@ impl Load {
         Self { recorder, workload }
     }
 
-    pub async fn stop_and_check(mut self, cluster: &TestCluster) -> Result<()> {
+    pub async fn stop_and_check(self, cluster: &TestCluster) -> Result<()> {
         self.workload.stop_clients().await;
         let keys = self.workload.read_all_keys().await?;
         let events = self.recorder.list_events();

@@ -72,7 +72,7 @@ async fn cluster_upgrades_rolls_back_and_finalizes_under_load() -> Result<()> {
     let mut cluster = start_old_cluster().await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
     let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
-    let mut workload = Workload::start(recorder.clone(), &WorkloadOptions::new(1));
+    let workload = Workload::start(recorder.clone(), &WorkloadOptions::new(1));
     let [replicas, nodes, gateways] = Role::ALL.map(|role| cluster.list_names(role));
 
     install_release(&mut cluster, &nodes[..3], 2).await?;
