@@ -12,7 +12,10 @@ use coravel_catalog::{
     restore_data_dir,
 };
 use coravel_pki::Credentials;
+use coravel_runtime::Executors;
+use coravel_transport::Endpoint;
 use coravel_types::{CatalogHostId, HostAndPort, Identity};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 #[derive(Args)]
@@ -90,11 +93,7 @@ impl CatalogArguments {
             return run_server(&path, Role::Catalog, coravel_catalog::run_catalog).await;
         };
         let message = match command {
-            CatalogCommand::Init { config } => {
-                let (host, service, config) = load_replica_config(&config)?;
-                initialize_data_dir(&config.data_dir, host, &service.catalog_addresses.0)?;
-                format!("Initialized catalog {host}.")
-            }
+            CatalogCommand::Init { config } => initialize_replica(&config).await?,
             CatalogCommand::Replicas { admin } => describe_replicas(&create_admin(&admin)?).await,
             CatalogCommand::ReplaceHost {
                 old,
@@ -132,7 +131,7 @@ impl CatalogArguments {
                     paths: from,
                     accepts_loss: accept_loss,
                 };
-                restore_replica(&options, &config)?
+                restore_replica(&options, &config).await?
             }
         };
         Ok(print_line(message)?)
@@ -183,8 +182,40 @@ async fn describe_replicas(admin: &CatalogAdmin) -> String {
     text
 }
 
-fn restore_replica(options: &RestoreOptions, config_path: &Path) -> Result<String> {
+/// Returns the other hosts that run with data, and for each whether its catalog has started.
+async fn probe_other_hosts(
+    host: CatalogHostId,
+    service: &ServiceConfig,
+) -> Result<BTreeMap<CatalogHostId, bool>> {
+    let credentials = Credentials::load(&service.credentials_dir)?;
+    let endpoint = Endpoint::new(credentials, Executors::from_current_runtime())?;
+    let admin = CatalogAdmin::new(endpoint, service.catalog_addresses.0.clone());
+    Ok(admin.probe_other_hosts(host).await)
+}
+
+/// In an existing catalog, an initialized directory would be a voter that has lost its log (I14).
+async fn initialize_replica(config_path: &Path) -> Result<String> {
     let (host, service, config) = load_replica_config(config_path)?;
+    let other_hosts = probe_other_hosts(host, &service).await?;
+    if let Some((other, _)) = other_hosts.iter().find(|(_, has_started)| **has_started) {
+        return Ok(format!(
+            "The catalog already exists on host {other}, so nothing was initialized. \
+             Start catalog {host}: it joins by itself."
+        ));
+    }
+    initialize_data_dir(&config.data_dir, host, &service.catalog_addresses.0)?;
+    Ok(format!("Initialized catalog {host}."))
+}
+
+async fn restore_replica(options: &RestoreOptions, config_path: &Path) -> Result<String> {
+    let (host, service, config) = load_replica_config(config_path)?;
+    if let Some(other) = probe_other_hosts(host, &service).await?.keys().next() {
+        bail!(
+            "catalog {other} is running with data, so a restore would create a second catalog. \
+             To refill this replica, start it with an empty data directory. To go back to the \
+             backup, first stop every replica"
+        );
+    }
     let result = restore_data_dir(
         &config.data_dir,
         host,

@@ -74,3 +74,23 @@ fn key_of_an_operator_is_refused_under_another_name() {
     let command = add_config("operator enrol twin --request request --output reply");
     workspace.assert_failure(&command, "already enrolled as operator \"op0\"");
 }
+
+#[test]
+fn replica_of_a_running_catalog_is_neither_initialized_nor_restored() {
+    let workspace = start_cluster();
+    workspace.run_command(&add_config("catalog backup --output backup"));
+    let config = fs::read_to_string(workspace.get_path("cluster/catalog0/config.toml")).unwrap();
+    let mut config: toml::Table = config.parse().unwrap();
+    let data_directory = workspace.get_path("empty");
+    config["catalog"]["data_dir"] = data_directory.to_str().unwrap().into();
+    let config_name = "cluster/catalog0/empty.toml";
+    fs::write(workspace.get_path(config_name), config.to_string()).unwrap();
+
+    let output = workspace.run_command(&format!("catalog init --config {config_name}"));
+    assert!(output.contains("nothing was initialized"), "{output}");
+    let restore = format!("catalog restore --from backup --config {config_name}");
+    workspace.assert_failure(&restore, "would create a second catalog");
+    assert!(!data_directory.exists());
+    workspace.run_command("dev down --dir cluster");
+    workspace.run_command(&restore);
+}
