@@ -45,6 +45,12 @@ fn revocation_that_ends_service_or_names_nobody_needs_force() {
         ("operator op2", "fewer than 4 complete and reachable slots"),
         ("node op2.0", "fewer than 4 complete and reachable slots"),
         ("catalog 2", "only 2 of 5 catalog hosts would be voting"),
+        ("key cluster/operators/op2/certificates.pem", "fewer than 4"),
+        (
+            "key cluster/catalog2/credentials/certificates.pem",
+            "only 2 of 5",
+        ),
+        ("key cluster/root/certificates.pem", "is the root key"),
     ] {
         workspace.assert_failure(&add_config(&format!("revoke {party}")), expected_message);
     }
