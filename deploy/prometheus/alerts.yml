@@ -115,6 +115,13 @@ groups:
         annotations:
           summary: "{{ $value }} nodes have no space for the projections that they must restore."
           runbook: runbook.md#disk
+      - alert: CoravelProcessProblems
+        expr: max(coravel_cluster_process_problems) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "coravel status lists {{ $value }} problems of nodes, gateways or replicas."
+          runbook: runbook.md#process
       - alert: CoravelOperatorUnreachable
         expr: max(coravel_cluster_unreachable_slots) > 0
         for: 5m

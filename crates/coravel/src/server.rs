@@ -51,7 +51,7 @@ where
     let (metrics, readiness) = (context.metrics.clone(), context.readiness.clone());
     let endpoint = context.endpoint.clone();
     let reloader = CredentialsReloader::new(endpoint, service.credentials_dir, &metrics)?;
-    tokio::spawn(reloader.watch_credentials());
+    tokio::spawn(reloader.watch_credentials(readiness.clone()));
     if let Some(address) = service.metrics_address {
         let listener = (TcpListener::bind(address).await)
             .with_context(|| format!("{}: metrics_address = \"{address}\"", describe_file()))?;

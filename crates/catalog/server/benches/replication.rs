@@ -214,6 +214,7 @@ async fn simulate_node(node: NodeId, client: CatalogClient, map: Arc<ClusterMap>
             repair: Default::default(),
             unrecoverable_segments: Vec::new(),
             incomplete_groups: Vec::new(),
+            boot_id: 0,
         };
         if stream.send_message(&report).await.is_err() {
             return;

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 pub const MAX_PROBLEM_COUNT: usize = 8;
 /// In bytes of UTF-8.
 pub const MAX_PROBLEM_SIZE: usize = 512;
+const MAX_LISTED_PROBLEM_COUNT: usize = 64;
 
 /// The last statements of one process. They stay while it is down.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -54,6 +55,19 @@ pub struct ProcessSummary {
     /// The processes whose problems and certificates the catalog knows.
     #[n(5)]
     pub health_report_count: u32,
+}
+
+impl ProcessSummary {
+    pub fn add_problem(&mut self, identity: Identity, description: String) {
+        self.problem_count += 1;
+        if self.problems.len() < MAX_LISTED_PROBLEM_COUNT {
+            let process = identity.to_string();
+            self.problems.push(ProcessProblem {
+                process,
+                description,
+            });
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

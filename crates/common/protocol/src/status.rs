@@ -36,6 +36,9 @@ pub struct NodeReport {
     /// In every other group of `groups`, the node has listed nothing above its watermark.
     #[n(8)]
     pub incomplete_groups: Vec<IncompleteGroup>,
+    /// Random for each start of the process. It reveals two processes with one identity.
+    #[n(9)]
+    pub boot_id: u64,
 }
 
 /// A group in which the node lacks, or may lack, a segment that it has listed or has yet to list.

@@ -20,5 +20,5 @@ pub use panics::{install_panic_hook, isolate_panics};
 pub use process::{TerminationSignals, raise_open_file_limit};
 pub use process_record::ProcessRecorder;
 pub use readiness::{ProblemKind, Readiness};
-pub use renewal::CredentialsReloader;
+pub use renewal::{CredentialsReloader, describe_expiry};
 pub use tokio_util::sync::CancellationToken;

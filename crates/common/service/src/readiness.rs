@@ -11,6 +11,19 @@ pub enum ProblemKind {
     Certificate,
     /// The catalog does not have the process's release yet.
     Registration,
+    /// A node cannot report, or a gateway cannot read its access keys.
+    Catalog,
+    AuditLog,
+    FailedDisk,
+    FullDisk,
+    UnreachableNodes,
+}
+
+impl ProblemKind {
+    /// A process that still serves reads stays ready.
+    fn allows_readiness(self) -> bool {
+        matches!(self, Self::FullDisk | Self::UnreachableNodes)
+    }
 }
 
 /// The value that `/health/ready` reports. Initially false.
@@ -29,7 +42,8 @@ impl Readiness {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.0.is_role_ready.load(Ordering::Acquire) && self.0.problems.lock().is_empty()
+        self.0.is_role_ready.load(Ordering::Acquire)
+            && (self.0.problems.lock().keys()).all(|kind| kind.allows_readiness())
     }
 
     /// Sets or clears the problem of `kind`.

@@ -1,7 +1,7 @@
 //! Loads renewed certificates into a running process, and warns before they expire.
 
 use crate::process::install_handler;
-use crate::{MetricsRegistry, ServiceError};
+use crate::{MetricsRegistry, ProblemKind, Readiness, ServiceError};
 use coravel_pki::Credentials;
 use coravel_transport::Endpoint;
 use std::path::PathBuf;
@@ -10,9 +10,16 @@ use tokio::signal::unix::{Signal, SignalKind};
 use tokio::time::{Instant, MissedTickBehavior, interval, interval_at};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(6 * 3600);
 const SECONDS_PER_DAY: u64 = 24 * 3600;
 const WARNING_THRESHOLD_DAYS: u64 = 30;
+
+/// Returns the reason why no peer accepts `endpoint`, if its certificate has expired.
+pub fn describe_expiry(endpoint: &Endpoint) -> Option<String> {
+    let is_expired = endpoint.get_credentials().get_expiry() < SystemTime::now();
+    is_expired.then(|| format!("the certificate of {} has expired", endpoint.get_identity()))
+}
 
 pub struct CredentialsReloader {
     endpoint: Endpoint,
@@ -46,12 +53,18 @@ impl CredentialsReloader {
 
     /// Reloads on SIGHUP and every `RELOAD_INTERVAL`, until the future is dropped. Credentials
     /// that fail to load leave the current ones in use.
-    pub async fn watch_credentials(mut self) {
+    pub async fn watch_credentials(mut self, readiness: Readiness) {
         let mut reloads = interval_at(Instant::now() + RELOAD_INTERVAL, RELOAD_INTERVAL);
         reloads.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut warnings = interval(WARNING_INTERVAL);
+        let mut expiry_checks = interval(EXPIRY_CHECK_INTERVAL);
         loop {
             tokio::select! {
+                _ = expiry_checks.tick() => {
+                    let problem = describe_expiry(&self.endpoint);
+                    readiness.set_problem(ProblemKind::Certificate, problem);
+                    continue;
+                }
                 _ = self.hangup.recv() => {}
                 _ = reloads.tick() => {}
                 _ = warnings.tick() => {

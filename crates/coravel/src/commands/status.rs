@@ -125,7 +125,9 @@ fn format_reads(status: &ClusterStatus) -> String {
 }
 
 fn format_writes(status: &ClusterStatus) -> String {
-    if status.writable {
+    if status.writable && status.processes.problem_count > 0 {
+        return "accepted by the nodes, but see the PROBLEMS below".to_owned();
+    } else if status.writable {
         return "accepted".to_owned();
     }
     if status.catalog.is_full {
@@ -155,7 +157,8 @@ fn format_redundancy(status: &ClusterStatus) -> String {
     if lag.is_zero() {
         return "full: every segment is on six operators".to_owned();
     } else if lag <= NORMAL_REDUNDANCY_LAG && status.nodes.iter().all(is_owner_working) {
-        return format!("full, except for the writes of the last {lag:.1?}");
+        let seconds = lag.as_secs_f64().ceil();
+        return format!("full, except for the writes of the last {seconds} s");
     }
     let counts = status.segments_by_reachable_projections.iter().enumerate();
     let counts: Vec<_> = (counts.rev().filter(|(_, count)| **count > 0))

@@ -290,8 +290,14 @@ impl TestCluster {
 
     /// Returns the process's HTTP response for `/metrics`.
     pub async fn scrape_metrics(&self, name: &str) -> Result<String> {
+        self.request_monitoring(name, "/metrics").await
+    }
+
+    /// Returns the HTTP response of the process's monitoring server for `path`.
+    pub async fn request_monitoring(&self, name: &str, path: &str) -> Result<String> {
         let mut socket = TcpStream::connect(self.get_process(name)?.metrics_address).await?;
-        socket.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+        let request = format!("GET {path} HTTP/1.0\r\n\r\n");
+        socket.write_all(request.as_bytes()).await?;
         let mut text = String::new();
         timeout(WAIT_TIMEOUT, socket.read_to_string(&mut text)).await??;
         Ok(text)

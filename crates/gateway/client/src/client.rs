@@ -164,6 +164,11 @@ impl Client {
         self.0.keyring.store(Arc::new(keyring));
     }
 
+    /// Returns the nodes that are up and do not answer this client, with their addresses.
+    pub fn list_unreachable_nodes(&self) -> Vec<(coravel_types::NodeId, String)> {
+        self.0.monitor.list_unreachable_nodes()
+    }
+
     pub(crate) fn get_keyring(&self) -> Arc<Keyring> {
         self.0.keyring.load_full()
     }

@@ -44,8 +44,10 @@ pub enum ClientError {
     RecordTooLarge(#[from] InvalidGeometry),
     #[error("cannot encode the object: {0}")]
     Unencodable(#[from] SegmentError),
-    #[error("{count} operators are reachable and writable, and a write needs {WRITE_QUORUM}")]
-    TooFewOperators { count: usize },
+    #[error(
+        "{count} operators are reachable and writable, and a write needs {WRITE_QUORUM}: {reason}"
+    )]
+    TooFewOperators { count: usize, reason: String },
     #[error("segment {segment} has fewer than {WRITE_QUORUM} confirmed projections: {reason}")]
     NoWriteQuorum { segment: SegmentId, reason: String },
     #[error("segment {segment} does not have 4 readable projections: {reason}")]

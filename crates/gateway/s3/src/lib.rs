@@ -15,6 +15,7 @@ mod http;
 mod md5_pool;
 mod metrics;
 mod operations;
+mod problems;
 mod reload;
 mod safety_record;
 mod server;

@@ -7,6 +7,7 @@ use crate::http::{HostParser, HttpServer, RequestHandler, bind_listener};
 use crate::md5_pool::Md5Pool;
 use crate::metrics::{GatewayMetrics, KeyringMetrics};
 use crate::operations::Operations;
+use crate::problems::track_problems;
 use crate::reload::{
     check_keyring_backup, load_keyring, load_tls_config, watch_keyring, watch_tls_config,
 };
@@ -76,6 +77,11 @@ pub async fn run_gateway(
         keyring,
         client.clone(),
         keyring_metrics,
+    ));
+    background_tasks.spawn(track_problems(
+        client.clone(),
+        audit_log.clone(),
+        context.readiness.clone(),
     ));
     let (readiness, ready_client) = (context.readiness.clone(), client.clone());
     let shutdown = context.shutdown.clone();

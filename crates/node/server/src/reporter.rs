@@ -3,7 +3,7 @@
 use crate::context::NodeContext;
 use crate::registration::wait_until_registered;
 use coravel_protocol::status::{NodeReport, RepairProgress};
-use coravel_service::Readiness;
+use coravel_service::{ProblemKind, Readiness};
 use coravel_transport::Stream;
 use coravel_types::DiskHealth;
 use std::collections::VecDeque;
@@ -18,17 +18,22 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(100);
 const SEND_TIMEOUT: Duration = Duration::from_secs(5);
 const RATE_WINDOW: Duration = Duration::from_secs(3);
 
-/// The node is ready from its first report on, unless its disk has failed.
+/// The node is ready while it can report, unless its disk has failed.
 pub async fn send_reports(context: &NodeContext, readiness: Readiness) -> Infallible {
     let mut rate = RateEstimator::default();
+    let boot_id = rand::random();
     loop {
         wait_until_registered(context).await;
         match context.view.get_catalog().open_report_stream().await {
             Ok(stream) => tokio::select! {
                 () = stream.wait_until_closed() => {}
-                () = report_on_stream(context, stream, &readiness, &mut rate) => {}
+                () = report_on_stream(context, stream, boot_id, &readiness, &mut rate) => {}
             },
-            Err(error) => tracing::warn!(%error, "cannot report to the catalog leader"),
+            Err(error) => {
+                let problem = format!("cannot report to the catalog leader: {error}");
+                tracing::warn!("{problem}");
+                readiness.set_problem(ProblemKind::Catalog, Some(problem));
+            }
         }
         sleep(RECONNECT_DELAY.mul_f32(rand::random_range(0.5..1.5))).await;
     }
@@ -38,18 +43,30 @@ pub async fn send_reports(context: &NodeContext, readiness: Readiness) -> Infall
 async fn report_on_stream(
     context: &NodeContext,
     mut stream: Stream,
+    boot_id: u64,
     readiness: &Readiness,
     rate: &mut RateEstimator,
 ) {
     loop {
-        let report = build_report(context, rate);
+        let report = build_report(context, boot_id, rate);
         if !matches!(
             timeout(SEND_TIMEOUT, stream.send_message(&report)).await,
             Ok(Ok(()))
         ) {
             return;
         }
-        readiness.set_ready(report.disk_health != DiskHealth::Failed);
+        for (kind, health, problem) in [
+            (
+                ProblemKind::FailedDisk,
+                DiskHealth::Failed,
+                "its disk has failed",
+            ),
+            (ProblemKind::FullDisk, DiskHealth::Full, "its disk is full"),
+        ] {
+            readiness.set_problem(kind, (report.disk_health == health).then(|| problem.into()));
+        }
+        readiness.set_problem(ProblemKind::Catalog, None);
+        readiness.set_ready(true);
         let sent_at = Instant::now();
         drop(timeout(REPORT_INTERVAL, context.wakeups.report.notified()).await);
         if let Some(delay) = MIN_REPORT_INTERVAL.checked_sub(sent_at.elapsed()) {
@@ -58,12 +75,13 @@ async fn report_on_stream(
     }
 }
 
-fn build_report(context: &NodeContext, rate: &mut RateEstimator) -> NodeReport {
+fn build_report(context: &NodeContext, boot_id: u64, rate: &mut RateEstimator) -> NodeReport {
     let disk = context.get_disk_status();
     let repairer = &context.repairer;
     let planner = context.planner.lock();
     let backlog = planner.summarize_backlog();
     NodeReport {
+        boot_id,
         map_version: planner.get_map_version(),
         disk_incarnation: context.store.get_disk_incarnation(),
         disk_health: disk.health,

@@ -243,13 +243,11 @@ async fn receive_reports(
         )
         .await??;
         let has_changed = disk_health.replace(report.disk_health) != Some(report.disk_health);
-        leadership.monitor.lock().await.handle_report(
-            &replica.state,
-            node,
-            stream_id,
-            report,
-            Instant::now(),
-        );
+        let mut monitor = leadership.monitor.lock().await;
+        if !monitor.is_current_stream(node, stream_id) {
+            return Ok(());
+        }
+        monitor.handle_report(&replica.state, node, stream_id, report, Instant::now());
         if has_changed {
             leadership.node_change.notify_one();
         }

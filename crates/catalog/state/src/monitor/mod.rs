@@ -93,6 +93,12 @@ impl Monitor {
         }
     }
 
+    /// Returns false once another stream has replaced `stream`. The caller must then end it, so
+    /// that a process which a duplicate has displaced opens a new one.
+    pub fn is_current_stream(&self, node: NodeId, stream: ReportStreamId) -> bool {
+        (self.nodes.get(&node)).is_some_and(|observation| observation.stream == Some(stream))
+    }
+
     pub fn handle_report(
         &mut self,
         machine: &StateMachine,
@@ -113,6 +119,7 @@ impl Monitor {
         }
         let index = view.state.header.index;
         normalize_report(&mut report, map.groups.len(), index);
+        observation.record_boot_id(report.boot_id, now);
         observation.reporting_since.get_or_insert(index);
         let was_heard = observation.get_silence(now) < report_timeout;
         let healthy_since = observation

@@ -36,6 +36,10 @@ pub(super) struct NodeObservation {
     pub report: Option<NodeReport>,
     /// The commit index at the first report since the node was last down.
     pub reporting_since: Option<CommitIndex>,
+    /// Of the process that reported last, and of the one before it.
+    boot_ids: [Option<u64>; 2],
+    /// When a process reported again after another had taken over.
+    pub duplicate_seen_at: Option<Instant>,
     pub healthy_since: Option<Instant>,
     /// Outlives `report`, so that the cluster's total does not fall when a node goes down.
     pub restored_bytes: u64,
@@ -56,6 +60,8 @@ impl NodeObservation {
             last_heard_at: now,
             report: None,
             reporting_since: None,
+            boot_ids: [None; 2],
+            duplicate_seen_at: None,
             healthy_since: None,
             restored_bytes: 0,
             groups: Vec::new(),
@@ -75,6 +81,16 @@ impl NodeObservation {
 
     pub fn has_working_disk(&self) -> bool {
         (self.get_disk_health()).is_some_and(|health| health != DiskHealth::Failed)
+    }
+
+    pub fn record_boot_id(&mut self, boot_id: u64, now: Instant) {
+        let [current, previous] = self.boot_ids;
+        if previous == Some(boot_id) {
+            self.duplicate_seen_at = Some(now);
+        }
+        if current != Some(boot_id) {
+            self.boot_ids = [Some(boot_id), current];
+        }
     }
 
     pub fn has_projections(&self) -> bool {

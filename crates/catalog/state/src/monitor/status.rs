@@ -7,7 +7,7 @@ use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
 use coravel_protocol::status::*;
 use coravel_types::{
-    CommitIndex, DiskHealth, NodeId, NodeRecord, OperatorId, OperatorRecord, ROW_COUNT,
+    CommitIndex, DiskHealth, Identity, NodeId, NodeRecord, OperatorId, OperatorRecord, ROW_COUNT,
     WRITE_QUORUM,
 };
 use std::time::{Duration, Instant};
@@ -15,6 +15,9 @@ use std::time::{Duration, Instant};
 /// The status names this many affected objects, if it finds them within so many index rows.
 const MAX_NAMED_OBJECT_COUNT: usize = 16;
 const MAX_NAMING_ROW_COUNT: usize = 1024;
+const DUPLICATE_REPORT_PERIOD: Duration = Duration::from_mins(15);
+const DUPLICATE_MESSAGE: &str = "two processes have run as this node in the last 15 minutes: \
+    stop the copy, or issue it a certificate with an unused index";
 
 impl Monitor {
     pub fn compute_hints(&mut self, machine: &StateMachine, now: Instant) -> ClusterHints {
@@ -70,6 +73,12 @@ impl Monitor {
                 self.read_affected_objects(&view, &groups, start, row_limit, object_limit)?;
             unrecoverable_objects.extend(page.objects.into_iter().take(object_limit));
         }
+        let mut processes = view.summarize_processes(wall_clock_ms)?;
+        for (&id, node) in &self.nodes {
+            if (node.duplicate_seen_at).is_some_and(|at| now < at + DUPLICATE_REPORT_PERIOD) {
+                processes.add_problem(Identity::Node(id), DUPLICATE_MESSAGE.to_owned());
+            }
+        }
         Ok(ClusterStatus {
             writable: self.has_writable_group(&view),
             full_redundancy: !map.groups.is_empty() && are_nodes_complete,
@@ -84,7 +93,7 @@ impl Monitor {
             catalog,
             object_count: header.object_count,
             segment_count: header.segment_count,
-            processes: view.summarize_processes(wall_clock_ms)?,
+            processes,
             readable: unreadable_count == 0,
             segments_by_reachable_projections: segment_counts,
             redundancy_lag_seconds: lag.as_millis() as f64 / 1000.0,

@@ -8,8 +8,6 @@ use coravel_protocol::process::*;
 use coravel_types::{ClusterMap, Identity};
 use std::collections::BTreeMap;
 
-const MAX_LISTED_PROBLEM_COUNT: usize = 64;
-
 /// Returns the role, the party and the index.
 fn split_identity(identity: Identity) -> [u32; 3] {
     match identity {
@@ -82,13 +80,9 @@ impl View {
                 health.problems = vec!["its certificate has expired".to_owned()];
             }
             summary.health_report_count += 1;
-            summary.problem_count += health.problems.len() as u32;
-            let problems = (health.problems.into_iter()).map(|description| ProcessProblem {
-                process: identity.to_string(),
-                description,
-            });
-            let free_count = MAX_LISTED_PROBLEM_COUNT - summary.problems.len();
-            summary.problems.extend(problems.take(free_count));
+            for description in health.problems {
+                summary.add_problem(identity, description);
+            }
         }
         let max_levels = (releases.keys())
             .map(|software| (software.as_ref()).map_or(feature_level, |it| it.feature_levels.max));

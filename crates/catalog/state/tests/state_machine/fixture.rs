@@ -114,6 +114,7 @@ pub fn build_empty_report(map: &ClusterMap, node: NodeId) -> NodeReport {
         repair: RepairProgress::default(),
         unrecoverable_segments: Vec::new(),
         incomplete_groups: Vec::new(),
+        boot_id: 0,
     }
 }
 

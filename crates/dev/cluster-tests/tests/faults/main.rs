@@ -2,6 +2,7 @@
 
 mod catalog;
 mod catalog_corruption;
+mod causes;
 mod damage;
 mod garbage;
 mod histories;

@@ -208,3 +208,35 @@ async fn revoked_catalog_leader_is_succeeded() -> Result<()> {
     cluster.check_objects(&objects).await?;
     cluster.finish()
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expired_certificate_is_named_by_readiness_status_and_the_s3_error() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let (names, cause) = (["op0-node0", "gateway0"], "has expired");
+    for name in names {
+        renew_certificate(&cluster, name, "10s").await?;
+        // A connection lasts as long as the certificate of its handshake.
+        cluster.restart_process(name)?;
+    }
+    (cluster.wait_for("two problems", |it| it.processes.problem_count == 2)).await?;
+    let text = cluster.run_command(&["status"]).await?;
+    assert_eq!(text.matches(cause).count(), 2, "{text}");
+    for name in names {
+        wait_until("the cause in the readiness", async || {
+            let response = cluster.request_monitoring(name, "/health/ready").await?;
+            Ok(response.contains("not ready") && response.contains(cause))
+        })
+        .await?;
+    }
+    wait_until("the cause in the S3 error", async || {
+        let result = cluster.s3[0].put_object("refused", "body").await;
+        Ok(result.is_err_and(|error| error.to_string().contains(cause)))
+    })
+    .await?;
+    for name in names {
+        renew_certificate(&cluster, name, "2years").await?;
+    }
+    cluster.wait_until_ready(&names).await?;
+    (cluster.wait_for("no problem", |it| it.processes.problem_count == 0)).await?;
+    cluster.finish()
+}

@@ -223,17 +223,42 @@ impl NodeMonitor {
             .into_iter()
             .map(|slot| self.probe_operator(slot))
             .collect();
-        let mut count = 0;
-        while let Some(has_answered) = answers.next().await {
-            count += usize::from(has_answered);
+        let (mut count, mut failures) = (0, Vec::new());
+        while let Some(answer) = answers.next().await {
+            count += usize::from(answer.is_ok());
+            failures.extend(answer.err());
             if count == WRITE_QUORUM {
                 return Ok(());
             }
         }
-        Err(ClientError::TooFewOperators { count })
+        let reason = failures.join("; ");
+        Err(ClientError::TooFewOperators { count, reason })
     }
 
-    async fn probe_operator(&self, slot: Slot) -> bool {
+    /// Names the address too, unless the node answered.
+    pub fn describe_failure(&self, node: NodeId, error: &TransferError) -> String {
+        match (error, self.get_view().get_map().nodes.get(&node)) {
+            (_, Some(record)) if error.is_unreachable() => {
+                format!("node {node} at {}: {error}", record.registration.address)
+            }
+            _ => format!("node {node}: {error}"),
+        }
+    }
+
+    /// Returns the nodes that do not answer although the catalog has their reports.
+    pub fn list_unreachable_nodes(&self) -> Vec<(NodeId, String)> {
+        let (map, hints) = (self.get_view().get_map(), self.get_view().get_hints());
+        let (table, now) = (self.0.table.lock(), Instant::now());
+        let nodes = map.nodes.iter().filter(|(id, _)| {
+            table.get_condition(**id, now).reachability == Reachability::Unreachable
+                && !hints.down_nodes.contains(id)
+        });
+        (nodes.map(|(&id, record)| (id, record.registration.address.clone()))).collect()
+    }
+
+    /// Returns the last failure if none of the operator's nodes answers.
+    async fn probe_operator(&self, slot: Slot) -> Result<(), String> {
+        let mut failure = format!("slot {slot} has no node");
         let mut nodes = self
             .rank_operator_nodes(slot)
             .into_iter()
@@ -241,17 +266,20 @@ impl NodeMonitor {
         let mut probes = FuturesUnordered::new();
         loop {
             probes.extend(
-                nodes
-                    .next()
-                    .map(|node| self.probe_node(SlotNode { slot, node })),
+                nodes.next().map(|node| async move {
+                    (node, self.probe_node(SlotNode { slot, node }).await)
+                }),
             );
             match timeout(PROBE_HEDGE_DELAY, probes.next()).await {
-                Ok(None) => return false,
-                Ok(Some(Ok(_))) => return true,
-                Ok(Some(Err(error))) if error.get_failure() == Some(&NodeFailure::DiskFull) => {
-                    return true;
+                Ok(None) => return Err(failure),
+                Ok(Some((_, Ok(_)))) => return Ok(()),
+                Ok(Some((_, Err(error))))
+                    if error.get_failure() == Some(&NodeFailure::DiskFull) =>
+                {
+                    return Ok(());
                 }
-                Ok(Some(Err(_))) | Err(_) => {}
+                Ok(Some((node, Err(error)))) => failure = self.describe_failure(node, &error),
+                Err(_) => {}
             }
         }
     }

@@ -243,7 +243,10 @@ async fn find_writable_group(
         };
         input.choose_group(preferred, &mut rand::rng())
     };
-    let no_groups = || ClientError::TooFewOperators { count: 0 };
+    let no_groups = || ClientError::TooFewOperators {
+        count: 0,
+        reason: "the placement groups are not placed".to_owned(),
+    };
     let mut choice = match choose_group(preferred) {
         Some(choice) => choice,
         None => {
@@ -256,14 +259,22 @@ async fn find_writable_group(
     }
     let map = monitor.get_view().get_map();
     let excluded = list_owners(&map, choice.group).filter(|owner| !choice.targets.contains(owner));
-    let mut probes: FuturesUnordered<_> = excluded.map(|owner| monitor.probe_node(owner)).collect();
-    while probes.next().await.is_some() {
+    let probes = excluded.map(|owner| async move { (owner.node, monitor.probe_node(owner).await) });
+    let (mut probes, mut failures) = (FuturesUnordered::from_iter(probes), Vec::new());
+    while let Some((node, result)) = probes.next().await {
+        failures.extend(
+            result
+                .err()
+                .map(|error| monitor.describe_failure(node, &error)),
+        );
         choice = choose_group(Some(choice.group)).ok_or_else(no_groups)?;
         if choice.targets.len() >= WRITE_QUORUM {
             return Ok(choice);
         }
     }
+    failures.sort();
     Err(ClientError::TooFewOperators {
         count: choice.targets.len(),
+        reason: failures.join("; "),
     })
 }

@@ -7,7 +7,7 @@ use crate::error::IntoS3Result;
 use crate::safety_record::SafetyRecord;
 use arc_swap::ArcSwap;
 use coravel_client::Client;
-use coravel_service::Readiness;
+use coravel_service::{ProblemKind, Readiness, describe_expiry};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::{S3Result, s3_error};
 use std::collections::HashMap;
@@ -34,6 +34,8 @@ struct Shared {
     snapshot: ArcSwap<Snapshot>,
     /// Limits the catalog's load to one query, however many requests have unknown keys.
     refresh_lock: Mutex<()>,
+    /// Of the last periodic refresh.
+    refresh_error: ArcSwap<Option<String>>,
 }
 
 #[derive(Default)]
@@ -59,6 +61,7 @@ impl AccessKeyCache {
             record,
             snapshot: ArcSwap::default(),
             refresh_lock: Mutex::default(),
+            refresh_error: ArcSwap::default(),
         }))
     }
 
@@ -128,6 +131,8 @@ impl AccessKeyCache {
             if let (Err(error), false) = (&result, was_failing) {
                 tracing::warn!(%error, "cannot refresh the access keys");
             }
+            let error = result.as_ref().err().map(ToString::to_string);
+            self.0.refresh_error.store(Arc::new(error));
             was_failing = result.is_err();
             tokio::time::sleep(REFRESH_INTERVAL).await;
         }
@@ -141,7 +146,12 @@ impl AccessKeyCache {
             let is_fresh = snapshot
                 .read_at
                 .is_some_and(|at| at.elapsed() < READINESS_TIMEOUT);
-            readiness.set_ready(is_fresh && !snapshot.lacks_every_secret());
+            let problem = match &**self.0.refresh_error.load() {
+                Some(error) if !is_fresh => Some(format!("cannot read the access keys: {error}")),
+                _ => (snapshot.lacks_every_secret()).then(|| SEALED_SECRET_MESSAGE.to_owned()),
+            };
+            readiness.set_problem(ProblemKind::Catalog, problem);
+            readiness.set_ready(is_fresh);
             tokio::time::sleep(READINESS_INTERVAL).await;
         }
     }
@@ -163,7 +173,11 @@ impl S3Auth for AccessKeyCache {
         if !self.has_fresh_key(id) {
             tokio::time::timeout(REFRESH_TIMEOUT, self.refresh_keys())
                 .await
-                .map_err(|_| s3_error!(ServiceUnavailable, "the catalog does not answer"))?
+                .map_err(|_| {
+                    let cause = describe_expiry(self.0.client.get_endpoint());
+                    let cause = cause.as_deref().unwrap_or("the catalog does not answer");
+                    s3_error!(ServiceUnavailable, "{cause}")
+                })?
                 .into_s3()?;
         }
         let key = self.get_cached_key(id)?;
