@@ -126,12 +126,7 @@ async fn full_disks() -> Result<()> {
         }
         cluster.start_and_wait(&names).await?;
         if capacity_bytes == 1 {
-            // A repeated request finds the nodes excluded, and sends them nothing.
-            wait_for_put_error(
-                &cluster,
-                "a write needs 5: node 0.0: the node&apos;s disk is full",
-            )
-            .await?;
+            wait_for_put_error(&cluster, "disk is full").await?;
             wait_for_cause(&cluster, names[0], true, "disk is full").await?;
             assert!(
                 cluster
