@@ -63,6 +63,8 @@ pub struct Replica {
     /// The first log index that the archive lacks; `u64::MAX` without an archive.
     pub archive_next_index: AtomicU64,
     pub backup_age: BackupAge,
+    /// Set once `verify_initial_state` has succeeded.
+    pub initial_verification: tokio::sync::OnceCell<()>,
     pub metrics: CatalogMetrics,
     pub failures: mpsc::Sender<ReplicaError>,
 }

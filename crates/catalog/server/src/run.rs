@@ -229,6 +229,7 @@ async fn start_replica(
             u64::MAX
         }),
         backup_age: Default::default(),
+        initial_verification: Default::default(),
         metrics: CatalogMetrics::register(&context.metrics),
         failures,
         config,

@@ -16,6 +16,35 @@ const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(4);
 /// The pause after a scrub is this multiple of its duration, because it displaces cached pages.
 const SCRUB_PAUSE_FACTOR: u32 = 30;
 const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(10);
+/// Bounds the delay of the first read: the scrub of a larger state finishes in the background.
+const MAX_STARTUP_SCRUB_STEP_COUNT: usize = 128;
+
+/// Checks the state that the replica found on its disk, once, before it answers its first read.
+/// A failed check records a fault, so that no query succeeds.
+pub async fn verify_initial_state(replica: &Replica) -> Result<(), CatalogFailure> {
+    let verify = async || {
+        let state = replica.state.clone();
+        let scrub = run_blocking(move || {
+            for _ in 0..MAX_STARTUP_SCRUB_STEP_COUNT {
+                if state.scrub_next_rows()?.is_break() {
+                    break;
+                }
+            }
+            Ok::<_, ReplicaError>(())
+        });
+        scrub.await?;
+        let (hash, membership) = (
+            replica.state.get_state_hash(),
+            replica.get_view().membership,
+        );
+        replica.hash_comparer.compare_hash(hash, &membership).await;
+        Ok::<_, ReplicaError>(replica.state.get_faults().check_faults()?)
+    };
+    let result = replica.initial_verification.get_or_try_init(verify).await;
+    result
+        .copied()
+        .map_err(|error| replica.stop_with_error(error))
+}
 
 /// Returns the current state, once other voters have confirmed its hash. Its export fails unless
 /// the rows have that hash.

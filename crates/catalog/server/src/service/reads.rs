@@ -6,6 +6,7 @@
 use super::admission::QueryPermits;
 use crate::consensus::ReadIndexSource;
 use crate::error::build_unavailable;
+use crate::integrity::verify_initial_state;
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
@@ -107,6 +108,7 @@ pub async fn run_read_rounds(
 /// Returns once the state machine includes every command that committed before the call.
 pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
     replica.check_active()?;
+    verify_initial_state(replica).await?;
     let index = replica.reads.get_read_index().await?;
     if replica.applied.borrow().index() >= Some(index) {
         return Ok(());
