@@ -120,7 +120,7 @@ async fn full_disks() -> Result<()> {
     let names = ["op0-node0", "op1-node0"];
     preload_objects(&cluster, "stored", 4).await?;
     for capacity_bytes in [1, 1 << 30] {
-        cluster.kill_processes(&names)?;
+        cluster.stop_processes(&names)?;
         for name in names {
             cluster.set_config_value(name, "node.capacity_bytes", capacity_bytes)?;
         }
