@@ -22,6 +22,10 @@ any burst of small writes. Five owners acknowledge each commit, so the bound is 
 A seeded model of the disks gives the same counts and the same list. On a cluster with four nodes down, the list equals
 the keys whose GET fails. An object is listed at its first unrecoverable segment, so pages need no memory of each other.
 
+One status with 996 nodes, 16,384 groups and 100,000 objects (`metadata_scale`, dev profile, a busy machine, no process
+records) takes 8 ms when healthy, 5 to 7 ms with one or two operators down, and 12 to 16 ms with three. A release build
+and the earlier code were not measured.
+
 Known imprecision: a previous owner reports no watermark, so it counts for what it acknowledged if it is up and its disk
 is not empty. One that was rolled back is noticed only when the new owner's repair fails.
 
@@ -44,6 +48,7 @@ The test needs a real second level. The comparison of state hashes was the first
 Holding back a fix for a wrong answer until finalization would be a poor trade. Health reports are a new request, a new log
 command and a new field of a row, and lose nothing while they are off. `max_feature_level` makes a process refuse them
 as an older release would. This does not exercise an older binary's decoder; the first release after 0.2.0 can.
+The test fails when the level check is removed.
 
 ## Causes and duplicates
 
