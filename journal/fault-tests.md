@@ -95,6 +95,40 @@ paused node fails without the fix.
 
 The scenarios and four seeds took 130 to 135 s on two of those cores and a real disk.
 
+## Silent corruption
+
+Each seed has two more rounds, four in five of them with a drain or an operator's replacement. Three seeds
+in four run the catalog without a cache. The nemesis restarts a replica that exits, and never wipes one that
+it corrupted silently.
+
+| Fault | How |
+|---|---|
+| State file | Flips bits of object keys and of other used bytes in the running leader, or in the replica that answers most lookups |
+| Rows | Empties `OBJECTS`, `SEGMENTS` or `GROUP_INDEX` during a restart, with valid page checksums and a stale or an updated hash |
+| Log | Flips, truncates, zeroes or removes a log file or the end marker of a running replica |
+| Snapshot | Wipes a follower while the leader is corrupt, and flips a bit of the received file through `/proc`. It hit 29 of 29 times |
+| Archive | Damages one host's files. At the end, each file of one generation is damaged in a copy and restored; then the catalog is replaced by a restored one, and every key is read |
+
+| Planted fault | First nemesis | Final nemesis |
+|---|---|---|
+| No page verification | 1 of 6 seeds failed, only by a panic | 1 of 6 failed, with wrong listings and keys that were not linearizable |
+| A restore ignores the lost range | 0 of 2: another generation covered the random file | 2 of 2 ended at an earlier commit index |
+
+The first rate is low, so a clean run of a few seeds says little about page verification.
+
+| Code (debug build, tmpfs) | Seeds | Passed | Failures |
+|---|---|---|---|
+| First nemesis | 1 to 16 | 13 | 13, 15 and 16 waited 60 s for a node scrub at a load average of about 200 on 32 cores. Scrubs run under `SCHED_IDLE`; they took 8 to 38 s just before, and under 2 s in a later run |
+| Final nemesis | 1 to 37 | 36 | 15: a wrong answer |
+| With the check before the first read | 13 of those, and 38 to 80 | 55 of 56 | 52: a panic. Seeds took 19 to 40 s |
+
+- **Seed 15.** A replica restarted with an emptied `OBJECTS` table, and listed a key as absent within 100 ms, before
+  its first scrub had finished. A replica now compares its hash and scrubs up to 65,536 rows before its first
+  read. In a larger state, rows that change under valid checksums can still give wrong answers until the scrub
+  reaches its end. The interleaving is rare, and no deterministic test reproduces it.
+- **Seed 52, open.** With a truncated `state.redb`, redb failed an assertion at every start while it shrank its
+  allocator to the file. The replica answered nothing, but needed a wipe instead of refilling itself.
+
 ## Not covered
 
 - Power loss: a killed process keeps its page cache. Clock skew. `EIO` and `ENOSPC` from a real device:
