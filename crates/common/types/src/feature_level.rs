@@ -17,10 +17,12 @@ impl FeatureLevel {
     pub const INITIAL: Self = Self(1);
     /// Processes store their problems and their certificates' expiry in the catalog.
     pub const HEALTH_REPORTS: Self = Self(2);
+    /// The level of release 0.3: repair in batches and by stripe ranges, and its other additions.
+    pub const BATCHED_REPAIR: Self = Self(3);
 
     const RELEASE_RANGE: FeatureRange = FeatureRange {
         min: Self::INITIAL,
-        max: Self::HEALTH_REPORTS,
+        max: Self::BATCHED_REPAIR,
     };
 }
 

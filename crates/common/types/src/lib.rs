@@ -13,6 +13,7 @@ mod manifest;
 mod projection;
 mod segment_format;
 pub mod tagged;
+mod work;
 
 pub use address::HostAndPort;
 pub use cluster_map::*;
@@ -25,6 +26,7 @@ pub use limits::*;
 pub use manifest::*;
 pub use projection::*;
 pub use segment_format::*;
+pub use work::*;
 
 /// Durable projections per segment that acknowledge a write.
 pub const WRITE_QUORUM: usize = 5;

@@ -177,7 +177,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("level 2 is already on")
+            .contains("level 3 is already on")
     );
     let names = ["catalog2", "op1-node0", "gateway0"];
     cluster.stop_processes(&names)?;
@@ -190,11 +190,11 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         let log = cluster.read_log(name)?;
         let last_line = log.lines().last().unwrap_or_default();
         ensure!(
-            last_line.contains("feature level 2 is required") && last_line.contains("1 to 1"),
+            last_line.contains("feature level 3 is required") && last_line.contains("1 to 1"),
             "{name}: {last_line}"
         );
     }
-    install_release(&mut cluster, &names, 2).await?;
+    install_release(&mut cluster, &names, 3).await?;
     finish_with_objects(cluster, &objects).await
 }
 
@@ -217,7 +217,7 @@ async fn request_of_a_later_release_gets_an_error_reply() -> Result<()> {
             _ => (stream.receive_message::<CatalogReply<()>>().await?).map_err(|it| it.to_string()),
         };
         let message = message.unwrap_err();
-        let expected = ["feature levels 1 to 2", "does not know the request", "999"];
+        let expected = ["feature levels 1 to 3", "does not know the request", "999"];
         assert!(expected.iter().all(|it| message.contains(it)), "{message}");
     }
     cluster.finish()
