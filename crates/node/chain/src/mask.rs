@@ -6,8 +6,9 @@
 use crate::keystream::Keystream;
 use crate::plan::{CertifiedPlan, PARTY_COUNT, PlanError};
 use coravel_pki::Credentials;
+use coravel_protocol::node::RepairPlan;
 use coravel_rpc::CertifiedNode;
-use coravel_types::MaskPublicKey;
+use coravel_types::{ClusterId, MaskPublicKey, SegmentDescriptor};
 use parking_lot::RwLock;
 use std::collections::HashMap;
 
@@ -33,19 +34,10 @@ impl MaskKeys {
         let cluster = credentials.get_trust_anchor().get_cluster_id();
         let derive_keystream = |peer_position: usize| {
             let pair = [position.min(peer_position), position.max(peer_position)];
-            let label = (
-                cluster,
-                plan.get_plan(),
-                parties.map(|party| party.slot),
-                pair.map(|position| (position, parties[position].mask_public_key)),
-            );
-            let mut hasher = blake3::Hasher::new_derive_key("coravel 1 repair mask");
-            hasher.update(&self.compute_shared_secret(credentials, parties[peer_position])?);
-            hasher.update(&postcard::to_stdvec(&label).expect("a label is serializable"));
-            let mut key = [0; 16];
-            hasher.finalize_xof().fill(&mut key);
+            let label = encode_label(cluster, *plan.get_plan(), &parties, pair);
+            let secret = self.compute_shared_secret(credentials, parties[peer_position])?;
             // The key depends on the whole plan, so the counter can start at 0.
-            Ok(Keystream::new(key))
+            Ok(Keystream::new(derive_mask_key(&secret, &label)))
         };
         let peer_positions = (0..PARTY_COUNT).filter(|peer| peer.abs_diff(position) > 1);
         peer_positions
@@ -82,6 +74,40 @@ impl MaskKeys {
     }
 }
 
+fn derive_mask_key(shared_secret: &[u8; 32], label: &[u8]) -> [u8; 16] {
+    let mut hasher = blake3::Hasher::new_derive_key("coravel 1 repair mask");
+    let mut key = [0; 16];
+    hasher.update(shared_secret).update(label);
+    hasher.finalize_xof().fill(&mut key);
+    key
+}
+
+/// Returns the public input of one pair's mask key. Every release derives the same bytes, or a
+/// chain that mixes releases fails. Integers wider than a byte are LEB128, as in postcard.
+fn encode_label(
+    cluster: ClusterId,
+    plan: RepairPlan,
+    parties: &[CertifiedNode; PARTY_COUNT],
+    pair: [usize; 2],
+) -> Vec<u8> {
+    let SegmentDescriptor {
+        id,
+        geometry,
+        digest_root,
+    } = plan.segment;
+    let fields = (
+        cluster.0,
+        (id.group.0, id.shard, id.hospital.0, id.lease.0, id.counter),
+        <[u16; 4]>::from(geometry),
+        digest_root.0,
+        plan.parties.map(|node| (node.operator.0, node.index)),
+        plan.nonce,
+        parties.map(|party| u8::from(party.slot)),
+        pair.map(|position| (position as u8, parties[position].mask_public_key.0)),
+    );
+    postcard::to_stdvec(&fields).expect("integers and arrays are serializable")
+}
+
 /// One party's AES-CTR keystreams for one plan. They run over the target projection's blocks.
 pub struct Masks(Vec<Keystream>);
 
@@ -103,8 +129,7 @@ mod tests {
     use super::*;
     use crate::fixtures::{build_map, build_segment, get_node};
     use coravel_pki::TestCluster;
-    use coravel_protocol::node::RepairPlan;
-    use coravel_types::{Geometry, Identity, Slot};
+    use coravel_types::{Digest, Geometry, Identity, NodeId, OperatorId, SegmentId, Slot};
     use std::collections::HashSet;
 
     struct Parties {
@@ -159,6 +184,34 @@ mod tests {
             parties: [0, 1, 2, 3, 5].map(get_node),
             nonce: [0; 32],
         }
+    }
+
+    #[test]
+    fn mask_equals_that_of_release_0_2() {
+        let parties = [4u8, 0, 3, 1, 5].map(|slot| CertifiedNode {
+            id: NodeId {
+                operator: OperatorId(70_000 + u32::from(slot)),
+                index: 100 * u32::from(slot),
+            },
+            slot: Slot::ALL[usize::from(slot)],
+            mask_public_key: MaskPublicKey([200 + slot; 32]),
+        });
+        let plan = RepairPlan {
+            segment: SegmentDescriptor {
+                id: SegmentId::from_bytes(std::array::from_fn(|index| 130 + index as u8)),
+                geometry: Geometry::from_sizes(256 << 10, 15_000_000, 3000).unwrap(),
+                digest_root: Digest([7; 32]),
+            },
+            parties: parties.map(|party| party.id),
+            nonce: [9; 32],
+        };
+        let label = encode_label(ClusterId([3; 16]), plan, &parties, [1, 4]);
+        let mut mask = [0; 16];
+        Keystream::new(derive_mask_key(&[5; 32], &label)).apply_keystream(&mut mask);
+        assert_eq!(
+            u128::from_be_bytes(mask),
+            0x2cab5cb38defe3512fac8211ba9a081a
+        );
     }
 
     #[test]
