@@ -34,7 +34,7 @@ pub struct ProcessHealth {
 pub struct ProcessResponse {
     #[n(0)]
     pub feature_level: FeatureLevel,
-    #[n(1)]
+    #[cbor(n(1), decode_with = "coravel_types::tagged::decode_strictly")]
     pub record: Option<ProcessRecord>,
 }
 

@@ -205,7 +205,7 @@ pub struct NodeStatus {
     #[n(1)]
     pub state: NodeState,
     /// `None` while the node is down.
-    #[n(2)]
+    #[cbor(n(2), decode_with = "coravel_types::tagged::decode_strictly")]
     pub disk_health: Option<DiskHealth>,
     #[n(3)]
     pub group_count: u32,

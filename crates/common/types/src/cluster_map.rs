@@ -167,7 +167,7 @@ pub struct MapDelta {
     pub base: MapVersion,
     #[n(1)]
     pub version: MapVersion,
-    #[n(2)]
+    #[cbor(n(2), decode_with = "crate::tagged::decode_strictly")]
     pub membership: Option<Membership>,
     #[n(3)]
     pub nodes: Changes<NodeId, NodeRecord>,
@@ -368,6 +368,7 @@ mod shared_records {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::tagged;
 
     fn build_map(index: u64, group_count: u16) -> ClusterMap {
         let owner = NodeId {
@@ -395,5 +396,21 @@ mod tests {
             assert_eq!(map, newer);
             assert!(map.apply_delta(delta).is_err());
         }
+    }
+
+    #[test]
+    fn delta_with_an_unknown_kind_of_revocation_is_refused() {
+        let mut newer = build_map(1, 0);
+        let revocation = Revocation::Operator(OperatorId(0x7777_7777));
+        newer.membership.revocations.insert(revocation);
+        let mut bytes = tagged::encode_value(&ClusterMap::default().compute_delta(&newer));
+        let known = tagged::encode_value(&revocation);
+        let offset = bytes.windows(known.len()).position(|it| it == known);
+        bytes[offset.unwrap() + 1] = 23;
+        let error = tagged::decode_value::<MapDelta>(&bytes).unwrap_err();
+        assert!(
+            error.to_string().contains("unknown enum variant 23"),
+            "{error}"
+        );
     }
 }

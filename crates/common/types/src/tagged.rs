@@ -1,8 +1,11 @@
 //! The encoding of messages and catalog rows: CBOR in which each field and variant has a number.
 //!
-//! A reader skips a field that it does not know, and gives a missing field its default if the
-//! field is an `Option` or has `#[cbor(default)]`. A released number never changes its meaning.
-//! An unknown variant is an error, so a new variant needs a feature level.
+//! - A reader skips a field that it does not know. It gives a missing field its default if the
+//!   field is an `Option` or has `#[cbor(default)]`. A released number never changes its meaning.
+//! - **A new field takes a number above the highest one in use.** A writer fills unused lower
+//!   numbers with `null`, which `#[cbor(default)]` rejects; only an `Option` can take one of those.
+//! - An unknown variant is an error, so a new variant needs a feature level. minicbor makes an
+//!   exception for `Option` fields, so **one that contains an enum at any depth uses [`decode_strictly`]**.
 
 pub use minicbor::decode::Error as DecodeError;
 use minicbor::encode::{Error as EncodeError, Write};
@@ -32,6 +35,15 @@ pub fn decode_value<T: Tagged>(bytes: &[u8]) -> Result<T, DecodeError> {
         return Err(DecodeError::message("bytes follow the value").at(decoder.position()));
     }
     Ok(value)
+}
+
+/// For an `Option` field that contains an enum. Without it, an unknown variant makes the field
+/// `None` and leaves the decoder in the middle of the value.
+pub fn decode_strictly<'bytes, C, T: Decode<'bytes, C>>(
+    decoder: &mut Decoder<'bytes>,
+    context: &mut C,
+) -> Result<Option<T>, DecodeError> {
+    decoder.decode_with(context).map_err(DecodeError::message)
 }
 
 /// For a field of type `Bytes`.
@@ -156,5 +168,46 @@ mod tests {
         let error = decode_value::<OlderMessage>(&encode_value(&NewerMessage::Write)).unwrap_err();
         assert!(error.is_unknown_variant());
         assert!(decode_value::<u8>(&[1, 2]).is_err());
+    }
+
+    #[test]
+    fn unknown_variant_in_an_option_is_an_error_only_if_decoded_strictly() {
+        #[derive(Debug, PartialEq, Encode, Decode)]
+        struct Lenient(#[n(0)] Option<OlderMessage>);
+        #[derive(Debug, PartialEq, Encode, Decode)]
+        struct Strict(#[cbor(n(0), decode_with = "decode_strictly")] Option<OlderMessage>);
+
+        // The lenient decoder skips the variant's first field in place of the whole value.
+        let unknown = encode_value(&[(1, 0)]);
+        assert_eq!(
+            minicbor::decode::<Lenient>(&unknown).unwrap(),
+            Lenient(None)
+        );
+        let error = decode_value::<Strict>(&unknown).unwrap_err().to_string();
+        assert!(error.contains("unknown enum variant 1"), "{error}");
+        let decode_fields = |fields: &[Option<OlderMessage>]| {
+            decode_value::<Strict>(&encode_value(fields)).unwrap().0
+        };
+        assert_eq!(decode_fields(&[]), None);
+        assert_eq!(decode_fields(&[None]), None);
+        let known = [Some(OlderMessage::Read(1))];
+        assert_eq!(decode_fields(&known), known[0]);
+    }
+
+    #[test]
+    fn only_an_option_can_take_a_skipped_field_number() {
+        #[derive(Encode)]
+        struct Released(#[n(0)] u8, #[n(2)] u8);
+        #[derive(Debug, PartialEq, Encode, Decode)]
+        struct WithDefault(#[n(0)] u8, #[cbor(n(1), default)] u8);
+        #[derive(Debug, PartialEq, Encode, Decode)]
+        struct WithOption(#[n(0)] u8, #[n(1)] Option<u8>, #[n(2)] u8);
+
+        let bytes = encode_value(&Released(1, 2));
+        assert!(decode_value::<WithDefault>(&bytes).is_err());
+        assert_eq!(
+            decode_value::<WithOption>(&bytes).unwrap(),
+            WithOption(1, None, 2)
+        );
     }
 }
