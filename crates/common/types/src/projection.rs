@@ -77,6 +77,40 @@ impl ProjectionHasher {
     }
 }
 
+/// Checks the blocks of one projection against the catalog's descriptor of its segment.
+pub struct ProjectionVerifier {
+    header: ProjectionHeader,
+    hasher: ProjectionHasher,
+}
+
+impl ProjectionVerifier {
+    pub fn new(header: ProjectionHeader) -> Self {
+        Self {
+            header,
+            hasher: ProjectionHasher::new(header),
+        }
+    }
+
+    /// Adds exactly one block. Blocks must be added in stripe order.
+    pub fn add_block(&mut self, block: &[u8]) {
+        self.hasher.add_block(block);
+    }
+
+    /// Returns whether the header and the added blocks are those that the writer of `descriptor`
+    /// encoded. `digests` may come from an untrusted node.
+    #[must_use]
+    pub fn matches_descriptor(
+        &self,
+        descriptor: &SegmentDescriptor,
+        digests: &ProjectionDigests,
+    ) -> bool {
+        let slot = self.header.slot;
+        self.header == descriptor.to_header(slot)
+            && descriptor.has_digests(digests)
+            && digests.get_digest(slot) == self.hasher.compute_digest()
+    }
+}
+
 /// The digests of a segment's six projections, in slot order. Each projection stores all six.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(transparent)]
@@ -110,6 +144,11 @@ pub struct SegmentDescriptor {
 }
 
 impl SegmentDescriptor {
+    /// Returns whether `digests` hash to the digest root.
+    pub fn has_digests(&self, digests: &ProjectionDigests) -> bool {
+        digests.compute_root() == self.digest_root
+    }
+
     pub fn to_header(self, slot: Slot) -> ProjectionHeader {
         ProjectionHeader {
             segment: self.id,

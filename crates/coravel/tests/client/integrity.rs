@@ -73,7 +73,8 @@ async fn falsify_block(
     store.delete_projections(vec![segment]).await.unwrap();
     let mut writer = store.create_projection(header).await.unwrap();
     for index in 0..header.geometry.get_stripe_count() {
-        let mut block = reader.read_blocks(index..index + 1).await.unwrap();
+        let block = reader.read_blocks(index..index + 1).await.unwrap();
+        let mut block = coravel_runtime::Buffer::copy_from_bytes(&block);
         if index == stripe_index {
             block.iter_mut().for_each(|byte| *byte = !*byte);
         }

@@ -11,7 +11,7 @@ use coravel_protocol::status::{FaultReport, Finding};
 use coravel_rpc::CatalogError;
 use coravel_runtime::Priority;
 use coravel_transport::StreamOptions;
-use coravel_types::{ProjectionHasher, SegmentDescriptor};
+use coravel_types::{ProjectionVerifier, SegmentDescriptor};
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
@@ -298,12 +298,10 @@ async fn verify_digest(
     let stripes = 0..descriptor.geometry.get_stripe_count();
     let mut projection =
         ProjectionStream::open(monitor, target, descriptor, vec![stripes], options).await?;
-    let mut hasher = ProjectionHasher::new(descriptor.to_header(target.slot));
+    let mut verifier = ProjectionVerifier::new(descriptor.to_header(target.slot));
     while let Some((_, block)) = projection.receive_block().await? {
-        hasher.add_block(&block);
+        verifier.add_block(&block);
     }
-    let digests = projection.get_digests();
-    let is_equal = digests.compute_root() == descriptor.digest_root
-        && digests.get_digest(target.slot) == hasher.compute_digest();
+    let is_equal = verifier.matches_descriptor(&descriptor, &projection.get_digests());
     is_equal.then_some(()).ok_or(TransferError::WrongDigests)
 }

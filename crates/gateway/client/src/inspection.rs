@@ -240,7 +240,7 @@ impl Client {
                 .compare_with_fresh_encode(descriptor, &mut examinations)
                 .await
             {
-                Ok(fresh) if fresh.compute_root() == descriptor.digest_root => {
+                Ok(fresh) if descriptor.has_digests(&fresh) => {
                     let states = examinations
                         .iter_mut()
                         .map(|examination| &mut examination.state);
@@ -290,7 +290,7 @@ impl Client {
         let opening = ProjectionStream::open(monitor, target, descriptor, vec![stripes], options);
         let (stream, state) = match limit_transfer(self.0.config.stall_timeout, opening).await {
             Err(error) => (None, error.into()),
-            Ok(stream) if stream.get_digests().compute_root() == descriptor.digest_root => {
+            Ok(stream) if descriptor.has_digests(&stream.get_digests()) => {
                 (Some(stream), ProjectionState::Present)
             }
             Ok(stream) => (Some(stream), TransferError::WrongDigests.into()),

@@ -9,7 +9,7 @@ use crate::selection::Source;
 use coravel_protocol::node::{HelperFault, NodeRequest, RepairPlan, TermRequest};
 use coravel_runtime::Priority;
 use coravel_store::StoreError;
-use coravel_types::{NodeId, ProjectionDigests, ProjectionHasher, SegmentDescriptor, Slot};
+use coravel_types::{NodeId, ProjectionDigests, ProjectionVerifier, SegmentDescriptor, Slot};
 use std::sync::Arc;
 
 #[derive(Debug)]
@@ -102,7 +102,7 @@ impl Attempt {
         (mut link, digests): (InboundLink, ProjectionDigests),
         mut masks: Option<Masks>,
     ) -> Result<(), AttemptError> {
-        if digests.compute_root() != self.segment.digest_root {
+        if !self.segment.has_digests(&digests) {
             return Err(AttemptError::Helper(
                 link.blame_sender(HelperFault::NoProjection),
             ));
@@ -114,7 +114,7 @@ impl Attempt {
             .create_projection(header)
             .await
             .map_err(AttemptError::Store)?;
-        let mut hasher = ProjectionHasher::new(header);
+        let mut verifier = ProjectionVerifier::new(header);
         while let Some((stripes, mut blocks)) =
             link.receive_blocks().await.map_err(AttemptError::Helper)?
         {
@@ -122,7 +122,7 @@ impl Attempt {
                 if let Some(masks) = &mut masks {
                     masks.apply_masks(&mut blocks[range.clone()]);
                 }
-                hasher.add_block(&blocks[range]);
+                verifier.add_block(&blocks[range]);
             }
             let size = blocks.len() as u64;
             writer
@@ -135,7 +135,7 @@ impl Attempt {
                 .map_err(AttemptError::Helper)?;
         }
         drop(link);
-        if hasher.compute_digest() != digests.get_digest(self.slot) {
+        if !verifier.matches_descriptor(&self.segment, &digests) {
             return Err(AttemptError::DigestMismatch);
         }
         writer.commit(digests).await.map_err(AttemptError::Store)?;

@@ -3,6 +3,7 @@
 //! Each projection is one file in the directory of its placement group. The store keeps no state
 //! per projection in memory and lists no directory at startup. `docs/node.md` describes the format.
 
+mod batch;
 mod damage;
 mod data_directory;
 mod disk;
@@ -18,6 +19,7 @@ mod record;
 mod store;
 mod writer;
 
+pub use batch::{BatchReader, RecordBuffer, VerifiedRecord};
 pub use damage::DamageReports;
 pub use data_directory::Checkpoint;
 pub use disk::DiskStatus;

@@ -1,7 +1,7 @@
 //! Generated projections, and a store in a temporary directory.
 
 use coravel_runtime::Buffer;
-use coravel_store::{ProjectionStore, ProjectionWriter, StoreConfig, StoreError};
+use coravel_store::{ProjectionStore, ProjectionWriter, StoreConfig, StoreError, VerifiedRecord};
 use coravel_types::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::ops::Range;
@@ -114,6 +114,12 @@ impl Projection {
         let mut buffer = Buffer::allocate(bytes.len());
         buffer.copy_from_slice(bytes);
         buffer
+    }
+
+    pub fn build_record(&self, store: &ProjectionStore) -> Result<VerifiedRecord, StoreError> {
+        let mut record = store.create_record(self.header)?;
+        record.append_blocks(&self.blocks, |_, _| {})?;
+        record.verify(&self.get_descriptor(), self.digests)
     }
 
     pub async fn append_to(&self, store: &ProjectionStore) -> Result<ProjectionWriter, StoreError> {
