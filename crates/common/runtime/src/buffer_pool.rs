@@ -1,11 +1,11 @@
-//! The process-wide pool of large buffers.
+//! The process-wide pools of large buffers.
 //!
 //! Regions are anonymous mappings, so untouched pages use no memory and a released region returns
 //! to the kernel. Each thread takes the most recently freed region of its own shard, which is the
 //! one most likely to be in its cache.
 
-use crate::buffer::ALIGNMENT;
-use memmap2::MmapMut;
+use crate::buffer::{CACHE_LINE_SIZE, PAGE_SIZE};
+use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::{thread, time::Duration};
@@ -22,9 +22,12 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(5);
 /// Start offsets vary within this range, so that equal indexes of several buffers do not compete
 /// for one cache set.
 const OFFSET_RANGE: usize = 4096;
-const OFFSET_STEP: usize = 11 * ALIGNMENT;
+const OFFSET_STEP: usize = 11 * CACHE_LINE_SIZE;
+const HUGE_PAGE_SIZE: usize = 2 << 20;
+/// Smaller page-aligned regions use 4 KiB pages: a device accepts that many in one request.
+const MIN_HUGE_CAPACITY: usize = 1 << 20;
 
-static SHARDS: [Shard; SHARD_COUNT] = [const { Shard::new() }; SHARD_COUNT];
+static POOLS: [[Shard; SHARD_COUNT]; 3] = [const { [const { Shard::new() }; SHARD_COUNT] }; 3];
 static FREE_BYTES: AtomicUsize = AtomicUsize::new(0);
 static IS_TRIMMER_RUNNING: AtomicBool = AtomicBool::new(false);
 static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -32,6 +35,23 @@ static MAPPING_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     static SHARD_INDEX: usize = THREAD_COUNT.fetch_add(1, Ordering::Relaxed) % SHARD_COUNT;
+}
+
+/// A region never moves from one pool to another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pool {
+    Message,
+    Plaintext,
+    Disk,
+}
+
+impl Pool {
+    pub fn get_alignment(self) -> usize {
+        match self {
+            Self::Message | Self::Plaintext => CACHE_LINE_SIZE,
+            Self::Disk => PAGE_SIZE,
+        }
+    }
 }
 
 #[repr(align(128))]
@@ -49,7 +69,29 @@ struct Mapping {
 }
 
 impl Mapping {
-    fn create(capacity: usize) -> Option<Self> {
+    fn create(pool: Pool, capacity: usize) -> Option<Self> {
+        match pool {
+            Pool::Message | Pool::Plaintext => Self::create_staggered(capacity),
+            Pool::Disk if capacity >= MIN_HUGE_CAPACITY => Self::create_huge(capacity),
+            Pool::Disk => {
+                let memory = MmapMut::map_anon(capacity).ok()?;
+                Some(Self { memory, offset: 0 })
+            }
+        }
+    }
+
+    /// The kernel splits a direct transfer that has too many physically discontiguous pages, and
+    /// a device with an IOPS limit charges for each part.
+    fn create_huge(capacity: usize) -> Option<Self> {
+        let size = capacity.next_multiple_of(HUGE_PAGE_SIZE) + HUGE_PAGE_SIZE - PAGE_SIZE;
+        let memory = MmapMut::map_anon(size).ok()?;
+        // Without transparent huge pages this fails, and the region uses 4 KiB pages.
+        let _ = memory.advise(Advice::HugePage);
+        let offset = memory.as_ptr().addr().wrapping_neg() % HUGE_PAGE_SIZE;
+        Some(Self { memory, offset })
+    }
+
+    fn create_staggered(capacity: usize) -> Option<Self> {
         let memory = MmapMut::map_anon(capacity + OFFSET_RANGE).ok()?;
         let index = MAPPING_COUNT.fetch_add(1, Ordering::Relaxed);
         let offset = index.wrapping_mul(OFFSET_STEP) % OFFSET_RANGE;
@@ -95,19 +137,20 @@ pub(crate) struct Region {
 
 impl Region {
     /// Returns `None` if `size` is outside the pooled range or the kernel refuses a mapping.
-    pub fn take(size: usize) -> Option<Self> {
+    pub fn take(pool: Pool, size: usize) -> Option<Self> {
         if size < MIN_POOLED_SIZE {
             return None;
         }
         let class = size.div_ceil(MIN_CAPACITY).next_power_of_two().ilog2() as usize;
-        let free_list = SHARDS[SHARD_INDEX.with(|index| *index)].0.get(class)?;
+        let shard = &POOLS[pool as usize][SHARD_INDEX.with(|index| *index)];
+        let free_list = shard.0.get(class)?;
         let reused = free_list.lock().pop_mapping();
         let mapping = match reused {
             Some(mapping) => {
                 FREE_BYTES.fetch_sub(mapping.memory.len(), Ordering::SeqCst);
                 mapping
             }
-            None => Mapping::create(MIN_CAPACITY << class)?,
+            None => Mapping::create(pool, MIN_CAPACITY << class)?,
         };
         Some(Self {
             mapping: Some(mapping),
@@ -154,7 +197,7 @@ fn start_trimmer() {
 fn run_trimmer() {
     while FREE_BYTES.load(Ordering::SeqCst) > 0 {
         thread::sleep(TRIM_INTERVAL);
-        for free_list in SHARDS.iter().flat_map(|shard| &shard.0) {
+        for free_list in POOLS.iter().flatten().flat_map(|shard| &shard.0) {
             let unused = free_list.lock().remove_unused();
             for mapping in unused {
                 FREE_BYTES.fetch_sub(mapping.memory.len(), Ordering::SeqCst);
@@ -171,7 +214,7 @@ fn run_trimmer() {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Buffer;
+    use crate::{Buffer, PlaintextBuffer};
 
     #[test]
     fn buffers_are_aligned_and_have_the_requested_size() {
@@ -180,14 +223,29 @@ mod tests {
             for size in boundary - 1..=boundary + 1 {
                 let buffer = Buffer::allocate(size);
                 assert_eq!((buffer.len(), buffer.as_ptr().addr() % 64), (size, 0));
+                let buffer = Buffer::allocate_page_aligned(size);
+                assert_eq!((buffer.len(), buffer.as_ptr().addr() % 4096), (size, 0));
             }
         }
     }
 
     #[test]
+    fn freed_plaintext_is_reused_only_for_plaintext() {
+        const SIZE: usize = 3 << 20;
+        const MARKER: u8 = 0xa7;
+        let mut plaintext = PlaintextBuffer::allocate(SIZE);
+        plaintext.fill(MARKER);
+        drop(plaintext.into_bytes());
+        assert!(!Buffer::allocate(SIZE).contains(&MARKER));
+        assert!(!Buffer::allocate_page_aligned(SIZE).contains(&MARKER));
+        assert!(PlaintextBuffer::allocate(SIZE).contains(&MARKER));
+    }
+
+    #[test]
     fn trimming_removes_only_mappings_unused_for_a_whole_interval() {
         let mut list = FreeList::new();
-        (list.mappings).extend((0..3).map(|_| Mapping::create(MIN_CAPACITY).unwrap()));
+        (list.mappings)
+            .extend((0..3).map(|_| Mapping::create(Pool::Message, MIN_CAPACITY).unwrap()));
         assert_eq!(list.remove_unused().len(), 0);
         let mapping = list.pop_mapping().unwrap();
         list.mappings.push(mapping);

@@ -1,0 +1,218 @@
+//! Directories and names.
+
+use crate::backend::{Dispatcher, FileSystem, Request};
+use crate::real::{Access, BlockingPool, RealFileSystem};
+use crate::{DirectoryEntry, DiskFile, Metadata, Space, simulated};
+use coravel_runtime::Buffer;
+use coravel_types::WorkClass;
+use std::io::{self, ErrorKind};
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+use tokio::sync::oneshot;
+
+/// A directory tree. Paths are relative to its root, which is `""`.
+#[derive(Clone)]
+pub struct Disk {
+    file_system: Arc<dyn FileSystem>,
+    dispatcher: Arc<dyn Dispatcher>,
+}
+
+impl Disk {
+    /// Creates `root` durably if it is absent, and locks it until this disk and all its files are
+    /// dropped. Fails with `ErrorKind::WouldBlock` if it is locked. Blocks.
+    ///
+    /// Opens the simulated disk instead if the calling thread has mounted one at `root`.
+    pub fn open(root: &Path) -> io::Result<Self> {
+        match simulated::find_mounted_disk(root) {
+            Some(disk) => Ok(disk.open_disk()),
+            None => Self::open_real(root, Access::ReadWrite),
+        }
+    }
+
+    /// Opens `root` without a lock. Every change then fails. Blocks.
+    pub fn open_read_only(root: &Path) -> io::Result<Self> {
+        Self::open_real(root, Access::ReadOnly)
+    }
+
+    fn open_real(root: &Path, access: Access) -> io::Result<Self> {
+        let file_system = RealFileSystem::open(root, access)?;
+        Ok(Self::new(Arc::new(file_system), Arc::new(BlockingPool)))
+    }
+
+    pub(crate) fn new(file_system: Arc<dyn FileSystem>, dispatcher: Arc<dyn Dispatcher>) -> Self {
+        Self {
+            file_system,
+            dispatcher,
+        }
+    }
+
+    /// Fails with `AlreadyExists` if `path` exists, and with `NotFound` if its parent does not.
+    pub async fn create_directory(
+        &self,
+        class: WorkClass,
+        path: impl AsRef<Path>,
+    ) -> io::Result<()> {
+        self.run_on_path(class, path, FileSystem::create_directory)
+            .await
+    }
+
+    /// Fails with `DirectoryNotEmpty` if `path` has entries.
+    pub async fn remove_directory(
+        &self,
+        class: WorkClass,
+        path: impl AsRef<Path>,
+    ) -> io::Result<()> {
+        self.run_on_path(class, path, FileSystem::remove_directory)
+            .await
+    }
+
+    /// Makes the names in `path` durable, but neither its own name nor the contents of its files.
+    /// After an error a second call may succeed without doing so.
+    pub async fn sync_directory(&self, class: WorkClass, path: impl AsRef<Path>) -> io::Result<()> {
+        let (file_system, path) = (self.file_system.clone(), check_path(path)?);
+        let sync = move || file_system.sync_directory(&path);
+        self.run_request(class, Request::Flush, sync).await
+    }
+
+    /// Returns the entries sorted by name.
+    pub async fn list_directory(
+        &self,
+        class: WorkClass,
+        path: impl AsRef<Path>,
+    ) -> io::Result<Vec<DirectoryEntry>> {
+        self.run_on_path(class, path, FileSystem::list_directory)
+            .await
+    }
+
+    /// Fails with `AlreadyExists` if `path` exists.
+    pub async fn create_file(
+        &self,
+        class: WorkClass,
+        path: impl AsRef<Path>,
+    ) -> io::Result<DiskFile> {
+        let handle = self
+            .run_on_path(class, path, FileSystem::create_file)
+            .await?;
+        Ok(DiskFile::new(self.clone(), handle))
+    }
+
+    /// Creates a file whose space is freed when it is dropped or the process exits.
+    pub async fn create_unnamed_file(&self, class: WorkClass) -> io::Result<DiskFile> {
+        let file_system = self.file_system.clone();
+        let create = move || file_system.create_unnamed_file();
+        let handle = self.run_request(class, Request::Metadata, create).await?;
+        Ok(DiskFile::new(self.clone(), handle))
+    }
+
+    pub async fn open_file(
+        &self,
+        class: WorkClass,
+        path: impl AsRef<Path>,
+    ) -> io::Result<DiskFile> {
+        let handle = self.run_on_path(class, path, FileSystem::open_file).await?;
+        Ok(DiskFile::new(self.clone(), handle))
+    }
+
+    /// Atomically replaces `destination` if it is a file.
+    pub async fn rename(
+        &self,
+        class: WorkClass,
+        source: impl AsRef<Path>,
+        destination: impl AsRef<Path>,
+    ) -> io::Result<()> {
+        let destination = check_path(destination)?;
+        self.run_on_path(class, source, move |file_system, source| {
+            file_system.rename(source, &destination)
+        })
+        .await
+    }
+
+    /// An open `DiskFile` stays usable, and holds its space.
+    pub async fn remove_file(&self, class: WorkClass, path: impl AsRef<Path>) -> io::Result<()> {
+        self.run_on_path(class, path, FileSystem::remove_file).await
+    }
+
+    /// Resolves the root's path again, so the result shows whether it was replaced or unmounted.
+    pub async fn get_metadata(
+        &self,
+        class: WorkClass,
+        path: impl AsRef<Path>,
+    ) -> io::Result<Metadata> {
+        self.run_on_path(class, path, FileSystem::get_metadata)
+            .await
+    }
+
+    /// Local file systems answer from memory, so this does not block.
+    pub fn get_space(&self) -> io::Result<Space> {
+        self.file_system.get_space()
+    }
+
+    pub async fn read_file(&self, class: WorkClass, path: impl AsRef<Path>) -> io::Result<Buffer> {
+        let file = self.open_file(class, path).await?;
+        let size = file.get_metadata(class).await?.size;
+        file.read_range(class, 0..size).await
+    }
+
+    /// Creates or replaces `path` atomically and durably, through the temporary file `PATH.new`.
+    /// Calls for one path must not overlap.
+    pub async fn replace_file(
+        &self,
+        class: WorkClass,
+        path: impl AsRef<Path>,
+        contents: &[u8],
+    ) -> io::Result<()> {
+        let path = check_path(path)?;
+        let temporary_path = path.with_added_extension("new");
+        let file = match self.create_file(class, &temporary_path).await {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                self.remove_file(class, &temporary_path).await?;
+                self.create_file(class, &temporary_path).await?
+            }
+            result => result?,
+        };
+        file.write_contents(class, contents).await?;
+        file.sync_data(class).await?;
+        self.rename(class, &temporary_path, &path).await?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        self.sync_directory(class, directory).await
+    }
+
+    async fn run_on_path<T: Send + 'static>(
+        &self,
+        class: WorkClass,
+        path: impl AsRef<Path>,
+        operation: impl FnOnce(&(dyn FileSystem + 'static), &Path) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (file_system, path) = (self.file_system.clone(), check_path(path)?);
+        self.run_request(class, Request::Metadata, move || {
+            operation(&*file_system, &path)
+        })
+        .await
+    }
+
+    pub(crate) async fn run_request<T: Send + 'static>(
+        &self,
+        class: WorkClass,
+        request: Request,
+        operation: impl FnOnce() -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        let job = Box::new(move || drop(sender.send(operation())));
+        self.dispatcher.submit_job(class, request, job);
+        receiver
+            .await
+            .map_err(|_| io::Error::other(format!("disk request {request:?} was aborted")))?
+    }
+}
+
+fn check_path(path: impl AsRef<Path>) -> io::Result<PathBuf> {
+    let path = path.as_ref();
+    if path
+        .components()
+        .all(|component| matches!(component, Component::Normal(_)))
+    {
+        return Ok(path.to_owned());
+    }
+    let message = format!("path {path:?} must be relative to the disk's root, without . or ..");
+    Err(io::Error::new(ErrorKind::InvalidInput, message))
+}

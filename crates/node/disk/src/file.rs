@@ -1,0 +1,190 @@
+//! The contents of a file.
+
+use crate::backend::{FileHandle, Request, Transfer};
+use crate::{BLOCK_SIZE, Disk, Metadata};
+use bytes::Bytes;
+use coravel_runtime::Buffer;
+use coravel_types::WorkClass;
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+/// The kernel's offsets are signed.
+const MAX_OFFSET: u64 = i64::MAX as u64;
+
+/// An open file. It is closed when the last clone is dropped.
+#[derive(Clone)]
+pub struct DiskFile {
+    disk: Disk,
+    handle: Arc<dyn FileHandle>,
+}
+
+impl DiskFile {
+    pub(crate) fn new(disk: Disk, handle: Arc<dyn FileHandle>) -> Self {
+        Self { disk, handle }
+    }
+
+    /// Returns the bytes of `range` that precede the end of the file. The range needs no alignment.
+    /// Memory for the whole range is allocated first.
+    pub async fn read_range(&self, class: WorkClass, range: Range<u64>) -> io::Result<Buffer> {
+        check_range(&range, 1)?;
+        if range.is_empty() {
+            return Ok(Buffer::allocate(0));
+        }
+        let offset = range.start - range.start % BLOCK_SIZE;
+        let size = range.end.next_multiple_of(BLOCK_SIZE) - offset;
+        let request = Request::Read(self.describe_transfer(offset, size));
+        let mut buffer = Buffer::allocate_page_aligned(size as usize);
+        self.run_on_handle(class, request, move |handle| {
+            let read_size = handle.read_blocks(offset, &mut buffer)?;
+            buffer.truncate(read_size.min((range.end - offset) as usize));
+            buffer.remove_prefix((range.start - offset) as usize);
+            Ok(buffer)
+        })
+        .await
+    }
+
+    /// Writes the concatenation of `parts` at `offset`. The offset and the total size must be
+    /// multiples of `BLOCK_SIZE`. The parts are copied unless the address and size of each are too.
+    /// After an error any of the range's sectors may have been written.
+    pub async fn write_blocks(
+        &self,
+        class: WorkClass,
+        offset: u64,
+        mut parts: Vec<Bytes>,
+    ) -> io::Result<()> {
+        parts.retain(|part| !part.is_empty());
+        let size: usize = parts.iter().map(Bytes::len).sum();
+        check_range(&(offset..offset.saturating_add(size as u64)), BLOCK_SIZE)?;
+        if size == 0 {
+            return Ok(());
+        }
+        if !parts.iter().all(|part| is_block_aligned(part)) {
+            parts = vec![copy_to_blocks(&parts)];
+        }
+        let request = Request::Write(self.describe_transfer(offset, size as u64));
+        self.run_on_handle(class, request, move |handle| {
+            handle.write_blocks(offset, &parts)
+        })
+        .await
+    }
+
+    /// Replaces the contents of the file, not atomically. `contents` may have any size.
+    pub async fn write_contents(&self, class: WorkClass, contents: &[u8]) -> io::Result<()> {
+        self.write_blocks(class, 0, vec![copy_to_blocks(&[contents])])
+            .await?;
+        self.set_size(class, contents.len() as u64).await
+    }
+
+    /// Reserves space for the aligned `range`, and extends the file to its end if it is shorter.
+    /// Existing contents stay, and new blocks read as zeros.
+    pub async fn preallocate(&self, class: WorkClass, range: Range<u64>) -> io::Result<()> {
+        self.change_allocation(class, range, FileHandle::preallocate)
+            .await
+    }
+
+    /// Frees the space of the aligned `range`, which then reads as zeros. The size stays.
+    pub async fn punch_hole(&self, class: WorkClass, range: Range<u64>) -> io::Result<()> {
+        self.change_allocation(class, range, FileHandle::punch_hole)
+            .await
+    }
+
+    /// Truncates the file, or extends it with a hole.
+    pub async fn set_size(&self, class: WorkClass, size: u64) -> io::Result<()> {
+        check_range(&(0..size), 1)?;
+        self.run_on_handle(class, Request::Metadata, move |handle| {
+            handle.set_size(size)
+        })
+        .await
+    }
+
+    /// Returns the first range at or after `offset` that is not a hole. Preallocated blocks that
+    /// were never written may count as either.
+    pub async fn find_data(&self, class: WorkClass, offset: u64) -> io::Result<Option<Range<u64>>> {
+        self.run_on_handle(class, Request::Metadata, move |handle| {
+            handle.find_data(offset)
+        })
+        .await
+    }
+
+    /// Makes the completed changes of contents and size durable, but not the file's name. After an
+    /// error a second call may succeed without doing so, although the changes stay readable.
+    pub async fn sync_data(&self, class: WorkClass) -> io::Result<()> {
+        self.run_on_handle(class, Request::Flush, FileHandle::sync_data)
+            .await
+    }
+
+    pub async fn get_metadata(&self, class: WorkClass) -> io::Result<Metadata> {
+        self.run_on_handle(class, Request::Metadata, FileHandle::get_metadata)
+            .await
+    }
+
+    async fn change_allocation(
+        &self,
+        class: WorkClass,
+        range: Range<u64>,
+        change: fn(&(dyn FileHandle + 'static), Range<u64>) -> io::Result<()>,
+    ) -> io::Result<()> {
+        check_range(&range, BLOCK_SIZE)?;
+        if range.is_empty() {
+            return Ok(());
+        }
+        self.run_on_handle(class, Request::Metadata, move |handle| {
+            change(handle, range)
+        })
+        .await
+    }
+
+    fn describe_transfer(&self, offset: u64, size: u64) -> Transfer {
+        let inode = self.handle.get_inode();
+        Transfer {
+            inode,
+            offset,
+            size,
+        }
+    }
+
+    async fn run_on_handle<T: Send + 'static>(
+        &self,
+        class: WorkClass,
+        request: Request,
+        operation: impl FnOnce(&(dyn FileHandle + 'static)) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let handle = self.handle.clone();
+        self.disk
+            .run_request(class, request, move || operation(&*handle))
+            .await
+    }
+}
+
+fn check_range(range: &Range<u64>, alignment: u64) -> io::Result<()> {
+    let problem = if range.start > range.end || range.end > MAX_OFFSET {
+        "is reversed or exceeds the largest file offset".into()
+    } else if !range.start.is_multiple_of(alignment) || !range.end.is_multiple_of(alignment) {
+        format!("is not aligned to {alignment} bytes")
+    } else {
+        return Ok(());
+    };
+    Err(io::Error::new(
+        ErrorKind::InvalidInput,
+        format!("file range {range:?} {problem}"),
+    ))
+}
+
+fn is_block_aligned(bytes: &[u8]) -> bool {
+    (bytes.as_ptr().addr() | bytes.len()).is_multiple_of(BLOCK_SIZE as usize)
+}
+
+/// Concatenates `parts` in aligned memory, and pads them with zeros to whole blocks.
+pub(crate) fn copy_to_blocks(parts: &[impl AsRef<[u8]>]) -> Bytes {
+    let size: usize = parts.iter().map(|part| part.as_ref().len()).sum();
+    let mut buffer = Buffer::allocate_page_aligned(size.next_multiple_of(BLOCK_SIZE as usize));
+    let mut remainder = &mut buffer[..];
+    for part in parts {
+        let destination;
+        (destination, remainder) = remainder.split_at_mut(part.as_ref().len());
+        destination.copy_from_slice(part.as_ref());
+    }
+    remainder.fill(0);
+    buffer.into_bytes()
+}

@@ -1,0 +1,24 @@
+//! Asynchronous access to a node's disk, real or simulated.
+//!
+//! A [`Disk`] is one directory tree. Every request names its `WorkClass`. Changes are durable only
+//! after `sync_data` (contents and size) or `sync_directory` (names). A power loss keeps an
+//! arbitrary subset of the other changes, and may tear a write at any 512-byte boundary.
+//!
+//! Concurrent requests complete in any order. A change whose future is dropped may still take
+//! effect, at any later time.
+
+mod backend;
+mod disk;
+mod file;
+mod real;
+mod simulated;
+
+pub use backend::{DirectoryEntry, Metadata, Space};
+pub use disk::Disk;
+pub use file::DiskFile;
+pub use simulated::{
+    DeviceCounters, DeviceTiming, Fault, Mount, SimulatedDisk, SimulatedDiskConfig,
+};
+
+/// The alignment of writes, in the file and in memory.
+pub const BLOCK_SIZE: u64 = 4096;

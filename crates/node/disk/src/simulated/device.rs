@@ -1,0 +1,142 @@
+//! The time that a simulated device takes, and its counters.
+
+use crate::backend::{Dispatcher, Job, Request};
+use coravel_runtime::simulator::{BoxFuture, get_simulator};
+use coravel_types::WorkClass;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep_until};
+
+/// The device serves one request at a time, in order of arrival.
+#[derive(Clone, Copy, Debug)]
+pub struct DeviceTiming {
+    /// For a transfer that does not start where the previous one ended.
+    pub seek_time: Duration,
+    pub flush_time: Duration,
+    pub bytes_per_second: u64,
+    /// Each transfer and flush takes at least the inverse of this rate.
+    pub requests_per_second: u64,
+}
+
+impl DeviceTiming {
+    pub const SPINNING_DISK: Self = Self {
+        seek_time: Duration::from_millis(8),
+        flush_time: Duration::from_millis(8),
+        bytes_per_second: 180_000_000,
+        requests_per_second: 10_000,
+    };
+    pub const SATA_SSD: Self = Self {
+        seek_time: Duration::ZERO,
+        flush_time: Duration::from_micros(500),
+        bytes_per_second: 500_000_000,
+        requests_per_second: 50_000,
+    };
+}
+
+/// Operations on names and allocation are not counted, and take no time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DeviceCounters {
+    pub read_count: u64,
+    pub write_count: u64,
+    pub flush_count: u64,
+    /// Transfers that did not start where the previous one ended, in the same file.
+    pub seek_count: u64,
+    pub read_bytes: u64,
+    pub written_bytes: u64,
+}
+
+pub(super) struct Device(Mutex<DeviceState>);
+
+#[derive(Default)]
+struct DeviceState {
+    timing: Option<DeviceTiming>,
+    counters: DeviceCounters,
+    /// The inode and the offset at which the last transfer ended.
+    head_position: (u64, u64),
+    busy_until: Option<Instant>,
+}
+
+impl Device {
+    pub fn new(timing: Option<DeviceTiming>) -> Self {
+        Self(Mutex::new(DeviceState {
+            timing,
+            ..DeviceState::default()
+        }))
+    }
+
+    pub fn create_dispatcher(self: &Arc<Self>) -> Arc<dyn Dispatcher> {
+        self.clone()
+    }
+
+    pub fn set_timing(&self, timing: Option<DeviceTiming>) {
+        self.0.lock().timing = timing;
+    }
+
+    pub fn get_timing(&self) -> Option<DeviceTiming> {
+        self.0.lock().timing
+    }
+
+    pub fn get_counters(&self) -> DeviceCounters {
+        self.0.lock().counters
+    }
+}
+
+impl DeviceState {
+    /// Counts `request`, and returns the time of its completion unless it takes none.
+    fn enqueue_request(&mut self, request: Request) -> Option<Instant> {
+        let counters = &mut self.counters;
+        let transfer = match request {
+            Request::Metadata => return None,
+            Request::Flush => {
+                counters.flush_count += 1;
+                return self.reserve_time(self.timing?.flush_time);
+            }
+            Request::Read(transfer) => {
+                counters.read_count += 1;
+                counters.read_bytes += transfer.size;
+                transfer
+            }
+            Request::Write(transfer) => {
+                counters.write_count += 1;
+                counters.written_bytes += transfer.size;
+                transfer
+            }
+        };
+        let is_seek = self.head_position != (transfer.inode, transfer.offset);
+        self.head_position = (transfer.inode, transfer.offset + transfer.size);
+        counters.seek_count += u64::from(is_seek);
+        let timing = self.timing?;
+        let transfer_time =
+            Duration::from_secs_f64(transfer.size as f64 / timing.bytes_per_second as f64);
+        self.reserve_time(timing.seek_time * u32::from(is_seek) + transfer_time)
+    }
+
+    fn reserve_time(&mut self, duration: Duration) -> Option<Instant> {
+        let min_duration = Duration::from_nanos(1_000_000_000 / self.timing?.requests_per_second);
+        let start = self.busy_until.max(Some(Instant::now()))?;
+        self.busy_until = Some(start + duration.max(min_duration));
+        self.busy_until
+    }
+}
+
+impl Dispatcher for Device {
+    fn submit_job(&self, _: WorkClass, request: Request, job: Job) {
+        let Some(completion_time) = self.0.lock().enqueue_request(request) else {
+            return job();
+        };
+        let sleep = create_sleep(completion_time);
+        tokio::spawn(async move {
+            sleep.await;
+            job();
+        });
+    }
+}
+
+/// Tokio's timers round up to a millisecond, and the simulator's do not.
+fn create_sleep(deadline: Instant) -> BoxFuture<()> {
+    match get_simulator() {
+        Some(simulator) => simulator.sleep(deadline.saturating_duration_since(Instant::now())),
+        None => Box::pin(sleep_until(deadline)),
+    }
+}
