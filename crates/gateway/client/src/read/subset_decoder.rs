@@ -1,7 +1,7 @@
 //! Decodes a stripe from whichever four of the received blocks authenticate. No I/O.
 
 use bytes::Bytes;
-use coravel_runtime::Buffer;
+use coravel_runtime::PlaintextBuffer;
 use coravel_segment::{Keyring, SegmentDecoder, SegmentError};
 use coravel_types::{Geometry, ROW_COUNT, SegmentId, Slot, SlotSet};
 use std::sync::Arc;
@@ -84,7 +84,7 @@ impl SubsetDecoder {
         let blocks: Vec<_> = selection
             .map(|source| (source.slot, source.block))
             .collect();
-        let mut grid = Buffer::allocate(decoder.get_grid_size(stripe_index));
+        let mut grid = PlaintextBuffer::allocate(decoder.get_grid_size(stripe_index));
         if !self.has_failed {
             let subset = blocks
                 .first_chunk::<ROW_COUNT>()

@@ -5,7 +5,7 @@ use super::transfer::{TransferProgress, TransferSet};
 use crate::health::NodeMonitor;
 use crate::lease::Lease;
 use crate::{Client, ClientError, Result};
-use coravel_runtime::Buffer;
+use coravel_runtime::{Buffer, PlaintextBuffer};
 use coravel_segment::{RecoveryRecord, SegmentEncoder};
 use coravel_types::{
     Geometry, GroupId, ManifestSegment, SLOT_COUNT, SegmentDescriptor, SegmentId, Slot,
@@ -34,7 +34,7 @@ pub(super) struct SegmentWriter {
     data_size: usize,
     written_size: usize,
     /// The plaintext of each stripe after the key stripe, kept for another attempt.
-    stripes: Vec<Buffer>,
+    stripes: Vec<PlaintextBuffer>,
     attempt: Attempt,
     attempt_count: u32,
 }
@@ -89,8 +89,9 @@ impl SegmentWriter {
                 self.written_size % stripe_size,
             );
             if offset == 0 {
-                self.stripes
-                    .push(Buffer::allocate(stripe_size.min(self.get_remaining_size())));
+                self.stripes.push(PlaintextBuffer::allocate(
+                    stripe_size.min(self.get_remaining_size()),
+                ));
             }
             let free_bytes = &mut self.stripes[index][offset..];
             let (head, tail) = bytes.split_at(bytes.len().min(free_bytes.len()));
@@ -115,10 +116,10 @@ impl SegmentWriter {
             "written_size of a finished segment"
         );
         if self.data_size == 0 {
-            self.stripes.push(Buffer::allocate(0));
+            self.stripes.push(PlaintextBuffer::allocate(0));
         }
         self.stripes
-            .push(Buffer::copy_from_bytes(&record.to_bytes()));
+            .push(PlaintextBuffer::copy_from_bytes(&record.to_bytes()));
         loop {
             match self.attempt.finish(&self.stripes).await {
                 Ok((descriptor, progress)) => {
@@ -177,7 +178,7 @@ impl Attempt {
     }
 
     /// Encodes and sends every unsent batch whose plaintext is wholly in `stripes`.
-    async fn send_batches(&mut self, stripes: &[Buffer]) -> Result<()> {
+    async fn send_batches(&mut self, stripes: &[PlaintextBuffer]) -> Result<()> {
         let geometry = self.encoder.get_geometry();
         let unsent = self.encoder.get_next_stripe()..geometry.get_stripe_count();
         let batches =
@@ -192,7 +193,7 @@ impl Attempt {
     fn encode_batch(
         &mut self,
         batch: Range<usize>,
-        stripes: &[Buffer],
+        stripes: &[PlaintextBuffer],
     ) -> Result<[Buffer; SLOT_COUNT]> {
         let geometry = self.encoder.get_geometry();
         let mut messages =
@@ -213,7 +214,10 @@ impl Attempt {
         Ok(messages)
     }
 
-    async fn finish(mut self, stripes: &[Buffer]) -> Result<(SegmentDescriptor, TransferProgress)> {
+    async fn finish(
+        mut self,
+        stripes: &[PlaintextBuffer],
+    ) -> Result<(SegmentDescriptor, TransferProgress)> {
         self.send_batches(stripes).await?;
         let geometry = self.encoder.get_geometry();
         let digests = self.encoder.finish();
