@@ -76,8 +76,10 @@ load average of 88 to 148, and the gain disappeared. Two runs each; rates and la
 | Read | 1.87, 1.90 | 1.93, 2.13 |
 | Restored | 5.44, 5.81 | 5.59, 7.49 |
 
-The main number counts only under a p99 limit, so work stealing is the default, and
-`runtime.thread_model = "sharded"` selects the other. This should be repeated on a quiet machine.
+The main number counts only under a p99 limit, so we chose work stealing. Commit 82b8094 still has the
+other model, as `runtime.thread_model = "sharded"`. A repeat on a quieter machine gave shards 17% less CPU time
+for reads by themselves. With fewer wakeups per stream, though, they cost writes 16% more and did not raise the
+loaded rebuild rate, so we deleted them.
 
 One connection per thread for every peer was rejected on arithmetic: a gateway with 32 threads and 1,000
 nodes would need 32,000 descriptors. Pools start with one connection and grow only under load. The test

@@ -34,10 +34,9 @@ where
         (FeatureRange::limit_supported(level))
             .with_context(|| format!("{}: max_feature_level = {level}", describe_file()))?;
     }
-    let executors = Executors::with_thread_model(
+    let executors = Executors::new(
         service.runtime.foreground_thread_count.get(),
         service.runtime.background_thread_count.get(),
-        service.runtime.thread_model,
     );
     let executors = executors.context("cannot start threads")?;
     let context = (service.create_context(role, executors.clone())).with_context(|| {

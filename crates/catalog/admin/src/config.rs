@@ -2,10 +2,11 @@
 
 use crate::{ConfigFile, DeploymentError};
 use coravel_pki::{Credentials, PkiError, Subject};
-use coravel_runtime::{Executors, ThreadModel};
+use coravel_runtime::Executors;
 use coravel_service::{LogConfig, ServiceContext};
 use coravel_transport::Endpoint;
 use coravel_types::{CatalogHostId, FeatureLevel, HostAndPort, Identity};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -100,7 +101,9 @@ pub struct RuntimeConfig {
     pub foreground_thread_count: NonZeroUsize,
     /// Threads with low CPU priority, which run repair and scrub.
     pub background_thread_count: NonZeroUsize,
-    pub thread_model: ThreadModel,
+    /// Ignored, so that a file of release 0.2.0 still loads.
+    #[serde(rename = "thread_model")]
+    _thread_model: IgnoredAny,
 }
 
 impl Default for RuntimeConfig {
@@ -109,7 +112,7 @@ impl Default for RuntimeConfig {
         Self {
             foreground_thread_count: core_count,
             background_thread_count: core_count,
-            thread_model: ThreadModel::default(),
+            _thread_model: IgnoredAny,
         }
     }
 }

@@ -182,6 +182,13 @@ mod tests {
     }
 
     #[test]
+    fn removed_thread_model_setting_is_ignored() {
+        let text = "thread_model = 'sharded'\nforeground_thread_count = 3";
+        let config: crate::config::RuntimeConfig = toml::from_str(text).unwrap();
+        assert_eq!(config.foreground_thread_count.get(), 3);
+    }
+
+    #[test]
     fn syntax_error_names_a_no_break_space() {
         let text = VALID.replace("data_dir ", "data_dir\u{a0}");
         let message = describe_syntax_error(&text, &text.parse::<Table>().unwrap_err());

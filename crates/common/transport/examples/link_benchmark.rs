@@ -5,7 +5,7 @@
 use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 use coravel_pki::{Credentials, TestCluster};
-use coravel_runtime::{Executors, Priority, ThreadModel};
+use coravel_runtime::{Executors, Priority};
 use coravel_transport::{Endpoint, Stream, StreamOptions};
 use coravel_types::{Identity, NodeId, OperatorId};
 use minicbor::{Decode, Encode};
@@ -32,9 +32,6 @@ struct Arguments {
     topology: Topology,
     #[arg(long, default_value_t = 4)]
     thread_count: usize,
-    /// Uses one runtime per thread.
-    #[arg(long)]
-    sharded: bool,
     /// Concurrent transfers.
     #[arg(long, default_value_t = 8)]
     concurrency: usize,
@@ -85,12 +82,7 @@ fn get_cpu_seconds() -> f64 {
 
 impl Benchmark {
     fn new(credentials: Credentials, arguments: Arguments) -> Result<Arc<Self>> {
-        let model = if arguments.sharded {
-            ThreadModel::Sharded
-        } else {
-            ThreadModel::WorkStealing
-        };
-        let executors = Executors::with_thread_model(arguments.thread_count, 1, model)?;
+        let executors = Executors::new(arguments.thread_count, 1)?;
         Ok(Arc::new(Self {
             endpoint: Endpoint::new(credentials, executors)?,
             message: vec![1; arguments.message_size],

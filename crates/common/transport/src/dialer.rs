@@ -12,17 +12,15 @@ use coravel_types::Identity;
 use parking_lot::{Mutex, RwLock};
 use rustls::AlertDescription;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// A pool that transfers this much within one `LOAD_INTERVAL` may grow.
 const BUSY_TRANSFER_SIZE: u64 = 8 << 20;
-/// With sharded threads each stream counts as this many bytes, so that a high rate of small calls
-/// is busy too: a call on another thread's connection costs two more wakeups.
-const STREAM_LOAD_SIZE: u64 = 16 << 10;
-/// With work stealing, streams of a smaller mean size share one connection and its system calls,
-/// up to `MAX_SHARED_TRANSFER_SIZE` per `LOAD_INTERVAL` (journal/small-objects.md).
+/// Streams of a smaller mean size share one connection and its system calls, up to
+/// `MAX_SHARED_TRANSFER_SIZE` per `LOAD_INTERVAL` (journal/small-objects.md).
 const BULK_STREAM_SIZE: u64 = 256 << 10;
 const MAX_SHARED_TRANSFER_SIZE: u64 = 512 << 20;
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -45,13 +43,14 @@ struct Pool {
     peer: Identity,
     priority: Priority,
     address: String,
+    opened_stream_count: AtomicUsize,
     state: Mutex<PoolState>,
     /// Notified when a dial ends or a suspect connection recovers.
     changes: Arc<Notify>,
 }
 
 struct PoolState {
-    /// By the index of the shard that drives each.
+    /// By an index below the thread count. Streams use the indexes in turn.
     connections: BTreeMap<usize, Arc<Connection>>,
     is_dialing: bool,
     finished_dial_count: u64,
@@ -80,15 +79,16 @@ impl Dialer {
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
         let pool = self.get_pool(peer, address, options.priority);
-        let shard_index = self.context.executors.select_stream_shard(options.priority);
-        if let Some(stream) = pool.try_open_stream(&self.context, shard_index, options) {
+        let connection_index = pool.opened_stream_count.fetch_add(1, Ordering::Relaxed)
+            % self.context.executors.get_thread_count(options.priority);
+        if let Some(stream) = pool.try_open_stream(&self.context, connection_index, options) {
             return Ok(stream);
         }
         if self.context.registry.is_revoked(peer, &[]) {
             return Err(TransportError::Revoked { peer });
         }
         // Boxed, because this rare path would otherwise enlarge every caller's future.
-        let mut stream = Box::pin(pool.wait_for_stream(&self.context, shard_index, options));
+        let mut stream = Box::pin(pool.wait_for_stream(&self.context, connection_index, options));
         let timeout = options.silence_timeout;
         loop {
             let started_at = Instant::now();
@@ -128,6 +128,7 @@ impl Pool {
             peer,
             priority,
             address: address.to_owned(),
+            opened_stream_count: AtomicUsize::new(0),
             state: Mutex::new(PoolState {
                 connections: BTreeMap::new(),
                 is_dialing: false,
@@ -146,18 +147,18 @@ impl Pool {
         !self.state.lock().connections.is_empty()
     }
 
-    /// Uses the connection of `shard_index`, or else any other that is responsive.
+    /// Uses the connection of `connection_index`, or else any other that is responsive.
     fn try_open_stream(
         self: &Arc<Self>,
         context: &Arc<EndpointContext>,
-        shard_index: usize,
+        connection_index: usize,
         options: StreamOptions,
     ) -> Option<Stream> {
         let now = Instant::now();
         let mut state = self.state.lock();
         let connections = &state.connections;
         let mut candidates =
-            (connections.range(shard_index..)).chain(connections.range(..shard_index));
+            (connections.range(connection_index..)).chain(connections.range(..connection_index));
         let (used_index, stream, transferred_size) =
             candidates.find_map(|(index, connection)| {
                 let mut connection_state = connection.state.lock();
@@ -166,13 +167,13 @@ impl Pool {
                 Some((*index, stream, connection_state.take_transferred_size()))
             })?;
         state.record_load(transferred_size, now);
-        let should_grow = used_index != shard_index
-            && state.is_busy(context.executors.is_sharded(self.priority))
+        let should_grow = used_index != connection_index
+            && state.is_busy()
             && context.registry.get_connection_count() < MAX_CONNECTION_COUNT_FOR_GROWTH;
         let dial_count = state.finished_dial_count;
         drop(state);
         if should_grow {
-            self.start_dial(context, shard_index, dial_count);
+            self.start_dial(context, connection_index, dial_count);
         }
         Some(stream)
     }
@@ -181,14 +182,14 @@ impl Pool {
     async fn wait_for_stream(
         self: &Arc<Self>,
         context: &Arc<EndpointContext>,
-        shard_index: usize,
+        connection_index: usize,
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
         let initial_dial_count = self.state.lock().finished_dial_count;
         loop {
             let change = self.changes.notified();
             let dial_count = self.state.lock().finished_dial_count;
-            if let Some(stream) = self.try_open_stream(context, shard_index, options) {
+            if let Some(stream) = self.try_open_stream(context, connection_index, options) {
                 return Ok(stream);
             }
             let dial_error = {
@@ -209,7 +210,7 @@ impl Pool {
                     });
                 }
             }
-            self.start_dial(context, shard_index, dial_count);
+            self.start_dial(context, connection_index, dial_count);
             change.await;
         }
     }
@@ -219,7 +220,7 @@ impl Pool {
     fn start_dial(
         self: &Arc<Self>,
         context: &Arc<EndpointContext>,
-        shard_index: usize,
+        connection_index: usize,
         dial_count: u64,
     ) {
         let mut state = self.state.lock();
@@ -229,12 +230,11 @@ impl Pool {
         state.is_dialing = true;
         drop(state);
         let (pool, task_context) = (self.clone(), context.clone());
-        let shard = context.executors.get_shard(self.priority, shard_index);
-        shard.spawn(async move {
+        context.executors.spawn(self.priority, async move {
             let dial = tokio::time::timeout(HANDSHAKE_TIMEOUT, pool.dial_peer(&task_context));
             let timeout_error = ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT);
             let result = dial.await.unwrap_or(Err(timeout_error));
-            pool.state.lock().finish_dial(shard_index, result);
+            pool.state.lock().finish_dial(connection_index, result);
             pool.changes.notify_waiters();
         });
     }
@@ -289,11 +289,7 @@ impl PoolState {
     }
 
     /// Returns whether the pool is busy enough to grow.
-    fn is_busy(&self, is_sharded: bool) -> bool {
-        if is_sharded {
-            return self.transferred_size + self.stream_count * STREAM_LOAD_SIZE
-                >= BUSY_TRANSFER_SIZE;
-        }
+    fn is_busy(&self) -> bool {
         let shared_size = MAX_SHARED_TRANSFER_SIZE * self.connections.len() as u64;
         let min_size = (self.stream_count * BULK_STREAM_SIZE).min(shared_size);
         self.transferred_size >= min_size.max(BUSY_TRANSFER_SIZE)
@@ -301,7 +297,7 @@ impl PoolState {
 
     fn finish_dial(
         &mut self,
-        shard_index: usize,
+        connection_index: usize,
         result: Result<Arc<Connection>, ConnectionError>,
     ) {
         self.is_dialing = false;
@@ -311,14 +307,15 @@ impl PoolState {
         // If the peer answers a new connection, a suspect one is in TCP's retransmission backoff.
         self.connections.retain(|index, connection| {
             let mut state = connection.state.lock();
-            let is_replaced = result.is_ok() && (*index == shard_index || state.is_suspect(now));
+            let is_replaced =
+                result.is_ok() && (*index == connection_index || state.is_suspect(now));
             if is_replaced {
                 state.retire(now);
             }
             !is_replaced
         });
         match result {
-            Ok(connection) => drop(self.connections.insert(shard_index, connection)),
+            Ok(connection) => drop(self.connections.insert(connection_index, connection)),
             // Limits the rate at which a pool retries to grow.
             Err(_) => (self.transferred_size, self.stream_count) = (0, 0),
         }

@@ -1,7 +1,7 @@
 //! Delivery, flow control and cancellation.
 
 use crate::fixture::*;
-use coravel_runtime::{Executors, Priority, ThreadModel};
+use coravel_runtime::{Executors, Priority};
 use coravel_transport::{
     AbortReason, Endpoint, MAX_MESSAGE_SIZE, Stream, StreamOptions, TransportError,
 };
@@ -178,19 +178,17 @@ async fn concurrent_opens_share_one_dial() {
 
 #[tokio::test]
 async fn busy_pool_grows_to_one_connection_per_thread() {
-    for model in [ThreadModel::WorkStealing, ThreadModel::Sharded] {
-        let mut fixture = Fixture::start();
-        let executors = Executors::with_thread_model(3, 1, model).unwrap();
-        let credentials = fixture.cluster.issue_credentials(CLIENT);
-        fixture.client = Endpoint::new(credentials, executors.clone()).unwrap();
-        let transfers = executors.spawn(Priority::Background, async move {
-            while fixture.client.get_connection_count() < 3 {
-                let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
-                check_transfer(&mut server, &mut client, 8 << 20).await;
-            }
-        });
-        run_with_timeout(transfers).await.unwrap();
-    }
+    let mut fixture = Fixture::start();
+    let executors = Executors::new(3, 1).unwrap();
+    let credentials = fixture.cluster.issue_credentials(CLIENT);
+    fixture.client = Endpoint::new(credentials, executors.clone()).unwrap();
+    let transfers = executors.spawn(Priority::Background, async move {
+        while fixture.client.get_connection_count() < 3 {
+            let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
+            check_transfer(&mut server, &mut client, 8 << 20).await;
+        }
+    });
+    run_with_timeout(transfers).await.unwrap();
 }
 
 #[tokio::test]
