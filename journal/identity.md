@@ -72,5 +72,8 @@ SigV4 needs the secret itself, so a hash will not do. All gateways need a second
 
 Making `keyring create` write a backup puts it on the same disk and asks nobody to move it. Refusing every
 keyring without a mark would stop existing gateways. So a new keyring carries a mark until `keyring backup`
-removes it. Scripts that create a throwaway keyring and copy it to loopback gateways keep working, because
-the mark names the original file. A rotation needed no change: `activate-key` already requires a backup with the key.
+removes it. The first version exempted a loopback gateway whose file was not the created one, so a `mv` counted
+as a backup, and it accepted a backup on the same disk. Now nothing is exempt, and a backup needs another file system
+that is not a tmpfs, or `--allow-local-copy`. A file cut between two keys was valid TOML. A new field would have stopped
+a gateway that is rolled back, so the key count is a comment.
+A rotation needed no change: `activate-key` already requires a backup with the key.

@@ -258,6 +258,11 @@ impl StateMachine {
         self.0.view.load().state.unix_ms
     }
 
+    /// Returns whether the placement waives separate hosts, as that of a development cluster does.
+    pub fn allows_shared_hosts(&self) -> bool {
+        self.0.view.load().state.header.allow_shared_hosts
+    }
+
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.0.view.load().state.map.clone()
     }

@@ -1,8 +1,10 @@
 //! `coravel keyring`. No command overwrites a file that has a key which its replacement lacks.
 
 use crate::terminal::print_line;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
+use coravel_devcluster::DevCluster;
+use coravel_runtime::find_backup_defect;
 use coravel_segment::{KeyId, Keyring};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -22,6 +24,8 @@ pub enum KeyringCommand {
         /// A backup that has the key. It is updated too
         #[arg(long, value_name = "FILE")]
         backup: PathBuf,
+        #[command(flatten)]
+        policy: BackupPolicy,
     },
     /// List the keys' IDs, creation times and states
     List(KeyringFile),
@@ -29,9 +33,11 @@ pub enum KeyringCommand {
     Backup {
         #[command(flatten)]
         keyring: KeyringFile,
-        /// The backup to create or update
+        /// The backup to create or update, on another file system
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
+        #[command(flatten)]
+        policy: BackupPolicy,
     },
     /// Verify a backup or another gateway's copy, and merge it into the keyring
     Restore {
@@ -48,6 +54,36 @@ pub struct KeyringFile {
     /// The keyring: `keyring_file` in a gateway's configuration
     #[arg(long)]
     file: PathBuf,
+}
+
+#[derive(Args)]
+pub struct BackupPolicy {
+    /// Accept a backup on the keyring's file system or on a tmpfs. This asserts that you copy it
+    /// to another machine before the keyring seals data
+    #[arg(long)]
+    allow_local_copy: bool,
+}
+
+impl BackupPolicy {
+    fn check_location(&self, option: &str, backup_path: &Path, path: &Path) -> Result<()> {
+        let (path, label) = (path.canonicalize()?, backup_path.display());
+        let location = backup_path
+            .canonicalize()
+            .or_else(|_| std::path::absolute(backup_path).map(|file| file.with_file_name("")))?;
+        ensure!(location != path, "{option} {label} is the keyring itself");
+        let is_dev_cluster = path.ancestors().any(|it| DevCluster::open(it).is_ok());
+        if !self.allow_local_copy
+            && !is_dev_cluster
+            && let Some(defect) = find_backup_defect(&path, &location)
+                .with_context(|| format!("cannot access {option} {label}"))?
+        {
+            bail!(
+                "{option} {label} {defect}, so it is no backup. Name a file on other storage, or \
+                 pass --allow-local-copy and copy it to another machine"
+            );
+        }
+        Ok(())
+    }
 }
 
 impl KeyringCommand {
@@ -77,9 +113,14 @@ impl KeyringCommand {
                 id,
                 keyring,
                 backup,
-            } => activate_key(KeyId(id), &keyring.file, &backup)?,
+                policy,
+            } => activate_key(KeyId(id), &keyring.file, &backup, &policy)?,
             Self::List(KeyringFile { file }) => format_keys(&Keyring::load(&file)?),
-            Self::Backup { keyring, output } => back_up_keyring(&keyring.file, &output)?,
+            Self::Backup {
+                keyring,
+                output,
+                policy,
+            } => back_up_keyring(&keyring.file, &output, &policy)?,
             Self::Restore { keyring, from } => {
                 merge_into_file(Keyring::load(&from)?, &from, &keyring.file)?
             }
@@ -88,10 +129,15 @@ impl KeyringCommand {
     }
 }
 
-fn activate_key(id: KeyId, path: &Path, backup_path: &Path) -> Result<String> {
+fn activate_key(
+    id: KeyId,
+    path: &Path,
+    backup_path: &Path,
+    policy: &BackupPolicy,
+) -> Result<String> {
     let (mut keyring, backup) = (Keyring::load(path)?, Keyring::load(backup_path)?);
     keyring.activate_key(id)?;
-    check_separate_file("--backup", backup_path, path)?;
+    policy.check_location("--backup", backup_path, path)?;
     ensure!(
         backup.includes_keyring(&keyring),
         "--backup {} lacks a key of {}; run `keyring backup` first",
@@ -108,19 +154,10 @@ fn activate_key(id: KeyId, path: &Path, backup_path: &Path) -> Result<String> {
     ))
 }
 
-fn check_separate_file(option: &str, backup_path: &Path, path: &Path) -> Result<()> {
-    ensure!(
-        backup_path.canonicalize().ok() != Some(path.canonicalize()?),
-        "{option} {} is the keyring itself",
-        backup_path.display()
-    );
-    Ok(())
-}
-
 /// The keyring records its first backup only after that backup is durable.
-fn back_up_keyring(path: &Path, backup_path: &Path) -> Result<String> {
+fn back_up_keyring(path: &Path, backup_path: &Path, policy: &BackupPolicy) -> Result<String> {
     let mut keyring = Keyring::load(path)?;
-    check_separate_file("--output", backup_path, path)?;
+    policy.check_location("--output", backup_path, path)?;
     let is_first_backup = keyring.get_unbacked_original().is_some();
     keyring.confirm_backup();
     let message = merge_into_file(keyring.clone(), path, backup_path)?;

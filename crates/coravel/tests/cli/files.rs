@@ -37,16 +37,17 @@ fn keyring_commands_never_lose_a_key() {
     let workspace = Workspace::new();
     workspace.run_command("keyring create --file keyring");
     workspace.assert_failure("keyring create --file keyring", "already exists");
-    workspace.run_command("keyring backup --file keyring --output old");
+    workspace.run_command("keyring backup --file keyring --allow-local-copy --output old");
     let output = workspace.run_command("keyring add-key --file keyring");
     let id = output.split(' ').nth(2).unwrap();
-    let activate_command = format!("keyring activate-key {id} --file keyring --backup");
+    let activate_command =
+        format!("keyring activate-key {id} --file keyring --allow-local-copy --backup");
     workspace.assert_failure(&format!("{activate_command} old"), "lacks a key");
     workspace.assert_failure(&format!("{activate_command} keyring"), "the keyring itself");
     workspace.run_command("keyring restore --file keyring --from old");
     workspace.run_command("keyring create --file other");
     workspace.assert_failure("keyring restore --file keyring --from other", "not copies");
-    workspace.run_command("keyring backup --file keyring --output new");
+    workspace.run_command("keyring backup --file keyring --allow-local-copy --output new");
     workspace.run_command("keyring restore --file restored --from new");
 
     let read_file = |name| fs::read(workspace.get_path(name)).unwrap();
@@ -110,7 +111,7 @@ fn outputs_replace_no_key_backup_or_record() {
     ];
     workspace.run_command("trust init --dir trust --catalog 127.0.0.1:1");
     workspace.run_command("keyring create --file keyring");
-    workspace.run_command("keyring backup --file keyring --output backup");
+    workspace.run_command("keyring backup --file keyring --allow-local-copy --output backup");
     // A renewal repeats the commands with the same files.
     for _ in 0..2 {
         workspace.run_command(&format!("{} request", commands[0]));
@@ -132,7 +133,7 @@ fn outputs_replace_no_key_backup_or_record() {
             workspace.assert_failure(&format!("{command} {name}"), &message);
         }
     }
-    let command = "keyring backup --file keyring --output trust/root/key.pem";
+    let command = "keyring backup --file keyring --allow-local-copy --output trust/root/key.pem";
     workspace.assert_failure(command, "is invalid");
     assert_eq!(read_files(), expected);
 }
@@ -158,9 +159,34 @@ fn gateway_needs_a_keyring_backup_and_never_appends_to_the_keyring() {
     workspace.assert_failure(command, "the keyring itself");
     workspace.assert_failure("gateway --config gateway.toml", "never been backed up");
 
-    workspace.run_command("keyring backup --file keyring --output backup");
+    workspace.run_command("keyring backup --file keyring --allow-local-copy --output backup");
     workspace.assert_failure("gateway --config gateway.toml", "other content than JSON");
     let read_file = |name| fs::read_to_string(workspace.get_path(name)).unwrap();
     assert_eq!(read_file("keyring"), read_file("backup"));
-    assert!(read_file("keyring").starts_with("format_version = 1\n"));
+    assert!(read_file("keyring").contains("format_version = 1\n"));
+}
+
+#[test]
+fn keyring_copy_on_its_own_file_system_or_a_tmpfs_is_no_backup() {
+    let workspace = Workspace::new();
+    let [volatile, durable] =
+        ["/dev/shm", env!("CARGO_TARGET_TMPDIR")].map(|it| tempfile::tempdir_in(it).unwrap());
+    let [volatile, durable] = [&volatile, &durable].map(|it| it.path().display());
+    let back_up =
+        |file: &str, output: &str| format!("keyring backup --file {file} --output {output}");
+    let (first, second) = (format!("{volatile}/first"), format!("{durable}/second"));
+    for file in [&first, &second] {
+        workspace.run_command(&format!("keyring create --file {file}"));
+        workspace.assert_failure(&back_up(file, &format!("{file}.copy")), "same file system");
+        assert!(fs::read_to_string(file).unwrap().contains("unbacked"));
+    }
+    workspace.assert_failure(&back_up(&second, &format!("{volatile}/copy")), "tmpfs");
+    workspace.run_command(&back_up(&first, &format!("{durable}/backup")));
+    assert!(!fs::read_to_string(&first).unwrap().contains("unbacked"));
+
+    let output = workspace.run_command(&format!("keyring add-key --file {first}"));
+    let id = output.split(' ').nth(2).unwrap();
+    fs::copy(&first, format!("{first}.copy")).unwrap();
+    let command = format!("keyring activate-key {id} --file {first} --backup {first}.copy");
+    workspace.assert_failure(&command, "same file system");
 }

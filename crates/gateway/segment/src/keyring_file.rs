@@ -12,6 +12,9 @@ use zeroize::Zeroizing;
 
 /// Version 2 adds `unbacked_original`. A file without that field is written as version 1.
 const FORMAT_VERSIONS: [u32; 2] = [1, 2];
+/// Starts the first line. It is a comment because earlier releases refuse unknown fields, and
+/// their files lack it.
+const KEY_COUNT_PREFIX: &str = "# key_count = ";
 
 /// A failure to load, change or save a keyring. No message contains text from the file.
 #[derive(Debug, thiserror::Error)]
@@ -41,11 +44,12 @@ struct KeyringDocument {
 struct KeyEntry {
     id: KeyId,
     created_unix_ms: u64,
+    /// Precedes the required fields, so that a truncation cannot remove only this one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pending: bool,
     secret: Zeroizing<String>,
     /// Detects a damaged secret before it seals data that no backup of the keyring can open.
     checksum: String,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pending: bool,
 }
 
 impl Keyring {
@@ -106,7 +110,9 @@ fn format_keyring(keyring: &Keyring) -> Zeroizing<String> {
         unbacked_original: original.map(|path| path.display().to_string()),
         keys: entries.collect(),
     };
-    Zeroizing::new(toml::to_string(&document).expect("a keyring is representable in TOML"))
+    let body = toml::to_string(&document).expect("a keyring is representable in TOML");
+    let header = format!("{KEY_COUNT_PREFIX}{}\n", document.keys.len());
+    Zeroizing::new([header.as_str(), &Zeroizing::new(body)].concat())
 }
 
 fn parse_keyring(text: &str) -> Result<Keyring, String> {
@@ -133,6 +139,7 @@ fn parse_keyring(text: &str) -> Result<Keyring, String> {
         ));
     }
     let document: KeyringDocument = toml::from_str(text).map_err(describe_error)?;
+    check_key_count(text, document.keys.len())?;
     if document.keys.iter().all(|entry| entry.pending) {
         return Err("keys is empty, or every key is pending".into());
     }
@@ -145,6 +152,20 @@ fn parse_keyring(text: &str) -> Result<Keyring, String> {
         keys: keys.collect::<Result<_, _>>()?,
         unbacked_original: document.unbacked_original.map(PathBuf::from),
     })
+}
+
+fn check_key_count(text: &str, key_count: usize) -> Result<(), String> {
+    let mut lines = text.lines();
+    let Some(field) = lines.find_map(|line| line.strip_prefix(KEY_COUNT_PREFIX)) else {
+        return Ok(());
+    };
+    match field.trim().parse::<usize>() {
+        Ok(expected) if expected <= key_count => Ok(()),
+        Ok(expected) => Err(format!(
+            "it is truncated: it has {key_count} keys, and key_count is {expected}"
+        )),
+        Err(_) => Err("key_count must be an integer".into()),
+    }
 }
 
 fn parse_key(entry: &KeyEntry) -> Result<HospitalKey, String> {

@@ -24,12 +24,18 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 pub struct BackupAge {
     local_time: Mutex<Option<Instant>>,
     peer_time: Mutex<Option<Instant>>,
+    /// Why this replica's archive is no backup, even if it is current.
+    defect: Mutex<Option<&'static str>>,
 }
 
 impl BackupAge {
     /// Records that this replica's archive holds every entry that was applied at `time`.
     pub(super) fn set_local_time(&self, time: Instant) {
         *self.local_time.lock() = Some(time);
+    }
+
+    pub(super) fn set_defect(&self, defect: Option<&'static str>) {
+        *self.defect.lock() = defect;
     }
 
     pub fn get_local_age(&self) -> Option<Duration> {
@@ -74,11 +80,12 @@ pub async fn track_backup_age(replica: Arc<Replica>) -> Result<(), ReplicaError>
             }
         } else if warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
             warning_time = Some(Instant::now());
+            let condition = replica.backup_age.defect.lock().unwrap_or("is stale");
             tracing::warn!(
                 ?directory,
                 age_seconds = age.as_secs(),
                 lag_entries = lag,
-                "the catalog archive is stale"
+                "the catalog archive {condition}"
             );
         }
     }

@@ -5,10 +5,10 @@ use super::generation::{Generation, list_generations};
 use super::snapshot_writer::{create_generation, remove_old_generations};
 use crate::error::RequestError;
 use crate::replica::Replica;
-use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::{LogFiles, create_directory, run_blocking};
 use coravel_catalog_raft::types::{LogId, RaftGroupId};
-use coravel_runtime::read_wall_clock_ms;
+use coravel_catalog_raft::{PathContext, ReplicaError};
+use coravel_runtime::{find_backup_defect, read_wall_clock_ms};
 use openraft::LogIdOptionExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, atomic::Ordering};
@@ -156,9 +156,18 @@ impl Archiver {
         let Some(open) = append_applied_entries(replica, open, applied).await? else {
             return Ok(());
         };
-        self.current = Some(run_blocking(move || open.confirm_files().map(|()| open)).await?);
+        let data_dir = replica.config.data_dir.clone();
+        let confirm = move || -> Result<_, ReplicaError> {
+            open.confirm_files()?;
+            let path = &open.generation.path;
+            Ok((find_backup_defect(&data_dir, path).with_path(path)?, open))
+        };
+        let (defect, open) = run_blocking(confirm).await?;
+        self.current = Some(open);
+        let defect = defect.filter(|_| !replica.state.allows_shared_hosts());
+        replica.backup_age.set_defect(defect);
         // Without a leader's heartbeats, the replica may lack commits.
-        if is_connected {
+        if is_connected && defect.is_none() {
             replica.backup_age.set_local_time(time);
         }
         Ok(())

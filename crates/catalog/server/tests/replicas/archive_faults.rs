@@ -172,8 +172,10 @@ async fn wait_for_backup_age(cluster: &Cluster, is_expected: impl Fn(Option<u64>
 /// Opening a FIFO blocks as a call on a frozen file system does.
 #[tokio::test]
 async fn frozen_archive_has_a_growing_age_and_blocks_no_replica() {
-    let mut cluster = Cluster::create();
+    let mut cluster = Cluster::create_in(tempfile::tempdir_in("/dev/shm").unwrap());
+    let storage = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let directory = cluster.get_path("archive");
+    std::os::unix::fs::symlink(storage.path(), &directory).unwrap();
     cluster.adjust_config = Box::new(move |config| {
         config.archive.directory = config
             .data_dir
@@ -185,7 +187,7 @@ async fn frozen_archive_has_a_growing_age_and_blocks_no_replica() {
     let snapshot_path = wait_for_archive(&cluster, 1).await.snapshot_path;
     wait_for_backup_age(&cluster, |age| age.is_some()).await;
 
-    let fifo_path = cluster.get_path("fifo");
+    let fifo_path = storage.path().join("fifo");
     let status = Command::new("mkfifo").arg(&fifo_path).status().unwrap();
     assert!(status.success());
     fs::rename(fifo_path, snapshot_path.with_file_name("log/0.end")).unwrap();
@@ -220,5 +222,13 @@ async fn unusable_archive_directory_stops_no_replica_and_shows_no_backup() {
         names.into_iter().all(is_raised).then_some(())
     })
     .await;
+    wait_for_backup_age(&cluster, |age| age.is_none()).await;
+}
+
+#[tokio::test]
+async fn archive_on_the_file_system_of_the_data_dir_is_no_backup() {
+    let cluster = start_with_archive(NEVER).await;
+    commit_and_archive(&cluster, "first", &HOSTS).await;
+    commit_and_archive(&cluster, "second", &HOSTS).await;
     wait_for_backup_age(&cluster, |age| age.is_none()).await;
 }

@@ -91,6 +91,10 @@ fn copy_directory(source: &Path, destination: &Path) {
 impl Cluster {
     /// Initializes five data directories, and starts nothing.
     pub fn create() -> Self {
+        Self::create_in(TempDir::new().unwrap())
+    }
+
+    pub fn create_in(directory: TempDir) -> Self {
         let filter = tracing_subscriber::EnvFilter::from_default_env()
             .add_directive("openraft=off".parse().unwrap());
         let _ = tracing_subscriber::fmt().with_env_filter(filter).try_init();
@@ -100,7 +104,7 @@ impl Cluster {
             adjust_config: Box::new(|_| ()),
             processes: BTreeMap::new(),
             reservations: Vec::new(),
-            directory: TempDir::new().unwrap(),
+            directory,
         };
         for host in HOSTS {
             cluster.add_address(host);

@@ -99,9 +99,9 @@ fn errors_name_the_cause_but_not_the_secret() {
         ),
         (
             text.replace("id = 1", &format!("id = \"{secret}\"")),
-            "at line 4",
+            "at line 5",
         ),
-        (text.replace(&format!("{secret}\""), secret), "at line 6"),
+        (text.replace(&format!("{secret}\""), secret), "at line 7"),
         (text.replace(secret, &secret[2..]), "64 hexadecimal digits"),
         (
             text.replace(secret, &"0".repeat(64)),
@@ -132,5 +132,19 @@ fn fuzzed_keyring_has_the_original_key_or_is_refused() {
                 mutant.escape_ascii()
             );
         }
+    }
+}
+
+#[test]
+fn truncated_keyring_is_refused() {
+    let (_directory, path, mut keyring) = save_new_keyring();
+    let id = keyring.add_key();
+    keyring.activate_key(id).unwrap();
+    keyring.add_key();
+    keyring.save(&path).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    for size in 0..text.trim_end().len() {
+        fs::write(&path, &text[..size]).unwrap();
+        assert!(Keyring::load(&path).is_err(), "size={size}");
     }
 }
