@@ -264,8 +264,12 @@ async fn commands_inspect_verify_and_salvage_an_object() {
         &third,
         &fourth,
     ]);
-    assert!(result.status.success(), "{result:?}");
-    assert!(fs::read(output.path().join("objects/scans/key")).unwrap() == content);
+    let summary: Value = serde_json::from_slice(&result.stdout).unwrap();
+    assert_eq!(summary["ambiguous_key_count"], 1);
+    assert_eq!(summary["incomplete_count"], 0);
+    assert_eq!(result.status.code(), Some(1));
+    let newest_path = output.path().join("candidates/1/objects/scans/key");
+    assert!(fs::read(newest_path).unwrap() == content);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -17,10 +17,12 @@ pub enum SalvageError {
     #[error("the temporary index is corrupt: {0}")]
     IndexEntry(#[from] postcard::Error),
     #[error(
-        "{} objects were restored, but objects may be missing or outdated: {} writes are \
-         incomplete (see {REPORT_FILE_NAME}), {} segments have fewer than 4 projections, {} do not \
-         open with this keyring, and {} directories are unreadable",
+        "{} objects were restored, but objects may be missing or outdated: {} keys are \
+         ambiguous and {} writes are incomplete (see {REPORT_FILE_NAME}), {} segments have \
+         fewer than 4 projections, {} do not open with this keyring, \
+         and {} directories are unreadable",
         .0.restored_count,
+        .0.ambiguous_key_count,
         .0.incomplete_count,
         .0.insufficient_segment_count,
         .0.unauthenticated_segment_count,

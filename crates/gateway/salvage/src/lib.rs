@@ -1,8 +1,8 @@
 //! Restores a hospital's objects from its keyring and the data directories of any four operators.
 //!
 //! It needs no catalog, no network and no credentials, and only reads its inputs. Without the
-//! catalog it cannot know of a deletion or of a refused commit: it restores the newest version of
-//! each key whose data is still stored. `docs/salvage.md` describes the output.
+//! catalog it cannot know of a deletion or of a refused commit: where it finds several versions of
+//! a key, it writes each as a candidate. `docs/salvage.md` describes the output.
 
 mod error;
 mod index;
@@ -30,7 +30,9 @@ use tempfile::NamedTempFile;
 pub struct SalvageSummary {
     pub restored_count: u64,
     pub restored_bytes: u64,
-    /// Writes that could not be restored and are newer than their key's restored version, if any.
+    /// Keys with several versions, of which only the catalog knew the current one.
+    pub ambiguous_key_count: u64,
+    /// Writes that could not be restored and may be their key's current version.
     pub incomplete_count: u64,
     pub projection_count: u64,
     pub segment_count: u64,
@@ -45,9 +47,10 @@ pub struct SalvageSummary {
 }
 
 impl SalvageSummary {
-    /// Returns an error if an object may be missing from the output, or be an older version.
+    /// Returns an error if an object may be missing from the output, or its version is not known.
     pub fn check_completeness(&self) -> Result<(), SalvageError> {
-        let fault_count = self.incomplete_count
+        let fault_count = self.ambiguous_key_count
+            + self.incomplete_count
             + self.insufficient_segment_count
             + self.unauthenticated_segment_count
             + self.unreadable_path_count;
@@ -96,18 +99,20 @@ struct Restorer<'a> {
 }
 
 impl Restorer<'_> {
-    /// Restores the newest version that is complete, and reports every newer write.
+    /// Writes every complete version. The commit of any version may have been refused, so the
+    /// newest is not known to be the current one.
     fn restore_key(&mut self, records: Vec<RecoveryRecord>) -> Result<(), SalvageError> {
         let (mut final_records, other_records): (Vec<_>, Vec<_>) =
             records.into_iter().partition(is_final_record);
         ordering::sort_newest_first(&mut final_records);
+        let is_ambiguous = final_records.len() > 1;
+        self.summary.ambiguous_key_count += u64::from(is_ambiguous);
         let mut restored_unix_ms = None;
-        for record in &final_records {
+        for (rank, record) in (1..).zip(&final_records) {
             match self.assemble_object(record)? {
                 Ok(file) => {
-                    self.publish_object(record, file)?;
+                    self.publish_object(record, file, is_ambiguous.then_some(rank))?;
                     restored_unix_ms = Some(record.modified_unix_ms);
-                    break;
                 }
                 Err(fault) => self.report_fault(record, fault)?,
             }
@@ -131,6 +136,7 @@ impl Restorer<'_> {
         &mut self,
         record: &RecoveryRecord,
         file: NamedTempFile,
+        candidate_rank: Option<usize>,
     ) -> Result<(), SalvageError> {
         let child_prefix = encode_name_prefix(&record.bucket, &format!("{}/", record.key));
         let is_directory_name = self
@@ -139,7 +145,14 @@ impl Restorer<'_> {
             .scan_prefix(&child_prefix)?
             .next()
             .is_some();
-        let path = self.output.publish_file(file, record, is_directory_name)?;
+        let path = self
+            .output
+            .publish_file(file, record, is_directory_name, candidate_rank)?;
+        if let Some(rank) = candidate_rank {
+            return self
+                .output
+                .report_outcome(record, Outcome::Ambiguous { rank, path });
+        }
         self.summary.restored_count += 1;
         self.summary.restored_bytes += record.size;
         self.output

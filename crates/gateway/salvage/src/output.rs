@@ -13,6 +13,8 @@ pub const REPORT_FILE_NAME: &str = "report.jsonl";
 const OBJECTS_DIRECTORY: &str = "objects";
 /// Holds the objects whose keys are not usable as paths.
 const RENAMED_DIRECTORY: &str = "renamed";
+/// Holds one directory for each rank, with the layout of the output directory.
+const CANDIDATES_DIRECTORY: &str = "candidates";
 const MAX_COMPONENT_SIZE: usize = 255;
 
 #[derive(Serialize)]
@@ -20,6 +22,11 @@ const MAX_COMPONENT_SIZE: usize = 255;
 pub(crate) enum Outcome {
     /// `path` is relative to the output directory.
     Restored {
+        path: PathBuf,
+    },
+    /// One of several versions of the key. The newest has rank 1.
+    Ambiguous {
+        rank: usize,
         path: PathBuf,
     },
     Incomplete {
@@ -79,12 +86,17 @@ impl OutputDirectory {
         mut file: NamedTempFile,
         record: &RecoveryRecord,
         is_directory_name: bool,
+        candidate_rank: Option<usize>,
     ) -> Result<PathBuf, SalvageError> {
+        let root = candidate_rank.map_or_else(PathBuf::new, |rank| {
+            Path::new(CANDIDATES_DIRECTORY).join(rank.to_string())
+        });
         file.as_file()
             .sync_all()
             .map_err(SalvageError::with_path(file.path()))?;
-        let plain_path =
-            convert_to_path(&record.bucket, &record.key).filter(|_| !is_directory_name);
+        let plain_path = convert_to_path(&record.bucket, &record.key)
+            .filter(|_| !is_directory_name)
+            .map(|path| root.join(path));
         // The file system may still refuse the name, for example if it ignores case.
         if let Some(path) = plain_path.filter(|path| self.create_parent(path).is_ok()) {
             match file.persist_noclobber(self.path.join(&path)) {
@@ -96,7 +108,7 @@ impl OutputDirectory {
             &record.bucket,
             &record.key,
         ));
-        let path = Path::new(RENAMED_DIRECTORY).join(hash.to_string());
+        let path = root.join(RENAMED_DIRECTORY).join(hash.to_string());
         self.create_parent(&path)?;
         let result = file.persist_noclobber(self.path.join(&path));
         result.map_err(|error| SalvageError::with_path(&self.path.join(&path))(error.error))?;
@@ -117,7 +129,7 @@ impl OutputDirectory {
         outcome: Outcome,
     ) -> Result<(), SalvageError> {
         let line = ReportLine {
-            etag: matches!(outcome, Outcome::Restored { .. })
+            etag: (!matches!(outcome, Outcome::Incomplete { .. }))
                 .then(|| record.attributes.etag.to_string()),
             outcome,
             bucket: &record.bucket,

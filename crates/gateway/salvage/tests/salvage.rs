@@ -205,7 +205,7 @@ async fn every_four_operators_restore_every_size_and_three_restore_nothing() {
 }
 
 #[tokio::test]
-async fn newest_complete_version_is_restored_and_a_newer_damaged_one_is_reported() {
+async fn every_complete_version_is_a_candidate_and_a_damaged_one_is_reported() {
     let mut fixture = Fixture::new();
     let contents = [1, 2, 3].map(|seed| generate_content(2 * SEGMENT_SIZE, seed));
     fixture.write_object("key", &contents[0]).await;
@@ -218,7 +218,7 @@ async fn newest_complete_version_is_restored_and_a_newer_damaged_one_is_reported
     fs::write(&path, bytes).unwrap();
 
     let (summary, lines) = fixture.salvage_slots(&[0, 1, 2, 3]);
-    assert_eq!((summary.restored_count, summary.incomplete_count), (1, 1));
+    assert_eq!((summary.restored_count, summary.incomplete_count), (0, 1));
     assert!(
         lines[0].0["reason"]
             .as_str()
@@ -226,6 +226,7 @@ async fn newest_complete_version_is_restored_and_a_newer_damaged_one_is_reported
             .contains("projections of 3 slots")
     );
     assert_eq!(lines[1].1.as_ref(), Some(&contents[1]));
+    assert_eq!(lines[2].1.as_ref(), Some(&contents[0]));
     assert_eq!(
         fixture.salvage_slots(&[0, 1, 2, 3, 4]).1[0].1.as_ref(),
         Some(&contents[2])
@@ -254,7 +255,10 @@ async fn unnamed_newer_version_is_an_error_and_another_hospitals_segment_is_not(
         let (summary, lines) = fixture.salvage_slots(&slots);
         assert_eq!(lines[0].1.as_deref(), Some(&expected[..]));
         assert_eq!(summary.foreign_segment_count, 1);
-        assert_eq!(summary.check_completeness().is_ok(), expected == b"new");
+        assert!(summary.check_completeness().is_err());
+        let unnamed_count =
+            summary.insufficient_segment_count + summary.unauthenticated_segment_count;
+        assert_eq!(unnamed_count == 0, expected == b"new");
     }
 }
 
@@ -334,4 +338,38 @@ async fn keys_that_are_not_paths_are_renamed_inside_the_output_directory() {
         &fixture.get_path(1),
     );
     assert!(matches!(result, Err(SalvageError::OutputNotEmpty(_))));
+}
+
+#[tokio::test]
+async fn version_whose_commit_may_have_been_refused_is_not_reported_as_restored() {
+    let mut fixture = Fixture::new();
+    fixture.write_object("other", b"only").await;
+    assert!(
+        fixture
+            .salvage_slots(&[0, 1, 2, 3])
+            .0
+            .check_completeness()
+            .is_ok()
+    );
+    fixture.write_object("key", b"committed").await;
+    fixture.write_object("key", b"refused").await;
+    let (summary, lines) = fixture.salvage_slots(&[0, 1, 2, 3]);
+    let expected = [
+        ("ambiguous", "candidates/1/objects/scans/key", "refused"),
+        ("ambiguous", "candidates/2/objects/scans/key", "committed"),
+        ("restored", "objects/scans/other", "only"),
+    ];
+    assert_eq!(lines.len(), expected.len());
+    for ((line, content), (status, path, body)) in lines.into_iter().zip(expected) {
+        assert_eq!(
+            (&line["status"], &line["path"]),
+            (&status.into(), &path.into())
+        );
+        assert_eq!(content, Some(body.into()));
+    }
+    let error = summary.check_completeness().unwrap_err();
+    assert!(
+        error.to_string().contains("1 keys are ambiguous"),
+        "{error}"
+    );
 }

@@ -149,9 +149,16 @@ async fn format_version_1_is_served_repaired_and_salvaged() -> Result<()> {
     let paths = paths.map(|it| fixture.join(it).display().to_string());
     let mut arguments = vec!["salvage", "--keyring", &paths[0], "--output"];
     arguments.extend(paths[1..].iter().map(String::as_str));
-    cluster.run_command(&arguments).await?;
+    let error = cluster.run_command(&arguments).await.unwrap_err();
+    let expected = "1 keys are ambiguous and 0 writes are incomplete (see report.jsonl), 0 segments \
+                    have fewer than 4 projections, 0 do not open with this keyring, and 0 directories";
+    ensure!(error.to_string().contains(expected), "{error}");
     for (key, expected) in &index.digests {
-        let body = fs::read(fixture.join("salvaged/objects").join(BUCKET).join(key))?;
+        let directory = match key.as_str() {
+            "overwritten" => "salvaged/candidates/1/objects",
+            _ => "salvaged/objects",
+        };
+        let body = fs::read(fixture.join(directory).join(BUCKET).join(key))?;
         assert_eq!(&compute_digest(&body), expected, "key={key}");
     }
     cluster.finish()
