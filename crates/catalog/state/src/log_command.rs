@@ -39,7 +39,7 @@ pub enum LogCommand {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum InternalCommand {
-    /// Follows a restore. Closes every lease and gives every assignment a new epoch.
+    /// Closes every lease and gives every assignment a new epoch.
     #[n(0)]
     StartIncarnation(#[n(0)] CatalogIncarnation),
     #[n(1)]
@@ -91,6 +91,10 @@ pub enum InternalCommand {
     /// Starts a new catalog at the highest level of its first leader.
     #[n(20)]
     RaiseFeatureLevel(#[n(0)] FeatureLevel),
+    /// `StartIncarnation` for a restore. It is applied offline and reaches the other replicas in a
+    /// snapshot, so it is never logged and needs no feature level.
+    #[n(40)]
+    StartRestoredIncarnation(#[n(0)] CatalogIncarnation),
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

@@ -121,7 +121,7 @@ fn start_incarnation(
 ) -> Result<CatalogIncarnation, ReplicaError> {
     let incarnation = CatalogIncarnation(rand::random_range(1..=u64::MAX));
     let commands = [
-        InternalCommand::StartIncarnation(incarnation),
+        InternalCommand::StartRestoredIncarnation(incarnation),
         InternalCommand::SetCatalogAddresses(addresses.clone()),
     ];
     let commands = commands.map(|command| LogCommand::Internal {

@@ -6,7 +6,7 @@ use crate::keys::Key;
 use crate::log_command::Release;
 use crate::map_store::{find_held_slot, store_map};
 use crate::records::WriteOrder;
-use crate::tables::OPEN_LEASES;
+use crate::tables::{OPEN_LEASES, UPLOAD_QUEUE};
 use coravel_protocol::command::Refusal;
 use coravel_types::*;
 use std::sync::Arc;
@@ -75,6 +75,15 @@ impl Batch<'_> {
             self.add_marker(&key, order)?;
         }
         Ok(())
+    }
+
+    pub(super) fn start_restored_incarnation(
+        &mut self,
+        incarnation: CatalogIncarnation,
+    ) -> RequestResult<()> {
+        // A lost commit may have completed any upload, so none is aborted for its age (I13).
+        self.tables.remove_rows(UPLOAD_QUEUE, &Key::default())?;
+        self.start_incarnation(incarnation)
     }
 
     pub(super) fn start_incarnation(

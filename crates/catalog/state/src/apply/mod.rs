@@ -215,6 +215,9 @@ impl<'a> Batch<'a> {
     fn apply_internal_command(&mut self, command: &InternalCommand) -> RequestResult<()> {
         match command {
             InternalCommand::StartIncarnation(incarnation) => self.start_incarnation(*incarnation),
+            InternalCommand::StartRestoredIncarnation(incarnation) => {
+                self.start_restored_incarnation(*incarnation)
+            }
             InternalCommand::SetCatalogAddresses(addresses) => self.update_map(|map| {
                 map.membership.catalog_addresses = addresses.clone();
                 Ok(())

@@ -9,8 +9,8 @@ use crate::tables::{GRACE_QUEUE, GROUP_INDEX, MARKERS, SEGMENTS};
 use crate::validation::build_denial;
 use coravel_protocol::command::{Acknowledgement, Refusal, StoredManifest};
 use coravel_types::{
-    Assignment, CommitIndex, GroupId, Identity, ManifestSegment, SegmentId, Slot, SlotSet,
-    WRITE_QUORUM,
+    Assignment, CommitIndex, FeatureLevel, GroupId, Identity, ManifestSegment, SegmentId, Slot,
+    SlotSet, WRITE_QUORUM,
 };
 
 /// The slot whose projection sizes a group's `live_bytes` counts.
@@ -149,24 +149,43 @@ impl Batch<'_> {
 
     pub(super) fn supersede_segments(&mut self, segments: &[SegmentKey]) -> StateResult<()> {
         for &segment in segments {
-            let live = self.tables.get_live_record(segment)?;
+            self.remove_live_segment(segment)?;
             let key = Key::for_segment(segment);
             self.tables
                 .insert(SEGMENTS, &key, &SegmentRecord::Retained)?;
-            (self.tables).remove(
-                GROUP_INDEX,
-                &Key::for_index_entry(live.committed_at, segment),
-            )?;
             let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
             self.tables.insert(GRACE_QUEUE, &queue_key, &())?;
-            let summary = self.edit_summary(segment.group);
-            summary.live_count -= 1;
-            summary.live_bytes -= live.geometry.get_projection_size(SHORTEST_SLOT) as u64;
-            if summary.live_count == 0 {
-                summary.last_live_at = CommitIndex(0);
-            }
-            self.state.header.segment_count -= 1;
         }
+        Ok(())
+    }
+
+    /// Supersedes the segments of a part. One from before a restore may belong to an object whose
+    /// completion was lost, so it becomes unknown instead, and nodes keep it for salvage (I13).
+    pub(super) fn discard_part_segments(&mut self, segments: &[SegmentKey]) -> StateResult<()> {
+        let is_enabled = self.state.map.membership.feature_level >= FeatureLevel::BATCHED_REPAIR;
+        for &segment in segments {
+            if is_enabled && segment.lease.0 < self.state.header.incarnation_started_at.0 {
+                self.remove_live_segment(segment)?;
+                self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
+            } else {
+                self.supersede_segments(&[segment])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes `segment` from its group's index and from the totals.
+    fn remove_live_segment(&mut self, segment: SegmentKey) -> StateResult<()> {
+        let live = self.tables.get_live_record(segment)?;
+        let index_key = Key::for_index_entry(live.committed_at, segment);
+        self.tables.remove(GROUP_INDEX, &index_key)?;
+        let summary = self.edit_summary(segment.group);
+        summary.live_count -= 1;
+        summary.live_bytes -= live.geometry.get_projection_size(SHORTEST_SLOT) as u64;
+        if summary.live_count == 0 {
+            summary.last_live_at = CommitIndex(0);
+        }
+        self.state.header.segment_count -= 1;
         Ok(())
     }
 

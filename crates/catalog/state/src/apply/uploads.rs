@@ -66,7 +66,7 @@ impl Batch<'_> {
         if is_overtaken {
             return Ok(self.supersede_segments(&segments)?);
         }
-        self.supersede_segments(&replaced_segments)?;
+        self.discard_part_segments(&replaced_segments)?;
         upload.segment_count = segment_count as u32;
         self.tables.insert(UPLOADS, &upload_key, &upload)?;
         let record = PartRecord {
@@ -156,11 +156,11 @@ impl Batch<'_> {
         self.remove_upload(key, upload)
     }
 
-    /// Removes the upload, and supersedes the segments of the parts that it still has.
+    /// Removes the upload, and discards the segments of the parts that it still has.
     fn remove_upload(&mut self, key: &Key, upload: &UploadRecord) -> StateResult<()> {
         let prefix = Key::from_integer(upload.created_at.0);
         for (part_key, part) in self.tables.list_rows(PARTS, &prefix, usize::MAX)? {
-            self.supersede_segments(&part.segments)?;
+            self.discard_part_segments(&part.segments)?;
             self.tables.remove(PARTS, &part_key)?;
         }
         (self.tables).remove(UPLOAD_QUEUE, &build_queue_key(key, upload))?;

@@ -66,7 +66,7 @@ impl Harness {
 
     pub fn restore_backup(&self, backup: &[u8], incarnation: u64) {
         self.machine.import_snapshot(backup).unwrap();
-        let command = InternalCommand::StartIncarnation(CatalogIncarnation(incarnation));
+        let command = InternalCommand::StartRestoredIncarnation(CatalogIncarnation(incarnation));
         self.apply_internal(command).unwrap();
     }
 

@@ -179,3 +179,40 @@ fn uploads_and_parts_are_listed_in_pages() {
         (vec![(2, parts[1].1.manifest.clone())], true)
     );
 }
+
+#[test]
+fn parts_of_an_upload_whose_completion_a_restore_lost_never_become_dead() {
+    let (mut harness, parts) = create_upload();
+    let level = FeatureLevel::BATCHED_REPAIR;
+    harness
+        .apply_internal(InternalCommand::RaiseFeatureLevel(level))
+        .unwrap();
+    let backup = harness.export_snapshot();
+    complete_upload(&mut harness, &parts).unwrap();
+    harness.restore_backup(&backup, 7);
+    harness.rotate_lease();
+    let through_unix_ms = u64::MAX;
+    harness
+        .apply_internal(InternalCommand::AbortUploads { through_unix_ms })
+        .unwrap();
+    assert_eq!(harness.list_index(10).len(), 6);
+
+    let new_part = (1, harness.build_object(&[0]));
+    harness
+        .mutate_now(build_put_part("a", UPLOAD, &new_part))
+        .unwrap();
+    harness.mutate_now(build_abort()).unwrap();
+    harness
+        .apply_internal(InternalCommand::EndGracePeriods { through_unix_ms })
+        .unwrap();
+    assert_eq!(
+        harness.get_verdict(get_first_segment(&new_part.1)),
+        Verdict::Dead
+    );
+    for (_, part) in &parts {
+        assert_eq!(
+            harness.get_verdict(get_first_segment(part)),
+            Verdict::Unknown
+        );
+    }
+}
