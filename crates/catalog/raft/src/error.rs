@@ -47,6 +47,16 @@ pub enum ReplicaError {
         lost_entries: EntryRange,
         damage: Vec<String>,
     },
+    #[error(
+        "a restore of {selection} would omit commits of:{}",
+        format_lines(omissions)
+    )]
+    OmittedCommits {
+        selection: String,
+        omissions: Vec<String>,
+    },
+    #[error("{path} is a backup of another cluster than that of the credentials: {reason}")]
+    ForeignBackup { path: PathBuf, reason: String },
     #[error("catalog state machine: {0}")]
     State(#[from] StateError),
     #[error("the catalog replica stopped: {reason}")]

@@ -6,6 +6,7 @@ use crate::fault::{FaultLatch, StorageFault};
 use crate::format1::database::{open_format1, stream_snapshot};
 use crate::group_summary::GroupSummaries;
 use crate::keys::{Key, KeyReader};
+use crate::lineage::Lineage;
 use crate::log_command::LogCommand;
 use crate::map_store::load_map;
 use crate::records::Header;
@@ -35,6 +36,7 @@ pub(crate) const HEADER_ROW: (Table<Header>, u8) = (META.with_value_type(), 1);
 pub(crate) const RAFT_METADATA_ROW: (Table<ByteVec>, u8) = (META.with_value_type(), 2);
 pub(crate) const TIME_ROW: (Table<u64>, u8) = (META.with_value_type(), 3);
 pub(crate) const STATE_HASH_ROW: (Table<StateHash>, u8) = (META.with_value_type(), 4);
+pub(crate) const LINEAGE_ROW: (Table<Lineage>, u8) = (META.with_value_type(), 5);
 
 /// Returns whether the state hash omits a row.
 pub(crate) fn is_local_row(table_index: usize, key: &[u8]) -> bool {
@@ -261,6 +263,11 @@ impl StateMachine {
     /// Returns whether the placement waives separate hosts, as that of a development cluster does.
     pub fn allows_shared_hosts(&self) -> bool {
         self.0.view.load().state.header.allow_shared_hosts
+    }
+
+    pub fn read_lineage(&self) -> Result<Lineage, StateError> {
+        let view = self.get_view();
+        self.run_guarded(|| view.tables.read_lineage(&view.state.header))
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {

@@ -7,9 +7,13 @@
 use crate::error::{StateError, StateResult};
 use crate::fault::FaultLatch;
 use crate::format1;
-use crate::machine::{Durability, FORMAT_VERSION, View, begin_transaction};
+use crate::keys::Key;
+use crate::lineage::Lineage;
+use crate::machine::{
+    Durability, FORMAT_VERSION, HEADER_ROW, LINEAGE_ROW, RAFT_METADATA_ROW, View, begin_transaction,
+};
 use crate::state_hash::StateHash;
-use crate::tables::{RawTable, TABLE_NAMES, get_definition};
+use crate::tables::{META, RawTable, TABLE_NAMES, get_definition};
 use coravel_protocol::command::CatalogPosition;
 use coravel_types::CommitIndex;
 use redb::Database;
@@ -66,6 +70,51 @@ impl Snapshot {
     }
 }
 
+/// What the first frame of an exported snapshot says about it.
+#[derive(Clone, Debug)]
+pub struct SnapshotSummary {
+    pub is_format1: bool,
+    pub position: CatalogPosition,
+    /// Whether the incarnation was started by a restore.
+    pub is_restored: bool,
+    pub lineage: Lineage,
+    pub raft_metadata: Option<Vec<u8>>,
+}
+
+impl SnapshotSummary {
+    /// Reads and verifies only the first frame, which holds the whole table `META`.
+    pub fn read_from(reader: impl Read) -> Result<Self, StateError> {
+        let (mut stream, mut payload) = (HashedStream::new(reader), Vec::new());
+        let is_format1 = stream.read_preamble()?;
+        let table_index = stream.read_frame(&mut payload)?;
+        let (mut header, mut lineage, mut raft_metadata) = (None, None, None);
+        let mut rows = payload.as_slice();
+        while table_index as usize == META.get_index() && !rows.is_empty() {
+            let (key, value) = (take_field(&mut rows)?, take_field(&mut rows)?);
+            let upgraded = is_format1
+                .then(|| format1::rows::upgrade_value(table_index, key, value))
+                .transpose()?;
+            let value = upgraded.as_deref().unwrap_or(value);
+            let is_row = |row: u8| key == Key::from_integer(row).as_bytes();
+            if is_row(HEADER_ROW.1) {
+                header = Some(HEADER_ROW.0.decode_value(value)?);
+            } else if is_row(LINEAGE_ROW.1) {
+                lineage = Some(LINEAGE_ROW.0.decode_value(value)?);
+            } else if is_row(RAFT_METADATA_ROW.1) {
+                raft_metadata = Some(RAFT_METADATA_ROW.0.decode_value(value)?.into());
+            }
+        }
+        let header = header.ok_or_else(|| build_snapshot_error("it has no header row"))?;
+        Ok(Self {
+            is_format1,
+            position: header.get_position(),
+            is_restored: header.incarnation_started_at > CommitIndex(1),
+            lineage: lineage.unwrap_or_else(|| Lineage::from_header(&header)),
+            raft_metadata,
+        })
+    }
+}
+
 pub(crate) fn export_tables(
     tables: &[impl RawTable],
     version: u32,
@@ -106,14 +155,7 @@ pub(crate) fn export_tables(
 pub(crate) fn import_tables(database: &Database, reader: impl Read) -> StateResult<StateHash> {
     let mut rows_hash = StateHash::default();
     let mut stream = HashedStream::new(reader);
-    if stream.read_array()? != MAGIC {
-        return Err(build_snapshot_error("the magic number is wrong"));
-    }
-    let is_format1 = match u32::from_le_bytes(stream.read_array()?) {
-        FORMAT_VERSION => false,
-        format1::VERSION => true,
-        version => return Err(StateError::FormatVersion(version)),
-    };
+    let is_format1 = stream.read_preamble()?;
     let mut payload = Vec::new();
     loop {
         let transaction = begin_transaction(database, Durability::Immediate)?;
@@ -189,6 +231,18 @@ impl<W: Write> HashedStream<W> {
 }
 
 impl<R: Read> HashedStream<R> {
+    /// Returns whether the snapshot has format version 1.
+    fn read_preamble(&mut self) -> StateResult<bool> {
+        if self.read_array()? != MAGIC {
+            return Err(build_snapshot_error("the magic number is wrong"));
+        }
+        match u32::from_le_bytes(self.read_array()?) {
+            FORMAT_VERSION => Ok(false),
+            format1::VERSION => Ok(true),
+            version => Err(StateError::FormatVersion(version)),
+        }
+    }
+
     fn read_array<const SIZE: usize>(&mut self) -> StateResult<[u8; SIZE]> {
         let mut bytes = [0; SIZE];
         self.read_unhashed(&mut bytes)?;

@@ -79,7 +79,7 @@ impl<V> Table<V> {
 }
 
 impl<V: Row> Table<V> {
-    fn decode_value(self, bytes: &[u8]) -> StateResult<V> {
+    pub fn decode_value(self, bytes: &[u8]) -> StateResult<V> {
         minicbor::decode(bytes).map_err(|error| self.build_corruption_error(error))
     }
 }
@@ -93,7 +93,7 @@ macro_rules! define_tables {
 }
 
 define_tables! {
-    /// The format version, the `Header`, the Raft metadata and the catalog's time.
+    /// The format version, the `Header`, the Raft metadata, the catalog's time and the `Lineage`.
     0 META: ();
     /// Sequence number. The first delta applies to the empty map.
     1 MAP_DELTAS: MapDelta;

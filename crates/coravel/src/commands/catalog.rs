@@ -17,6 +17,7 @@ use coravel_transport::Endpoint;
 use coravel_types::{CatalogHostId, HostAndPort, Identity};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -77,7 +78,7 @@ enum CatalogCommand {
         /// Repeat it to combine archives, so that one supplies what is damaged in another
         #[arg(long, value_name = "PATH", required = true)]
         from: Vec<PathBuf>,
-        /// If archived commits are unreadable, restore those before them instead of failing
+        /// Restore even if archived commits are unreadable, or belong to another incarnation
         #[arg(long)]
         accept_loss: bool,
         /// The replica's configuration
@@ -126,13 +127,7 @@ impl CatalogArguments {
                 from,
                 accept_loss,
                 config,
-            } => {
-                let options = RestoreOptions {
-                    paths: from,
-                    accepts_loss: accept_loss,
-                };
-                restore_replica(&options, &config).await?
-            }
+            } => restore_replica(from, accept_loss, &config).await?,
         };
         Ok(print_line(message)?)
     }
@@ -207,7 +202,11 @@ async fn initialize_replica(config_path: &Path) -> Result<String> {
     Ok(format!("Initialized catalog {host}."))
 }
 
-async fn restore_replica(options: &RestoreOptions, config_path: &Path) -> Result<String> {
+async fn restore_replica(
+    paths: Vec<PathBuf>,
+    accepts_loss: bool,
+    config_path: &Path,
+) -> Result<String> {
     let (host, service, config) = load_replica_config(config_path)?;
     if let Some(other) = probe_other_hosts(host, &service).await?.keys().next() {
         bail!(
@@ -216,16 +215,28 @@ async fn restore_replica(options: &RestoreOptions, config_path: &Path) -> Result
              backup, first stop every replica"
         );
     }
+    let credentials = Credentials::load(&service.credentials_dir)?;
+    let options = RestoreOptions {
+        paths,
+        accepts_loss,
+        trust_anchor: Some(credentials.get_trust_anchor().clone()),
+    };
     let result = restore_data_dir(
         &config.data_dir,
         host,
         &service.catalog_addresses.0,
-        options,
+        &options,
     );
     if let Err(error @ ReplicaError::IncompleteBackup { .. }) = &result {
         bail!(
             "{error}\nAdd another host's archive with --from, or name only intact archives. \
              If there is none, --accept-loss restores the commits before the damage."
+        );
+    }
+    if let Err(error @ ReplicaError::OmittedCommits { .. }) = &result {
+        bail!(
+            "{error}\nOnly one incarnation can be restored. Name its generations with --from, or \
+             pass --accept-loss to restore the first one above."
         );
     }
     let summary = result?;
@@ -236,11 +247,18 @@ async fn restore_replica(options: &RestoreOptions, config_path: &Path) -> Result
     if let Some(lost_entries) = summary.lost_entries {
         warnings += &format!("Warning: the restored catalog lacks {lost_entries}.\n");
     }
+    for omission in &summary.omissions {
+        warnings += &format!("Warning: the restored catalog lacks commits of {omission}.\n");
+    }
+    let commit_time = UNIX_EPOCH + Duration::from_millis(summary.last_commit_unix_ms.unwrap_or(0));
     Ok(format!(
         "{warnings}Restored {} and {} log entries, through commit index {}.\n\
+         The last commit is from {} by the catalog's clock. If the catalog ran after that, \
+         restore again with every host's archive.\n\
          Start this replica, and every other one with an empty data directory.",
         summary.snapshot_path.display(),
         summary.replayed_entry_count,
         summary.restored_position.index,
+        humantime::format_rfc3339_seconds(commit_time),
     ))
 }

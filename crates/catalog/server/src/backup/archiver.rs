@@ -1,16 +1,17 @@
 //! Copies applied log entries to the archive, and decides when a generation starts. Its failures
 //! never stop the replica.
 
-use super::generation::{Generation, list_generations};
+use super::generation::{Generation, get_last_log_id, list_generations};
 use super::snapshot_writer::{create_generation, remove_old_generations};
 use crate::error::RequestError;
 use crate::replica::Replica;
 use coravel_catalog_raft::storage::{LogFiles, create_directory, run_blocking};
-use coravel_catalog_raft::types::{LogId, RaftGroupId};
+use coravel_catalog_raft::types::LogId;
 use coravel_catalog_raft::{PathContext, ReplicaError};
 use coravel_runtime::{find_backup_defect, read_wall_clock_ms};
+use coravel_types::CatalogIncarnation;
 use openraft::LogIdOptionExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, atomic::Ordering};
 use std::{fmt, time::Duration};
 use tokio::task::JoinSet;
@@ -76,8 +77,8 @@ pub async fn run_archiver(replica: Arc<Replica>, directory: PathBuf) -> Result<(
         creation_retry_time: Instant::now(),
     };
     loop {
-        if let (Some(group), true) = (replica.log.get_record().group, replica.is_started())
-            && let Err(error) = archiver.update_archive(group).await
+        if replica.is_started()
+            && let Err(error) = archiver.update_archive().await
         {
             archiver.report_error(&error);
             archiver.needs_resume = true;
@@ -95,12 +96,13 @@ impl Archiver {
         tracing::error!(%error, "cannot write the catalog archive");
     }
 
-    async fn update_archive(&mut self, group: RaftGroupId) -> Result<(), ReplicaError> {
+    async fn update_archive(&mut self) -> Result<(), ReplicaError> {
+        let incarnation = self.replica.state.get_position().incarnation;
         let created = self.take_created_generation();
         if std::mem::take(&mut self.needs_resume) {
             let path = self.path.clone();
             self.current = None;
-            match run_blocking(move || resume_generation(&path, group)).await {
+            match resume_generation(&self.replica, path, incarnation).await {
                 Err(error @ ReplicaError::Corrupt { .. }) => self.report_error(&error),
                 result => self.current = result?,
             }
@@ -113,7 +115,7 @@ impl Archiver {
                 self.path.clone(),
                 self.replica.config.archive.snapshot_count,
             );
-            run_blocking(move || remove_old_generations(&path, group, count)).await?;
+            run_blocking(move || remove_old_generations(&path, incarnation, count)).await?;
         }
         let snapshot_interval = self.replica.config.archive.snapshot_interval;
         let is_recent = self.current.as_ref().is_some_and(|open| {
@@ -123,7 +125,8 @@ impl Archiver {
         if !is_recent && self.creation.is_empty() && Instant::now() >= self.creation_retry_time {
             self.creation_next_index = self.replica.applied.borrow().next_index();
             let (replica, path) = (self.replica.clone(), self.path.clone());
-            self.creation.spawn(create_generation(replica, path, group));
+            self.creation
+                .spawn(create_generation(replica, path, incarnation));
         }
         let needed_indexes = [
             self.current.as_ref().map(OpenGeneration::get_next_index),
@@ -174,17 +177,40 @@ impl Archiver {
     }
 }
 
-/// Returns `None` if the latest generation cannot be continued.
-fn resume_generation(
-    path: &Path,
-    group: RaftGroupId,
+/// Returns `None` unless the latest generation of `incarnation` ends with an entry of the replica's
+/// log. Any other may be that of a copy of the catalog, or hold commits that the catalog has lost.
+async fn resume_generation(
+    replica: &Replica,
+    path: PathBuf,
+    incarnation: CatalogIncarnation,
 ) -> Result<Option<OpenGeneration>, ReplicaError> {
-    create_directory(path)?;
-    list_generations(path)?
-        .pop()
-        .filter(|latest| latest.group == group && !latest.is_version_1 && latest.has_snapshot())
-        .map(OpenGeneration::open)
-        .transpose()
+    let open_latest = move || -> Result<_, ReplicaError> {
+        create_directory(&path)?;
+        let mut generations = list_generations(&path)?.into_iter();
+        let latest = generations.rfind(|it| it.read_incarnation() == Some(incarnation));
+        let Some(latest) = latest.filter(|it| !it.is_version_1 && it.has_snapshot()) else {
+            return Ok(None);
+        };
+        let snapshot_log_id = get_last_log_id(&latest.read_summary()?)?;
+        let open = OpenGeneration::open(latest)?;
+        let last_entry = open
+            .log
+            .read_entry(open.get_next_index().saturating_sub(1))?;
+        let last_log_id = last_entry.map(|entry| entry.log_id).or(snapshot_log_id);
+        Ok(last_log_id.map(|log_id| (open, log_id)))
+    };
+    let Some((open, last_log_id)) = run_blocking(open_latest).await? else {
+        return Ok(None);
+    };
+    Ok(has_log_entry(replica, last_log_id).await?.then_some(open))
+}
+
+async fn has_log_entry(replica: &Replica, log_id: LogId) -> Result<bool, ReplicaError> {
+    let entries = replica
+        .log
+        .read_entries(log_id.index..log_id.index + 1)
+        .await?;
+    Ok(entries.last().is_some_and(|entry| entry.log_id == log_id))
 }
 
 /// Returns `None` if the replica's log lacks entries that `open` needs.
@@ -197,12 +223,7 @@ async fn append_applied_entries(
         return Ok(Some(open));
     }
     // After a snapshot is installed, the log may briefly hold entries that never committed.
-    let last_entry = replica
-        .log
-        .read_entries(applied.index..applied.index + 1)
-        .await?
-        .pop();
-    if last_entry.map(|entry| entry.log_id) != Some(applied) {
+    if !has_log_entry(replica, applied).await? {
         return Ok(None);
     }
     while open.get_next_index() <= applied.index {

@@ -1,21 +1,27 @@
 //! The names and contents of an archive's generations.
 
-use coravel_catalog_raft::storage::{LogDamage, LogFiles};
-use coravel_catalog_raft::types::RaftGroupId;
+use coravel_catalog_raft::storage::{AppliedState, LogDamage, LogFiles};
+use coravel_catalog_raft::types::LogId;
 use coravel_catalog_raft::{PathContext, ReplicaError};
-use std::fs;
+use coravel_catalog_state::SnapshotSummary;
+use coravel_types::CatalogIncarnation;
+use openraft::LogIdOptionExt;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 const SNAPSHOT_NAME: &str = "snapshot";
 const LOG_NAME: &str = "log";
+/// The directory of a generation until it is complete.
+pub const PENDING_NAME: &str = "pending";
 const VERSION_SUFFIX: &str = ".v2";
 
-/// The directory `UNIX_MS-GROUP-NEXT_INDEX.v2`. In format version 1 the name has no suffix.
+/// The directory `UNIX_MS-INCARNATION-NEXT_INDEX.v2`. In format version 1 the name has no suffix.
 #[derive(Clone, Debug)]
 pub struct Generation {
     pub path: PathBuf,
     pub created_unix_ms: u64,
-    pub group: RaftGroupId,
+    /// Release 0.2.0 and earlier write 0 for a catalog that has never been restored.
+    pub named_incarnation: CatalogIncarnation,
     /// The first log index that the snapshot lacks.
     pub next_index: u64,
     /// A later version gets its name only when it has a snapshot and a log with an end marker.
@@ -26,15 +32,18 @@ impl Generation {
     pub fn new(
         archive_path: &Path,
         created_unix_ms: u64,
-        group: RaftGroupId,
+        incarnation: CatalogIncarnation,
         next_index: u64,
     ) -> Self {
-        let name = format!("{created_unix_ms}-{group}-{next_index}{VERSION_SUFFIX}");
+        let name = format!(
+            "{created_unix_ms}-{:016x}-{next_index}{VERSION_SUFFIX}",
+            incarnation.0
+        );
         Self {
             path: archive_path.join(name),
             is_version_1: false,
             created_unix_ms,
-            group,
+            named_incarnation: incarnation,
             next_index,
         }
     }
@@ -43,26 +52,38 @@ impl Generation {
         let name = path.file_name()?.to_str()?;
         let stem = name.strip_suffix(VERSION_SUFFIX);
         let (time, remainder) = stem.unwrap_or(name).split_once('-')?;
-        let (group, next_index) = remainder.split_once('-')?;
+        let (incarnation, next_index) = remainder.split_once('-')?;
         Some(Self {
             created_unix_ms: time.parse().ok()?,
-            group: RaftGroupId(u64::from_str_radix(group, 16).ok()?),
+            named_incarnation: CatalogIncarnation(u64::from_str_radix(incarnation, 16).ok()?),
             next_index: next_index.parse().ok()?,
             is_version_1: stem.is_none(),
             path,
         })
     }
 
-    /// Describes a copy whose name does not parse. Its log determines `next_index`.
+    /// Describes a copy whose name does not parse, from its snapshot.
     pub fn from_renamed_directory(path: &Path) -> Result<Self, ReplicaError> {
-        let (log, _) = LogFiles::open_damaged(&get_log_path(path), false)?;
+        let summary = read_summary(&get_snapshot_path(path))?;
         Ok(Self {
             path: path.to_owned(),
             created_unix_ms: 0,
-            group: RaftGroupId(0),
-            next_index: log.get_indexes().start,
-            is_version_1: true,
+            named_incarnation: summary.position.incarnation,
+            next_index: get_last_log_id(&summary)?.next_index(),
+            is_version_1: summary.is_format1,
         })
+    }
+
+    pub fn read_summary(&self) -> Result<SnapshotSummary, ReplicaError> {
+        read_summary(&get_snapshot_path(&self.path))
+    }
+
+    /// Returns `None` if the name has no incarnation and the snapshot is unreadable.
+    pub fn read_incarnation(&self) -> Option<CatalogIncarnation> {
+        match self.read_summary() {
+            Ok(summary) => Some(summary.position.incarnation),
+            Err(_) => Some(self.named_incarnation).filter(|incarnation| incarnation.0 != 0),
+        }
     }
 
     pub fn has_snapshot(&self) -> bool {
@@ -77,6 +98,16 @@ impl Generation {
     pub fn open_log(&self) -> Result<(LogFiles, Vec<LogDamage>), ReplicaError> {
         LogFiles::open_damaged(&get_log_path(&self.path), !self.is_version_1)
     }
+}
+
+pub fn read_summary(snapshot_path: &Path) -> Result<SnapshotSummary, ReplicaError> {
+    SnapshotSummary::read_from(File::open(snapshot_path).with_path(snapshot_path)?)
+        .map_err(|error| ReplicaError::from_corruption(snapshot_path, error))
+}
+
+/// Returns the last log entry that the snapshot includes.
+pub fn get_last_log_id(summary: &SnapshotSummary) -> Result<Option<LogId>, ReplicaError> {
+    Ok(AppliedState::decode(summary.raft_metadata.as_deref())?.last_applied)
 }
 
 pub fn get_snapshot_path(generation_path: &Path) -> PathBuf {

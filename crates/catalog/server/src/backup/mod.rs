@@ -7,6 +7,7 @@ mod age;
 mod archiver;
 mod generation;
 mod restore;
+mod selection;
 mod snapshot_writer;
 mod sources;
 

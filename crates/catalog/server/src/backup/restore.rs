@@ -1,5 +1,6 @@
 //! Creates a new catalog incarnation from a backup.
 
+use super::selection::{ArchivedIncarnation, list_incarnations};
 use super::sources::Sources;
 use crate::clock::CatalogClock;
 use crate::internal::Addresses;
@@ -9,6 +10,7 @@ use coravel_catalog_raft::storage::{
 };
 use coravel_catalog_raft::types::{RaftGroupId, ReplicaId, encode_value};
 use coravel_catalog_state::{Durability, InternalCommand, LogCommand, StateMachine};
+use coravel_pki::TrustAnchor;
 use coravel_protocol::command::CatalogPosition;
 use coravel_types::{CatalogHostId, CatalogIncarnation};
 use openraft::LogIdOptionExt;
@@ -20,8 +22,11 @@ use std::path::{Path, PathBuf};
 pub struct RestoreOptions {
     /// One backup file, or any number of generations, hosts' archives and directories of those.
     pub paths: Vec<PathBuf>,
-    /// Whether to restore the longest readable prefix if archived entries are lost.
+    /// Whether to restore the longest readable prefix if archived entries are lost, and the most
+    /// recent incarnation if it lacks commits of another.
     pub accepts_loss: bool,
+    /// If set, a backup whose slot grants another root key has signed is refused.
+    pub trust_anchor: Option<TrustAnchor>,
 }
 
 impl RestoreOptions {
@@ -29,6 +34,7 @@ impl RestoreOptions {
         Self {
             paths: vec![path.to_owned()],
             accepts_loss: false,
+            trust_anchor: None,
         }
     }
 }
@@ -39,9 +45,14 @@ pub struct RestoreSummary {
     pub replayed_entry_count: u64,
     /// The last command of the old incarnation that the restored catalog includes.
     pub restored_position: CatalogPosition,
+    /// The catalog's time at that command. It does not advance while the catalog has no leader.
+    pub last_commit_unix_ms: Option<u64>,
     pub new_incarnation: CatalogIncarnation,
     /// `None` unless `accepts_loss` was set.
     pub lost_entries: Option<EntryRange>,
+    /// One description for each other incarnation with commits that the restored catalog lacks.
+    /// Empty unless `accepts_loss` was set.
+    pub omissions: Vec<String>,
     /// One description for each damaged file that the restore met.
     pub damage: Vec<String>,
 }
@@ -58,7 +69,8 @@ pub fn restore_data_dir(
     options: &RestoreOptions,
 ) -> Result<RestoreSummary, ReplicaError> {
     check_host_is_listed(host, catalog_addresses)?;
-    let sources = Sources::open(&options.paths)?;
+    let (sources, selection, others) = open_sources(&options.paths)?;
+    sources.check_logs_agree()?;
     let directory = DataDir::open_empty(data_dir)?;
     let restore = || {
         let mut damage = sources.damage.clone();
@@ -77,7 +89,18 @@ pub fn restore_data_dir(
             apply_entries(&state, &mut applied, &extent.read_entries()?)?;
             state.apply_batch(&[], &encode_value(&applied), Durability::Immediate)?;
         }
+        check_cluster(&state, options, &snapshot_path)?;
         let restored_position = state.get_position();
+        let lineage = state.read_lineage()?;
+        let omitted = others.iter().filter(|it| !it.is_included_in(&lineage));
+        let omissions = Vec::from_iter(omitted.map(ArchivedIncarnation::describe_commits));
+        if !omissions.is_empty() && !options.accepts_loss {
+            return Err(ReplicaError::OmittedCommits {
+                selection,
+                omissions,
+            });
+        }
+        let last_commit_unix_ms = state.get_unix_ms();
         let new_incarnation = start_incarnation(&state, catalog_addresses)?;
         let id = ReplicaId::generate(host);
         directory.create_group(&state, RaftGroupId(new_incarnation.0), id, [id].into())?;
@@ -86,11 +109,52 @@ pub fn restore_data_dir(
             replayed_entry_count: end_index - first_index,
             restored_position,
             new_incarnation,
+            last_commit_unix_ms,
             lost_entries,
+            omissions,
             damage,
         })
     };
     restore().inspect_err(|_| directory.discard_state())
+}
+
+/// Returns the sources to restore, their description, and the other incarnations under `paths`.
+fn open_sources(
+    paths: &[PathBuf],
+) -> Result<(Sources, String, Vec<ArchivedIncarnation>), ReplicaError> {
+    if let [path] = paths
+        && !path.is_dir()
+    {
+        return Ok((
+            Sources::from_backup_file(path)?,
+            path.display().to_string(),
+            Vec::new(),
+        ));
+    }
+    let mut incarnations = list_incarnations(paths)?;
+    let selected = incarnations.pop().ok_or(ReplicaError::NoBackup {
+        path: PathBuf::new(),
+    })?;
+    let description = selected.describe_commits();
+    Ok((selected.sources, description, incarnations))
+}
+
+fn check_cluster(
+    state: &StateMachine,
+    options: &RestoreOptions,
+    path: &Path,
+) -> Result<(), ReplicaError> {
+    let (Some(anchor), map) = (&options.trust_anchor, state.get_map()) else {
+        return Ok(());
+    };
+    let operators = map.membership.operators.values();
+    operators
+        .filter_map(|operator| operator.grant.as_ref())
+        .try_for_each(|grant| anchor.verify_slot_grant(grant))
+        .map_err(|error| ReplicaError::ForeignBackup {
+            path: path.to_owned(),
+            reason: error.to_string(),
+        })
 }
 
 /// Imports the first intact snapshot of `sources`, and adds the others' errors to `damage`.

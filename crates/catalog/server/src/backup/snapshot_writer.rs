@@ -1,16 +1,18 @@
 //! Starts a generation of the archive, and removes those that it makes unnecessary.
 
-use super::generation::{Generation, get_log_path, get_snapshot_path, list_generations};
+use super::generation::{
+    Generation, PENDING_NAME, get_log_path, get_snapshot_path, list_generations,
+};
 use crate::consensus::forward_export;
 use crate::error::RequestError;
 use crate::replica::Replica;
 use coravel_catalog_raft::storage::{
     AppliedState, LogFiles, PendingFile, create_directory, run_blocking, sync_directory,
 };
-use coravel_catalog_raft::types::RaftGroupId;
 use coravel_catalog_raft::{PathContext, ReplicaError};
 use coravel_catalog_state::Snapshot;
 use coravel_runtime::read_wall_clock_ms;
+use coravel_types::CatalogIncarnation;
 use openraft::LogIdOptionExt;
 use std::fs;
 use std::io::Write;
@@ -19,14 +21,12 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::sleep;
 
-/// The directory of a generation until it is complete.
-const PENDING_NAME: &str = "pending";
 const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub async fn create_generation(
     replica: Arc<Replica>,
     archive_path: PathBuf,
-    group: RaftGroupId,
+    incarnation: CatalogIncarnation,
 ) -> Result<Generation, RequestError> {
     let pending_path = archive_path.join(PENDING_NAME);
     let file = run_blocking(move || create_pending_directory(&pending_path)).await?;
@@ -38,7 +38,7 @@ pub async fn create_generation(
     drop(applied.wait_for(|applied| *applied >= last_applied).await);
     let commit = move || {
         file.commit()?;
-        commit_generation(&archive_path, group, last_applied.next_index())
+        commit_generation(&archive_path, incarnation, last_applied.next_index())
     };
     Ok(run_blocking(commit).await?)
 }
@@ -88,29 +88,29 @@ async fn write_snapshot(
 
 fn commit_generation(
     archive_path: &Path,
-    group: RaftGroupId,
+    incarnation: CatalogIncarnation,
     next_index: u64,
 ) -> Result<Generation, ReplicaError> {
     let older = list_generations(archive_path)?;
     // Names stay in order if the clock moves back.
     let min_unix_ms = older.last().map_or(0, |last| last.created_unix_ms + 1);
     let unix_ms = read_wall_clock_ms().max(min_unix_ms);
-    let generation = Generation::new(archive_path, unix_ms, group, next_index);
+    let generation = Generation::new(archive_path, unix_ms, incarnation, next_index);
     fs::rename(archive_path.join(PENDING_NAME), &generation.path).with_path(&generation.path)?;
     sync_directory(archive_path)?;
     tracing::info!(path = ?generation.path, "archived a catalog snapshot");
     Ok(generation)
 }
 
-/// Keeps the latest `kept_count` snapshots of `group`, and the logs that follow them.
+/// Keeps the latest `kept_count` snapshots of `incarnation`, and the logs that follow them.
 pub fn remove_old_generations(
     archive_path: &Path,
-    group: RaftGroupId,
+    incarnation: CatalogIncarnation,
     kept_count: usize,
 ) -> Result<(), ReplicaError> {
     let mut generations = list_generations(archive_path)?;
     // A restore from a wrong backup must not cost the archive that it should have used.
-    generations.retain(|generation| generation.group == group);
+    generations.retain(|generation| generation.read_incarnation() == Some(incarnation));
     let mut snapshot_count = 0;
     for generation in generations.iter().rev() {
         if snapshot_count < kept_count {

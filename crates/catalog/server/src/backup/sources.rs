@@ -1,8 +1,11 @@
-//! The snapshots and logs that a restore can combine, and the entries that they are known to cover.
+//! The snapshots and logs of one incarnation, and the entries that they are known to cover.
 
-use super::generation::{Generation, get_log_path, get_snapshot_path, list_generations};
+use super::generation::{Generation, get_log_path, get_snapshot_path, read_summary};
 use coravel_catalog_raft::storage::{EntryRange, LogExtent, LogFiles};
 use coravel_catalog_raft::{PathContext, ReplicaError};
+use coravel_catalog_state::SnapshotSummary;
+use coravel_protocol::command::CatalogPosition;
+use openraft::EntryPayload;
 use std::cmp::Reverse;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -29,36 +32,61 @@ pub struct Sources {
 }
 
 impl Sources {
-    pub fn open(paths: &[PathBuf]) -> Result<Self, ReplicaError> {
+    pub fn from_backup_file(path: &Path) -> Result<Self, ReplicaError> {
+        fs::metadata(path).with_path(path)?;
+        let snapshot = SnapshotSource {
+            path: path.to_owned(),
+            next_index: 0,
+        };
+        Ok(Self {
+            snapshots: vec![snapshot],
+            ..Self::default()
+        })
+    }
+
+    /// `generations` must be of one incarnation.
+    pub fn from_generations(mut generations: Vec<Generation>) -> Self {
         let mut sources = Self::default();
-        match paths {
-            [path] if !path.is_dir() => {
-                fs::metadata(path).with_path(path)?;
-                sources.snapshots.push(SnapshotSource {
-                    path: path.clone(),
-                    next_index: 0,
-                });
-            }
-            _ => {
-                let generations = find_latest_incarnation(paths)?;
-                for (index, generation) in generations.iter().enumerate() {
-                    let has_successor = generations[index + 1..]
-                        .iter()
-                        .any(|later| later.path.parent() == generation.path.parent());
-                    sources.add_generation(generation, has_successor);
-                }
-                sources.check_logs_agree()?;
-            }
+        generations.sort_by_key(|generation| (generation.next_index, generation.created_unix_ms));
+        for (index, generation) in generations.iter().enumerate() {
+            let has_successor = generations[index + 1..]
+                .iter()
+                .any(|later| later.path.parent() == generation.path.parent());
+            sources.add_generation(generation, has_successor);
         }
         let mut snapshots = std::mem::take(&mut sources.snapshots);
         snapshots.sort_by_cached_key(|snapshot| {
             let end_index = sources.find_readable_end(snapshot.next_index);
             Reverse((end_index, snapshot.next_index))
         });
-        Ok(Self {
+        Self {
             snapshots,
             ..sources
-        })
+        }
+    }
+
+    /// Returns the summary of the preferred snapshot, and the last commit that the logs supply
+    /// after it. `None` if no snapshot has a readable summary.
+    pub fn find_last_commit(
+        &self,
+    ) -> Result<Option<(SnapshotSummary, CatalogPosition)>, ReplicaError> {
+        let mut snapshots = self.snapshots.iter();
+        let Some((summary, mut next_index)) =
+            snapshots.find_map(|it| Some((read_summary(&it.path).ok()?, it.next_index)))
+        else {
+            return Ok(None);
+        };
+        let mut position = summary.position;
+        while let Some(extent) = self.locate_entries(next_index)? {
+            for entry in extent.read_entries()? {
+                next_index += 1;
+                if let EntryPayload::Normal(batch) = entry.payload {
+                    let count = batch.decode_commands(&mut Vec::new());
+                    position.index.0 += count.map_err(ReplicaError::from_cause)? as u64;
+                }
+            }
+        }
+        Ok(Some((summary, position)))
     }
 
     /// The host's next generation bounds what a log with an unknown end can have held.
@@ -97,8 +125,8 @@ impl Sources {
         self.logs.push(log);
     }
 
-    /// Refuses archives of different catalogs, by the last entry that each pair of logs shares.
-    fn check_logs_agree(&self) -> Result<(), ReplicaError> {
+    /// Refuses logs that have diverged, by the last entry that each pair of logs shares.
+    pub fn check_logs_agree(&self) -> Result<(), ReplicaError> {
         for (log_index, first) in self.logs.iter().enumerate() {
             for second in &self.logs[..log_index] {
                 let end_index = first.get_indexes().end.min(second.get_indexes().end);
@@ -141,40 +169,4 @@ impl Sources {
         let mut extents = self.logs.iter().filter_map(|log| locate(log).transpose());
         extents.next().transpose()
     }
-}
-
-/// Returns the generations under `paths` that share the latest one's Raft group, oldest first.
-fn find_latest_incarnation(paths: &[PathBuf]) -> Result<Vec<Generation>, ReplicaError> {
-    let mut generations = Vec::new();
-    for path in paths {
-        let mut found = find_generations(path)?;
-        found.retain(|generation| !generation.is_abandoned());
-        if found.is_empty() {
-            return Err(ReplicaError::NoBackup { path: path.clone() });
-        }
-        generations.extend(found);
-    }
-    generations.sort_by_key(|generation| generation.created_unix_ms);
-    let group = generations.last().map(|latest| latest.group);
-    generations.retain(|generation| Some(generation.group) == group);
-    Ok(generations)
-}
-
-/// `path` is a generation, a host's archive, or a directory of hosts' archives.
-fn find_generations(path: &Path) -> Result<Vec<Generation>, ReplicaError> {
-    let path = &fs::canonicalize(path).with_path(path)?;
-    if let Some(generation) = Generation::parse_path(path.clone()) {
-        return Ok(vec![generation]);
-    }
-    if get_snapshot_path(path).is_file() {
-        return Ok(vec![Generation::from_renamed_directory(path)?]);
-    }
-    let mut generations = list_generations(path)?;
-    for entry in fs::read_dir(path).with_path(path)? {
-        let entry = entry.with_path(path)?;
-        if entry.file_name().to_string_lossy().starts_with("host-") && entry.path().is_dir() {
-            generations.extend(list_generations(&entry.path())?);
-        }
-    }
-    Ok(generations)
 }

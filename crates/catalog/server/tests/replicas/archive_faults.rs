@@ -10,9 +10,9 @@ use coravel_types::{CatalogHostId, CommitIndex, Identity};
 use std::path::{Path, PathBuf};
 use std::{fs, process::Command, time::Duration};
 
-const NEVER: Duration = Duration::from_secs(3600);
+pub const NEVER: Duration = Duration::from_secs(3600);
 
-fn restore_paths(
+pub fn restore_paths(
     cluster: &Cluster,
     paths: &[&Path],
     accepts_loss: bool,
@@ -21,6 +21,7 @@ fn restore_paths(
     let options = RestoreOptions {
         paths: paths.iter().map(PathBuf::from).collect(),
         accepts_loss,
+        trust_anchor: Some(cluster.pki.get_trust_anchor().clone()),
     };
     let host = CatalogHostId(0);
     restore_data_dir(directory.path(), host, &cluster.addresses, &options).inspect_err(|_| {
@@ -28,7 +29,7 @@ fn restore_paths(
     })
 }
 
-fn list_paths(directory: &Path) -> Vec<PathBuf> {
+pub fn list_paths(directory: &Path) -> Vec<PathBuf> {
     let entries = fs::read_dir(directory).unwrap();
     let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
     paths.sort();
@@ -52,7 +53,7 @@ fn for_each_damage(path: &Path, mut check: impl FnMut(&str)) {
 }
 
 /// Returns the commit index that the archives of `hosts` include.
-async fn commit_and_archive(cluster: &Cluster, prefix: &str, hosts: &[u32]) -> CommitIndex {
+pub async fn commit_and_archive(cluster: &Cluster, prefix: &str, hosts: &[u32]) -> CommitIndex {
     for index in 0..4 {
         cluster.create_bucket(&format!("{prefix}{index}")).await;
     }
@@ -142,8 +143,8 @@ async fn archives_of_different_catalogs_are_not_combined() {
         clusters.push(cluster);
     }
     let [first, second] = [0, 1].map(|index| clusters[index].get_path("archive/host-1"));
-    let error = restore_paths(&clusters[0], &[&first, &second], true).unwrap_err();
-    assert!(error.to_string().contains("differs from"), "{error}");
+    let error = restore_paths(&clusters[0], &[&first, &second], false).unwrap_err();
+    assert!(error.to_string().contains("would omit commits"), "{error}");
 }
 
 #[tokio::test]

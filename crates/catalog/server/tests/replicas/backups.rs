@@ -9,7 +9,7 @@ use coravel_protocol::query::GetPosition;
 use coravel_types::{CatalogHostId, LeaseId};
 use std::{fs, path::Path, time::Duration};
 
-fn restore_host(
+pub fn restore_host(
     cluster: &Cluster,
     host: u32,
     source: &Path,
@@ -22,7 +22,7 @@ fn restore_host(
     )
 }
 
-async fn destroy_catalog(cluster: &mut Cluster) {
+pub async fn destroy_catalog(cluster: &mut Cluster) {
     cluster.crash_hosts(&HOSTS).await;
     HOSTS.into_iter().for_each(|host| cluster.wipe_disk(host));
 }

@@ -76,7 +76,7 @@ pub async fn wait_until<T>(description: &str, mut check: impl AsyncFnMut() -> Op
         .unwrap_or_else(|_| panic!("timed out waiting until {description}"))
 }
 
-fn copy_directory(source: &Path, destination: &Path) {
+pub fn copy_directory(source: &Path, destination: &Path) {
     fs::create_dir(destination).unwrap();
     for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
         let target = destination.join(entry.file_name());

@@ -4,10 +4,11 @@ use super::Batch;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::log_command::Release;
+use crate::machine::LINEAGE_ROW;
 use crate::map_store::{find_held_slot, store_map};
 use crate::records::WriteOrder;
 use crate::tables::{OPEN_LEASES, UPLOAD_QUEUE};
-use coravel_protocol::command::Refusal;
+use coravel_protocol::command::{CatalogPosition, Refusal};
 use coravel_types::*;
 use std::sync::Arc;
 
@@ -77,10 +78,21 @@ impl Batch<'_> {
         Ok(())
     }
 
+    pub(super) fn extend_lineage(&mut self, position: CatalogPosition) -> StateResult<()> {
+        let mut lineage = self.tables.read_lineage(&self.state.header)?;
+        lineage.add_position(position);
+        self.tables
+            .insert(LINEAGE_ROW.0, &Key::from_integer(LINEAGE_ROW.1), &lineage)
+    }
+
     pub(super) fn start_restored_incarnation(
         &mut self,
         incarnation: CatalogIncarnation,
     ) -> RequestResult<()> {
+        self.extend_lineage(CatalogPosition {
+            incarnation: self.state.header.incarnation,
+            index: CommitIndex(self.get_index().0 - 1),
+        })?;
         // A lost commit may have completed any upload, so none is aborted for its age (I13).
         self.tables.remove_rows(UPLOAD_QUEUE, &Key::default())?;
         self.start_incarnation(incarnation)

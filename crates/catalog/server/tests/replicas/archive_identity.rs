@@ -1,0 +1,134 @@
+//! Archives that hold several catalogs, incarnations or histories.
+
+use crate::archive_faults::{NEVER, commit_and_archive, list_paths, restore_paths};
+use crate::backups::{destroy_catalog, restore_host, start_with_archive, wait_for_archive};
+use crate::cluster::{Cluster, HOSTS, copy_directory};
+use coravel_catalog::ReplicaError;
+use coravel_protocol::command::{AdminCommand, Command};
+use coravel_types::{OperatorId, Slot};
+use std::{fs, time::Duration};
+
+#[tokio::test]
+async fn new_catalog_does_not_continue_the_archive_of_a_removed_one() {
+    let mut removed = start_with_archive(NEVER).await;
+    let grant = removed.pki.sign_slot_grant(OperatorId(1), Slot::ALL[0]);
+    let command = Command::Administer(AdminCommand::EnrolOperator {
+        operator: OperatorId(1),
+        name: "first".into(),
+        grant: Some(grant),
+    });
+    let admin = removed.create_client(coravel_types::Identity::Admin);
+    admin.run_command(command).await.unwrap();
+    let old_generation = wait_for_archive(&removed, 1)
+        .await
+        .snapshot_path
+        .with_file_name("");
+    removed.crash_hosts(&HOSTS).await;
+    let old_summary = restore_paths(&removed, &[&old_generation], false).unwrap();
+
+    let mut cluster = Cluster::create();
+    let directory = removed.get_path("archive");
+    cluster.adjust_config = Box::new(move |config| {
+        config.archive.directory = Some(directory.clone());
+        config.archive.log_interval = Duration::from_millis(10);
+    });
+    cluster.start_hosts(&HOSTS).await;
+    let archive = removed.get_path("archive/host-1");
+    commit_and_archive(&cluster, "new", &[]).await;
+    crate::cluster::wait_until("the new catalog has its own generation", async || {
+        restore_paths(&cluster, &[&archive], true).ok()
+    })
+    .await;
+    let summary = restore_paths(&removed, &[&old_generation], false).unwrap();
+    assert_eq!(summary.restored_position, old_summary.restored_position);
+    let result = restore_paths(&cluster, &[&old_generation], true);
+    assert!(
+        matches!(result, Err(ReplicaError::ForeignBackup { .. })),
+        "{result:?}"
+    );
+    let result = restore_paths(&cluster, &[&archive], false);
+    assert!(
+        matches!(result, Err(ReplicaError::OmittedCommits { .. })),
+        "{result:?}"
+    );
+}
+
+#[tokio::test]
+async fn catalog_that_has_lost_commits_does_not_continue_their_log() {
+    let mut cluster = start_with_archive(NEVER).await;
+    commit_and_archive(&cluster, "shared", &[1]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    for host in HOSTS {
+        cluster.save_disk(host, &format!("image{host}"));
+    }
+    cluster.start_hosts(&HOSTS).await;
+    commit_and_archive(&cluster, "lost", &[1]).await;
+    destroy_catalog(&mut cluster).await;
+    let archive = cluster.get_path("archive/host-1");
+    let generation_count = list_paths(&archive).len();
+    for host in HOSTS {
+        let image = cluster.get_path(&format!("image{host}"));
+        fs::rename(image, cluster.get_data_dir(host)).unwrap();
+    }
+    cluster.start_hosts(&HOSTS).await;
+    crate::cluster::wait_until("a new generation starts", async || {
+        (list_paths(&archive).len() > generation_count).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn renamed_generation_of_a_restored_catalog_is_used_beside_a_stale_archive() {
+    let mut cluster = start_with_archive(NEVER).await;
+    commit_and_archive(&cluster, "first", &[1]).await;
+    destroy_catalog(&mut cluster).await;
+    let archive = cluster.get_path("archive");
+    restore_host(&cluster, 0, &archive).unwrap();
+    cluster.start_hosts(&HOSTS).await;
+    commit_and_archive(&cluster, "second", &[0, 1]).await;
+    cluster.crash_hosts(&[0]).await;
+    let expected = commit_and_archive(&cluster, "third", &[1]).await;
+    let generation = wait_for_archive(&cluster, 1)
+        .await
+        .snapshot_path
+        .with_file_name("");
+    cluster.crash_hosts(&HOSTS[1..]).await;
+    let (stale, renamed) = (archive.join("host-0"), cluster.get_path("renamed"));
+    copy_directory(&generation, &renamed);
+    let summary = restore_paths(&cluster, &[&renamed, &stale], false).unwrap();
+    assert!(summary.restored_position.index >= expected);
+    fs::rename(renamed, stale.join("renamed")).unwrap();
+    let summary = restore_paths(&cluster, &[&stale], false).unwrap();
+    assert!(summary.restored_position.index >= expected);
+}
+
+#[tokio::test]
+async fn restore_fails_if_another_incarnation_has_commits_that_it_omits() {
+    let mut cluster = start_with_archive(NEVER).await;
+    commit_and_archive(&cluster, "first", &[0, 1]).await;
+    cluster.crash_hosts(&[0]).await;
+    let expected = commit_and_archive(&cluster, "omitted", &[1]).await;
+    cluster.crash_hosts(&HOSTS[1..]).await;
+    HOSTS.into_iter().for_each(|host| cluster.wipe_disk(host));
+    let complete = cluster.get_path("archive/host-1");
+    let generation = list_paths(&complete).remove(0);
+    let first = restore_host(&cluster, 0, &cluster.get_path("archive/host-0")).unwrap();
+    cluster.start_hosts(&HOSTS).await;
+    commit_and_archive(&cluster, "second", &[0]).await;
+    let error = crate::cluster::wait_until("the new incarnation is archived", async || {
+        restore_paths(&cluster, &[&complete], false).err()
+    })
+    .await;
+    cluster.crash_hosts(&HOSTS).await;
+    let summary = restore_paths(&cluster, &[&generation], false).unwrap();
+    let last = summary.restored_position;
+    assert!(last.index >= expected && summary.last_commit_unix_ms > first.last_commit_unix_ms);
+    let omission = format!(
+        "incarnation {} through commit index {},",
+        last.incarnation, last.index
+    );
+    assert!(error.to_string().contains(&omission), "{error}");
+    let summary = restore_paths(&cluster, &[&complete], true).unwrap();
+    assert_eq!(summary.restored_position.incarnation, first.new_incarnation);
+    assert_eq!(summary.omissions.len(), 1);
+}
