@@ -37,6 +37,27 @@ logs extend furthest, and compares the end with the highest index that any name 
 - A damaged marker is an error even beside an intact archive of another host. That host may have stopped
   archiving a week earlier, and nothing would show it.
 
+## Which catalog a generation belongs to
+
+Generations were grouped by the Raft group in their names, and a restore kept the latest group. Three losses exited
+with 0. Every new catalog has group 0, so a new cluster appended to a removed one's archive. A renamed generation got
+group 0 and was dropped. And after a restore from a stale archive, the incomplete incarnation was the latest.
+
+| Option | Verdict |
+|---|---|
+| An identity file in each archive | Rejected: old archives and copied generations lack it |
+| Start a generation at every start, and remove the resumption | Rejected: a crash loop would replace every retained snapshot |
+| Read the incarnation from the snapshot's first frame | Chosen. Every release wrote it, and it has a checksum |
+| Compare incarnations by their starting indexes alone | It takes a sibling for an ancestor. Used only for restores by earlier releases |
+| A restore records its ancestors and their last included commits | Chosen. It is written offline, so it needs no feature level |
+
+No archive can show that it is stale. Only the nodes know, so they report the last index that they have seen in each
+incarnation. Counting only commits of segments would give fewer alarms, but miss a lost deletion or access-key
+revocation. The price is that a lost lease renewal also needs `accept-loss`.
+
+A restore also makes completed uploads unfinished, and their abort deleted the only copy. Changing the abort needs a
+feature level, so the restore also takes them out of the expiry queue, which every release honours.
+
 ## Age
 
 A task that never touches the archive's file system measures the time since the archive last held every

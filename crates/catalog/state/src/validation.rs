@@ -45,7 +45,9 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
             (health.problems.iter())
                 .try_for_each(|it| check_range("problem size", it.len(), 1..=MAX_PROBLEM_SIZE))
         }
-        Command::FinalizeUpgrade { .. } if caller == Identity::Admin => Ok(()),
+        Command::FinalizeUpgrade { .. } | Command::AcceptLoss(_) if caller == Identity::Admin => {
+            Ok(())
+        }
         Command::RenewLease { .. } | Command::CloseLease { .. } => {
             require_gateway(caller).map(drop)
         }
@@ -62,7 +64,7 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
         Command::Administer(command) if caller == Identity::Admin => {
             validate_admin_command(command)
         }
-        Command::Administer(_) | Command::FinalizeUpgrade { .. } => {
+        Command::Administer(_) | Command::FinalizeUpgrade { .. } | Command::AcceptLoss(_) => {
             Err(build_denial(format!("{caller} is not an administrator")))
         }
     }

@@ -58,6 +58,10 @@ pub enum Command {
     /// Replicas, nodes and gateways.
     #[n(22)]
     ReportHealth(#[n(0)] ProcessHealth),
+    /// Administrators. Commits of this earlier incarnation that a restore omitted are no longer a
+    /// problem in the status, or an error in a later restore.
+    #[n(40)]
+    AcceptLoss(#[n(0)] CatalogIncarnation),
 }
 
 impl Command {
@@ -73,6 +77,7 @@ impl Command {
             | Self::RegisterSoftware(_)
             | Self::FinalizeUpgrade { .. } => FeatureLevel::INITIAL,
             Self::ReportHealth(_) => FeatureLevel::HEALTH_REPORTS,
+            Self::AcceptLoss(_) => FeatureLevel::BATCHED_REPAIR,
         }
     }
 }

@@ -3,8 +3,8 @@
 use crate::process::ProcessSummary;
 use crate::query::IndexCursor;
 use coravel_types::{
-    CatalogHostId, CommitIndex, DiskHealth, DiskIncarnation, GroupId, HospitalId, MapVersion,
-    NodeId, NodeState, SLOT_COUNT, SegmentId, Slot,
+    CatalogHostId, CatalogIncarnation, CommitIndex, DiskHealth, DiskIncarnation, GroupId,
+    HospitalId, MapVersion, NodeId, NodeState, SLOT_COUNT, SegmentId, Slot,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ use std::collections::BTreeSet;
 
 /// The most `IncompleteGroup::missing_segments` in one report.
 pub const MAX_MISSING_SEGMENT_COUNT: usize = 128;
+/// The most `NodeReport::seen_indexes`.
+pub const MAX_SEEN_INCARNATION_COUNT: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct NodeReport {
@@ -39,6 +41,9 @@ pub struct NodeReport {
     /// Random for each start of the process. It reveals two processes with one identity.
     #[n(9)]
     pub boot_id: u64,
+    /// The highest commit index that the node has seen in each of the last catalog incarnations.
+    #[cbor(n(10), default)]
+    pub seen_indexes: Vec<(CatalogIncarnation, CommitIndex)>,
 }
 
 /// A group in which the node lacks, or may lack, a segment that it has listed or has yet to list.

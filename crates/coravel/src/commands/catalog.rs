@@ -12,9 +12,10 @@ use coravel_catalog::{
     restore_data_dir,
 };
 use coravel_pki::Credentials;
+use coravel_protocol::command::Command;
 use coravel_runtime::Executors;
 use coravel_transport::Endpoint;
-use coravel_types::{CatalogHostId, HostAndPort, Identity};
+use coravel_types::{CatalogHostId, CatalogIncarnation, HostAndPort, Identity};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -60,6 +61,13 @@ enum CatalogCommand {
     ConfirmDisk {
         /// The host's number
         host: u32,
+        #[command(flatten)]
+        admin: AdminArguments,
+    },
+    /// Accept that a restore lost commits, so that `status` no longer reports them
+    AcceptLoss {
+        /// The earlier incarnation that `status` names
+        incarnation: u64,
         #[command(flatten)]
         admin: AdminArguments,
     },
@@ -113,6 +121,15 @@ impl CatalogArguments {
                     .confirm_disk(CatalogHostId(host))
                     .await?;
                 format!("Catalog {host} may vote.")
+            }
+            CatalogCommand::AcceptLoss { incarnation, admin } => {
+                let command = Command::AcceptLoss(CatalogIncarnation(incarnation));
+                admin
+                    .create_administrator()?
+                    .get_catalog()
+                    .run_command(command)
+                    .await?;
+                format!("Accepted the loss of commits of incarnation {incarnation}.")
             }
             CatalogCommand::Backup { output, admin } => {
                 OutputFile::check_path(&output, OutputKind::Other)?;

@@ -128,6 +128,12 @@ async fn run_listing(
     if changes.position.incarnation != listing.query.incarnation {
         return Err(MaintenanceError::StaleMap);
     }
+    let CatalogPosition { incarnation, index } = changes.position;
+    context
+        .checkpointer
+        .state
+        .lock()
+        .record_seen_index(incarnation, index);
     let mut cursors = listing.query.cursors.iter();
     if cursors.any(|(_, cursor)| cursor.complete_through > changes.position.index) {
         handle_rollback(context, changes.position);

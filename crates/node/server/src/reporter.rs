@@ -82,6 +82,7 @@ fn build_report(context: &NodeContext, boot_id: u64, rate: &mut RateEstimator) -
     let backlog = planner.summarize_backlog();
     NodeReport {
         boot_id,
+        seen_indexes: context.checkpointer.state.lock().seen_indexes.clone(),
         map_version: planner.get_map_version(),
         disk_incarnation: context.store.get_disk_incarnation(),
         disk_health: disk.health,

@@ -1,7 +1,7 @@
 //! Stores the cluster map, and applies the commands that change it without a plan.
 
 use super::Batch;
-use crate::error::{RequestResult, StateResult};
+use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::log_command::Release;
 use crate::machine::LINEAGE_ROW;
@@ -78,7 +78,16 @@ impl Batch<'_> {
         Ok(())
     }
 
-    pub(super) fn extend_lineage(&mut self, position: CatalogPosition) -> StateResult<()> {
+    pub(super) fn accept_loss(&mut self, incarnation: CatalogIncarnation) -> RequestResult<()> {
+        ensure_valid!(
+            incarnation.0 != 0 && incarnation != self.state.header.incarnation,
+            "incarnation must be an earlier one, got {incarnation}"
+        );
+        let index = CommitIndex(u64::MAX);
+        Ok(self.extend_lineage(CatalogPosition { incarnation, index })?)
+    }
+
+    fn extend_lineage(&mut self, position: CatalogPosition) -> StateResult<()> {
         let mut lineage = self.tables.read_lineage(&self.state.header)?;
         lineage.add_position(position);
         self.tables

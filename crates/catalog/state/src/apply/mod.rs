@@ -135,6 +135,7 @@ impl<'a> Batch<'a> {
             }
             Command::RegisterSoftware(software) => self.register_software(caller, software),
             Command::FinalizeUpgrade { min_level } => self.finalize_upgrade(*min_level),
+            Command::AcceptLoss(incarnation) => self.accept_loss(*incarnation),
             Command::ReportHealth(health) => self.report_health(caller, health),
             Command::CloseLease { lease } => self.close_lease(require_gateway(caller)?, *lease),
             Command::Mutate(mutation) => self.apply_mutation(require_gateway(caller)?, mutation),

@@ -17,7 +17,9 @@ use crate::error::{RequestResult, StateError, extract_outcome};
 use crate::machine::{StateMachine, View};
 use crate::validation::{build_denial, check_not_revoked};
 use coravel_protocol::catalog::CommandOutcome;
-use coravel_protocol::status::{FaultReport, Finding, MAX_MISSING_SEGMENT_COUNT, NodeReport};
+use coravel_protocol::status::{
+    FaultReport, Finding, MAX_MISSING_SEGMENT_COUNT, MAX_SEEN_INCARNATION_COUNT, NodeReport,
+};
 use coravel_types::{
     ClusterMap, CommitIndex, DiskHealth, GatewayId, HospitalId, Identity, LeaseId, MapVersion,
     NodeId, OperatorId, SegmentId,
@@ -286,6 +288,7 @@ fn normalize_report(report: &mut NodeReport, group_count: usize, commit_index: C
         items.truncate(max_count);
         items.shrink_to_fit();
     }
+    limit_length(&mut report.seen_indexes, MAX_SEEN_INCARNATION_COUNT);
     limit_length(&mut report.groups, group_count);
     report.groups.sort_unstable_by_key(|it| it.group);
     for progress in &mut report.groups {

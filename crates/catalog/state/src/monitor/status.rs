@@ -5,11 +5,13 @@ use super::node_state::NodeObservation;
 use crate::error::StateError;
 use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
+use coravel_protocol::process::ProcessSummary;
 use coravel_protocol::status::*;
 use coravel_types::{
     CommitIndex, DiskHealth, Identity, NodeId, NodeRecord, OperatorId, OperatorRecord, ROW_COUNT,
     WRITE_QUORUM,
 };
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 /// The status names this many affected objects, if it finds them within so many index rows.
@@ -79,6 +81,7 @@ impl Monitor {
                 processes.add_problem(Identity::Node(id), DUPLICATE_MESSAGE.to_owned());
             }
         }
+        self.report_lost_commits(&view, &mut processes)?;
         Ok(ClusterStatus {
             writable: self.has_writable_group(&view),
             full_redundancy: !map.groups.is_empty() && are_nodes_complete,
@@ -102,6 +105,37 @@ impl Monitor {
                 .map(|(&id, _)| id)
                 .collect(),
         })
+    }
+
+    /// Adds one problem for each earlier incarnation of which a node has seen a commit that the
+    /// catalog lacks.
+    fn report_lost_commits(
+        &self,
+        view: &View,
+        processes: &mut ProcessSummary,
+    ) -> Result<(), StateError> {
+        let header = &view.state.header;
+        let lineage = view.tables.read_lineage(header)?;
+        let mut highest_indexes = BTreeMap::new();
+        for (&id, node) in &self.nodes {
+            for &(incarnation, index) in node.report.iter().flat_map(|it| &it.seen_indexes) {
+                if incarnation != header.incarnation && index > lineage.get_last_index(incarnation)
+                {
+                    let highest = highest_indexes.entry(incarnation).or_insert((index, id));
+                    *highest = (index, id).max(*highest);
+                }
+            }
+        }
+        for (incarnation, (index, id)) in highest_indexes {
+            let description = format!(
+                "it has seen commit index {index} of catalog incarnation {incarnation}, and the \
+                 restored catalog lacks those after {}: restore from a more recent archive, or \
+                 salvage the lost writes and run `coravel catalog accept-loss {incarnation}`",
+                lineage.get_last_index(incarnation)
+            );
+            processes.add_problem(Identity::Node(id), description);
+        }
+        Ok(())
     }
 
     fn has_writable_group(&self, view: &View) -> bool {

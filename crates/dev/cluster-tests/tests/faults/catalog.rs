@@ -126,21 +126,7 @@ async fn restored_backup_serves_its_objects_and_keeps_later_data_for_salvage() -
     let later_objects = preload_objects(&cluster, "later", 8).await?;
     let later_files = cluster.find_projection_files("op0-node0", "later3").await?;
 
-    let replicas = cluster.list_names(Role::Catalog);
-    cluster.wipe_processes(&replicas)?;
-    let config_file = format_path(&cluster.get_process(&replicas[2])?.config_file);
-    cluster
-        .run_command(&[
-            "catalog",
-            "restore",
-            "--from",
-            &backup_file,
-            "--config",
-            &config_file,
-        ])
-        .await?;
-    cluster.start_processes(&replicas)?;
-    cluster.wait_for_catalog_voters().await?;
+    restore_catalog(&mut cluster, &backup_file).await?;
     retry_until_ok("reads", async || cluster.check_objects(&objects).await).await?;
     check_absence(&cluster, "later0").await?;
 
@@ -162,6 +148,76 @@ async fn restored_backup_serves_its_objects_and_keeps_later_data_for_salvage() -
     objects.extend(later_objects);
     check_salvage(&cluster, &objects).await?;
     cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_or_accepted()
+-> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let directory = cluster.get_directory().to_owned();
+    let [stale, complete] = ["stale", "complete"].map(|name| format_path(&directory.join(name)));
+    cluster
+        .run_command(&["catalog", "backup", "--output", &stale])
+        .await?;
+    let objects = preload_objects(&cluster, "later", 4).await?;
+    cluster.wait_until_repaired().await?;
+    let nodes = cluster.list_names(Role::Node);
+    cluster.stop_processes(&nodes)?;
+    cluster
+        .run_command(&["catalog", "backup", "--output", &complete])
+        .await?;
+
+    restore_catalog(&mut cluster, &stale).await?;
+    cluster.start_processes(&nodes)?;
+    let first_incarnation = wait_for_lost_incarnation(&cluster).await?;
+    cluster.wait_until_repaired().await?;
+
+    // Now only the commits of the incarnation that the first restore started are lost.
+    restore_catalog(&mut cluster, &complete).await?;
+    retry_until_ok("reads", async || cluster.check_objects(&objects).await).await?;
+    let second_incarnation = wait_for_lost_incarnation(&cluster).await?;
+    assert_ne!(second_incarnation, first_incarnation);
+    cluster
+        .run_command(&["catalog", "accept-loss", &second_incarnation])
+        .await?;
+    assert_eq!(cluster.wait_until_repaired().await?.processes.problems, []);
+    cluster.finish()
+}
+
+async fn restore_catalog(cluster: &mut TestCluster, source: &str) -> Result<()> {
+    let replicas = cluster.list_names(Role::Catalog);
+    cluster.wipe_processes(&replicas)?;
+    let config_file = format_path(&cluster.get_process(&replicas[2])?.config_file);
+    let arguments = [
+        "catalog",
+        "restore",
+        "--from",
+        source,
+        "--config",
+        &config_file,
+    ];
+    assert!(
+        cluster
+            .run_command(&arguments)
+            .await?
+            .contains("The last commit is from 20")
+    );
+    cluster.start_processes(&replicas)?;
+    cluster.wait_for_catalog_voters().await.map(drop)
+}
+
+/// Returns the incarnation that the status advises to pass to `catalog accept-loss`.
+async fn wait_for_lost_incarnation(cluster: &TestCluster) -> Result<String> {
+    let find_incarnation = |status: &coravel_protocol::status::ClusterStatus| {
+        status.processes.problems.iter().find_map(|problem| {
+            let (_, argument) = problem.description.split_once("accept-loss ")?;
+            Some(argument.trim_end_matches('`').to_owned())
+        })
+    };
+    let status = cluster
+        .wait_for("lost commits", |it| find_incarnation(it).is_some())
+        .await?;
+    Ok(find_incarnation(&status).expect("the wait has ended"))
 }
 
 /// Salvages from four operators, and looks for each body among the restored files.

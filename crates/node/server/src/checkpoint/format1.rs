@@ -87,6 +87,7 @@ fn convert_state(state: NodeState) -> super::NodeState {
         (GroupId(group), record)
     });
     super::NodeState {
+        seen_indexes: Vec::new(),
         groups: groups.collect(),
         last_sweep_end: state.last_sweep_end,
         last_scrub_end: state.last_scrub_end,

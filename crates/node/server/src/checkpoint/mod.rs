@@ -7,6 +7,7 @@ use crate::context::{NodeContext, TaskHandle};
 use crate::planner::Planner;
 use crate::safety_record::SafetyFacts;
 use coravel_protocol::query::IndexCursor;
+use coravel_protocol::status::MAX_SEEN_INCARNATION_COUNT;
 use coravel_store::{ProjectionStore, StoreError};
 use coravel_types::tagged::{append_value, decode_value};
 use coravel_types::{CatalogIncarnation, CommitIndex, GroupId};
@@ -37,6 +38,10 @@ pub struct NodeState {
     /// Where the background scrub resumes, if one is in progress.
     #[n(3)]
     pub scrub_position: Option<ScrubPosition>,
+    /// The highest commit index seen in each incarnation, oldest first. It reveals the commits that
+    /// a restore has lost.
+    #[cbor(n(4), default)]
+    pub seen_indexes: Vec<(CatalogIncarnation, CommitIndex)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -75,6 +80,19 @@ fn decode_payload(payload: &[u8]) -> Result<(NodeState, SafetyFacts), Box<dyn st
 }
 
 impl NodeState {
+    pub fn record_seen_index(&mut self, incarnation: CatalogIncarnation, index: CommitIndex) {
+        let seen_indexes = &mut self.seen_indexes;
+        match seen_indexes.iter_mut().find(|seen| seen.0 == incarnation) {
+            Some(seen) => seen.1 = seen.1.max(index),
+            None => seen_indexes.push((incarnation, index)),
+        }
+        seen_indexes.drain(
+            ..seen_indexes
+                .len()
+                .saturating_sub(MAX_SEEN_INCARNATION_COUNT),
+        );
+    }
+
     fn clear_watermarks(&mut self) {
         for record in self.groups.values_mut() {
             record.watermark = CommitIndex(0);
@@ -126,6 +144,7 @@ impl Checkpointer {
         });
         let (state, facts) = stored.unwrap_or_else(|| {
             let state = NodeState {
+                seen_indexes: Vec::new(),
                 groups: BTreeMap::new(),
                 last_sweep_end: SystemTime::now(),
                 last_scrub_end: SystemTime::now(),
@@ -236,6 +255,7 @@ mod tests {
             watermark: CommitIndex(5),
         };
         let state = NodeState {
+            seen_indexes: Vec::new(),
             groups: [(GroupId(2), record)].into(),
             last_sweep_end: SystemTime::UNIX_EPOCH + Duration::from_secs(6),
             last_scrub_end: SystemTime::UNIX_EPOCH + Duration::from_secs(7),
@@ -249,8 +269,14 @@ mod tests {
         };
         let mut facts = SafetyFacts::default();
         let tagged = [2, 0x83, 0xa1, 2, 0x83, 3, 4, 5, 0x82, 6, 0, 0x82, 7, 0];
-        assert_eq!(encode_payload(&state), tagged);
         check_payload(&tagged, &state, &facts);
+        let mut extended_state = state.clone();
+        for index in [9, 8] {
+            extended_state.record_seen_index(CatalogIncarnation(3), CommitIndex(index));
+        }
+        let extended = [&[2, 0x85], &tagged[2..], &[0xf6, 0x81, 0x82, 3, 9]].concat();
+        assert_eq!(encode_payload(&extended_state), extended);
+        check_payload(&extended, &extended_state, &facts);
         check_payload(&[0, 1, 2, 3, 4, 5, 6, 0, 7, 0, 0], &state, &facts);
 
         facts.revocations.unsigned = [Revocation::Operator(OperatorId(8))].into();
@@ -269,6 +295,7 @@ mod tests {
         let mut position = ScrubPosition::default();
         position.cursor.complete_through = CommitIndex(10);
         let state = NodeState {
+            seen_indexes: Vec::new(),
             scrub_position: Some(position),
             ..state
         };
