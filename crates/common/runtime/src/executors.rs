@@ -1,5 +1,6 @@
 //! The threads of each priority.
 
+use coravel_types::WorkClass;
 use serde::{Deserialize, Serialize};
 use std::io;
 use std::sync::Arc;
@@ -15,6 +16,15 @@ pub enum Priority {
     Foreground,
     /// Runs on threads that get little CPU time while foreground threads are runnable.
     Background,
+}
+
+impl From<WorkClass> for Priority {
+    fn from(class: WorkClass) -> Self {
+        match class {
+            WorkClass::Read | WorkClass::Upload => Self::Foreground,
+            WorkClass::Repair | WorkClass::Maintenance => Self::Background,
+        }
+    }
 }
 
 /// Runs tasks by priority. The threads stop when the last clone is dropped.

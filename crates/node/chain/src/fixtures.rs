@@ -2,10 +2,8 @@
 
 use coravel_types::{
     Assignment, ClusterMap, CommitIndex, Digest, Geometry, NodeId, OperatorId, SegmentDescriptor,
-    SegmentId, Slot,
+    SegmentId,
 };
-
-pub const TARGET_SLOT: Slot = Slot::ALL[5];
 
 pub fn get_node(slot_index: u32) -> NodeId {
     NodeId {

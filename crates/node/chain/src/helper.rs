@@ -1,10 +1,12 @@
 //! A helper's part of the chain.
 
+use crate::batch::AttributedFault;
+use crate::chain::ChainContext;
 use crate::failure::convert_store_error;
-use crate::link::{Blame, InboundLink, compute_message_size};
+use crate::link::{InboundLink, compute_message_size};
 use crate::mask::Masks;
+use crate::metrics::GaugeGuard;
 use crate::plan::{CertifiedPlan, PlanError, TARGET_POSITION};
-use crate::repairer::RepairContext;
 use coravel_protocol::node::{HelperFault, NodeFailure, NodeReply, TermRequest};
 use coravel_reprojection::TermFilter;
 use coravel_runtime::Buffer;
@@ -20,7 +22,7 @@ const SEND_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Serves one request, and drops the attempt as soon as its caller closes the stream.
 pub(crate) async fn serve_request(
-    context: &RepairContext,
+    context: &ChainContext,
     mut stream: Stream,
     request: TermRequest,
 ) {
@@ -38,7 +40,7 @@ pub(crate) async fn serve_request(
 }
 
 async fn send_partial_sum(
-    context: &RepairContext,
+    context: &ChainContext,
     stream: &mut Stream,
     request: TermRequest,
 ) -> Result<(), TransportError> {
@@ -47,7 +49,7 @@ async fn send_partial_sum(
         Ok(admission) => admission,
         Err(failure) => return stream.send_message(&NodeReply::<()>::Err(failure)).await,
     };
-    let _in_flight = context.metrics.track_helper_stream();
+    let _in_flight = GaugeGuard::new(&context.metrics.streams, 1);
     let mut sum = match PartialSum::start(context, stream, request, plan, position).await {
         Ok(sum) => sum,
         Err(failure) => return stream.send_message(&NodeReply::<()>::Err(failure)).await,
@@ -63,15 +65,19 @@ async fn send_partial_sum(
             Ok(None) => return Ok(()),
             Err(failure) => break failure,
         };
+        let send = async {
+            context.acquire_helper_bytes(blocks.len() as u64).await;
+            stream.send_bytes(&blocks).await
+        };
         tokio::select! {
             biased;
-            result = timeout(SEND_TIMEOUT, stream.send_bytes(&blocks)) => match result {
+            result = timeout(SEND_TIMEOUT, send) => match result {
                 Ok(result) => result?,
                 Err(_) => return Ok(()),
             },
-            blame = sum.input.wait_until_failed() => break blame.into(),
+            fault = sum.input.wait_until_failed() => break fault.into(),
         }
-        (context.metrics.helper_sent_bytes).inc_by(blocks.len() as u64);
+        context.metrics.sent_bytes.inc_by(blocks.len() as u64);
     };
     report_failure(stream, &parties, failure).await
 }
@@ -85,7 +91,7 @@ fn refuse_plan(error: PlanError) -> NodeFailure {
 /// Checks the plan and the caller (I5), and only then takes a permit (I17). Returns this helper's
 /// position.
 async fn admit_request(
-    context: &RepairContext,
+    context: &ChainContext,
     stream: &Stream,
     request: &TermRequest,
 ) -> Result<(CertifiedPlan, usize, QuotaPermit), NodeFailure> {
@@ -132,7 +138,7 @@ enum Input {
 }
 
 impl Input {
-    fn wait_until_failed(&self) -> impl Future<Output = Blame> + Send {
+    fn wait_until_failed(&self) -> impl Future<Output = AttributedFault> + Send {
         let link = match self {
             Self::Zeros(_) => None,
             Self::Predecessor(link) => Some(link),
@@ -157,7 +163,7 @@ struct PartialSum {
 impl PartialSum {
     /// Applies the remaining checks of I5 before anything is asked of the predecessor.
     async fn start(
-        context: &RepairContext,
+        context: &ChainContext,
         stream: &mut Stream,
         request: TermRequest,
         plan: CertifiedPlan,

@@ -3,8 +3,12 @@
 //! The target of a repair picks four helpers and asks the last one, which asks its predecessor,
 //! and so on. Bytes stream back along the chain. Each helper adds its term and its masks, and the
 //! masks cancel at the target, which learns its own projection and nothing else.
+//!
+//! Privacy depends on this crate alone. `coravel-repair` decides what to restore, when and from
+//! whom, and every party checks those decisions here.
 
-mod admission;
+mod batch;
+mod chain;
 mod config;
 mod failure;
 #[cfg(test)]
@@ -17,16 +21,18 @@ mod map_waiter;
 mod mask;
 mod metrics;
 mod plan;
-mod progress;
-mod repairer;
-mod selection;
-mod suspects;
+mod rate_limiter;
 mod target;
-mod throttle;
 
-pub use config::RepairConfig;
+pub use batch::{
+    AttributedFault, BatchError, BatchEvent, ItemOutcome, MAX_BATCH_ITEM_COUNT, MAX_BATCH_SIZE,
+    ReceiveCallback, ReceivedRange, Source,
+};
+pub use chain::Chain;
+pub use config::ChainConfig;
 pub use failure::convert_store_error;
 pub use map_waiter::MapWaiter;
 pub use mask::{MaskKeys, Masks};
-pub use plan::{CertifiedPlan, PlanError};
-pub use repairer::{RepairError, Repairer};
+pub use metrics::GaugeGuard;
+pub use plan::{CertifiedPlan, HELPER_COUNT, PlanError};
+pub use rate_limiter::RateLimiter;

@@ -1,6 +1,7 @@
 //! The receiving end of one link: blocks from a helper, or from a previous owner.
 
-use crate::config::RepairConfig;
+use crate::batch::AttributedFault;
+use crate::config::ChainConfig;
 use crate::plan::{CertifiedPlan, TARGET_POSITION};
 use coravel_protocol::node::{
     HelperFault, MAX_DATA_MESSAGE_SIZE, NodeFailure, NodeRequest, TermRequest,
@@ -16,26 +17,13 @@ use tokio::time::timeout;
 const MIN_WINDOW_SIZE: u32 = 8 << 10;
 const MAX_WINDOW_SIZE: u32 = 1 << 20;
 
-/// The node that an attempt's failure is attributed to. A scheduling hint, never proof.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Blame {
-    pub node: NodeId,
-    pub fault: HelperFault,
-}
-
-impl From<Blame> for NodeFailure {
-    fn from(Blame { node, fault }: Blame) -> Self {
-        Self::Upstream { node, fault }
-    }
-}
-
 /// Returns the size of the data messages that the first helper sends.
 pub(crate) fn compute_message_size(window_size: u32) -> usize {
     (window_size as usize * 17 / 32).min(MAX_DATA_MESSAGE_SIZE)
 }
 
 pub(crate) fn build_stream_options(
-    config: &RepairConfig,
+    config: &ChainConfig,
     priority: Priority,
     window_size: u32,
 ) -> StreamOptions {
@@ -52,7 +40,7 @@ pub(crate) fn build_stream_options(
 pub(crate) struct Sender {
     pub node: NodeId,
     pub slot: Slot,
-    /// The helpers before `node`, the only ones that it may blame.
+    /// The helpers before `node`, the only ones that it may report.
     pub earlier_helpers: Vec<NodeId>,
     /// Gives the size of each block.
     pub header: ProjectionHeader,
@@ -60,20 +48,25 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
-    fn blame_sender(&self, fault: HelperFault) -> Blame {
-        Blame {
+    fn attribute_to_sender(&self, fault: HelperFault) -> AttributedFault {
+        AttributedFault {
             node: self.node,
             fault,
+            is_reported: false,
         }
     }
 
-    fn attribute_error(&self, error: NodeError) -> Blame {
+    fn attribute_error(&self, error: NodeError) -> AttributedFault {
         tracing::debug!(node = %self.node, segment = %self.header.segment, %error, "link failed");
-        self.blame_sender(match error {
+        self.attribute_to_sender(match error {
             NodeError::Failed(NodeFailure::Upstream { node, fault })
                 if self.earlier_helpers.contains(&node) =>
             {
-                return Blame { node, fault };
+                return AttributedFault {
+                    node,
+                    fault,
+                    is_reported: true,
+                };
             }
             NodeError::Transport(TransportError::StreamAborted {
                 reason: AbortReason::Application(position),
@@ -81,7 +74,11 @@ impl Sender {
             }) => match self.earlier_helpers.get(position as usize) {
                 Some(&node) => {
                     let fault = HelperFault::Unreachable;
-                    return Blame { node, fault };
+                    return AttributedFault {
+                        node,
+                        fault,
+                        is_reported: true,
+                    };
                 }
                 None => HelperFault::Refused,
             },
@@ -97,10 +94,10 @@ impl Sender {
     async fn run_step<T>(
         &self,
         step: impl Future<Output = Result<T, NodeError>>,
-    ) -> Result<T, Blame> {
+    ) -> Result<T, AttributedFault> {
         match timeout(self.stall_timeout, step).await {
             Ok(result) => result.map_err(|error| self.attribute_error(error)),
-            Err(_) => Err(self.blame_sender(HelperFault::Refused)),
+            Err(_) => Err(self.attribute_to_sender(HelperFault::Refused)),
         }
     }
 }
@@ -115,12 +112,12 @@ impl InboundLink {
     /// Asks the predecessor of the party at `position` for its partial sum.
     pub async fn request_term(
         nodes: &NodeClient,
-        config: &RepairConfig,
+        config: &ChainConfig,
         plan: &CertifiedPlan,
         position: usize,
         request: TermRequest,
         priority: Priority,
-    ) -> Result<(Self, ProjectionDigests), Blame> {
+    ) -> Result<(Self, ProjectionDigests), AttributedFault> {
         let predecessor = plan.get_party(position - 1);
         let sender = Sender {
             node: predecessor.id,
@@ -149,7 +146,7 @@ impl InboundLink {
         sender: Sender,
         request: &NodeRequest,
         options: StreamOptions,
-    ) -> Result<(Self, ProjectionDigests), Blame> {
+    ) -> Result<(Self, ProjectionDigests), AttributedFault> {
         let exchange = async {
             let mut stream = nodes
                 .send_request(sender.node, sender.slot, request, options)
@@ -168,18 +165,20 @@ impl InboundLink {
         ))
     }
 
-    pub fn blame_sender(&self, fault: HelperFault) -> Blame {
-        self.sender.blame_sender(fault)
+    pub fn attribute_to_sender(&self, fault: HelperFault) -> AttributedFault {
+        self.sender.attribute_to_sender(fault)
     }
 
     /// Completes if a helper goes silent or disconnects, even while blocks wait to be received.
-    pub async fn wait_until_failed(&self) -> Blame {
+    pub async fn wait_until_failed(&self) -> AttributedFault {
         (self.sender).attribute_error(self.stream.wait_until_failed().await.into())
     }
 
     /// Returns the next whole blocks and their stripes, or `None` after the last block. A stream
     /// that ends early, or a message that is not whole blocks, is an error.
-    pub async fn receive_blocks(&mut self) -> Result<Option<(Range<usize>, Buffer)>, Blame> {
+    pub async fn receive_blocks(
+        &mut self,
+    ) -> Result<Option<(Range<usize>, Buffer)>, AttributedFault> {
         let ProjectionHeader { geometry, slot, .. } = self.sender.header;
         if self.next_stripe == geometry.get_stripe_count() {
             return Ok(None);
@@ -199,7 +198,7 @@ impl InboundLink {
             (stripes.len() == 1 || blocks.len() <= MAX_WINDOW_SIZE as usize)
                 .then_some((stripes, blocks))
         });
-        let (stripes, blocks) = batch.ok_or(self.blame_sender(HelperFault::Refused))?;
+        let (stripes, blocks) = batch.ok_or(self.attribute_to_sender(HelperFault::Refused))?;
         self.next_stripe = stripes.end;
         Ok(Some((stripes, blocks)))
     }

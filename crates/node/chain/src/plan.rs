@@ -5,7 +5,7 @@ use coravel_reprojection::TermFilter;
 use coravel_rpc::{CertificationError, CertifiedNode};
 use coravel_types::{ClusterMap, GroupId, Identity, NodeId, ProjectionHeader, SlotSet};
 
-pub(crate) const HELPER_COUNT: usize = 4;
+pub const HELPER_COUNT: usize = 4;
 /// The target's position in a plan. Helpers have the positions before it.
 pub(crate) const TARGET_POSITION: usize = HELPER_COUNT;
 pub(crate) const PARTY_COUNT: usize = HELPER_COUNT + 1;

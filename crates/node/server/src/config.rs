@@ -1,6 +1,6 @@
 //! The `[node]` configuration section.
 
-use coravel_chain::RepairConfig;
+use coravel_repair::RepairConfig;
 use coravel_store::StoreConfig;
 use coravel_types::HostAndPort;
 use serde::{Deserialize, Serialize};

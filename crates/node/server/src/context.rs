@@ -9,8 +9,9 @@ use crate::release::ReleaseFence;
 use crate::safety_record::SafetyRecord;
 use crate::uncommitted::UncommittedSegments;
 use crate::uploads::ActiveUploads;
-use coravel_chain::{MapWaiter, Repairer};
+use coravel_chain::{Chain, MapWaiter};
 use coravel_protocol::query::{GetPosition, GetVerdicts, Verdict};
+use coravel_repair::Repairer;
 use coravel_rpc::ClusterView;
 use coravel_runtime::Priority;
 use coravel_store::{DiskStatus, ProjectionStore};
@@ -32,6 +33,7 @@ pub struct NodeContext {
     pub background_store: ProjectionStore,
     pub view: ClusterView,
     pub map_waiter: MapWaiter,
+    pub chain: Chain,
     pub repairer: Repairer,
     pub metrics: NodeMetrics,
     pub uploads: ActiveUploads,

@@ -24,6 +24,6 @@ mod uncommitted;
 mod uploads;
 
 pub use config::NodeConfig;
-pub use coravel_chain::RepairConfig;
+pub use coravel_repair::RepairConfig;
 pub use error::NodeRunError;
 pub use service::run_node;

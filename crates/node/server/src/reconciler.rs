@@ -4,9 +4,9 @@ use crate::collector::delete_confirmed_dead;
 use crate::context::{NodeContext, TaskHandle};
 use crate::error::MaintenanceError;
 use crate::planner::{Listing, ListingScope, Planner, RepairFailure};
-use coravel_chain::RepairError;
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
+use coravel_repair::RepairError;
 use coravel_runtime::Priority;
 use coravel_store::{Presence, ProjectionStore, StoreError};
 use coravel_types::{ClusterMap, CommitIndex, SegmentId, Slot};
@@ -244,7 +244,8 @@ async fn restore_if_missing(
         .wait_for_deletion(segment.descriptor.id.group)
         .await;
     match find_missing(&context.store, slot, vec![segment])
-        .await?
+        .await
+        .map_err(coravel_chain::BatchError::Store)?
         .is_empty()
     {
         true => Ok(()),

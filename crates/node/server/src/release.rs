@@ -10,18 +10,18 @@ use crate::error::MaintenanceError;
 use coravel_protocol::node::{NodeRequest, StoredProjections};
 use coravel_protocol::query::Verdict;
 use coravel_rpc::NodeClient;
+use coravel_runtime::Backoff;
 use coravel_transport::StreamOptions;
 use coravel_types::{Assignment, ClusterMap, GroupId, NodeId, ProjectionHeader, SegmentId, Slot};
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// Released groups are listed again this often, for uploads that committed after the release.
 const RECHECK_INTERVAL: Duration = Duration::from_hours(1);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(500);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Orders the deletion of a released group before a new assignment of that group.
@@ -64,14 +64,13 @@ fn is_released(
 pub async fn release_groups_on_map_changes(context: &NodeContext) -> Infallible {
     let mut maps = context.view.subscribe_map();
     let mut emptied = BTreeSet::new();
-    let mut retry_delay = MIN_RETRY_DELAY;
+    let mut retry_index = 0;
     loop {
         if !release_groups(context, &mut emptied).await {
-            sleep(retry_delay).await;
-            retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+            RETRY_BACKOFF.wait_before_retry(&mut retry_index).await;
             continue;
         }
-        retry_delay = MIN_RETRY_DELAY;
+        retry_index = 0;
         if timeout(RECHECK_INTERVAL, maps.changed()).await.is_err() {
             emptied.clear();
         }

@@ -74,7 +74,7 @@ pub async fn authorize_request(
         (NodeRequest::GetForegroundLoad | NodeRequest::ConfirmProjections { .. }, _) => {
             Err(deny_request(format!("{caller} is not a node")))
         }
-        (NodeRequest::ComputeTerm(_), _) => unreachable!("the repairer authorizes ComputeTerm"),
+        (NodeRequest::ComputeTerm(_), _) => unreachable!("the chain authorizes ComputeTerm"),
     }
 }
 

@@ -97,8 +97,7 @@ impl RequestServer {
         let request = match timeout(REQUEST_TIMEOUT, stream.receive_message()).await {
             Ok(Ok(NodeRequest::ComputeTerm(request))) => {
                 metrics.count_request("compute_term", "delegated");
-                let repairer = &self.context.repairer;
-                return Box::pin(repairer.serve_term_request(stream, *request)).await;
+                return Box::pin(self.context.chain.serve_term_request(stream, *request)).await;
             }
             Ok(Ok(request)) => request,
             Ok(Err(TransportError::Decode { error, .. })) => {

@@ -62,6 +62,12 @@ pub async fn send_projection(
     }
     send_reply(stream, reader.get_digests()).await?;
     while let Some(blocks) = next_blocks.take() {
+        if matches!(stream.get_peer(), Identity::Node(_)) {
+            context
+                .chain
+                .acquire_helper_bytes(blocks.len() as u64)
+                .await;
+        }
         timeout(IDLE_TIMEOUT, stream.send_bytes(&blocks)).await??;
         context.metrics.sent_bytes.inc_by(blocks.len() as u64);
         drop(blocks);

@@ -2,27 +2,22 @@
 
 use crate::admission::Admission;
 use crate::config::RepairConfig;
-use crate::helper_permits::HelperPermits;
-use crate::link::Blame;
-use crate::map_waiter::MapWaiter;
-use crate::mask::{MaskKeys, Masks};
 use crate::metrics::RepairMetrics;
-use crate::plan::{CertifiedPlan, PlanError};
 use crate::progress::AttemptProgress;
-use crate::selection::{AttemptHistory, Rank, Selection, Source};
+use crate::selection::{AttemptHistory, Rank, Selection};
 use crate::suspects::Suspects;
-use crate::target::{Attempt, AttemptError};
 use crate::throttle::{ReadLatency, Throttle, watch_sources};
-use coravel_protocol::node::{ForegroundLoad, HelperFault, TermRequest};
+use coravel_chain::{BatchError, BatchEvent, Chain, ItemOutcome, Source};
+use coravel_protocol::node::{ForegroundLoad, HelperFault};
 use coravel_protocol::query::LiveSegment;
 use coravel_rpc::{CertificationError, NodeClient};
-use coravel_runtime::Priority;
+use coravel_runtime::{Backoff, Priority};
 use coravel_service::MetricsRegistry;
-use coravel_store::{ProjectionStore, StoreError};
-use coravel_transport::Stream;
-use coravel_types::{ClusterMap, GroupId, Identity, NodeId, Slot};
+use coravel_types::{BatchItem, ClusterMap, GroupId, NodeId, Slot, WorkClass};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
@@ -38,6 +33,7 @@ const MISMATCH_AVOIDANCE: Duration = Duration::from_secs(60);
 const BUSY_DELAY: Duration = Duration::from_millis(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
+const RETRY_BACKOFF: Backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RepairError {
@@ -48,41 +44,29 @@ pub enum RepairError {
     #[error(transparent)]
     Uncertified(#[from] CertificationError),
     #[error(transparent)]
-    Plan(#[from] PlanError),
-    #[error(transparent)]
-    Store(#[from] StoreError),
+    Batch(#[from] BatchError),
     #[error("the node is shutting down")]
     Cancelled,
 }
 
-/// What the helper side and the target side share.
 pub(crate) struct RepairContext {
     pub node: NodeId,
     pub config: RepairConfig,
-    pub store: ProjectionStore,
+    chain: Chain,
     pub nodes: NodeClient,
     /// Changes after failures that a Byzantine helper can cause, so that the next call for a
     /// segment starts with another subset, and in time with the one that omits that helper.
     order_seed: AtomicU16,
     pub metrics: RepairMetrics,
     pub admission: Admission,
-    /// Indexed by priority.
-    pub helper_permits: [HelperPermits; 2],
-    pub map_waiter: MapWaiter,
     /// The released node that last offered its projections of a group.
     offered_sources: Mutex<HashMap<GroupId, NodeId>>,
     pub throttle: Throttle,
     pub read_latency: Mutex<ReadLatency>,
     pub suspects: Arc<Suspects>,
-    mask_keys: MaskKeys,
 }
 
 impl RepairContext {
-    pub fn derive_masks(&self, plan: &CertifiedPlan, position: usize) -> Result<Masks, PlanError> {
-        let credentials = self.nodes.get_view().get_endpoint().get_credentials();
-        self.mask_keys.derive_masks(&credentials, plan, position)
-    }
-
     /// Returns whether `segment` is known to have no more than four reachable projections.
     pub fn is_segment_urgent(&self, segment: &LiveSegment, slot: Slot) -> bool {
         let map = self.nodes.get_view().get_map();
@@ -113,37 +97,27 @@ impl RepairContext {
     }
 }
 
-/// One node's repair service, as a helper and as a target.
+/// One node's repair service as a target.
 #[derive(Clone)]
 pub struct Repairer(Arc<RepairContext>);
 
 impl Repairer {
-    /// # Panics
-    /// If the endpoint of `nodes` does not have a node's identity.
     pub fn new(
         config: RepairConfig,
-        store: ProjectionStore,
+        chain: Chain,
         nodes: NodeClient,
         registry: &MetricsRegistry,
     ) -> Self {
-        let identity = nodes.get_view().get_endpoint().get_identity();
-        let Identity::Node(node) = identity else {
-            panic!("repair needs a node's credentials, got those of {identity}");
-        };
-        let helper_stream_count = config.max_helper_streams.get() as usize;
         Self(Arc::new(RepairContext {
-            node,
+            node: chain.get_node(),
             order_seed: AtomicU16::new(0),
-            store,
+            chain,
             metrics: RepairMetrics::register_metrics(registry),
             admission: Admission::new(&config),
-            helper_permits: [helper_stream_count; 2].map(HelperPermits::new),
-            map_waiter: MapWaiter::new(nodes.get_view().clone()),
             offered_sources: Mutex::default(),
             suspects: Arc::new(Suspects::new(nodes.clone(), config.silence_timeout)),
             throttle: Throttle::default(),
             read_latency: Mutex::default(),
-            mask_keys: MaskKeys::default(),
             nodes,
             config,
         }))
@@ -173,7 +147,8 @@ impl Repairer {
 
     /// Records how long a gateway's read waited for its first blocks from the disk.
     pub fn record_read_latency(&self, latency: Duration) {
-        let is_repair_running = self.0.metrics.is_repair_running();
+        let is_repair_running =
+            self.get_in_flight_count() + self.0.chain.count_helper_streams() > 0;
         (self.0.read_latency.lock()).record_read(latency, is_repair_running, Instant::now());
     }
 
@@ -184,11 +159,6 @@ impl Repairer {
     /// Lets repairs in `group` copy from `node`, which the map no longer lists as a source.
     pub fn add_offered_source(&self, group: GroupId, node: NodeId) {
         self.0.offered_sources.lock().insert(group, node);
-    }
-
-    /// Serves `NodeRequest::ComputeTerm`.
-    pub async fn serve_term_request(&self, stream: Stream, request: TermRequest) {
-        crate::helper::serve_request(&self.0, stream, request).await;
     }
 
     /// Restores this node's projection of `segment`, durably and verified against the writer's
@@ -214,13 +184,14 @@ impl Repairer {
             };
             // The wait for a permit can be long, so the choice is made again.
             let (source, _) = self.select_source(&view.get_map(), &segment, slot, &history)?;
-            let attempt = Attempt {
-                context: context.clone(),
-                segment: segment.descriptor,
-                slot,
-                priority,
-                progress: AttemptProgress::new(context.clone(), segment, slot, priority),
+            let mut progress = AttemptProgress::new(context.clone(), segment, slot, priority);
+            let class = match priority {
+                Priority::Foreground => WorkClass::Read,
+                Priority::Background => WorkClass::Repair,
             };
+            let items = vec![BatchItem::from_segment(segment.descriptor)];
+            let on_receive = Box::new(move |size| progress.record_blocks(size));
+            let events = context.chain.run_batch(source, items, class, on_receive);
             let guards = (permit, context.metrics.track_attempt());
             watch_sources(context, source.list_nodes());
             let task = view
@@ -228,7 +199,7 @@ impl Repairer {
                 .get_executors()
                 .spawn(priority, async move {
                     let _guards = guards;
-                    attempt.restore_from(source).await
+                    pin!(events).next().await
                 });
             history.attempt_count += 1;
             let result = tokio::select! {
@@ -242,13 +213,16 @@ impl Repairer {
                     continue;
                 }
             };
-            match result.map_err(|_| RepairError::Cancelled)? {
-                Ok(()) => {
+            match result.ok().flatten().ok_or(RepairError::Cancelled)? {
+                BatchEvent::ItemFinished {
+                    outcome: ItemOutcome::Stored,
+                    ..
+                } => {
                     self.record_success(&history, source, priority, size);
                     return Ok(());
                 }
-                Err(error) => {
-                    self.record_failure(&segment, &mut history, source, error)
+                event => {
+                    self.record_failure(&segment, &mut history, source, event)
                         .await?
                 }
             }
@@ -266,13 +240,8 @@ impl Repairer {
         let is_recovery_recent = recoveries
             .borrow()
             .is_some_and(|at| at.elapsed() < MAX_RETRY_DELAY / 4);
-        let exponent = if is_recovery_recent {
-            0
-        } else {
-            attempt_count.min(16)
-        };
-        let delay = (MIN_RETRY_DELAY * (1 << exponent)).min(MAX_RETRY_DELAY);
-        let backoff = sleep(delay.mul_f32(rand::random_range(0.75..1.0)));
+        let retry_index = if is_recovery_recent { 0 } else { attempt_count };
+        let backoff = sleep(RETRY_BACKOFF.compute_delay(retry_index, &mut rand::rng()));
         let event = async {
             tokio::select! {
                 _ = recoveries.changed() => {}
@@ -332,32 +301,32 @@ impl Repairer {
         segment: &LiveSegment,
         history: &mut AttemptHistory,
         source: Source,
-        error: AttemptError,
+        event: BatchEvent,
     ) -> Result<(), RepairError> {
         let RepairContext {
             metrics, suspects, ..
         } = &*self.0;
-        let Blame { node, fault } = match error {
-            AttemptError::Store(error) => return Err(error.into()),
-            AttemptError::Plan(PlanError::MaskKey { peer, .. }) => Blame {
-                node: peer,
-                fault: HelperFault::Refused,
-            },
-            AttemptError::Plan(error) => return Err(error.into()),
-            AttemptError::DigestMismatch => {
+        let fault = match event {
+            BatchEvent::Aborted(BatchError::Source(fault))
+            | BatchEvent::ItemFinished {
+                outcome: ItemOutcome::Failed(fault),
+                ..
+            } => fault,
+            BatchEvent::Aborted(error) => return Err(error.into()),
+            BatchEvent::ItemFinished { .. } => {
                 let segment = segment.descriptor.id;
                 tracing::warn!(%segment, ?source, "discarded a repair with the wrong digest");
                 metrics.count_attempt("digest_mismatch");
                 history.mismatches.push(source);
                 return Ok(());
             }
-            AttemptError::Helper(blame) => blame,
         };
-        match fault {
+        let node = fault.node;
+        match fault.fault {
             HelperFault::Unreachable => {
                 metrics.count_attempt("unreachable");
                 suspects.mark_unreachable(node);
-                if !source.is_sender(node) {
+                if fault.is_reported {
                     self.0.order_seed.fetch_add(1, Ordering::Relaxed);
                 }
             }
@@ -368,12 +337,12 @@ impl Repairer {
             }
             HelperFault::NoProjection => {
                 metrics.count_attempt("no_projection");
-                history.exclude_node(source, node);
+                history.exclude_node(source, fault);
             }
             HelperFault::Refused => {
                 metrics.count_attempt("refused");
                 suspects.avoid_node(node, REFUSAL_AVOIDANCE);
-                history.exclude_node(source, node);
+                history.exclude_node(source, fault);
             }
         }
         Ok(())

@@ -1,32 +1,11 @@
 //! Chooses where each attempt gets its bytes. No I/O.
 
-use crate::plan::HELPER_COUNT;
+use coravel_chain::{AttributedFault, Source};
 use coravel_protocol::query::LiveSegment;
 use coravel_protocol::status::ClusterHints;
 use coravel_types::{ClusterMap, NodeId, ROW_COUNT, Slot};
 use rand::seq::SliceRandom;
 use rand::{SeedableRng, rngs::SmallRng};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Source {
-    /// A raw copy within the target's own slot.
-    PreviousOwner(NodeId),
-    Chain([NodeId; HELPER_COUNT]),
-}
-
-impl Source {
-    pub fn list_nodes(&self) -> &[NodeId] {
-        match self {
-            Self::PreviousOwner(node) => std::slice::from_ref(node),
-            Self::Chain(helpers) => helpers,
-        }
-    }
-
-    /// Returns whether `node` sends to the target, which then observes its failures directly.
-    pub fn is_sender(&self, node: NodeId) -> bool {
-        self.list_nodes().last() == Some(&node)
-    }
-}
 
 /// The target's rating of a node, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,10 +52,10 @@ pub(crate) struct AttemptHistory {
 impl AttemptHistory {
     /// Records that `node` cannot serve this segment. On another helper's report alone, only the
     /// chain is ruled out: excluding `node` would put a Byzantine reporter in every other chain.
-    pub fn exclude_node(&mut self, source: Source, node: NodeId) {
-        match source.is_sender(node) {
-            true => self.excluded_nodes.push(node),
-            false => self.reported_failures.push((source, node)),
+    pub fn exclude_node(&mut self, source: Source, fault: AttributedFault) {
+        match fault.is_reported {
+            false => self.excluded_nodes.push(fault.node),
+            true => self.reported_failures.push((source, fault.node)),
         }
     }
 
@@ -196,6 +175,8 @@ impl Selection<'_> {
 mod tests {
     use super::*;
     use crate::fixtures::{TARGET_SLOT, build_map, build_segment, get_node};
+    use coravel_chain::HELPER_COUNT;
+    use coravel_protocol::node::HelperFault;
     use coravel_types::{CommitIndex, GroupId, OperatorId};
     use std::collections::HashSet;
 
@@ -327,7 +308,14 @@ mod tests {
         let mut scenario = Scenario::new();
         let mut subset_count = 0;
         while let (Some(source), _) = scenario.select_source() {
-            (scenario.history).exclude_node(source, source.list_nodes()[0]);
+            (scenario.history).exclude_node(
+                source,
+                AttributedFault {
+                    node: source.list_nodes()[0],
+                    fault: HelperFault::NoProjection,
+                    is_reported: true,
+                },
+            );
             subset_count += 1;
         }
         assert_eq!(subset_count, 5);

@@ -1,11 +1,11 @@
 //! Counts the blocks that one attempt receives, and applies the rate ceiling to them.
 
-use crate::link::Blame;
-use crate::metrics::GaugeGuard;
 use crate::repairer::RepairContext;
+use coravel_chain::GaugeGuard;
 use coravel_protocol::query::LiveSegment;
 use coravel_runtime::Priority;
 use coravel_types::Slot;
+use futures::future::BoxFuture;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -41,14 +41,9 @@ impl AttemptProgress {
         }
     }
 
-    /// Counts `size` received bytes, and waits until they fit under the ceiling. The wait ends
-    /// early if the segment becomes urgent or `link_failure` completes: many attempts can share
-    /// the ceiling, and each would otherwise notice a paused helper only several turns later.
-    pub async fn record_blocks(
-        &mut self,
-        size: u64,
-        link_failure: impl Future<Output = Blame>,
-    ) -> Result<(), Blame> {
+    /// Counts `size` received bytes. The result waits until they fit under the ceiling, or the
+    /// segment becomes urgent.
+    pub fn record_blocks(&mut self, size: u64) -> BoxFuture<'static, ()> {
         let metrics = &self.context.metrics;
         self.receiving
             .get_or_insert_with(|| metrics.track_receiving_attempt());
@@ -56,22 +51,23 @@ impl AttemptProgress {
         metrics.uncommitted_bytes.inc_by(size as i64);
         metrics.received_bytes.inc_by(size);
         (self.context.admission).record_received_bytes(self.priority, size);
-        if self.context.admission.is_rate_limited() {
-            tokio::select! {
-                biased;
-                blame = link_failure => return Err(blame),
-                () = self.wait_until_urgent() => {}
-                () = self.context.admission.pace_bytes(size) => {}
+        let (context, segment, slot) = (self.context.clone(), self.segment, self.slot);
+        Box::pin(async move {
+            if context.admission.is_rate_limited() {
+                tokio::select! {
+                    biased;
+                    () = wait_until_urgent(&context, &segment, slot) => {}
+                    () = context.admission.pace_bytes(size) => {}
+                }
             }
-        }
-        Ok(())
+        })
     }
+}
 
-    async fn wait_until_urgent(&self) {
-        let mut exclusions = self.context.suspects.subscribe_exclusions();
-        while !self.context.is_segment_urgent(&self.segment, self.slot) {
-            drop(timeout(URGENCY_CHECK_INTERVAL, exclusions.changed()).await);
-        }
+async fn wait_until_urgent(context: &RepairContext, segment: &LiveSegment, slot: Slot) {
+    let mut exclusions = context.suspects.subscribe_exclusions();
+    while !context.is_segment_urgent(segment, slot) {
+        drop(timeout(URGENCY_CHECK_INTERVAL, exclusions.changed()).await);
     }
 }
 

@@ -1,0 +1,184 @@
+//! The observations of each node and each operator.
+
+use crate::speed::{SpeedEstimate, TransferSample};
+use coravel_types::{NodeId, OperatorId};
+use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// After this long the next request that needs the node finds out whether it is back.
+const UNREACHABLE_LIFETIME: Duration = Duration::from_secs(60);
+/// The catalog's hints cover a longer outage of an operator.
+const OPERATOR_SUSPICION_LIFETIME: Duration = Duration::from_secs(5);
+
+/// Ordered from best to worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Reachability {
+    Reachable,
+    /// Another node of the operator has just become unreachable.
+    OperatorSuspect,
+    /// The node answers, but was recently busy or refused a request.
+    Avoided,
+    Unreachable,
+}
+
+#[derive(Default)]
+struct NodeEntry {
+    speed: SpeedEstimate,
+    unreachable_until: Option<Instant>,
+    avoided_until: Option<Instant>,
+}
+
+#[derive(Default)]
+struct OperatorEntry {
+    speed: SpeedEstimate,
+    suspect_until: Option<Instant>,
+}
+
+/// Holds at most one entry per node and operator of the cluster map.
+#[derive(Default)]
+pub struct PeerTable {
+    nodes: BTreeMap<NodeId, NodeEntry>,
+    operators: BTreeMap<OperatorId, OperatorEntry>,
+}
+
+fn is_in_effect(end: Option<Instant>, now: Instant) -> bool {
+    end.is_some_and(|end| now < end)
+}
+
+impl PeerTable {
+    /// Adds `sample` to the speeds of `node` and of its operator.
+    pub fn record_transfer(&mut self, node: NodeId, sample: TransferSample, now: Instant) {
+        let operator = self.operators.entry(node.operator).or_default();
+        operator.speed.add_sample(sample, now);
+        let entry = self.nodes.entry(node).or_default();
+        entry.speed.add_sample(sample, now);
+    }
+
+    /// Returns the recent bytes per second of one transfer from `node`.
+    pub fn get_node_speed(&self, node: NodeId, now: Instant) -> Option<f64> {
+        self.nodes.get(&node)?.speed.get_speed(now)
+    }
+
+    /// Returns the recent bytes per second of one transfer from any node of `operator`.
+    pub fn get_operator_speed(&self, operator: OperatorId, now: Instant) -> Option<f64> {
+        self.operators.get(&operator)?.speed.get_speed(now)
+    }
+
+    /// Returns the speed of `node`, or without recent samples that of its operator.
+    pub fn estimate_speed(&self, node: NodeId, now: Instant) -> Option<f64> {
+        self.get_node_speed(node, now)
+            .or_else(|| self.get_operator_speed(node.operator, now))
+    }
+
+    /// Returns the time to receive `size` bytes from `node`: `Duration::MAX` at a speed of 0.
+    pub fn estimate_duration(&self, node: NodeId, size: u64, now: Instant) -> Option<Duration> {
+        let seconds = size as f64 / self.estimate_speed(node, now)?;
+        Some(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
+    }
+
+    /// Returns whether `node` counted as reachable. The caller then probes it while
+    /// `get_reachability` returns `Unreachable`.
+    pub fn mark_unreachable(&mut self, node: NodeId, now: Instant) -> bool {
+        let entry = self.nodes.entry(node).or_default();
+        if is_in_effect(entry.unreachable_until, now) {
+            return false;
+        }
+        entry.unreachable_until = Some(now + UNREACHABLE_LIFETIME);
+        let operator = self.operators.entry(node.operator).or_default();
+        operator.suspect_until = Some(now + OPERATOR_SUSPICION_LIFETIME);
+        true
+    }
+
+    /// Records an answer from `node`.
+    pub fn mark_reachable(&mut self, node: NodeId) {
+        let entry = self.nodes.entry(node).or_default();
+        if entry.unreachable_until.take().is_some() {
+            let operator = self.operators.entry(node.operator).or_default();
+            operator.suspect_until = None;
+        }
+    }
+
+    /// Makes `node` a last resort at least until `end`.
+    pub fn avoid_node(&mut self, node: NodeId, end: Instant) {
+        let entry = self.nodes.entry(node).or_default();
+        entry.avoided_until = entry.avoided_until.max(Some(end));
+    }
+
+    pub fn get_reachability(&self, node: NodeId, now: Instant) -> Reachability {
+        let (entry, operator) = (self.nodes.get(&node), self.operators.get(&node.operator));
+        if is_in_effect(entry.and_then(|entry| entry.unreachable_until), now) {
+            Reachability::Unreachable
+        } else if is_in_effect(entry.and_then(|entry| entry.avoided_until), now) {
+            Reachability::Avoided
+        } else if is_in_effect(operator.and_then(|operator| operator.suspect_until), now) {
+            Reachability::OperatorSuspect
+        } else {
+            Reachability::Reachable
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn get_node(operator: u32, index: u32) -> NodeId {
+        let operator = OperatorId(operator);
+        NodeId { operator, index }
+    }
+
+    fn build_sample(size: u64, duration: Duration) -> TransferSample {
+        TransferSample { size, duration }
+    }
+
+    #[test]
+    fn speed_follows_the_samples_and_expires() {
+        let (mut table, node, now) = (PeerTable::default(), get_node(0, 0), Instant::now());
+        table.record_transfer(node, build_sample(1000, SECOND), now);
+        assert_eq!(table.estimate_duration(node, 2000, now), Some(2 * SECOND));
+        table.record_transfer(node, build_sample(0, SECOND / 1000), now);
+        assert!(table.get_node_speed(node, now) > Some(990.0));
+        for _ in 0..40 {
+            table.record_transfer(node, build_sample(100, SECOND), now);
+        }
+        assert!(table.get_node_speed(node, now) < Some(110.0));
+        let later = now + 30 * SECOND;
+        assert_eq!(table.estimate_speed(node, later), None);
+        table.record_transfer(node, build_sample(0, SECOND), later);
+        assert_eq!(table.estimate_duration(node, 1, later), Some(Duration::MAX));
+    }
+
+    #[test]
+    fn unmeasured_node_has_the_speed_of_its_operator() {
+        let (mut table, now) = (PeerTable::default(), Instant::now());
+        table.record_transfer(get_node(0, 0), build_sample(1000, SECOND), now);
+        assert_eq!(table.get_node_speed(get_node(0, 1), now), None);
+        assert_eq!(table.estimate_speed(get_node(0, 1), now), Some(1000.0));
+        assert_eq!(table.estimate_speed(get_node(1, 0), now), None);
+    }
+
+    #[test]
+    fn failure_makes_the_operator_suspect_until_an_answer_or_the_expiry() {
+        use Reachability::*;
+        let (mut table, now) = (PeerTable::default(), Instant::now());
+        let nodes = [get_node(0, 0), get_node(0, 1), get_node(1, 0)];
+        let list_states = |table: &PeerTable, seconds| {
+            nodes.map(|node| table.get_reachability(node, now + SECOND * seconds))
+        };
+        assert!(table.mark_unreachable(nodes[0], now));
+        assert!(!table.mark_unreachable(nodes[0], now));
+        table.avoid_node(nodes[2], now + 2 * SECOND);
+        table.avoid_node(nodes[2], now);
+        assert_eq!(
+            list_states(&table, 1),
+            [Unreachable, OperatorSuspect, Avoided]
+        );
+        assert_eq!(list_states(&table, 5), [Unreachable, Reachable, Reachable]);
+        assert_eq!(list_states(&table, 60), [Reachable; 3]);
+        table.mark_reachable(nodes[0]);
+        assert_eq!(list_states(&table, 2), [Reachable; 3]);
+    }
+}

@@ -1,0 +1,138 @@
+//! One node's part in private repair, as a helper and as a target.
+
+use crate::batch::{BatchError, BatchEvent, ItemOutcome, ReceiveCallback, ReceivedRange, Source};
+use crate::config::ChainConfig;
+use crate::helper_permits::HelperPermits;
+use crate::map_waiter::MapWaiter;
+use crate::mask::{MaskKeys, Masks};
+use crate::metrics::HelperMetrics;
+use crate::plan::{CertifiedPlan, PlanError};
+use crate::rate_limiter::RateLimiter;
+use crate::target::{Attempt, commit_ranges};
+use coravel_protocol::node::TermRequest;
+use coravel_rpc::NodeClient;
+use coravel_service::MetricsRegistry;
+use coravel_store::ProjectionStore;
+use coravel_transport::Stream;
+use coravel_types::{BatchItem, Identity, NodeId, SegmentDescriptor, WorkClass};
+use futures::stream;
+use std::sync::Arc;
+
+/// What the helper side and the target side share.
+pub(crate) struct ChainContext {
+    pub node: NodeId,
+    pub config: ChainConfig,
+    pub store: ProjectionStore,
+    pub nodes: NodeClient,
+    pub metrics: HelperMetrics,
+    /// Indexed by priority.
+    pub helper_permits: [HelperPermits; 2],
+    pub map_waiter: MapWaiter,
+    helper_rate_limiter: Option<RateLimiter>,
+    mask_keys: MaskKeys,
+}
+
+impl ChainContext {
+    pub fn derive_masks(&self, plan: &CertifiedPlan, position: usize) -> Result<Masks, PlanError> {
+        let credentials = self.nodes.get_view().get_endpoint().get_credentials();
+        self.mask_keys.derive_masks(&credentials, plan, position)
+    }
+
+    pub async fn acquire_helper_bytes(&self, size: u64) {
+        if let Some(limiter) = &self.helper_rate_limiter {
+            limiter.acquire_bytes(size).await;
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Chain(Arc<ChainContext>);
+
+impl Chain {
+    /// # Panics
+    /// If the endpoint of `nodes` does not have a node's identity.
+    pub fn new(
+        config: ChainConfig,
+        store: ProjectionStore,
+        nodes: NodeClient,
+        registry: &MetricsRegistry,
+    ) -> Self {
+        let identity = nodes.get_view().get_endpoint().get_identity();
+        let Identity::Node(node) = identity else {
+            panic!("repair needs a node's credentials, got those of {identity}");
+        };
+        Self(Arc::new(ChainContext {
+            node,
+            store,
+            metrics: HelperMetrics::register_metrics(registry),
+            helper_permits: [config.max_helper_streams; 2].map(HelperPermits::new),
+            map_waiter: MapWaiter::new(nodes.get_view().clone()),
+            helper_rate_limiter: config.max_helper_bytes_per_second.map(RateLimiter::new),
+            mask_keys: MaskKeys::default(),
+            nodes,
+            config,
+        }))
+    }
+
+    pub fn get_node(&self) -> NodeId {
+        self.0.node
+    }
+
+    pub fn count_helper_streams(&self) -> u64 {
+        self.0.metrics.streams.get().max(0) as u64
+    }
+
+    /// Serves `NodeRequest::ComputeTerm`.
+    pub async fn serve_term_request(&self, stream: Stream, request: TermRequest) {
+        crate::helper::serve_request(&self.0, stream, request).await;
+    }
+
+    /// Waits until `size` more bytes for another node fit under `max_helper_bytes_per_second`.
+    pub async fn acquire_helper_bytes(&self, size: u64) {
+        self.0.acquire_helper_bytes(size).await;
+    }
+
+    /// Makes one attempt to restore `items` from `source`: no retry, no choice of helpers, no rate.
+    ///
+    /// The items are of one placement group, within `MAX_BATCH_ITEM_COUNT` and `MAX_BATCH_SIZE`. A
+    /// segment may appear several times, with disjoint ranges. Below `FeatureLevel::BATCHED_REPAIR`
+    /// there is one item, a whole projection. Poll the stream on the executor of `class`. Dropping
+    /// it cancels the attempt at every hop.
+    pub fn run_batch(
+        &self,
+        source: Source,
+        items: Vec<BatchItem>,
+        class: WorkClass,
+        on_receive: ReceiveCallback,
+    ) -> impl futures::Stream<Item = BatchEvent> + Send + use<> {
+        let attempt = Attempt {
+            context: self.0.clone(),
+            source,
+            class,
+            on_receive,
+        };
+        let state = Some((attempt, items.into_iter().enumerate()));
+        stream::unfold(state, async |state| {
+            let (mut attempt, mut items) = state?;
+            let (index, item) = items.next()?;
+            Some(match attempt.restore_item(item).await {
+                Ok(outcome) => (
+                    BatchEvent::ItemFinished { index, outcome },
+                    Some((attempt, items)),
+                ),
+                Err(error) => (BatchEvent::Aborted(error), None),
+            })
+        })
+    }
+
+    /// Stores the projection that `ranges` cover in any order, if it has the writer's digest.
+    /// Returns `Stored` or `DigestMismatch`.
+    pub async fn commit_ranges(
+        &self,
+        segment: SegmentDescriptor,
+        ranges: Vec<ReceivedRange>,
+        class: WorkClass,
+    ) -> Result<ItemOutcome, BatchError> {
+        commit_ranges(&self.0, segment, ranges, class).await
+    }
+}
