@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use coravel_client::ProjectionState;
+use coravel_store::testing::StoredProjection;
 use coravel_store::{ProjectionStore, StoreConfig};
 use coravel_types::{Identity, SegmentDescriptor, SegmentId};
 use serde_json::Value;
@@ -37,16 +38,6 @@ fn get_data_dir(fixture: &Fixture, operator_index: usize) -> PathBuf {
         .unwrap()
         .data_dir
         .clone()
-}
-
-fn find_projection_file(fixture: &Fixture, operator_index: usize, segment: SegmentId) -> PathBuf {
-    let mut entries = walkdir::WalkDir::new(get_data_dir(fixture, operator_index))
-        .into_iter()
-        .flatten();
-    entries
-        .find(|entry| *entry.file_name() == *segment.to_string())
-        .unwrap()
-        .into_path()
 }
 
 /// Inverts one block and stores it with valid checksums, so that the node serves it.
@@ -148,11 +139,13 @@ async fn audit_finds_a_discarded_projection_and_the_node_restores_it() {
     let segment = store_object(&fixture, &generate_content(STRIPE_SIZE, 2))
         .await
         .id;
-    let path = find_projection_file(&fixture, 4, segment);
-    let expected = fs::read(&path).unwrap();
-    fs::remove_file(&path).unwrap();
+    let projection = StoredProjection::new(&get_data_dir(&fixture, 4), segment);
+    let expected = projection.read_contents().unwrap();
+    projection.remove().unwrap();
     wait_until("the restored file", async || {
-        fs::read(&path).is_ok_and(|actual| actual == expected)
+        projection
+            .read_contents()
+            .is_ok_and(|actual| actual == expected)
     })
     .await;
     let status = fixture
@@ -173,7 +166,8 @@ async fn node_that_refuses_every_audit_ends_full_redundancy() {
         .await
         .id;
     // The node answers "unavailable" for a directory, and keeps its watermark.
-    let path = find_projection_file(&fixture, 4, segment);
+    let projection = StoredProjection::new(&get_data_dir(&fixture, 4), segment);
+    let path = projection.find_file().unwrap();
     let moved_path = path.with_file_name("moved");
     fs::rename(&path, &moved_path).unwrap();
     fs::create_dir(&path).unwrap();

@@ -1,6 +1,7 @@
 //! Inspects, damages and copies data directories.
 
 use anyhow::{Context, Result};
+pub use coravel_store::testing::{StoredProjection, list_projections};
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
@@ -50,6 +51,28 @@ impl Damage {
             result => result.with_context(|| format!("{self:?} on {path:?}")),
         }
     }
+
+    /// Like `apply_to_file`, for one projection in any disk format.
+    pub fn apply_to_projection(self, projection: &StoredProjection, offset: u64) -> Result<()> {
+        let result = match self {
+            Self::Remove => projection.remove().map(drop),
+            _ => projection.change_contents(|contents| {
+                let Some(offset) = (offset as usize).checked_rem(contents.len()) else {
+                    return;
+                };
+                match self {
+                    Self::FlipBit => contents[offset] ^= 1,
+                    Self::Truncate => contents.truncate(offset),
+                    Self::Empty => contents.clear(),
+                    Self::Zero | Self::Remove => contents.fill(0),
+                }
+            }),
+        };
+        match result {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.with_context(|| format!("{self:?} on {projection:?}")),
+        }
+    }
 }
 
 /// Returns the regular files under `directory`, sorted. Entries that vanish are skipped.
@@ -62,11 +85,6 @@ pub fn list_files(directory: &Path) -> Vec<PathBuf> {
         .filter(|it| it.file_type().is_file())
         .map(|it| it.into_path()))
     .collect()
-}
-
-/// Returns the projection files of a node. The name of each is its segment ID.
-pub fn list_projection_files(data_dir: &Path) -> Vec<PathBuf> {
-    list_files(&data_dir.join("projections"))
 }
 
 /// Replaces `destination` with a copy of `source`, which no process may be changing.

@@ -1,5 +1,6 @@
 //! Stores known objects in a test cluster, and checks their bodies and projections.
 
+use crate::disk::StoredProjection;
 use crate::{BUCKET, TestCluster, generate_content, retry_until_ok};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -11,7 +12,6 @@ use coravel_s3::GatewayConfig;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::path::PathBuf;
 
 const CONCURRENCY: usize = 8;
 
@@ -71,14 +71,14 @@ impl TestCluster {
         result
     }
 
-    /// Returns the paths at which `node` stores the segments of `key`, if it owns them.
-    pub async fn find_projection_files(&self, node: &str, key: &str) -> Result<Vec<PathBuf>> {
+    /// Returns the projections of the segments of `key` on `node`, which exist if it owns them.
+    pub async fn find_projections(&self, node: &str, key: &str) -> Result<Vec<StoredProjection>> {
         let client = self.start_client().await?;
         let report = client.inspect_object(&build_object_name(key)).await;
         client.shut_down().await;
-        let directory = self.get_process(node)?.data_dir.join("projections");
+        let data_dir = &self.get_process(node)?.data_dir;
         let segments = report?.segments.into_iter();
-        Ok((segments.map(|it| directory.join(format!("{:04x}/{}", it.group, it.id)))).collect())
+        (segments.map(|it| Ok(StoredProjection::new(data_dir, it.id.parse()?)))).collect()
     }
 
     /// Returns a client with the identity and keyring of `gateway0`.

@@ -17,6 +17,8 @@ mod offline;
 mod reader;
 mod record;
 mod store;
+#[cfg(feature = "test-support")]
+pub mod testing;
 mod writer;
 
 pub use batch::{BatchReader, RecordBuffer, VerifiedRecord};

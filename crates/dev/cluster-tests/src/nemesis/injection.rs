@@ -2,7 +2,7 @@
 
 use super::Nemesis;
 use super::plan::{Corruption, Fault, FaultKind, Interruption, Target};
-use crate::disk::{Damage, list_files, list_projection_files};
+use crate::disk::{Damage, list_files, list_projections};
 use crate::retry_until_ok;
 use anyhow::{Context, Result};
 use coravel_devcluster::Role;
@@ -126,26 +126,26 @@ impl Nemesis<'_> {
 
     fn corrupt_disk(&mut self, name: &str) -> Result<()> {
         let process = self.cluster.get_process(name)?;
-        let mut paths;
         if process.role == Role::Node {
-            paths = list_projection_files(&process.data_dir);
-            paths.retain(|_| self.random.random_bool(DAMAGED_PROJECTION_SHARE));
-        } else {
-            self.cluster.kill_processes(&[name])?;
-            paths = list_files(&process.data_dir);
-            paths.shuffle(&mut self.random);
-            paths.truncate(1);
-        }
-        for path in &paths {
-            let damage = *Damage::ALL
-                .choose(&mut self.random)
-                .context("no kind of damage")?;
-            if paths.len() == 1 {
-                self.log_step(format!("{damage:?} on {path:?}"));
+            for projection in list_projections(&process.data_dir) {
+                if self.random.random_bool(DAMAGED_PROJECTION_SHARE) {
+                    (self.choose_damage())
+                        .apply_to_projection(&projection, self.random.random())?;
+                }
             }
+            return Ok(());
+        }
+        self.cluster.kill_processes(&[name])?;
+        if let Some(path) = list_files(&process.data_dir).choose(&mut self.random) {
+            let damage = self.choose_damage();
+            self.log_step(format!("{damage:?} on {path:?}"));
             damage.apply_to_file(path, self.random.random())?;
         }
         Ok(())
+    }
+
+    fn choose_damage(&mut self) -> Damage {
+        Damage::ALL[self.random.random_range(0..Damage::ALL.len())]
     }
 
     /// Performs the steps that the fault requires of an administrator.

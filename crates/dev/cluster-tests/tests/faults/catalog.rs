@@ -124,7 +124,7 @@ async fn restored_backup_serves_its_objects_and_keeps_later_data_for_salvage() -
         .run_command(&["catalog", "backup", "--output", &backup_file])
         .await?;
     let later_objects = preload_objects(&cluster, "later", 8).await?;
-    let later_files = cluster.find_projection_files("op0-node0", "later3").await?;
+    let later_projections = cluster.find_projections("op0-node0", "later3").await?;
 
     restore_catalog(&mut cluster, &backup_file).await?;
     retry_until_ok("reads", async || cluster.check_objects(&objects).await).await?;
@@ -134,14 +134,12 @@ async fn restored_backup_serves_its_objects_and_keeps_later_data_for_salvage() -
     cluster.wipe_processes(&["op1-node0"])?;
     cluster.start_processes(&["op1-node0"])?;
     objects.extend(preload_objects(&cluster, "restored", 4).await?);
-    let dead_files = cluster
-        .find_projection_files("op0-node0", "restored0")
-        .await?;
+    let dead_projections = cluster.find_projections("op0-node0", "restored0").await?;
     cluster.s3[0].delete_object("restored0").await?;
     objects.remove("restored0");
-    wait_until("the collection", async || Ok(!dead_files[0].exists())).await?;
+    wait_until("the collection", async || Ok(!dead_projections[0].exists())).await?;
     cluster.run_command(&["scrub", "start", "--wait"]).await?;
-    assert!(later_files.iter().all(|path| path.exists()));
+    assert!(later_projections.iter().all(|it| it.exists()));
 
     cluster.verify_objects(objects.keys()).await?;
     cluster.stop_cluster()?;

@@ -2,15 +2,14 @@
 
 use crate::support::*;
 use anyhow::Result;
-use coravel_cluster_tests::disk::{Damage, list_projection_files};
+use coravel_cluster_tests::disk::{Damage, list_projections};
 use coravel_cluster_tests::{SEGMENT_SIZE, STRIPE_SIZE, TestCluster, TestOptions, wait_until};
 use coravel_devcluster::Role;
-use std::fs;
 
 const NO_AUDIT: &str = "gateway.client.audit.segment_count=0";
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn reads_stay_right_and_scrub_restores_the_bytes_of_damaged_files() -> Result<()> {
+async fn reads_stay_right_and_scrub_restores_the_bytes_of_damaged_projections() -> Result<()> {
     let cluster = TestCluster::start(&TestOptions::default().with_settings(&[NO_AUDIT])).await?;
     let objects = preload_objects(&cluster, "object", 20).await?;
     for (names, is_read) in [
@@ -19,19 +18,23 @@ async fn reads_stay_right_and_scrub_restores_the_bytes_of_damaged_files() -> Res
     ] {
         let mut originals = Vec::new();
         for name in names {
-            let paths = list_projection_files(&cluster.get_process(name)?.data_dir);
-            for (path, damage) in paths.into_iter().zip(Damage::ALL.into_iter().cycle()) {
-                let original = fs::read(&path)?;
-                damage.apply_to_file(&path, 997 * originals.len() as u64)?;
-                originals.push((path, original));
+            let projections = list_projections(&cluster.get_process(name)?.data_dir);
+            for (projection, damage) in projections.into_iter().zip(Damage::ALL.into_iter().cycle())
+            {
+                let original = projection.read_contents()?;
+                damage.apply_to_projection(&projection, 997 * originals.len() as u64)?;
+                originals.push((projection, original));
             }
         }
         if is_read {
             cluster.check_objects(&objects).await?;
         }
         cluster.run_command(&["scrub", "start", "--wait"]).await?;
-        for (path, original) in originals {
-            assert!(fs::read(&path)? == original, "{path:?} differs");
+        for (projection, original) in originals {
+            assert!(
+                projection.read_contents()? == original,
+                "{projection:?} differs"
+            );
         }
     }
     finish_with_objects(cluster, &objects).await
@@ -42,8 +45,10 @@ async fn audit_names_an_operator_that_discards_data_while_it_reports_complete() 
     let options = TestOptions::default().with_settings(&["gateway.client.audit.interval=100ms"]);
     let cluster = TestCluster::start(&options).await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
-    let paths = list_projection_files(&cluster.get_process("op4-node0")?.data_dir);
-    paths.iter().try_for_each(fs::remove_file)?;
+    let projections = list_projections(&cluster.get_process("op4-node0")?.data_dir);
+    projections
+        .iter()
+        .try_for_each(|it| it.remove().map(drop))?;
 
     let status = cluster
         .wait_for("an audit failure", |it| {
@@ -53,8 +58,8 @@ async fn audit_names_an_operator_that_discards_data_while_it_reports_complete() 
     for operator in status.operators.iter().filter(|it| it.name != "op4") {
         assert_eq!(operator.audit_failure_count, 0, "{}", operator.name);
     }
-    wait_until("the restored files", async || {
-        Ok(paths.iter().all(|it| it.exists()))
+    wait_until("the restored projections", async || {
+        Ok(projections.iter().all(|it| it.exists()))
     })
     .await?;
     finish_with_objects(cluster, &objects).await
@@ -65,19 +70,16 @@ async fn audit_does_not_report_a_projection_that_arrived_while_it_waited() -> Re
     let options = TestOptions::default().with_settings(&["gateway.client.audit.interval=100ms"]);
     let mut cluster = TestCluster::start(&options).await?;
     let objects = preload_objects(&cluster, "object", 1).await?;
-    let paths = cluster
-        .find_projection_files("op4-node0", "object0")
-        .await?;
-    let moved_path = cluster.get_directory().join("projection");
+    let projections = cluster.find_projections("op4-node0", "object0").await?;
     cluster.kill_processes(&["gateway0"])?;
     // Each audit waits for the silence timeout of this node.
     cluster.pause_processes(&["op0-node0"])?;
-    fs::rename(&paths[0], &moved_path)?;
+    let removed = projections[0].remove()?;
     cluster.start_and_wait(&["gateway0"]).await?;
 
     let count_audits = async || cluster.read_metric("gateway0", "client_audited").await;
     wait_until("five answers", async || Ok(count_audits().await? >= 5.0)).await?;
-    fs::rename(&moved_path, &paths[0])?;
+    removed.restore()?;
     cluster.resume_processes(&["op0-node0"])?;
     wait_until("the next audit", async || Ok(count_audits().await? >= 12.0)).await?;
     let failure_count = cluster.read_metric("gateway0", "client_audit_failures");
@@ -93,7 +95,7 @@ async fn audit_finding_ends_although_the_reporting_gateway_restarted() -> Result
     // With three helpers, the projection stays absent until the gateway has been killed.
     let helpers = ["op0-node0", "op1-node0"];
     cluster.kill_processes(&helpers)?;
-    fs::remove_file(&list_projection_files(&cluster.get_process("op4-node0")?.data_dir)[0])?;
+    list_projections(&cluster.get_process("op4-node0")?.data_dir)[0].remove()?;
     cluster
         .wait_for("an audit failure", |it| {
             find_operator(it, "op4").audit_failure_count > 0
@@ -117,8 +119,8 @@ async fn irreparable_object_is_named_stops_no_other_and_ends_with_its_deletion()
     let lost_key = "object4";
     objects.remove(lost_key);
     for name in ["op1-node0", "op2-node0"] {
-        (cluster.find_projection_files(name, lost_key).await?.iter())
-            .try_for_each(fs::remove_file)?;
+        (cluster.find_projections(name, lost_key).await?.iter())
+            .try_for_each(|it| it.remove().map(drop))?;
     }
     cluster.wipe_processes(&["op0-node0"])?;
     cluster.replace_operator("op0", "successor").await?;

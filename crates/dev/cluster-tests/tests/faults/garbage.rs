@@ -116,7 +116,7 @@ async fn catalog_outage_and_failed_scan_delete_nothing() -> Result<()> {
 
     // One node cannot list a group, one receives no responses, and then the catalog is unreachable
     // for all.
-    let path = &cluster.find_projection_files(&nodes[0], "object0").await?[0];
+    let path = cluster.find_projections(&nodes[0], "object0").await?[0].find_file()?;
     let group_directory = path.parent().expect("a projection is in a directory");
     let moved_directory = cluster.get_directory().join("moved-group");
     fs::rename(group_directory, &moved_directory)?;

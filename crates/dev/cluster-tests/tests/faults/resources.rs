@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use anyhow::{Context, Result};
-use coravel_cluster_tests::disk::list_projection_files;
+use coravel_cluster_tests::disk::list_projections;
 use coravel_cluster_tests::{SEGMENT_SIZE, TestCluster, TestOptions, generate_content, wait_until};
 use coravel_devcluster::Role;
 use coravel_types::DiskHealth;
@@ -56,7 +56,9 @@ async fn read_errors_are_bypassed_and_delete_nothing() -> Result<()> {
     // Opening a symbolic link to itself fails with ELOOP.
     let mut paths = Vec::new();
     for name in TWO_NODES {
-        paths.extend(list_projection_files(&cluster.get_process(name)?.data_dir));
+        for projection in list_projections(&cluster.get_process(name)?.data_dir) {
+            paths.push(projection.find_file()?);
+        }
     }
     for path in &paths {
         fs::remove_file(path)?;

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use coravel_cluster_tests::disk::list_projection_files;
+use coravel_cluster_tests::disk::list_projections;
 use coravel_cluster_tests::history::{Recorder, Workload, WorkloadOptions, check_history};
 use coravel_cluster_tests::{Objects, SEGMENT_SIZE, STRIPE_SIZE, TestCluster};
 use coravel_protocol::status::{ClusterStatus, NodeStatus, OperatorStatus};
@@ -32,9 +32,9 @@ pub async fn finish_with_objects(cluster: TestCluster, objects: &Objects) -> Res
 }
 
 pub fn count_projections(cluster: &TestCluster, names: &[impl AsRef<str>]) -> Result<usize> {
-    let count_files =
-        |name: &str| Ok(list_projection_files(&cluster.get_process(name)?.data_dir).len());
-    names.iter().map(|name| count_files(name.as_ref())).sum()
+    let count_on_node =
+        |name: &str| Ok(list_projections(&cluster.get_process(name)?.data_dir).len());
+    names.iter().map(|name| count_on_node(name.as_ref())).sum()
 }
 
 pub fn find_operator<'a>(status: &'a ClusterStatus, name: &str) -> &'a OperatorStatus {

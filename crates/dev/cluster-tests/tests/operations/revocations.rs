@@ -142,12 +142,12 @@ async fn parties_continue_under_new_keys() -> Result<()> {
     cluster.start_and_wait(&["op0-node0"]).await?;
     retry_until_ok("the repair", async || {
         cluster
-            .find_projection_files("op0-node0", "before2")
+            .find_projections("op0-node0", "before2")
             .await
-            .and_then(|files| {
+            .and_then(|projections| {
                 ensure!(
-                    files.iter().all(|path| path.exists()),
-                    "{files:?} are absent"
+                    projections.iter().all(|it| it.exists()),
+                    "{projections:?} are absent"
                 );
                 Ok(())
             })

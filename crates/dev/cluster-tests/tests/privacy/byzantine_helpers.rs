@@ -4,7 +4,7 @@ use crate::capture::{compute_terms, rebuild_stripes};
 use crate::fixture::RelayedCluster;
 use crate::relay::{Fault, xor_bytes};
 use anyhow::{Result, ensure};
-use coravel_cluster_tests::disk::list_projection_files;
+use coravel_cluster_tests::disk::list_projections;
 use coravel_cluster_tests::{STRIPE_SIZE, generate_content, wait_until};
 use coravel_protocol::node::{HelperFault, NodeFailure, RepairPlan};
 use coravel_types::*;
@@ -56,8 +56,8 @@ impl Scenario {
         let data_dir = cluster.get_process(&target)?.data_dir.clone();
         let metric = "repair_attempts_total{outcome=\"digest_mismatch\"";
         wait_until("two digest mismatches", async || {
-            let files = list_projection_files(&data_dir);
-            assert!(files.is_empty(), "the target stored {files:?}");
+            let stored = list_projections(&data_dir);
+            assert!(stored.is_empty(), "the target stored {stored:?}");
             Ok(cluster.read_metric(&target, metric).await? >= 2.0)
         })
         .await?;
@@ -69,7 +69,7 @@ impl Scenario {
         let cluster = &self.fixture.cluster;
         let data_dir = &cluster.get_process(&self.get_name(0)?)?.data_dir;
         wait_until("the repair", async || {
-            Ok(!list_projection_files(data_dir).is_empty())
+            Ok(!list_projections(data_dir).is_empty())
         })
         .await?;
         cluster.wait_until_repaired().await?;

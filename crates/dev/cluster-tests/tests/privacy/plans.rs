@@ -3,7 +3,6 @@
 use crate::fixture::{RelayedCluster, check_error};
 use crate::relay::Fault;
 use anyhow::{Result, ensure};
-use coravel_cluster_tests::disk::Damage;
 use coravel_cluster_tests::{STRIPE_SIZE, retry_until_ok};
 use coravel_protocol::node::{NodeRequest, RepairPlan, TermRequest};
 use coravel_types::*;
@@ -196,13 +195,10 @@ async fn helpers_abort_on_a_short_stream_a_wrong_predecessor_or_a_corrupt_block(
     ensure!(!is_forwarded, "node {sibling} received the plan");
 
     // With a nonce used twice, the difference of two outputs would be the changed bits.
-    let file = &fixture
-        .cluster
-        .find_projection_files(&name, "object0")
-        .await?[0];
+    let projection = &fixture.cluster.find_projections(&name, "object0").await?[0];
     let request = scenario.build_request(plan).await?;
     let caller = fixture.load_node_credentials(second)?;
-    Damage::FlipBit.apply_to_file(file, file.metadata()?.len() / 2)?;
+    projection.flip_bit()?;
     (fixture.check_refusal(&caller, first, &request, "the stored projection is corrupt")).await?;
     scenario.fixture.cluster.finish()
 }

@@ -3,9 +3,8 @@
 use crate::support::*;
 use anyhow::{Result, ensure};
 use coravel_cluster_tests::{TestCluster, generate_content, wait_until};
+use coravel_types::SegmentId;
 use std::collections::BTreeMap;
-use std::ffi::OsString;
-use std::fs;
 use std::ops::Range;
 
 const OBJECT_COUNT: usize = 3000;
@@ -59,13 +58,13 @@ async fn check_final_objects(cluster: &TestCluster) -> Result<()> {
 /// Returns the repaired cluster, and the files that the gateway wrote to the replaced operator.
 async fn change_objects_during_repairs(
     settings: &[&str],
-) -> Result<(TestCluster, BTreeMap<OsString, Vec<u8>>)> {
+) -> Result<(TestCluster, BTreeMap<SegmentId, Vec<u8>>)> {
     let options = build_holding_options(OBJECT_COUNT, OBJECT_SIZE).with_settings(settings);
     let mut cluster = TestCluster::start(&options).await?;
     preload_objects(&cluster, OBJECT_COUNT, OBJECT_SIZE).await?;
-    let mut original_files = BTreeMap::new();
-    for (segment, path) in list_segments(&cluster, &cluster.list_node_names(OLD_OPERATOR)?)? {
-        original_files.insert(segment, fs::read(path)?);
+    let mut original_contents = BTreeMap::new();
+    for (segment, projection) in list_segments(&cluster, &cluster.list_node_names(OLD_OPERATOR)?)? {
+        original_contents.insert(segment, projection.read_contents()?);
     }
     let targets = replace_with_ceiling(&mut cluster, HOLDING_CEILING).await?;
     let is_held = |count| count >= OBJECT_COUNT * 9 / 10;
@@ -97,18 +96,18 @@ async fn change_objects_during_repairs(
     cluster.wait_until_repaired().await?;
     wait_until_drained(&cluster, &list_current_nodes(&cluster)?).await?;
     cluster.verify_objects(&list_live_keys()).await?;
-    Ok((cluster, original_files))
+    Ok((cluster, original_contents))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn superseded_and_current_projections_equal_their_own_version() -> Result<()> {
-    let (cluster, original_files) = change_objects_during_repairs(&[]).await?;
+    let (cluster, original_contents) = change_objects_during_repairs(&[]).await?;
     let mut repaired_count = 0;
-    for (segment, path) in list_segments(&cluster, &cluster.list_node_names(NEW_OPERATOR)?)? {
-        if let Some(expected) = original_files.get(&segment) {
+    for (segment, projection) in list_segments(&cluster, &cluster.list_node_names(NEW_OPERATOR)?)? {
+        if let Some(expected) = original_contents.get(&segment) {
             ensure!(
-                fs::read(&path)? == *expected,
-                "{path:?} differs from the gateway's encode"
+                projection.read_contents()? == *expected,
+                "{projection:?} differs from the gateway's encode"
             );
             repaired_count += 1;
         }

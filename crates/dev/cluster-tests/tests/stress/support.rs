@@ -1,15 +1,14 @@
 //! Loads objects, holds their repairs in flight, and reads the nodes' counters.
 
 use anyhow::{Result, ensure};
-use coravel_cluster_tests::disk::list_projection_files;
+use coravel_cluster_tests::disk::{StoredProjection, list_projections};
 use coravel_cluster_tests::{TestCluster, TestOptions, generate_content, retry_until_ok};
 use coravel_devcluster::Role;
+use coravel_types::SegmentId;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::ops::Range;
-use std::path::PathBuf;
 
 pub const OLD_OPERATOR: &str = "op5";
 pub const NEW_OPERATOR: &str = "op6";
@@ -98,18 +97,15 @@ pub fn exclude_names(names: &[String], excluded: &[String]) -> Vec<String> {
     (names.iter().filter(|it| !excluded.contains(it)).cloned()).collect()
 }
 
-/// Returns the projection files of `names`, by segment ID.
+/// Returns the projections of `names`, by segment ID.
 pub fn list_segments(
     cluster: &TestCluster,
     names: &[String],
-) -> Result<BTreeMap<OsString, PathBuf>> {
+) -> Result<BTreeMap<SegmentId, StoredProjection>> {
     let mut segments = BTreeMap::new();
     for name in names {
-        for path in list_projection_files(&cluster.get_process(name)?.data_dir) {
-            let file_name = path.file_name().unwrap_or_default().to_owned();
-            if !file_name.to_string_lossy().starts_with("temporary-") {
-                segments.insert(file_name, path);
-            }
+        for projection in list_projections(&cluster.get_process(name)?.data_dir) {
+            segments.insert(projection.segment, projection);
         }
     }
     Ok(segments)

@@ -7,13 +7,13 @@ use coravel_protocol::node::{NodeReply, NodeRequest, ScrubSummary, StoredProject
 use coravel_protocol::status::NodeReport;
 use coravel_runtime::Executors;
 use coravel_service::ServiceContext;
+use coravel_store::testing::StoredProjection;
 use coravel_transport::{Endpoint, Stream, StreamOptions};
 use coravel_types::tagged::Tagged;
 use coravel_types::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::net::TcpListener;
 use std::ops::Range;
-use std::path::PathBuf;
 use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -255,10 +255,8 @@ impl Node<'_> {
         self.process.as_ref().unwrap().0.metrics.encode_text()
     }
 
-    pub fn get_path(&self, projection: &Projection) -> PathBuf {
-        self.config
-            .data_dir
-            .join(format!("projections/0000/{}", projection.get_id()))
+    pub fn find_stored(&self, projection: &Projection) -> StoredProjection {
+        StoredProjection::new(&self.config.data_dir, projection.get_id())
     }
 
     pub async fn wait_for_report(

@@ -18,7 +18,7 @@ async fn dead_entry_deletes_and_absence_from_the_index_does_not() {
         state.log.push(Some(IndexEntry::Dead(dead.get_id())));
     });
     wait_until("the dead file is deleted", || {
-        !node.get_path(&dead).exists()
+        !node.find_stored(&dead).exists()
     })
     .await;
     assert_eq!(node.run_scrub().await.deleted_count, 0);
@@ -36,7 +36,7 @@ async fn dead_entry_that_a_verdict_contradicts_deletes_nothing() {
         (state.log).extend([&live, &dead].map(|it| Some(IndexEntry::Dead(it.get_id()))));
     });
     wait_until("the dead file is deleted", || {
-        !node.get_path(&dead).exists()
+        !node.find_stored(&dead).exists()
     })
     .await;
     node.assert_stored(&live).await;
@@ -62,7 +62,10 @@ async fn sweep_deletes_only_dead_orphans() {
             .catalog
             .update_state(|state| state.verdicts.insert(projection.get_id(), verdict));
     }
-    wait_until("the orphan is deleted", || !node.get_path(&dead).exists()).await;
+    wait_until("the orphan is deleted", || {
+        !node.find_stored(&dead).exists()
+    })
+    .await;
     for projection in [&live, &retained, &unknown] {
         node.assert_stored(projection).await;
     }
@@ -88,7 +91,7 @@ async fn previous_owner_keeps_its_group_until_the_release() {
     cluster.assign_group(successor.id, &[]);
     node.start_process();
     wait_until("the released file is deleted", || {
-        !node.get_path(&live).exists()
+        !node.find_stored(&live).exists()
     })
     .await;
     node.assert_stored(&unknown).await;
@@ -118,7 +121,7 @@ async fn release_keeps_uncommitted_and_superseded_segments() {
         node.get_metrics_text().contains("reason=\"released\"")
     })
     .await;
-    assert!(!node.get_path(&live).exists());
+    assert!(!node.find_stored(&live).exists());
     node.assert_stored(&superseded).await;
     node.assert_stored(&uncommitted).await;
 }
@@ -211,7 +214,10 @@ async fn undeletable_projection_does_not_stop_the_sweep() {
     for counter in 0..5 {
         let projection = Projection::generate(counter, SLOT);
         match counter {
-            2 => std::fs::create_dir(node.get_path(&projection)).unwrap(),
+            2 => {
+                let name = format!("projections/0000/{}", projection.get_id());
+                std::fs::create_dir_all(node.config.data_dir.join(name)).unwrap();
+            }
             _ => node
                 .put_projection(GATEWAY, &projection)
                 .await
@@ -262,7 +268,7 @@ async fn assignment_that_races_with_a_release_loses_nothing() {
         assert!(
             projections
                 .iter()
-                .all(|projection| owner.get_path(projection).exists())
+                .all(|projection| owner.find_stored(projection).exists())
         );
         cluster.release_previous_owners();
         // Varies how far the deletion has progressed at the next assignment.

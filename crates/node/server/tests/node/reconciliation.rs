@@ -25,14 +25,9 @@ async fn start_moved_group(
     (previous, owner, projections)
 }
 
-fn corrupt_file(node: &Node, projection: &Projection) {
-    let mut bytes = fs::read(node.get_path(projection)).unwrap();
-    bytes[1000] ^= 1;
-    fs::write(node.get_path(projection), bytes).unwrap();
-}
-
-fn has_original_file(owner: &Node, previous: &Node, projection: &Projection) -> bool {
-    fs::read(owner.get_path(projection)).ok() == fs::read(previous.get_path(projection)).ok()
+fn has_original_contents(owner: &Node, previous: &Node, projection: &Projection) -> bool {
+    let read_contents = |node: &Node| node.find_stored(projection).read_contents();
+    read_contents(owner).ok() == Some(read_contents(previous).unwrap())
 }
 
 fn create_incompleteness_check(
@@ -80,7 +75,7 @@ async fn copied_checkpoint_does_not_cover_a_file_that_the_copy_lacks() {
     let [checkpoint, copy] = ["checkpoint", "copy"].map(|name| owner.config.data_dir.join(name));
     fs::copy(&checkpoint, &copy).unwrap();
     fs::rename(copy, checkpoint).unwrap();
-    fs::remove_file(owner.get_path(&lost)).unwrap();
+    owner.find_stored(&lost).remove().unwrap();
     owner.start_process();
     owner.wait_until_complete().await;
     owner.assert_stored(&lost).await;
@@ -104,7 +99,7 @@ async fn irreparable_segment_is_reported_stops_no_other_and_ends_with_its_deleti
         )
         .await;
     wait_until("the later segment is copied", || {
-        owner.get_path(&later).exists()
+        owner.find_stored(&later).exists()
     })
     .await;
 
@@ -124,7 +119,7 @@ async fn corruption_found_by_a_read_lowers_the_watermark_across_a_restart() {
     let cluster = Cluster::start();
     let (mut previous, mut owner, [_, damaged, _]) = start_moved_group(&cluster, |_| {}).await;
     previous.stop_process().await;
-    corrupt_file(&owner, &damaged);
+    owner.find_stored(&damaged).flip_bit().unwrap();
     let reply = owner
         .read_ranges(GATEWAY, damaged.header, &[damaged.get_all_stripes()])
         .await;
@@ -148,15 +143,15 @@ async fn corruption_found_by_a_read_lowers_the_watermark_across_a_restart() {
 async fn check_projection_restores_a_corrupt_and_an_absent_file() {
     let cluster = Cluster::start();
     let (previous, owner, [corrupt, absent, _]) = start_moved_group(&cluster, |_| {}).await;
-    corrupt_file(&owner, &corrupt);
-    fs::remove_file(owner.get_path(&absent)).unwrap();
+    owner.find_stored(&corrupt).flip_bit().unwrap();
+    owner.find_stored(&absent).remove().unwrap();
     for projection in [&corrupt, &absent] {
         let request = NodeRequest::CheckProjection {
             segment: projection.get_id(),
         };
         owner.call_node::<()>(GATEWAY, request).await.unwrap();
         wait_until("the file is restored", || {
-            has_original_file(&owner, &previous, projection)
+            has_original_contents(&owner, &previous, projection)
         })
         .await;
     }
@@ -166,8 +161,8 @@ async fn check_projection_restores_a_corrupt_and_an_absent_file() {
 async fn requested_scrub_ends_after_its_repairs() {
     let cluster = Cluster::start();
     let (previous, owner, projections) = start_moved_group(&cluster, |_| {}).await;
-    corrupt_file(&owner, &projections[0]);
-    fs::remove_file(owner.get_path(&projections[2])).unwrap();
+    owner.find_stored(&projections[0]).flip_bit().unwrap();
+    owner.find_stored(&projections[2]).remove().unwrap();
     let summary = owner.run_scrub().await;
     assert_eq!(
         (
@@ -180,7 +175,7 @@ async fn requested_scrub_ends_after_its_repairs() {
     assert!(
         projections
             .iter()
-            .all(|projection| has_original_file(&owner, &previous, projection))
+            .all(|projection| has_original_contents(&owner, &previous, projection))
     );
     assert_eq!(owner.run_scrub().await.damaged_count, 0);
 }
@@ -190,10 +185,13 @@ async fn background_scrub_restores_files_that_nobody_reads() {
     let cluster = Cluster::start();
     let configure = |config: &mut NodeConfig| config.scrub_interval = Duration::from_millis(100);
     let (previous, owner, projections) = start_moved_group(&cluster, configure).await;
-    corrupt_file(&owner, &projections[0]);
-    fs::write(owner.get_path(&projections[1]), []).unwrap();
-    fs::remove_file(owner.get_path(&projections[2])).unwrap();
-    let is_restored = |projection| has_original_file(&owner, &previous, projection);
+    owner.find_stored(&projections[0]).flip_bit().unwrap();
+    (owner
+        .find_stored(&projections[1])
+        .change_contents(Vec::clear))
+    .unwrap();
+    owner.find_stored(&projections[2]).remove().unwrap();
+    let is_restored = |projection| has_original_contents(&owner, &previous, projection);
     wait_until("the files are restored", || {
         projections.iter().all(is_restored)
     })
@@ -204,11 +202,11 @@ async fn background_scrub_restores_files_that_nobody_reads() {
 async fn read_of_an_absent_projection_under_the_watermark_starts_its_repair() {
     let cluster = Cluster::start();
     let (previous, owner, [projection, ..]) = start_moved_group(&cluster, |_| {}).await;
-    fs::remove_file(owner.get_path(&projection)).unwrap();
+    owner.find_stored(&projection).remove().unwrap();
     let reply = owner.read_ranges(GATEWAY, projection.header, &[]).await;
     assert_eq!(reply, Err(NodeFailure::NotFound));
     wait_until("the repair", || {
-        has_original_file(&owner, &previous, &projection)
+        has_original_contents(&owner, &previous, &projection)
     })
     .await;
 }
@@ -218,7 +216,7 @@ async fn damage_found_without_the_catalog_survives_a_restart() {
     let cluster = Cluster::start();
     let (previous, mut owner, [projection, ..]) = start_moved_group(&cluster, |_| {}).await;
     (cluster.catalog).update_state(|state| state.is_unavailable = true);
-    corrupt_file(&owner, &projection);
+    owner.find_stored(&projection).flip_bit().unwrap();
     let stripes = [projection.get_all_stripes()];
     let reply = owner
         .read_ranges(GATEWAY, projection.header, &stripes)
@@ -228,5 +226,5 @@ async fn damage_found_without_the_catalog_survives_a_restart() {
     (cluster.catalog).update_state(|state| state.is_unavailable = false);
     owner.start_process();
     owner.wait_until_complete().await;
-    assert!(has_original_file(&owner, &previous, &projection));
+    assert!(has_original_contents(&owner, &previous, &projection));
 }

@@ -79,7 +79,7 @@ async fn only_the_hospital_writes_and_only_to_the_owner_of_the_slot() {
             .put_projection(GATEWAY, &Projection::generate(1, Slot::ALL[2]))
             .await,
     );
-    assert!(!owner.get_path(&projection).exists() && !other.get_path(&projection).exists());
+    assert!(!owner.find_stored(&projection).exists() && !other.find_stored(&projection).exists());
 }
 
 #[tokio::test]
@@ -146,7 +146,7 @@ async fn upload_beyond_the_limit_is_busy_and_an_abandoned_one_stores_nothing() {
         node.get_metrics_text().contains("aborted")
     })
     .await;
-    assert!(!node.get_path(&projection).exists());
+    assert!(!node.find_stored(&projection).exists());
     node.put_projection(GATEWAY, &projection).await.unwrap();
 }
 
