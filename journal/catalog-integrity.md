@@ -38,7 +38,7 @@ over all rows, so a write updates it from the old and the new value, which redb 
 | Question | Options | Choice |
 |---|---|---|
 | At which point to compare | A log command that marks one; or a hash after every command | Every command, with the last 65,536 in memory. An export starts at an arbitrary index, which a marker would not cover, and an idle catalog writes nothing. It moved the header and group summary rows from the end of a batch to the end of each command |
-| How many must agree | A majority; or two, and more than for any other hash | Two. With two replicas dead and one behind, a majority could never confirm the snapshot that the third needs. If the leader has the only reachable copy, it sends that unconfirmed; never a backup |
+| How many must agree | A majority; or two, and more than for any other hash | At first two, which [lost data](#only-a-majority-decides). With two replicas dead and one behind, a majority could never confirm the snapshot that the third needs. If the leader has the only reachable copy, it sends that unconfirmed; never a backup |
 | How to recompute it | One read transaction; or steps between batches | Steps of 512 rows. A rate-limited transaction would keep redb from reusing pages for the whole scan. A write behind the cursor adjusts the partial sum |
 | How to refill | In the same process; or at the next start | At the next start, which also discards memory that may be the cause |
 
@@ -50,6 +50,24 @@ level, or the first upgraded replica is outvoted.
 
 Wrong guess: with the cache off, a flipped key in a small table still gave the right answer, because
 an open redb table holds its root page.
+
+## Only a majority decides
+
+"Two, and more than any other" assumed one wrong replica. Release 0.1.0 could copy a wrong row, so two can be
+equally wrong. Started with one right replica, they outvoted it; its marker was permanent, and each later
+replica met the same two. The catalog stayed down in 11 of 12 runs, and in one all three right states were replaced.
+
+| Rule | Without it |
+|---|---|
+| A verdict needs a majority of all voters | Two wrong replicas outvote a right one |
+| Votes count by Raft ID | A learner votes with a copy of the leader's state. The ID comes from a probe on the same stream, so the previous release needs no new message |
+| A snapshot needs a majority too | Two wrong replicas and a copy are a majority. This costs the case that motivated "two": two dead and one beyond the retained log now waits for a fourth replica or `confirm-disk` |
+| Only active voters outvote | Two replicas exit while one of the other three has not passed the restart rule, and three cannot form an epoch |
+| A marker is verified again when there is no quorum | The same deadlock, if one of the three restarts before the refills |
+
+Considered: refilling two outvoted replicas one at a time. It would close the remaining window, in which both are
+learners and a third restarts, but needs an order among replicas that cannot trust their state. That window loses
+nothing, and `confirm-disk` ends it.
 
 ## A failed fsync
 

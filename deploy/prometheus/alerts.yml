@@ -67,6 +67,13 @@ groups:
         annotations:
           summary: "The catalog's disks are almost full, so uploads fail."
           runbook: runbook.md#catalog-replica
+      - alert: CoravelCatalogStateDisputed
+        expr: coravel_catalog_is_disputed == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The replicas' states differ and no majority decides, so {{ $labels.instance }} does not answer. Start every replica."
+          runbook: runbook.md#catalog-replica
       - alert: CoravelCatalogReplicaRefilled
         expr: coravel_catalog_refills_total > 0
         labels: {severity: warning}

@@ -68,7 +68,7 @@ pub enum PeerRequest {
         #[n(0)]
         id: ReplicaId,
     },
-    /// Leader. Reply: `u64`, a log index that covers every earlier commit.
+    /// Leader, while its state hash is confirmed. Reply: `u64`, a log index that covers every earlier commit.
     #[n(3)]
     GetReadIndex,
     /// Reply: `bool`, whether the free space is below `storage.reserved_bytes`.

@@ -41,9 +41,10 @@ define_metrics! {
     query_duration_seconds: Histogram = build_latency_histogram(), "Time to answer a query";
     failed_requests: Counter = Counter::default(), "Requests answered with Unavailable or OutcomeUnknown";
     map_watchers: Gauge = Gauge::default(), "Open cluster map streams";
-    state_hash_confirmations: Counter = Counter::default(), "Comparisons in which other voters had this replica's state hash";
+    state_hash_confirmations: Counter = Counter::default(), "Comparisons in which a majority of the voters had this replica's state hash";
+    is_disputed: Gauge = Gauge::default(), "1 while the voters' state hashes differ and no majority decides";
     state_scrubs: Counter = Counter::default(), "Completed recomputations of the state hash from the stored rows";
-    refills: Counter = Counter::default(), "1 if this process emptied a corrupt data directory";
+    refills: Counter = Counter::default(), "1 if this process retired the files of a corrupt data directory";
     snapshots_installed: Counter = Counter::default(), "Snapshots received from a leader";
     archive_lag_entries: Gauge = Gauge::default(), "Applied log entries that the archive lacks";
     archive_age_seconds: Gauge = Gauge::default(), "Time since this replica's archive held every commit; 0 without an archive";

@@ -52,6 +52,10 @@ pub struct Replica {
     pub last_contact: Mutex<Instant>,
     /// Whether the replica is active and in recent contact with a leader.
     pub is_connected: watch::Sender<bool>,
+    /// Whether a majority has confirmed the state hash, and no voter has disputed it since.
+    pub is_trusted: watch::Sender<bool>,
+    /// Whether the replica is connected and trusted, so that it may push its state to clients.
+    pub is_current: watch::Sender<bool>,
     pub leadership: watch::Sender<Option<Arc<Leadership>>>,
     pub proposals: ProposalQueue,
     pub reads: ReadQueue,
@@ -63,10 +67,17 @@ pub struct Replica {
     /// The first log index that the archive lacks; `u64::MAX` without an archive.
     pub archive_next_index: AtomicU64,
     pub backup_age: BackupAge,
-    /// Set once `verify_initial_state` has succeeded.
-    pub initial_verification: tokio::sync::OnceCell<()>,
     pub metrics: CatalogMetrics,
     pub failures: mpsc::Sender<ReplicaError>,
+}
+
+/// Stores `value`, and wakes the receivers only if it has changed.
+pub fn publish_flag(flag: &watch::Sender<bool>, value: bool) {
+    flag.send_if_modified(|current| std::mem::replace(current, value) != value);
+}
+
+pub async fn wait_for_flag(flag: &watch::Sender<bool>, expected: bool) {
+    drop(flag.subscribe().wait_for(|&value| value == expected).await);
 }
 
 impl Replica {
@@ -96,7 +107,7 @@ impl Replica {
     }
 
     pub fn is_ready(&self) -> bool {
-        *self.is_connected.borrow() && self.is_voter() && self.is_started()
+        *self.is_current.borrow() && self.is_voter() && self.is_started()
     }
 
     pub fn check_active(&self) -> Result<(), CatalogFailure> {
@@ -104,6 +115,15 @@ impl Replica {
             return Ok(());
         }
         Err(build_unavailable("it has not caught up since its restart"))
+    }
+
+    pub fn check_trusted(&self) -> Result<(), CatalogFailure> {
+        if *self.is_trusted.borrow() {
+            return Ok(());
+        }
+        Err(build_unavailable(
+            "no majority of the voters has confirmed its state hash",
+        ))
     }
 
     /// Fails unless openraft considers this replica the leader. That is no proof of leadership.

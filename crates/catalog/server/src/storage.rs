@@ -7,6 +7,11 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::{DataDir, LogStore, ReplicaRecord, StateStore, run_blocking};
 use coravel_catalog_state::{StateMachine, StorageFault};
 use coravel_types::CatalogHostId;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// Covers the election that follows the exit of a corrupt leader.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Storage {
     pub directory: DataDir,
@@ -32,29 +37,48 @@ impl Storage {
             let record = run_blocking(move || owned_directory.load_record(host)).await?;
             let quarantine = Quarantine::for_replica(directory.get_path(), record.id);
             quarantine.check_sync_marker()?;
-            let reason = if let Some(reason) = quarantine.find_corruption() {
-                reason
-            } else {
-                let directory = directory.clone();
-                let open = move || Self::open_files(directory, record, cache_size_bytes);
-                let error = match run_blocking(open).await {
-                    Ok(storage) => {
-                        return Ok(Self {
-                            was_refilled,
-                            ..storage
-                        });
-                    }
-                    Err(error) => error,
+            if !directory.is_retirement_interrupted(record.id) {
+                let marker = quarantine.find_corruption();
+                let is_refillable = async |reason| {
+                    let quorum = integrity::wait_for_healthy_quorum(dialer, &record, reason);
+                    timeout(QUORUM_TIMEOUT, quorum).await.is_ok()
                 };
-                match find_fault(&error) {
-                    // No marker yet: the next start finds the same, unless the cause has gone.
-                    Some(StorageFault::Corrupt(reason)) if !was_refilled => reason,
-                    Some(fault) => return Err(quarantine.record_fault(fault)),
-                    None => return Err(error),
-                }
-            };
-            integrity::wait_for_healthy_quorum(dialer, &record, &reason).await;
-            integrity::empty_directory(directory.clone(), quarantine, reason).await?;
+                let reason = match &marker {
+                    Some(reason) if is_refillable(reason).await => reason.clone(),
+                    // Without a quorum these files may be needed, so a marker is verified again.
+                    _ => {
+                        let (directory, needs_scrub) = (directory.clone(), marker.is_some());
+                        let open = move || {
+                            Self::open_files(directory, record, cache_size_bytes, needs_scrub)
+                        };
+                        let error = match run_blocking(open).await {
+                            Ok(storage) => {
+                                quarantine.remove_corruption_markers();
+                                return Ok(Self {
+                                    was_refilled,
+                                    ..storage
+                                });
+                            }
+                            Err(error) => error,
+                        };
+                        match find_fault(&error) {
+                            Some(StorageFault::Corrupt(reason)) if !was_refilled => reason,
+                            Some(fault) => return Err(quarantine.record_fault(fault)),
+                            None => return Err(error),
+                        }
+                    }
+                };
+                integrity::wait_for_refill_space(&directory).await?;
+                integrity::wait_for_healthy_quorum(dialer, &record, &reason).await;
+                tracing::error!(
+                    reason,
+                    "the data directory is corrupt; retiring its files for a refill"
+                );
+            }
+            // The replica then joins as a learner under a new Raft ID (I14).
+            let directory = directory.clone();
+            run_blocking(move || directory.retire_files(record.id)).await?;
+            quarantine.remove_corruption_markers();
             was_refilled = true;
         }
     }
@@ -63,8 +87,12 @@ impl Storage {
         directory: DataDir,
         record: ReplicaRecord,
         cache_size_bytes: usize,
+        needs_scrub: bool,
     ) -> Result<Self, ReplicaError> {
         let state = directory.open_state(cache_size_bytes)?;
+        if needs_scrub {
+            integrity::scrub_rows(&state, usize::MAX)?;
+        }
         let state_store = StateStore::new(state.clone())?;
         let applied = *state_store.subscribe_applied().borrow();
         let log = LogStore::open(directory.clone(), record, applied)?;

@@ -1,3 +1,4 @@
+use super::simulation::wrong_states::run_every_start_order;
 use super::simulation::{Coverage, Simulation, Violation, Weakening};
 use super::*;
 use coravel_types::CatalogHostId;
@@ -59,6 +60,34 @@ fn simulation_fails_without_the_minimum_log() {
 #[test]
 fn simulation_fails_without_a_fresh_entry() {
     assert_conflict_is_found(Weakening::ReuseCommittedEntry);
+}
+
+#[test]
+fn simulation_replaces_up_to_two_wrong_states_in_every_start_order() {
+    let seeds = 0..get_seed_count().div_ceil(500);
+    let refill_count: usize = seeds
+        .map(|seed| run_every_start_order(seed, None).unwrap())
+        .sum();
+    assert!(refill_count > 1000, "{refill_count} refills");
+}
+
+#[test]
+fn simulation_fails_without_each_part_of_the_majority_rule() {
+    use Violation::*;
+    for (weakening, expected) in [
+        (
+            Weakening::IgnoreAbsentVoters,
+            &[WrongAnswer, WrongStateCopied, RightStateOutvoted][..],
+        ),
+        (Weakening::CopyUnconfirmedState, &[WrongStateCopied]),
+        (Weakening::TrustEveryMarker, &[NoRecovery]),
+    ] {
+        let (violation, case) = run_every_start_order(0, Some(weakening)).unwrap_err();
+        assert!(
+            expected.contains(&violation),
+            "{weakening:?}: {violation:?} in {case}"
+        );
+    }
 }
 
 fn get_id(host: u32) -> ReplicaId {

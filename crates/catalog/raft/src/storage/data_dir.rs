@@ -13,12 +13,14 @@ use coravel_types::tagged;
 use minicbor::{Decode, Encode};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 const RECORD_MAGIC: &[u8] = b"CVREPL01";
 const RECORD_NAME: &str = "replica";
 const STATE_NAME: &str = "state.redb";
 const LOG_NAME: &str = "log";
+const RETIRED_NAME: &str = "retired";
 const FOUNDING_GROUP: RaftGroupId = RaftGroupId(0);
 const OFFLINE_CACHE_SIZE_BYTES: usize = 256 << 20;
 
@@ -45,6 +47,12 @@ impl ReplicaRecord {
             promised_epoch: Epoch::default(),
         }
     }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct FileSystemSpace {
+    pub free_bytes: u64,
+    pub size_bytes: u64,
 }
 
 struct DirectoryLock(File);
@@ -85,18 +93,53 @@ impl DataDir {
         }
     }
 
-    /// Removes the log, the state and, last, the record with the Raft ID.
-    pub fn remove_contents(&self) -> Result<(), ReplicaError> {
+    fn get_retired_path(&self, id: ReplicaId) -> PathBuf {
+        let name = format!("{}-{:x}", id.host, id.disk);
+        self.0.join(RETIRED_NAME).join(name)
+    }
+
+    /// Moves the files of replica `id` to `retired/ID`, the record with the Raft ID last.
+    pub fn retire_files(&self, id: ReplicaId) -> Result<(), ReplicaError> {
+        let destination = self.get_retired_path(id);
+        create_directory(&destination)?;
         for name in [LOG_NAME, STATE_NAME, RECORD_NAME] {
-            sync_directory(&self.0)?;
-            let path = self.0.join(name);
-            if path.is_dir() {
-                fs::remove_dir_all(&path).with_path(&path)?;
-            } else if self.contains_any(&[name])? {
-                fs::remove_file(&path).with_path(&path)?;
+            if self.contains_any(&[name])? {
+                let path = self.0.join(name);
+                fs::rename(&path, destination.join(name)).with_path(&path)?;
+                sync_directory(&destination)?;
+                sync_directory(&self.0)?;
             }
         }
-        sync_directory(&self.0)
+        Ok(())
+    }
+
+    /// Returns whether `retire_files` has moved the log or the state of `id`, but not its record.
+    pub fn is_retirement_interrupted(&self, id: ReplicaId) -> bool {
+        let has_moved = |name| self.get_retired_path(id).join(name).exists();
+        (has_moved(LOG_NAME) || has_moved(STATE_NAME)) && !has_moved(RECORD_NAME)
+    }
+
+    pub fn remove_retired_files(&self) -> Result<(), ReplicaError> {
+        if self.contains_any(&[RETIRED_NAME])? {
+            let path = self.0.join(RETIRED_NAME);
+            fs::remove_dir_all(&path).with_path(&path)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the allocated bytes of the state file, or 0 if it is absent.
+    pub fn get_state_size(&self) -> u64 {
+        fs::metadata(self.0.join(STATE_NAME)).map_or(0, |metadata| metadata.blocks() * 512)
+    }
+
+    /// Local file systems answer `statvfs` from memory, so this does not block.
+    pub fn measure_space(&self) -> Result<FileSystemSpace, ReplicaError> {
+        let statistics = rustix::fs::statvfs(&self.0).map_err(std::io::Error::from);
+        let statistics = statistics.with_path(&self.0)?;
+        Ok(FileSystemSpace {
+            free_bytes: statistics.f_bavail * statistics.f_frsize,
+            size_bytes: statistics.f_blocks * statistics.f_frsize,
+        })
     }
 
     pub fn get_path(&self) -> &Path {

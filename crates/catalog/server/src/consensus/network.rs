@@ -3,7 +3,7 @@
 use super::commit_notices::merge_commit_notices;
 use super::transfer::send_export;
 use crate::error::{RequestError, build_unavailable};
-use crate::integrity::{HashComparer, Verdict};
+use crate::integrity::HashComparer;
 use crate::internal::{
     AppendReply, Connection, Dialer, InternalRequest, PeerRequest, RaftMessage, receive_reply,
 };
@@ -193,9 +193,8 @@ impl PeerClient {
             .hash_comparer
             .compare_hash(hash, membership)
             .await;
-        // Without the only reachable copy, no follower could ever catch up.
-        if !matches!(verdict, Verdict::Confirmed | Verdict::SoleCopy) {
-            tracing::warn!(?verdict, "the other voters did not confirm a snapshot");
+        if !self.factory.hash_comparer.permits_snapshot(verdict) {
+            tracing::warn!(?verdict, target_id = %self.target, "a snapshot waits for a majority of the voters to confirm its state hash");
             return Err(build_unavailable("the snapshot is not confirmed").into());
         }
         let request = self.wrap_message(RaftMessage::Snapshot {

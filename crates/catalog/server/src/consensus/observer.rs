@@ -1,6 +1,6 @@
 //! Derives the replica's view and readiness from openraft's metrics.
 
-use crate::replica::{RaftView, Replica};
+use crate::replica::{RaftView, Replica, publish_flag};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::types::Raft;
 use coravel_service::{CancellationToken, Readiness};
@@ -65,6 +65,7 @@ pub async fn track_readiness(
 ) -> Result<(), ReplicaError> {
     let election_timeout = replica.config.replication.election_timeout;
     let mut restart = replica.restart.subscribe();
+    let mut trust_changes = replica.is_trusted.subscribe();
     // The election timer counts the start as a contact, but it is no evidence of a leader.
     let initial_contact = *replica.last_contact.lock();
     loop {
@@ -81,9 +82,9 @@ pub async fn track_readiness(
         let is_connected = replica.is_active()
             && silence
                 .is_some_and(|silence| silence < election_timeout * DISCONNECTION_TIMEOUT_FACTOR);
-        replica
-            .is_connected
-            .send_if_modified(|value| std::mem::replace(value, is_connected) != is_connected);
+        publish_flag(&replica.is_connected, is_connected);
+        let is_trusted = *trust_changes.borrow_and_update();
+        publish_flag(&replica.is_current, is_connected && is_trusted);
         let is_ready = replica.is_ready() && !shutdown.is_cancelled();
         readiness.set_ready(is_ready);
         replica.metrics.is_ready.set(is_ready.into());
@@ -94,6 +95,7 @@ pub async fn track_readiness(
         tokio::select! {
             () = sleep(election_timeout / 10) => {}
             _ = restart.changed() => {}
+            _ = trust_changes.changed() => {}
         }
     }
 }

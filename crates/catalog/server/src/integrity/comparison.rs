@@ -1,14 +1,16 @@
-//! Asks the other voters for their state hash at a commit index, and answers them.
+//! Asks the voters for their state hash at a commit index, and answers them.
 
-use super::verdict::{HashReply, Verdict, is_conclusive, judge_hash};
-use crate::internal::{Dialer, InternalRequest, PeerRequest};
+use crate::internal::{Connection, Dialer, HostProbe, InternalRequest, PeerRequest};
+use coravel_catalog_raft::restart::Epoch;
 use coravel_catalog_raft::storage::LogStore;
-use coravel_catalog_raft::types::{LogId, StoredMembership};
+use coravel_catalog_raft::types::{LogId, ReplicaId, StoredMembership};
+use coravel_catalog_raft::verdict::{HashReply, HashVote, HashVotes, Verdict, classify_hash};
 use coravel_catalog_state::{FaultLatch, StateHash, StateMachine, StorageFault};
-use coravel_runtime::Priority;
-use coravel_types::CommitIndex;
+use coravel_types::{CatalogHostId, CommitIndex};
 use futures::{StreamExt, stream::FuturesUnordered};
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -36,6 +38,8 @@ pub struct HashComparer {
     dialer: Dialer,
     log: LogStore,
     faults: FaultLatch,
+    /// From `confirm_disk` until a majority next confirms the hash.
+    is_disk_confirmed: Arc<AtomicBool>,
 }
 
 impl HashComparer {
@@ -44,7 +48,20 @@ impl HashComparer {
             dialer,
             log,
             faults,
+            is_disk_confirmed: Arc::default(),
         }
+    }
+
+    /// Takes an administrator's assertion that this replica's state is right.
+    pub fn confirm_disk(&self) {
+        self.is_disk_confirmed.store(true, Relaxed);
+    }
+
+    /// Returns whether a state with `verdict` may replace another replica's. The copy gets a vote,
+    /// so an unconfirmed one could turn a wrong minority into a majority.
+    pub fn permits_snapshot(&self, verdict: Verdict) -> bool {
+        verdict == Verdict::Confirmed
+            || (verdict == Verdict::Unconfirmed && self.is_disk_confirmed.load(Relaxed))
     }
 
     /// Compares this replica's `hash` at `index` with those of the voters of `membership`. The
@@ -54,36 +71,69 @@ impl HashComparer {
         (index, hash): (CommitIndex, StateHash),
         membership: &StoredMembership,
     ) -> Verdict {
-        let record = self.log.get_record();
-        let request = &InternalRequest::Peer {
-            group: record.group,
-            request: PeerRequest::GetStateHash { index },
-        };
-        let mut peers: BTreeSet<_> = membership.voter_ids().map(|id| id.host).collect();
-        peers.remove(&record.id.host);
-        let call_peer = |&host| {
-            let call = self.dialer.call_host(host, Priority::Foreground, request);
-            timeout(REPLY_TIMEOUT, call)
-        };
-        let mut calls: FuturesUnordered<_> = peers.iter().map(call_peer).collect();
-        let mut replies = Vec::new();
-        while !is_conclusive(hash, &replies, peers.len())
-            && let Some(result) = calls.next().await
-        {
-            if let Ok(Ok((reply, _))) = result {
-                replies.push(reply);
+        let own_id = self.log.get_record().id;
+        let mut hosts: BTreeSet<_> = membership.voter_ids().map(|id| id.host).collect();
+        hosts.remove(&own_id.host);
+        let call_host = |host| timeout(REPLY_TIMEOUT, self.fetch_vote(host, index));
+        let mut calls: FuturesUnordered<_> = hosts.into_iter().map(call_host).collect();
+        let is_active = true;
+        let mut votes = HashVotes::from([(own_id, HashVote { hash, is_active })]);
+        let verdict = loop {
+            let verdict = classify_hash(hash, &votes, membership.membership().get_joint_config());
+            if matches!(verdict, Verdict::Confirmed | Verdict::Outvoted) {
+                break verdict;
             }
-        }
-        let verdict = judge_hash(hash, &replies, peers.len());
-        if verdict == Verdict::Outvoted {
-            self.faults.record_fault(StorageFault::Corrupt(format!(
-                "the state hash at commit index {index} is {hash:?}, but the other voters have {replies:?}"
-            )));
-        } else if (replies.iter())
-            .any(|reply| matches!(reply, HashReply::Known(other) if *other != hash))
-        {
-            tracing::warn!(%index, ?hash, ?replies, ?verdict, "the voters' state hashes differ");
+            match calls.next().await {
+                Some(result) => votes.extend(result.ok().flatten()),
+                None => break verdict,
+            }
+        };
+        let describe_votes = || {
+            let hashes: Vec<_> = votes
+                .iter()
+                .map(|(id, vote)| (id.host.0, vote.hash))
+                .collect();
+            format!(
+                "the state hash at commit index {index} is {hash:?}, but the hosts have {hashes:?}"
+            )
+        };
+        match verdict {
+            Verdict::Confirmed => self.is_disk_confirmed.store(false, Relaxed),
+            Verdict::Outvoted => {
+                self.faults
+                    .record_fault(StorageFault::Corrupt(describe_votes()));
+            }
+            Verdict::Disputed => {
+                let reason = describe_votes();
+                tracing::error!(
+                    reason,
+                    "no majority of the voters has one state hash; not answering"
+                );
+            }
+            Verdict::Unconfirmed => {}
         }
         verdict
+    }
+
+    /// The probe, on the same stream, tells a host's voter from the learner that replaces it.
+    async fn fetch_vote(
+        &self,
+        host: CatalogHostId,
+        index: CommitIndex,
+    ) -> Option<(ReplicaId, HashVote)> {
+        let group = self.log.get_record().group;
+        let promise = Epoch::default();
+        let [probe_request, hash_request] = [
+            PeerRequest::Probe { promise },
+            PeerRequest::GetStateHash { index },
+        ]
+        .map(|request| InternalRequest::Peer { group, request });
+        let mut connection = Connection::new(self.dialer.clone(), host);
+        let probe: HostProbe = connection.send_request(&probe_request).await.ok()?;
+        let HashReply::Known(hash) = connection.send_request(&hash_request).await.ok()? else {
+            return None;
+        };
+        let is_active = probe.reply.is_active;
+        (probe.id.host == host).then_some((probe.id, HashVote { hash, is_active }))
     }
 }

@@ -1,29 +1,39 @@
-//! Empties a corrupt data directory, once the other replicas can spare it.
+//! Retires the files of a corrupt data directory, once the other replicas can refill it (I18).
 
-use super::Quarantine;
 use crate::internal::{Dialer, HostProbe, InternalRequest, PeerRequest};
+use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::{Epoch, ProbeRound, find_leader, has_active_quorum};
 use coravel_catalog_raft::storage::{DataDir, ReplicaRecord, run_blocking};
-use coravel_catalog_state::StorageFault;
 use coravel_runtime::Priority;
 use futures::future::join_all;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+/// A refill stores the export and the new state file, each at most as large as the old file.
+const REFILL_SIZE_FACTOR: u64 = 2;
 
-/// Waits until the other voters have a quorum and a leader, and so every committed command.
-/// A replica in quarantine does not listen, so it never counts for another.
+/// Waits until the other voters have a quorum, and a leader whose state hash is confirmed.
+/// A replica that waits here does not listen, so it never counts for another.
 pub async fn wait_for_healthy_quorum(dialer: &Dialer, record: &ReplicaRecord, reason: &str) {
     let mut warning_time = Instant::now();
     loop {
         let round = probe_other_hosts(dialer, record).await;
         let epoch = record.promised_epoch;
-        if has_active_quorum(&round, epoch) && find_leader(&round, epoch).is_some() {
-            return;
+        if has_active_quorum(&round, epoch)
+            && let Some(leader) = find_leader(&round, epoch)
+        {
+            let (group, request) = (record.group, PeerRequest::GetReadIndex);
+            let request = InternalRequest::Peer { group, request };
+            let call = dialer.call_host::<u64>(leader.host, Priority::Foreground, &request);
+            // A directory without a group has never received an entry, and may not send this request.
+            if group.is_none() || matches!(timeout(PROBE_TIMEOUT, call).await, Ok(Ok(_))) {
+                return;
+            }
         }
         if Instant::now() >= warning_time {
             warning_time += WARNING_INTERVAL;
@@ -53,22 +63,33 @@ async fn probe_other_hosts(dialer: &Dialer, record: &ReplicaRecord) -> ProbeRoun
     replies.into_iter().flatten().collect()
 }
 
-/// The replica then joins as a learner under a new Raft ID (I14). The marker makes the next start
-/// finish an interrupted removal.
-pub async fn empty_directory(
-    directory: DataDir,
-    quarantine: Quarantine,
-    reason: String,
-) -> Result<(), ReplicaError> {
-    tracing::error!(
-        reason,
-        "the data directory is corrupt; emptying it for a refill"
-    );
-    run_blocking(move || {
-        quarantine.record_fault(StorageFault::Corrupt(reason));
-        directory.remove_contents()?;
-        quarantine.remove_corruption_markers();
-        Ok::<_, ReplicaError>(())
-    })
-    .await
+/// Waits until a refill fits beside the files of `directory`.
+pub async fn wait_for_refill_space(directory: &DataDir) -> Result<(), ReplicaError> {
+    loop {
+        let needed_bytes = directory.get_state_size() * REFILL_SIZE_FACTOR;
+        let free_bytes = directory.measure_space()?.free_bytes;
+        if free_bytes >= needed_bytes {
+            return Ok(());
+        }
+        let path = directory.get_path();
+        tracing::error!(
+            ?path,
+            free_bytes,
+            needed_bytes,
+            "the data directory is corrupt, and a refill does not fit beside its files; enlarge the disk, or stop the replica and move the files to another disk"
+        );
+        sleep(WARNING_INTERVAL).await;
+    }
+}
+
+/// Deletes the retired files once the replica is a voter again, and its state hash is confirmed.
+pub async fn remove_retired_files(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    while !replica.is_ready() {
+        sleep(PROBE_INTERVAL).await;
+    }
+    let directory = replica.directory.clone();
+    if let Err(error) = run_blocking(move || directory.remove_retired_files()).await {
+        tracing::error!(%error, "cannot delete the files from before the refill");
+    }
+    std::future::pending().await
 }

@@ -1,17 +1,19 @@
 //! The regular checks of a running replica's state, and the check before an export.
 
-use super::Verdict;
 use crate::error::build_unavailable;
-use crate::replica::Replica;
+use crate::replica::{Replica, publish_flag};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
-use coravel_catalog_state::Snapshot;
+use coravel_catalog_raft::verdict::Verdict;
+use coravel_catalog_state::{Snapshot, StateError, StateMachine};
 use coravel_protocol::catalog::CatalogFailure;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval while the replica waits for enough voters to confirm its hash.
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(4);
 /// The pause after a scrub is this multiple of its duration, because it displaces cached pages.
 const SCRUB_PAUSE_FACTOR: u32 = 30;
@@ -19,34 +21,17 @@ const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(10);
 /// Bounds the delay of the first read: the scrub of a larger state finishes in the background.
 const MAX_STARTUP_SCRUB_STEP_COUNT: usize = 128;
 
-/// Checks the state that the replica found on its disk, once, before it answers its first read.
-/// A failed check records a fault, so that no query succeeds.
-pub async fn verify_initial_state(replica: &Replica) -> Result<(), CatalogFailure> {
-    let verify = async || {
-        let state = replica.state.clone();
-        let scrub = run_blocking(move || {
-            for _ in 0..MAX_STARTUP_SCRUB_STEP_COUNT {
-                if state.scrub_next_rows()?.is_break() {
-                    break;
-                }
-            }
-            Ok::<_, ReplicaError>(())
-        });
-        scrub.await?;
-        let (hash, membership) = (
-            replica.state.get_state_hash(),
-            replica.get_view().membership,
-        );
-        replica.hash_comparer.compare_hash(hash, &membership).await;
-        Ok::<_, ReplicaError>(replica.state.get_faults().check_faults()?)
-    };
-    let result = replica.initial_verification.get_or_try_init(verify).await;
-    result
-        .copied()
-        .map_err(|error| replica.stop_with_error(error))
+/// Scrubs without pauses, until the last row or for `max_step_count` steps.
+pub fn scrub_rows(state: &StateMachine, max_step_count: usize) -> Result<(), StateError> {
+    for _ in 0..max_step_count {
+        if state.scrub_next_rows()?.is_break() {
+            break;
+        }
+    }
+    Ok(())
 }
 
-/// Returns the current state, once other voters have confirmed its hash. Its export fails unless
+/// Returns the current state, once a majority has confirmed its hash. Its export fails unless
 /// the rows have that hash.
 pub async fn open_confirmed_snapshot(replica: &Replica) -> Result<Snapshot, CatalogFailure> {
     let state = replica.state.clone();
@@ -57,26 +42,37 @@ pub async fn open_confirmed_snapshot(replica: &Replica) -> Result<Snapshot, Cata
     match (comparer.compare_hash(snapshot.get_state_hash(), &membership)).await {
         Verdict::Confirmed => Ok(snapshot),
         verdict => Err(build_unavailable(format!(
-            "the other voters did not confirm its state hash: {verdict:?}"
+            "no majority of the voters confirmed its state hash: {verdict:?}"
         ))),
     }
 }
 
-/// Compares the state hash with the other voters', and returns a fault that any task recorded.
+/// Decides whether the replica's state is trusted, and returns a fault that any task recorded.
 pub async fn run_comparisons(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let state = replica.state.clone();
+    run_blocking(move || scrub_rows(&state, MAX_STARTUP_SCRUB_STEP_COUNT)).await?;
+    replica.wait_until_active().await;
     loop {
-        if replica.is_started() {
-            let (index, hash) = replica.state.get_state_hash();
-            let membership = replica.get_view().membership;
-            let comparison = replica
-                .hash_comparer
-                .compare_hash((index, hash), &membership);
-            if comparison.await == Verdict::Confirmed {
-                replica.metrics.state_hash_confirmations.inc();
-            }
-        }
+        let (hash, membership) = (
+            replica.state.get_state_hash(),
+            replica.get_view().membership,
+        );
+        let verdict = replica.hash_comparer.compare_hash(hash, &membership).await;
+        let is_trusted = verdict.update_trust(*replica.is_trusted.borrow());
+        publish_flag(&replica.is_trusted, is_trusted);
+        let metrics = &replica.metrics;
+        metrics
+            .state_hash_confirmations
+            .inc_by((verdict == Verdict::Confirmed).into());
+        metrics
+            .is_disputed
+            .set((verdict == Verdict::Disputed).into());
         replica.state.get_faults().check_faults()?;
-        sleep(COMPARISON_INTERVAL).await;
+        if verdict == Verdict::Unconfirmed && !is_trusted {
+            sleep(CONFIRMATION_RETRY_DELAY).await;
+        } else {
+            sleep(COMPARISON_INTERVAL).await;
+        }
     }
 }
 

@@ -5,6 +5,7 @@
 use crate::internal::PeerRequest;
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::storage::FileSystemSpace;
 use coravel_protocol::command::{Command, Operation, Refusal};
 use coravel_runtime::Priority;
 use futures::future::join_all;
@@ -63,14 +64,15 @@ pub async fn watch_disk_space(replica: Arc<Replica>) -> Result<(), ReplicaError>
     }
 }
 
-/// Local file systems answer `statvfs` from memory, so this does not block.
 fn measure_local_disk(replica: &Replica) {
     let path = &replica.config.data_dir;
-    let Ok(file_system) = rustix::fs::statvfs(path) else {
+    let Ok(FileSystemSpace {
+        free_bytes,
+        size_bytes,
+    }) = replica.directory.measure_space()
+    else {
         return;
     };
-    let [free_bytes, size_bytes] =
-        [file_system.f_bavail, file_system.f_blocks].map(|count| count * file_system.f_frsize);
     replica.metrics.disk_free_bytes.set(free_bytes as i64);
     replica.metrics.disk_size_bytes.set(size_bytes as i64);
     let default_bytes = MAX_DEFAULT_RESERVED_BYTES.min(size_bytes / DEFAULT_RESERVE_DIVISOR);

@@ -137,7 +137,7 @@ pub async fn follow_map(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     }
 }
 
-/// The stream ends if the replica loses its leader, so that the watcher moves to another.
+/// The stream ends once the replica is not current, so that the watcher moves to another.
 pub async fn serve_watch(
     replica: &Replica,
     stream: &mut Stream,
@@ -178,7 +178,7 @@ async fn push_updates(
             _ = hints.changed() => true,
             () = sleep(KEEPALIVE_INTERVAL) => true,
         };
-        if !*replica.is_connected.borrow() {
+        if !*replica.is_current.borrow() {
             return Ok(());
         }
     }

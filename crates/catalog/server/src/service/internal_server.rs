@@ -98,6 +98,7 @@ async fn serve_peer_request(
         }
         PeerRequest::GetReadIndex => {
             replica.check_leader()?;
+            replica.check_trusted()?;
             send_reply(stream, replica.reads.get_read_index().await?).await
         }
         PeerRequest::WatchHints => feed::serve_hints(replica, stream).await,
@@ -142,6 +143,7 @@ fn confirm_disk(replica: &Replica) -> CommandOutcome {
     }
     tracing::warn!("an administrator confirmed that the disk has not been rolled back");
     replica.restart.send_modify(|rule| rule.confirm_disk());
+    replica.hash_comparer.confirm_disk();
     Ok(())
 }
 

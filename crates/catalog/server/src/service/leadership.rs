@@ -6,7 +6,7 @@ use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
 use crate::clock::CatalogClock;
 use crate::consensus::{list_hosts, list_replicas, reconcile_membership};
 use crate::error::{RequestError, build_unavailable};
-use crate::replica::{RaftView, Replica};
+use crate::replica::{RaftView, Replica, wait_for_flag};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{InternalCommand, Monitor, ReportStreamId, StateError, StateMachine};
@@ -62,14 +62,17 @@ pub fn get_leadership(replica: &Replica) -> Result<Arc<Leadership>, CatalogFailu
     leadership.ok_or_else(|| build_unavailable("the leader has not confirmed a quorum yet"))
 }
 
-/// Runs the tasks of a leader or a follower, and restarts them at each change of vote.
+/// Runs the tasks of a leader or a follower, while its state is trusted, and restarts them at each
+/// change of vote.
 pub async fn follow_role(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     let mut views = replica.view.subscribe();
     loop {
+        wait_for_flag(&replica.is_trusted, true).await;
         let view = views.borrow_and_update().clone();
         let get_role = |view: &RaftView| (view.vote, view.leader, view.is_leader);
         tokio::select! {
             () = run_role_tasks(&replica, &view) => {}
+            () = wait_for_flag(&replica.is_trusted, false) => {}
             () = async { drop(views.wait_for(|newer| get_role(newer) != get_role(&view)).await) } => {}
         }
         if let Some(leadership) = replica.leadership.send_replace(None) {
@@ -79,7 +82,6 @@ pub async fn follow_role(replica: Arc<Replica>) -> Result<(), ReplicaError> {
 }
 
 async fn run_role_tasks(replica: &Replica, view: &RaftView) {
-    replica.wait_until_active().await;
     match view.leader {
         Some(_) if view.is_leader => {
             tokio::join!(maintain_membership(replica), run_monitor(replica));
@@ -107,13 +109,7 @@ async fn maintain_membership(replica: &Replica) {
 async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
     wait_for_commits(replica).await?;
     // Report streams end while this is false, which it briefly is after a long election.
-    drop(
-        replica
-            .is_connected
-            .subscribe()
-            .wait_for(|is_connected| *is_connected)
-            .await,
-    );
+    wait_for_flag(&replica.is_connected, true).await;
     if !replica.is_started() {
         let commands = vec![
             InternalCommand::StartIncarnation(CatalogIncarnation(rand::random_range(1..=u64::MAX))),
@@ -213,11 +209,10 @@ pub async fn serve_reports(
         .lock()
         .await
         .handle_stream_opened(node, Instant::now());
-    let mut is_connected = replica.is_connected.subscribe();
     let result = tokio::select! {
         result = receive_reports(replica, &leadership, stream, node, stream_id) => result,
         () = leadership.ended.cancelled() => Ok(()),
-        () = async { drop(is_connected.wait_for(|is_connected| !is_connected).await) } => Ok(()),
+        () = wait_for_flag(&replica.is_connected, false) => Ok(()),
     };
     leadership
         .monitor

@@ -6,8 +6,7 @@
 use super::admission::QueryPermits;
 use crate::consensus::ReadIndexSource;
 use crate::error::build_unavailable;
-use crate::integrity::verify_initial_state;
-use crate::replica::Replica;
+use crate::replica::{Replica, wait_for_flag};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_protocol::catalog::{CatalogFailure, QueryOutcome};
@@ -23,6 +22,8 @@ use tokio::time::{sleep, timeout};
 const MAX_WAITING_COUNT: usize = 65_536;
 /// Covers an election, so that a read resumes as soon as there is a leader.
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
+/// Covers the first comparison of the state hash after the replica has caught up.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Point queries run on the caller's thread while they are this fast, which shows that they do
 /// not wait for the disk. Moving one to another thread costs more than answering it.
@@ -108,7 +109,14 @@ pub async fn run_read_rounds(
 /// Returns once the state machine includes every command that committed before the call.
 pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
     replica.check_active()?;
-    verify_initial_state(replica).await?;
+    if replica.check_trusted().is_err() {
+        let _ = timeout(
+            CONFIRMATION_TIMEOUT,
+            wait_for_flag(&replica.is_trusted, true),
+        )
+        .await;
+        replica.check_trusted()?;
+    }
     let index = replica.reads.get_read_index().await?;
     if replica.applied.borrow().index() >= Some(index) {
         return Ok(());

@@ -1,6 +1,6 @@
 //! Silent corruption of a replica's state (I16), and failed fsyncs.
 
-use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer};
+use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use coravel_catalog::ReplicaError;
 use coravel_catalog_state::tampering::{StoredHash, remove_all_rows};
 use coravel_protocol::query::ListBuckets;
@@ -74,7 +74,7 @@ async fn replica_with_wrong_rows_stops_and_is_refilled() {
     let mut cluster = start_with_bucket().await;
     for (host, stored_hash, expected) in [
         (1, StoredHash::Stale, "the rows at commit index"),
-        (2, StoredHash::Updated, "but the other voters have"),
+        (2, StoredHash::Updated, "but the hosts have"),
     ] {
         let old_id = cluster.describe_host(host).await.raft_id;
         remove_buckets_from_disk(&mut cluster, host, stored_hash).await;
@@ -114,13 +114,116 @@ async fn unconfirmed_state_is_neither_backed_up_nor_copied() {
         let path = cluster.get_data_dir(host).join("state.redb");
         remove_all_rows(&path, table, StoredHash::Updated).unwrap();
     }
-    cluster.start_hosts(&[0, 1, 2, 3]).await;
+    (0..4).for_each(|host| cluster.spawn_host(host));
+    wait_for_dispute(&cluster, &[0, 1, 2, 3]).await;
     cluster.wipe_disk(4);
     cluster.spawn_host(4);
     let (admin, path) = (cluster.create_admin(), cluster.get_path("backup"));
     let backup = timeout(Duration::from_secs(4), admin.write_backup(&path)).await;
     assert!(!matches!(backup, Ok(Ok(_))));
     assert_eq!(cluster.get_metric(4, "snapshots_installed_total"), 0.0);
+}
+
+async fn wait_for_dispute(cluster: &Cluster, hosts: &[u32]) {
+    for &host in hosts {
+        cluster.describe_host(host).await;
+        wait_until("the replica's hash is disputed", async || {
+            (cluster.get_metric(host, "is_disputed") == 1.0).then_some(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn two_equally_wrong_replicas_answer_nothing_and_outvote_nobody() {
+    let mut cluster = start_with_bucket().await;
+    let mut old_ids = Vec::new();
+    for host in HOSTS {
+        old_ids.push(cluster.describe_host(host).await.raft_id);
+    }
+    for host in [2, 3, 4] {
+        cluster.stop_host(host).await;
+    }
+    for host in [0, 1] {
+        remove_buckets_from_disk(&mut cluster, host, StoredHash::Updated).await;
+    }
+    (0..4).for_each(|host| cluster.spawn_host(host));
+    wait_for_dispute(&cluster, &[0, 1, 2, 3]).await;
+    for host in 0..4 {
+        assert!(cluster.list_buckets_on_host(host).await.is_err());
+        assert!(!cluster.describe_host(host).await.is_ready);
+    }
+    cluster.spawn_host(4);
+    for host in [0, 1] {
+        assert_corrupt_exit(&mut cluster, host, "state hash").await;
+    }
+    // Three replicas cannot recover from this restart, so the marked ones must take part again.
+    cluster.stop_host(4).await;
+    [4, 0, 1]
+        .into_iter()
+        .for_each(|host| cluster.spawn_host(host));
+    for host in [0, 1] {
+        assert_corrupt_exit(&mut cluster, host, "state hash").await;
+    }
+    cluster.start_hosts(&[0, 1]).await;
+    cluster.assert_buckets(&["scans"]).await;
+    for (host, old_id) in (0..).zip(old_ids) {
+        let is_refilled = cluster.describe_host(host).await.raft_id != old_id;
+        assert_eq!(is_refilled, host < 2, "host {host}");
+    }
+}
+
+#[tokio::test]
+async fn old_files_are_kept_until_the_refill_is_complete() {
+    let mut cluster = start_with_bucket().await;
+    remove_buckets_from_disk(&mut cluster, 0, StoredHash::Updated).await;
+    cluster.spawn_host(0);
+    assert_corrupt_exit(&mut cluster, 0, "state hash").await;
+    let (data_dir, others) = (cluster.get_data_dir(0), [1, 2, 3, 4]);
+    let state = fs::read(data_dir.join("state.redb")).unwrap();
+    let leader = cluster.find_leader().await;
+    // A crash after the first rename. The next start must finish the move, even without a quorum.
+    let retired_path = data_dir.join("retired/0-1");
+    fs::create_dir_all(&retired_path).unwrap();
+    fs::rename(data_dir.join("log"), retired_path.join("log")).unwrap();
+    let mut pauses = Vec::new();
+    for host in others.into_iter().filter(|&host| host != leader) {
+        pauses.push(cluster.pause_host(host).await);
+    }
+    cluster.spawn_host(0);
+    assert!(!cluster.describe_host(0).await.is_voter);
+    assert!(fs::read(retired_path.join("state.redb")).unwrap() == state);
+    drop(pauses);
+    cluster.start_hosts(&[]).await;
+    cluster.assert_buckets(&["scans"]).await;
+    wait_until("the old files are deleted", async || {
+        (!retired_path.exists()).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn restarted_replica_is_confirmed_under_continuous_writes() {
+    let mut cluster = Cluster::start().await;
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    let write_buckets = async {
+        for number in (0..100).cycle() {
+            let _ = writer.create_bucket(&format!("bucket{number}")).await;
+        }
+    };
+    let restart_hosts = async {
+        for host in HOSTS {
+            cluster.crash_hosts(&[host]).await;
+            let start = std::time::Instant::now();
+            cluster.start_hosts(&[host]).await;
+            println!("host {host} was ready after {:?}", start.elapsed());
+            assert!(cluster.get_metric(host, "state_hash_confirmations_total") >= 1.0);
+        }
+    };
+    tokio::select! {
+        () = write_buckets => unreachable!("the cycle is infinite"),
+        () = restart_hosts => {}
+    }
 }
 
 /// Redirects this process's descriptors of files under `path` to a device that fails every fsync.

@@ -5,6 +5,7 @@
 //! reordered, the network partitions, and replicas crash and restart on any earlier disk image.
 
 mod model;
+pub mod wrong_states;
 
 use super::{Epoch, ProbeReply, ProbeRound, RestartState};
 use crate::types::{LeaderId, LogId, ReplicaId};
@@ -29,12 +30,21 @@ pub enum Weakening {
     IgnoreMinLog,
     /// Two replicas have old disks at the same time.
     AllowTwoOldDisks,
+    /// A majority of the replicas that answer decides about a state hash.
+    IgnoreAbsentVoters,
+    /// A snapshot is sent unless a voter disputes its hash.
+    CopyUnconfirmedState,
+    /// A replica with a corruption marker waits for a quorum, and never starts on its files.
+    TrustEveryMarker,
 }
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Violation {
     ConflictingCommit,
     NoRecovery,
+    WrongAnswer,
+    WrongStateCopied,
+    RightStateOutvoted,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -130,7 +140,7 @@ fn get_id(host: usize) -> ReplicaId {
 }
 
 impl Simulation {
-    pub fn run_seed(seed: u64, weakening: Option<Weakening>) -> Result<Coverage, Violation> {
+    fn new(seed: u64, weakening: Option<Weakening>) -> Self {
         let vote = Epoch::default().get_first_leader_id();
         let disk = Disk {
             vote,
@@ -143,7 +153,7 @@ impl Simulation {
             has_old_disk: false,
             process: None,
         };
-        let mut simulation = Self {
+        Self {
             random: SmallRng::seed_from_u64(seed),
             weakening,
             hosts: (0..REPLICA_COUNT).map(build_host).collect(),
@@ -152,7 +162,11 @@ impl Simulation {
             committed: disk.log.clone(),
             has_conflict: false,
             coverage: Coverage::default(),
-        };
+        }
+    }
+
+    pub fn run_seed(seed: u64, weakening: Option<Weakening>) -> Result<Coverage, Violation> {
+        let mut simulation = Self::new(seed, weakening);
         // Each run has its own mix, so that some are mostly sequential and others mostly
         // concurrent.
         let fault_rate = simulation.random.random_range(0.01..0.1);
