@@ -88,6 +88,33 @@ the rule a case of linearizability. A second check finds an unanswered write tha
 
 Salvage still needs the gateways' clocks for two second attempts with equal positions.
 
+## A disconnect that the gateway never sees
+
+The second attempt above read its position after the `Conflict`, so only `POLLRDHUP` kept it from undoing the client's
+retry. HAProxy's defaults keep the gateway's connection open after the client's has closed. A paused gateway then
+restored the old body, or deleted the new one, for every kind of mutation: 25 of the 26 cases of
+`test_stalled_writes.py` failed. The one fact that survives a proxy is when the last byte arrived, so a position now
+counts only if it was known by 100 ms after that.
+
+| Option | Consequence |
+|---|---|
+| No second attempt | Every slow upload that overlaps a write, and all but one of several concurrent writers, get 503 |
+| No tolerance | A position is always read after the arrival. An overwrite that follows its predecessor's 200 by a millisecond cannot be told from a stalled one |
+| 503 whenever the position is late | No state, but every small PUT fails during an election, also of a new key |
+| A late request takes an older position as its start | It also stores that position, so a stalled commit with a later one undoes it. One catalog outage delays both requests. This is what runs below feature level 3 |
+| The leader answers "the position 2 s ago" | Exact to one round trip, but the history is lost with the leader, which is when it is needed |
+| **Check at the older position, store the current one** | A delayed write succeeds unless its own key has changed. One variant in the log, and a history of positions in the client |
+
+`TCP_INFO` gives the age of the last segment in the socket. It was not used, because the end of a body that is larger than
+the socket's buffer waits in the proxy, and arrives fresh after the pause. A heartbeat detects the pause instead, and a
+connection's bytes are dated at its start until the gateway has waited 100 ms on the empty socket.
+
+A copy's last byte is that of its header. So a copy no longer supersedes a write that commits while it runs: that test
+described the fault.
+
+Not covered: a delay in the proxy or the network alone, and a backlog that drains slowly without a gap of 0.5 s.
+Both look like a slow client.
+
 ## Not done
 
 Over a 20 ms round trip a 60 MB write took 350 to 450 ms. The likely limit is the node's 1 MiB receive

@@ -122,6 +122,20 @@ class Cluster:
         os.kill(self.get_pid(process), signal_number)
         self.wait_for_exit(process)
 
+    @contextlib.contextmanager
+    def pause_processes(self, processes: list[dict[str, Any]]) -> Iterator[Callable[[], None]]:
+        """Pause `processes` during the block. Yield a function that resumes them earlier."""
+
+        def send_signal(signal_number: int) -> None:
+            for process in processes:
+                os.kill(self.get_pid(process), signal_number)
+
+        send_signal(signal.SIGSTOP)
+        try:
+            yield lambda: send_signal(signal.SIGCONT)
+        finally:
+            send_signal(signal.SIGCONT)
+
     def wait_for_exit(self, process: dict[str, Any]) -> None:
         wait_until(lambda: not is_running(self.get_pid(process)), f"exit of {process['name']}")
 

@@ -2,8 +2,7 @@
 
 import contextlib
 import hashlib
-import os
-import signal
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -30,17 +29,6 @@ def delay_last_byte(cluster, raw, target, content):
 
 
 @contextlib.contextmanager
-def pause_processes(cluster, processes):
-    for process in processes:
-        os.kill(cluster.get_pid(process), signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        for process in processes:
-            os.kill(cluster.get_pid(process), signal.SIGCONT)
-
-
-@contextlib.contextmanager
 def delay_copy(cluster, s3, **arguments):
     """Pause gateway 0 during the block, in the middle of a copy of several segments. Yield the copy's future."""
     segment_count = cluster.get_metric("coravel_client_segment_reads_total")
@@ -48,7 +36,7 @@ def delay_copy(cluster, s3, **arguments):
         copy = pool.submit(s3.copy_object, **arguments)
         while cluster.get_metric("coravel_client_segment_reads_total") == segment_count:
             assert not copy.done(), copy.result()
-        with pause_processes(cluster, [cluster.get_gateway()]):
+        with cluster.pause_processes([cluster.get_gateway()]):
             yield copy
 
 
@@ -74,13 +62,15 @@ def test_part_supersedes_what_was_acknowledged_before_its_last_byte(cluster, s3,
     check_object(s3, bucket, "k", CONTENT)
 
 
-def test_copy_supersedes_what_was_acknowledged_during_it(cluster, s3, bucket):
-    content, other = CONTENT * 8, cluster.create_client(1)
-    s3.put_object(Bucket=bucket, Key="source", Body=content)
+def test_stalled_copy_undoes_no_write_that_followed_its_last_byte(cluster, s3, bucket):
+    other = cluster.create_client(1)
+    s3.put_object(Bucket=bucket, Key="source", Body=CONTENT * 8)
     with delay_copy(cluster, s3, Bucket=bucket, Key="k", CopySource=f"{bucket}/source") as copy:
-        other.put_object(Bucket=bucket, Key="k", Body=b"earlier")
-    copy.result()
-    check_object(s3, bucket, "k", content)
+        time.sleep(0.3)
+        other.put_object(Bucket=bucket, Key="k", Body=b"newer")
+    with expect_error("ServiceUnavailable"):
+        copy.result()
+    check_object(s3, bucket, "k", b"newer")
 
 
 def test_copy_onto_itself_undoes_no_change(cluster, s3, bucket):
@@ -105,7 +95,7 @@ def test_abandoned_request_does_not_undo_its_retry(cluster, s3, bucket):
     """A paused gateway finds each request whole in its socket, after its client has moved to another gateway."""
     stalled, keys = RawClient(cluster, 1), [str(index) for index in range(16)]
     cluster.create_client(1).put_object(Bucket=bucket, Key="0")
-    with pause_processes(cluster, [cluster.get_gateway(1)]):
+    with cluster.pause_processes([cluster.get_gateway(1)]):
         for key, method in zip(keys, ["PUT", "DELETE"] * 8, strict=True):
             headers = stalled.sign_v4(method, f"/{bucket}/{key}", {"content-length": "0"})
             with stalled.open_connection() as connection:

@@ -68,6 +68,9 @@ impl Command {
     /// Returns the lowest level at which the command may be sent and logged.
     pub fn get_feature_level(&self) -> FeatureLevel {
         match self {
+            Self::Mutate(mutation) if matches!(mutation.order, MutationOrder::Backdated(_)) => {
+                FeatureLevel::BATCHED_REPAIR
+            }
             Self::RenewLease { .. }
             | Self::CloseLease { .. }
             | Self::Mutate(_)
@@ -128,6 +131,11 @@ pub enum MutationOrder {
     /// A commit index that was read after the request's last byte had arrived.
     #[n(2)]
     Index(#[n(0)] CommitIndex),
+    /// A commit index that the catalog had reached when the request's last byte arrived. The
+    /// mutation is refused if it would be overtaken at this index. Otherwise its order index is
+    /// the greater of this and the start, so that it still overtakes every earlier request.
+    #[n(3)]
+    Backdated(#[n(0)] CommitIndex),
 }
 
 /// Its serde encoding is associated data of sealed documents, so it takes no further field.

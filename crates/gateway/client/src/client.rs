@@ -6,6 +6,7 @@ use crate::lease::LeaseManager;
 use crate::memory::MemoryBudget;
 use crate::metrics::ClientMetrics;
 use crate::objects::{ManifestCache, create_manifest_cache};
+use crate::positions::PositionHistory;
 use crate::read::HedgePolicy;
 use crate::{ClientConfig, ClientError, Result};
 use arc_swap::ArcSwap;
@@ -35,6 +36,7 @@ pub(crate) struct ClientState {
     pub hospital: HospitalId,
     pub monitor: NodeMonitor,
     pub leases: Arc<LeaseManager>,
+    pub positions: Arc<PositionHistory>,
     pub manifests: ManifestCache,
     pub hedge_policy: HedgePolicy,
     pub metrics: Arc<ClientMetrics>,
@@ -80,10 +82,12 @@ impl Client {
         metrics.register_counters(&context.metrics);
         let shutdown = CancellationToken::new();
         let (suspicions, suspicion_receiver) = mpsc::channel(SUSPICION_QUEUE_SIZE);
+        let positions = Arc::new(PositionHistory::default());
         let client = Self(Arc::new(ClientState {
             hospital,
             monitor: NodeMonitor::new(view.clone(), config.silence_timeout, shutdown.clone()),
-            leases: Arc::new(LeaseManager::new(view, hospital)),
+            leases: Arc::new(LeaseManager::new(view, hospital, positions.clone())),
+            positions,
             manifests: create_manifest_cache(config.manifest_cache_bytes),
             hedge_policy: HedgePolicy::new(config.hedge.clone()),
             metrics,

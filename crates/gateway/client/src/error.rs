@@ -60,6 +60,8 @@ pub enum ClientError {
     AlreadyFailed,
     #[error("the requester disconnected before the commit")]
     RequesterDisconnected,
+    #[error("the request was delayed, and another write may have followed it")]
+    OrderUnknown,
     #[error("the outcome of the commit is unknown: {reason}")]
     OutcomeUnknown { reason: String },
     #[error("cannot authenticate stored data: {0}")]
@@ -82,6 +84,7 @@ impl ClientError {
             | Self::CatalogUnavailable { .. }
             | Self::MemoryExhausted { .. }
             | Self::RequesterDisconnected
+            | Self::OrderUnknown
             | Self::AlreadyFailed => ErrorKind::Unavailable,
             Self::OutcomeUnknown { .. } => ErrorKind::OutcomeUnknown,
             Self::Unauthentic(_) => ErrorKind::Internal,

@@ -1,8 +1,8 @@
 //! Upload leases: opened ahead of need, renewed, rotated, and closed when no write uses them.
 
+use crate::positions::PositionHistory;
 use crate::{ClientError, Result};
 use coravel_protocol::command::{Command, Refusal, RequestId};
-use coravel_protocol::query::GetPosition;
 use coravel_rpc::{CatalogError, ClusterView};
 use coravel_types::{CatalogIncarnation, GroupId, HospitalId, LeaseId, SegmentId};
 use std::sync::Arc;
@@ -101,6 +101,7 @@ impl Lease {
 pub(crate) struct LeaseManager {
     view: ClusterView,
     hospital: HospitalId,
+    positions: Arc<PositionHistory>,
     current: watch::Sender<Option<Arc<Lease>>>,
     /// Wakes `maintain_leases` before the next renewal is due.
     maintenance_wakeup: Notify,
@@ -109,10 +110,11 @@ pub(crate) struct LeaseManager {
 }
 
 impl LeaseManager {
-    pub fn new(view: ClusterView, hospital: HospitalId) -> Self {
+    pub fn new(view: ClusterView, hospital: HospitalId, positions: Arc<PositionHistory>) -> Self {
         Self {
             view,
             hospital,
+            positions,
             current: watch::Sender::new(None),
             maintenance_wakeup: Notify::new(),
             first_use: CancellationToken::new(),
@@ -180,8 +182,9 @@ impl LeaseManager {
 
     async fn update_leases(&self, leases: &mut Vec<Arc<Lease>>) -> Result<(), CatalogError> {
         let catalog = self.view.get_catalog();
-        let incarnation = catalog
-            .run_query(GetPosition {})
+        let incarnation = self
+            .positions
+            .query_position(catalog)
             .await?
             .position
             .incarnation;

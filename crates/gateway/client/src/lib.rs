@@ -17,6 +17,8 @@ mod metrics;
 mod multipart;
 mod mutation;
 mod objects;
+mod ordering;
+mod positions;
 mod read;
 mod requester;
 #[cfg(test)]
@@ -35,6 +37,7 @@ pub use error::{ClientError, ErrorKind, Result};
 pub use inspection::{ObjectReport, ProjectionReport, ProjectionState, SegmentReport};
 pub use multipart::{PartList, StoredPart, UploadInfo};
 pub use objects::{ListedObject, ObjectInfo, StoredObject, Tags};
+pub use ordering::ORDERING_TOLERANCE;
 pub use read::ObjectReader;
-pub use requester::run_for_requester;
+pub use requester::{Requester, run_for_requester};
 pub use write::{ObjectWriter, PartWriter};

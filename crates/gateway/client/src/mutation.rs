@@ -1,31 +1,27 @@
 //! Commits mutations at most once, and keeps an unknown outcome apart from a refusal (I11).
-//!
-//! A mutation is first ordered by its start. If a mutation with the same or a later start has
-//! changed the key, the catalog answers `Conflict`, and the mutation is sent once more, ordered at
-//! a position that is read then (journal/writes.md).
 
 use crate::lease::Lease;
+use crate::ordering::{MutationOrdering, MutationStart};
 use crate::requester::check_requester;
 use crate::{Client, Result};
-use coravel_protocol::command::{
-    CatalogPosition, Command, Mutation, MutationOrder, Operation, Refusal,
-};
-use coravel_protocol::query::GetPosition;
+use coravel_protocol::command::{CatalogPosition, Command, Mutation, Operation, Refusal};
+use coravel_protocol::query::PositionResponse;
 use coravel_rpc::CatalogError;
-use coravel_types::{ClusterMap, MapVersion};
+use coravel_types::{ClusterMap, CommitIndex, MapVersion};
 use std::sync::Arc;
 
 /// Each attempt includes the catalog client's own failover and retries.
 const MAX_ATTEMPT_COUNT: u32 = 2;
 
 impl Client {
-    pub(crate) async fn read_position(&self) -> Result<CatalogPosition> {
-        Ok(self.run_query(GetPosition {}).await?.position)
+    pub(crate) async fn query_position(&self) -> Result<PositionResponse> {
+        let catalog = self.0.monitor.get_view().get_catalog();
+        Ok(self.0.positions.query_position(catalog).await?)
     }
 
     /// Returns a map that includes every change committed before the call, if one arrives in time.
     pub(crate) async fn refresh_map(&self) -> Result<Arc<ClusterMap>> {
-        let version = self.run_query(GetPosition {}).await?.map_version;
+        let version = self.query_position().await?.map_version;
         Ok(self.wait_for_map(version).await)
     }
 
@@ -39,39 +35,36 @@ impl Client {
 
     /// Commits an operation on a bucket or a setting.
     pub(crate) async fn run_mutation(&self, operation: Operation) -> Result<()> {
-        let start = self.read_position().await?;
+        let start = self.read_start().await?;
         self.commit_under_any_lease(start, operation).await
     }
 
     /// Commits an operation on objects that stores no segment, if five operators answer (I10).
     pub(crate) async fn run_object_mutation(&self, operation: Operation) -> Result<()> {
-        let (start, ()) = tokio::try_join!(
-            self.read_position(),
-            self.0.monitor.confirm_operator_quorum()
-        )?;
+        let (start, ()) =
+            tokio::try_join!(self.read_start(), self.0.monitor.confirm_operator_quorum())?;
         self.commit_under_any_lease(start, operation).await
     }
 
     async fn commit_under_any_lease(
         &self,
-        start: CatalogPosition,
+        start: MutationStart,
         operation: Operation,
     ) -> Result<()> {
-        let (mut order, mut has_replaced_lease) = (MutationOrder::StartOrConflict, false);
+        let mut ordering = MutationOrdering::new(self, start)?;
+        let mut has_replaced_lease = false;
         loop {
             let lease = self.0.leases.acquire_lease().await?;
             check_requester()?;
             match self
-                .commit_mutation(&lease, start, order, operation.clone())
+                .commit_mutation(&lease, &ordering, operation.clone())
                 .await
             {
                 Err(CatalogError::Refused(Refusal::LeaseClosed)) if !has_replaced_lease => {
                     has_replaced_lease = true;
                 }
-                Err(CatalogError::Refused(Refusal::Conflict))
-                    if order == MutationOrder::StartOrConflict =>
-                {
-                    order = MutationOrder::Index(self.read_position().await?.index);
+                Err(CatalogError::Refused(refusal)) => {
+                    ordering.recover_from_refusal(self, refusal).await?;
                 }
                 result => return Ok(result?),
             }
@@ -82,15 +75,14 @@ impl Client {
     pub(crate) async fn commit_mutation(
         &self,
         lease: &Lease,
-        start: CatalogPosition,
-        order: MutationOrder,
+        ordering: &MutationOrdering,
         operation: Operation,
     ) -> Result<(), CatalogError> {
         let mutation = Mutation {
             request_id: lease.allocate_request_id(),
-            start,
+            start: ordering.start,
             operation,
-            order,
+            order: ordering.order,
         };
         let catalog = self.0.monitor.get_view().get_catalog();
         let mut outcome = Ok(());
@@ -102,6 +94,14 @@ impl Client {
                 result
             {
                 self.0.leases.invalidate_lease(lease);
+            }
+            if result.is_ok() {
+                // The commit follows both positions. The key's next write may need to know that.
+                let index = ordering.start.index.max(ordering.get_position().index);
+                self.0.positions.record_position(CatalogPosition {
+                    index: CommitIndex(index.0 + 1),
+                    ..ordering.start
+                });
             }
             outcome = if attempt_index == 0 {
                 result

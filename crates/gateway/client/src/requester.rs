@@ -1,25 +1,42 @@
 //! The party that waits for a mutation, such as the gateway's HTTP client (I11).
 
 use crate::{ClientError, Result};
+use std::sync::Arc;
+use tokio::time::Instant;
 
-tokio::task_local! {
-    static IS_REQUESTER_CONNECTED: Box<dyn Fn() -> bool + Send>;
+pub trait Requester: Send + Sync {
+    /// A proxy or a partition can keep this true after the requester has disconnected.
+    fn is_connected(&self) -> bool;
+
+    /// Returns when the latest byte of the request arrived, or an earlier time if this process
+    /// may have delayed that byte.
+    fn get_arrival_time(&self) -> Instant;
 }
 
-/// Runs `future`, whose mutations fail with `RequesterDisconnected` instead of committing once
-/// `is_connected` returns false. It is called after each read of the catalog's position, so a
-/// commit is ordered before everything that the requester sends after it has given up.
+tokio::task_local! {
+    static REQUESTER: Arc<dyn Requester>;
+}
+
+/// Runs `future`, whose mutations fail instead of undoing a write that `requester` may have made
+/// after it abandoned them. Outside this function, dropping a mutation's future abandons it.
 pub fn run_for_requester<F: Future>(
-    is_connected: impl Fn() -> bool + Send + 'static,
+    requester: Arc<dyn Requester>,
     future: F,
 ) -> impl Future<Output = F::Output> {
-    IS_REQUESTER_CONNECTED.scope(Box::new(is_connected), future)
+    REQUESTER.scope(requester, future)
 }
 
 /// Must be called on the task that started the mutation.
 pub(crate) fn check_requester() -> Result<()> {
-    match IS_REQUESTER_CONNECTED.try_with(|is_connected| is_connected()) {
+    match REQUESTER.try_with(|requester| requester.is_connected()) {
         Ok(false) => Err(ClientError::RequesterDisconnected),
         Ok(true) | Err(_) => Ok(()),
     }
+}
+
+/// Must be called on the task that started the mutation. Returns `None` without a requester.
+pub(crate) fn get_arrival_time() -> Option<Instant> {
+    REQUESTER
+        .try_with(|requester| requester.get_arrival_time())
+        .ok()
 }

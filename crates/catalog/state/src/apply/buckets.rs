@@ -22,6 +22,7 @@ impl Batch<'_> {
         if request.start.0 < number.0 {
             return Err(Refusal::NoSuchBucket.into());
         }
+        request.check_backdated_index(CommitIndex(number.0.saturating_sub(1)))?;
         Ok(number)
     }
 
@@ -37,8 +38,11 @@ impl Batch<'_> {
             return Err(Refusal::BucketExists.into());
         }
         let deletion = self.find_marker(request, &Key::for_bucket_marker(hospital, bucket))?;
-        if deletion.is_some_and(|deletion| request.start <= deletion.start) {
-            return Err(Refusal::Conflict.into());
+        if let Some(deletion) = deletion {
+            request.check_backdated_index(deletion.start)?;
+            if request.start <= deletion.start {
+                return Err(Refusal::Conflict.into());
+            }
         }
         let hospital_key = Key::from_integer(hospital.0);
         let bucket_count = (self.tables.list_rows(BUCKETS, &hospital_key, usize::MAX)?).len();
@@ -96,6 +100,8 @@ impl Batch<'_> {
             return Err(Refusal::PreconditionFailed.into());
         }
         let revision = self.get_index();
+        // A removed setting leaves no marker, so its removal may be the latest commit.
+        request.check_backdated_index(expected_revision.unwrap_or(revision))?;
         match sealed.clone() {
             Some(sealed) => (self.tables).insert(SETTINGS, &key, &Setting { revision, sealed })?,
             None => self.tables.remove(SETTINGS, &key)?,

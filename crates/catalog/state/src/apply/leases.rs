@@ -78,6 +78,11 @@ impl Batch<'_> {
             order_index: match mutation.order {
                 MutationOrder::Start | MutationOrder::StartOrConflict => mutation.start.index,
                 MutationOrder::Index(index) => index,
+                MutationOrder::Backdated(index) => index.max(mutation.start.index),
+            },
+            backdated_index: match mutation.order {
+                MutationOrder::Backdated(index) => Some(index),
+                _ => None,
             },
             must_take_effect: mutation.order == MutationOrder::StartOrConflict,
         };

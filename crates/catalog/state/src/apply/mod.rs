@@ -48,6 +48,8 @@ struct Request {
     /// Orders the mutation among those of its key. Rows store it as their `start`.
     order_index: CommitIndex,
     must_take_effect: bool,
+    /// The index of `MutationOrder::Backdated`.
+    backdated_index: Option<CommitIndex>,
 }
 
 impl<'a> Batch<'a> {

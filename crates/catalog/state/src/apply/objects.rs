@@ -51,11 +51,20 @@ impl Request {
     /// Returns whether the mutation is ordered before the last change of what it writes, which has
     /// the order index `last_index`. Refuses it instead if it must take effect.
     pub(super) fn check_overtaken(&self, last_index: CommitIndex) -> Result<bool, Refusal> {
+        self.check_backdated_index(last_index)?;
         let is_overtaken = self.order_index <= last_index;
         if is_overtaken && self.must_take_effect {
             return Err(Refusal::Conflict);
         }
         Ok(is_overtaken)
+    }
+
+    /// Refuses a backdated mutation unless it follows the change with the order index `last_index`.
+    pub(super) fn check_backdated_index(&self, last_index: CommitIndex) -> Result<(), Refusal> {
+        match self.backdated_index {
+            Some(index) if index <= last_index => Err(Refusal::Conflict),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -118,6 +127,8 @@ impl Batch<'_> {
         if record.summary.version != version {
             return Err(Refusal::PreconditionFailed.into());
         }
+        // The gateway may have looked up `version` long after the request arrived.
+        request.check_backdated_index(record.order.start)?;
         if !request.check_overtaken(record.tags_start)? {
             record.tags_start = request.order_index;
             record.sealed_tags = sealed_tags.clone();
@@ -202,8 +213,9 @@ impl Batch<'_> {
         request: &Request,
         key: &Key,
     ) -> RequestResult<Option<WriteOrder>> {
+        let order_index = request.backdated_index.unwrap_or(request.order_index);
         match self.tables.get(MARKERS, key)? {
-            None if request.order_index <= self.state.header.marker_horizon => {
+            None if order_index <= self.state.header.marker_horizon => {
                 Err(Refusal::Conflict.into())
             }
             marker => Ok(marker.map(|marker| marker.order)),

@@ -2,6 +2,7 @@
 
 use crate::fixture::*;
 use crate::harness::*;
+use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::*;
 use coravel_types::*;
 
@@ -76,6 +77,37 @@ fn overtaken_mutation_is_refused_and_its_second_attempt_takes_effect() {
         harness.lookup_object("a").unwrap().segments[0],
         objects[4].manifest.segments[0]
     );
+}
+
+#[test]
+fn backdated_mutation_is_checked_at_its_index_and_ordered_at_its_start() {
+    let mut harness = Harness::new();
+    let objects = [(); 3].map(|()| harness.build_object(&[0]));
+    let [newer, stalled, refused] =
+        [0, 1, 2].map(|index| build_put("a", &objects[index], Precondition::None));
+    let order = MutationOrder::Backdated(harness.machine.get_position().index);
+    harness.put_object("b");
+    let stalled_start = harness.machine.get_position();
+    let outcome = mutate_in_order(&mut harness, stalled_start, order, newer.clone());
+    assert_invalid(outcome, "needs feature level 3");
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::BATCHED_REPAIR);
+    harness.apply_internal(command).unwrap();
+    assert_eq!(
+        mutate_in_order(&mut harness, stalled_start, order, newer),
+        Ok(())
+    );
+    let first_attempt = MutationOrder::StartOrConflict;
+    assert_eq!(
+        mutate_in_order(&mut harness, stalled_start, first_attempt, stalled),
+        Err(Refusal::Conflict)
+    );
+    let start = harness.machine.get_position();
+    let delete = build_delete("a", Precondition::None);
+    for operation in [refused, delete, build_set_tags(&objects[0], "stalled")] {
+        let outcome = mutate_in_order(&mut harness, start, order, operation);
+        assert_eq!(outcome, Err(Refusal::Conflict));
+    }
+    assert_eq!(harness.lookup_object("a").unwrap(), objects[0].manifest);
 }
 
 #[test]

@@ -2,11 +2,10 @@
 
 use super::segment_writer::{SegmentWriter, StoredSegment};
 use super::version_writer::VersionSegments;
+use crate::ordering::MutationOrdering;
 use crate::requester::check_requester;
 use crate::{ObjectInfo, ObjectReader, Result};
-use coravel_protocol::command::{
-    Acknowledgement, CatalogPosition, MutationOrder, Operation, Refusal, StoredManifest,
-};
+use coravel_protocol::command::{Acknowledgement, Operation, Refusal, StoredManifest};
 use coravel_rpc::CatalogError;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole, seal_manifest};
 use coravel_types::{ClusterMap, ManifestSegment, VersionId, WRITE_QUORUM};
@@ -19,8 +18,7 @@ pub(crate) type ConfirmedSegment = (ManifestSegment, Vec<Acknowledgement>);
 
 pub(crate) struct UncommittedVersion {
     segments: VersionSegments,
-    start: CatalogPosition,
-    order: MutationOrder,
+    ordering: MutationOrdering,
     attributes: ObjectAttributes,
     part_segments: Vec<ConfirmedSegment>,
 }
@@ -28,14 +26,13 @@ pub(crate) struct UncommittedVersion {
 impl UncommittedVersion {
     pub(super) fn new(
         segments: VersionSegments,
-        start: CatalogPosition,
+        ordering: MutationOrdering,
         attributes: ObjectAttributes,
         part_segments: Vec<ConfirmedSegment>,
     ) -> Self {
         Self {
             segments,
-            start,
-            order: MutationOrder::StartOrConflict,
+            ordering,
             attributes,
             part_segments,
         }
@@ -55,7 +52,7 @@ impl UncommittedVersion {
             let VersionSegments { client, lease, .. } = &self.segments;
             check_requester()?;
             match client
-                .commit_mutation(lease, self.start, self.order, operation)
+                .commit_mutation(lease, &self.ordering, operation)
                 .await
             {
                 Ok(()) => break,
@@ -141,17 +138,17 @@ impl UncommittedVersion {
                 None
             }
             Refusal::LeaseClosed => None,
-            Refusal::Conflict if self.order == MutationOrder::StartOrConflict => {
-                let position = self.segments.client.read_position().await?;
-                self.segments.set_record_position(position)?;
-                self.order = MutationOrder::Index(position.index);
+            refusal => {
+                let client = &self.segments.client;
+                self.ordering.recover_from_refusal(client, refusal).await?;
+                self.segments
+                    .set_record_position(self.ordering.get_position())?;
                 // Salvage takes the version's order from the record of its last segment.
                 self.segments
                     .stored
                     .last()
                     .map(|last| last.segment.descriptor.id)
             }
-            refusal => return Err(refusal.into()),
         };
         if !self.segments.lease.is_valid() {
             self.segments.lease = self.segments.client.0.leases.acquire_lease().await?;

@@ -4,6 +4,7 @@ use super::segment_writer::{MAX_BATCH_SIZE, SegmentWriter, StoredSegment};
 use super::uncommitted_version::{ConfirmedSegment, UncommittedVersion};
 use crate::lease::Lease;
 use crate::memory::Reservation;
+use crate::ordering::{MutationOrdering, MutationStart};
 use crate::requester::check_requester;
 use crate::{Client, ClientError, Placement, Result};
 use coravel_protocol::command::{CatalogPosition, ObjectName};
@@ -15,7 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) struct VersionWriter {
     version: VersionSegments,
-    start: AbortOnDropHandle<Result<CatalogPosition>>,
+    start: AbortOnDropHandle<Result<MutationStart>>,
     current: SegmentWriter,
     /// The previous segment, while its nodes make it durable.
     finishing: Option<AbortOnDropHandle<Result<StoredSegment>>>,
@@ -34,6 +35,8 @@ pub(super) struct VersionSegments {
     body_size: u64,
     pub is_committed: bool,
     _reservation: Reservation,
+    /// Supplies a position from the time of the last byte, which is known only in retrospect.
+    _position_sampler: AbortOnDropHandle<()>,
 }
 
 impl Drop for VersionSegments {
@@ -57,6 +60,14 @@ async fn join_task<T>(task: AbortOnDropHandle<Result<T>>) -> Result<T> {
     task.await.unwrap_or(Err(ClientError::AlreadyFailed))
 }
 
+fn spawn_position_sampler(client: &Client) -> AbortOnDropHandle<()> {
+    let state = client.0.clone();
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        let catalog = state.monitor.get_view().get_catalog();
+        state.positions.sample_positions(catalog).await;
+    }))
+}
+
 impl VersionWriter {
     /// `size` is the size of the whole version. A completion has no body of its own.
     pub async fn start(
@@ -75,9 +86,7 @@ impl VersionWriter {
         let segment_count = check_segment_count(body_size.div_ceil(segment_size as u64).max(1))?;
         let start_client = client.clone();
         let start =
-            AbortOnDropHandle::new(tokio::spawn(
-                async move { start_client.read_position().await },
-            ));
+            AbortOnDropHandle::new(tokio::spawn(async move { start_client.read_start().await }));
         let template = RecoveryRecord {
             bucket: name.bucket.clone(),
             key: name.key.clone(),
@@ -95,6 +104,7 @@ impl VersionWriter {
         };
         let memory_size = estimate_memory(body_size, segment_size, template.compute_max_size());
         let version = VersionSegments {
+            _position_sampler: spawn_position_sampler(client),
             _reservation: client.0.write_memory.reserve_bytes(memory_size).await?,
             lease: client.0.leases.acquire_lease().await?,
             client: client.clone(),
@@ -184,8 +194,8 @@ impl VersionWriter {
         }
         let segment_count = version.template.segment_count;
         check_segment_count(part_segments.len() as u64 + u64::from(segment_count))?;
-        let start = join_task(self.start).await?;
-        version.set_record_position(start)?;
+        let ordering = MutationOrdering::new(&version.client, join_task(self.start).await?)?;
+        version.set_record_position(ordering.get_position())?;
         let record_attributes = &mut version.template.attributes;
         record_attributes.etag = attributes.etag;
         record_attributes.checksum.clone_from(&attributes.checksum);
@@ -197,7 +207,7 @@ impl VersionWriter {
         version.stored.push(last);
         Ok(UncommittedVersion::new(
             version,
-            start,
+            ordering,
             attributes.clone(),
             part_segments,
         ))

@@ -1,11 +1,12 @@
 //! The listener and the lifetime of each connection.
 
 use super::RequestHandler;
+use super::arrival::{ArrivalClock, StallMonitor};
 use super::rate_guard::{GuardedSocket, RateGuard};
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayError, LimitsConfig};
 use arc_swap::ArcSwap;
-use coravel_client::run_for_requester;
+use coravel_client::{Requester, run_for_requester};
 use coravel_runtime::{Executors, Priority};
 use coravel_service::isolate_panics;
 use coravel_transport::configure_socket;
@@ -13,6 +14,7 @@ use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, RawFd};
@@ -22,10 +24,10 @@ use std::time::Duration;
 use std::{io, pin::pin};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 const ACCEPT_BACKLOG: u32 = 8192;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -55,19 +57,32 @@ pub(crate) fn bind_listener(listen_address: SocketAddr) -> Result<TcpListener, G
     })
 }
 
-/// Whether the kernel has received neither a FIN nor a reset. hyper learns of them later: after the
-/// reactor's next poll, and after all earlier bytes. Like hyper, this treats a half-close as a close.
-#[allow(unsafe_code)]
-fn is_connected(descriptor: RawFd) -> bool {
-    let mut entry = libc::pollfd {
-        fd: descriptor,
-        events: libc::POLLRDHUP,
-        revents: 0,
-    };
-    // SAFETY: the pointer is to one initialized `pollfd`, and `poll` does not retain it.
-    unsafe { libc::poll(&raw mut entry, 1, 0) };
-    // A signal interrupts the call only if no event is pending.
-    entry.revents == 0
+/// The client of one connection.
+struct HttpRequester {
+    descriptor: RawFd,
+    arrival: Mutex<ArrivalClock>,
+}
+
+impl Requester for HttpRequester {
+    /// Whether the kernel has received neither a FIN nor a reset. hyper learns of them later: after
+    /// the reactor's next poll, and after all earlier bytes. Like hyper, this treats a half-close
+    /// as a close.
+    #[allow(unsafe_code)]
+    fn is_connected(&self) -> bool {
+        let mut entry = libc::pollfd {
+            fd: self.descriptor,
+            events: libc::POLLRDHUP,
+            revents: 0,
+        };
+        // SAFETY: the pointer is to one initialized `pollfd`, and `poll` does not retain it.
+        unsafe { libc::poll(&raw mut entry, 1, 0) };
+        // A signal interrupts the call only if no event is pending.
+        entry.revents == 0
+    }
+
+    fn get_arrival_time(&self) -> Instant {
+        self.arrival.lock().get_arrival_time()
+    }
 }
 
 pub(crate) struct HttpServer {
@@ -84,14 +99,17 @@ impl HttpServer {
         let server = Arc::new(self);
         let connections = TaskTracker::new();
         let abort = CancellationToken::new();
+        let stalls = Arc::new(StallMonitor::new());
+        let _heartbeat = AbortOnDropHandle::new(tokio::spawn(stalls.clone().run_heartbeat()));
         let start_connection = |(socket, address)| {
             if connections.len() >= server.limits.max_connection_count.get() {
                 server.metrics.refused_connections.inc();
                 return;
             }
+            let arrival = ArrivalClock::new(stalls.clone());
             let task = server
                 .clone()
-                .run_connection(socket, address, abort.child_token());
+                .run_connection(socket, address, arrival, abort.child_token());
             executors.spawn(Priority::Foreground, connections.track_future(task));
         };
         while let Some(accepted) = server.shutdown.run_until_cancelled(listener.accept()).await {
@@ -100,7 +118,9 @@ impl HttpServer {
                 Ok(connection) => start_connection(connection),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
+                    let failed_at = Instant::now();
                     sleep(ACCEPT_RETRY_INTERVAL).await;
+                    stalls.record_stall(failed_at);
                 }
             }
         }
@@ -130,11 +150,12 @@ impl HttpServer {
         self: Arc<Self>,
         socket: std::net::TcpStream,
         address: SocketAddr,
+        arrival: ArrivalClock,
         abort: CancellationToken,
     ) {
         self.metrics.connections.inc();
         // One client's input must not stop the gateway, even if a parser panics on it.
-        let serving = isolate_panics(self.serve_socket(socket, address));
+        let serving = isolate_panics(self.serve_socket(socket, address, arrival));
         match abort.run_until_cancelled(serving).await {
             Some(Some(Err(error))) => tracing::debug!(%error, %address, "a connection failed"),
             Some(None) => tracing::error!(%address, "a panic ended a connection"),
@@ -147,16 +168,21 @@ impl HttpServer {
         &self,
         socket: std::net::TcpStream,
         address: SocketAddr,
+        arrival: ArrivalClock,
     ) -> io::Result<()> {
         socket.set_nonblocking(true)?;
         let mut socket = TcpStream::from_std(socket)?;
-        let descriptor = socket.as_raw_fd();
+        let requester = Arc::new(HttpRequester {
+            descriptor: socket.as_raw_fd(),
+            arrival: Mutex::new(arrival),
+        });
         let guarded = GuardedSocket {
             socket: &mut socket,
             guard: RateGuard::new(&self.limits),
+            arrival: &requester.arrival,
         };
         let needs_linger = match &self.tls_config {
-            None => self.serve_http(guarded, descriptor, address).await?,
+            None => self.serve_http(guarded, &requester, address).await?,
             Some(config) => {
                 let acceptor = TlsAcceptor::from(config.load_full());
                 let handshake = acceptor.accept_with(guarded, |connection| {
@@ -166,7 +192,7 @@ impl HttpServer {
                     stream = timeout(self.limits.header_timeout, handshake) => stream??,
                     () = self.wait_for_shutdown() => return Ok(()),
                 };
-                self.serve_http(stream, descriptor, address).await?
+                self.serve_http(stream, &requester, address).await?
             }
         };
         if needs_linger {
@@ -183,18 +209,18 @@ impl HttpServer {
         sleep(IDLE_SHUTDOWN_DELAY).await;
     }
 
-    /// Returns whether the client may still be sending a request body. `descriptor` is the socket
-    /// under `stream`.
+    /// Returns whether the client may still be sending a request body.
     async fn serve_http(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        descriptor: RawFd,
+        requester: &Arc<HttpRequester>,
         address: SocketAddr,
     ) -> io::Result<bool> {
         let has_unread_body = AtomicBool::new(false);
         let service = service_fn(|request| async {
             let handling = self.handler.handle_request(request, address);
-            let mut response = run_for_requester(move || is_connected(descriptor), handling).await;
+            let mut response = run_for_requester(requester.clone(), handling).await;
+            requester.arrival.lock().record_response();
             if response.headers().contains_key(CONNECTION) {
                 has_unread_body.store(true, Ordering::Relaxed);
             } else if self.shutdown.is_cancelled() {

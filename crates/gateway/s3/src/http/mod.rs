@@ -1,5 +1,6 @@
 //! Everything between the socket and s3s.
 
+mod arrival;
 mod chunk_decoder;
 mod connection;
 mod documents;

@@ -1,6 +1,8 @@
 //! A lower bound on the rate at which a client sends or receives.
 
+use super::arrival::ArrivalClock;
 use crate::LimitsConfig;
+use parking_lot::Mutex;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -50,10 +52,11 @@ impl RateGuard {
     }
 }
 
-/// A socket whose writes fail when the client reads too slowly.
+/// A socket whose writes fail when the client reads too slowly, and whose reads are timed.
 pub(super) struct GuardedSocket<'a> {
     pub socket: &'a mut TcpStream,
     pub guard: RateGuard,
+    pub arrival: &'a Mutex<ArrivalClock>,
 }
 
 impl AsyncRead for GuardedSocket<'_> {
@@ -62,7 +65,14 @@ impl AsyncRead for GuardedSocket<'_> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.socket).poll_read(context, buffer)
+        let filled_size = buffer.filled().len();
+        let result = Pin::new(&mut *self.socket).poll_read(context, buffer);
+        if result.is_pending() {
+            self.arrival.lock().record_empty_socket();
+        } else if buffer.filled().len() > filled_size {
+            self.arrival.lock().record_read();
+        }
+        result
     }
 }
 

@@ -1,0 +1,125 @@
+//! Orders a mutation by the arrival of its request's last byte (I11, journal/writes.md).
+//!
+//! A requester may abandon its request unnoticed and write the key through another gateway. So a
+//! mutation supersedes only what precedes a position that was known by its deadline, which is
+//! `ORDERING_TOLERANCE` after that arrival.
+
+use crate::requester::get_arrival_time;
+use crate::{Client, ClientError, Result};
+use coravel_protocol::command::{CatalogPosition, MutationOrder, Refusal};
+use coravel_types::{CommitIndex, FeatureLevel};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Requests that arrive within this duration of each other may take effect in either order. It is
+/// far below any client's timeout, and above a normal catalog query.
+pub const ORDERING_TOLERANCE: Duration = Duration::from_millis(100);
+
+/// A position that was read after the first byte of the request arrived.
+#[derive(Clone, Copy)]
+pub(crate) struct MutationStart {
+    position: CatalogPosition,
+    received_at: Instant,
+}
+
+/// The start and the order of a mutation's next attempt.
+pub(crate) struct MutationOrdering {
+    pub start: CatalogPosition,
+    pub order: MutationOrder,
+    deadline: Option<Instant>,
+    /// Whether the attempt's position comes from the history, so that no later one is allowed.
+    is_backdated: bool,
+}
+
+impl Client {
+    pub(crate) async fn read_start(&self) -> Result<MutationStart> {
+        Ok(MutationStart {
+            position: self.query_position().await?.position,
+            received_at: Instant::now(),
+        })
+    }
+}
+
+impl MutationOrdering {
+    /// Must be called on the requester's task, after the last byte of the request has been read.
+    pub fn new(client: &Client, start: MutationStart) -> Result<Self> {
+        let mut ordering = Self {
+            start: start.position,
+            order: MutationOrder::StartOrConflict,
+            deadline: get_arrival_time().map(|time| time + ORDERING_TOLERANCE),
+            is_backdated: false,
+        };
+        if let Some(deadline) = ordering.find_missed_deadline(start.received_at) {
+            let index = ordering.find_index(client, deadline)?;
+            if index < start.position.index {
+                ordering.is_backdated = true;
+                if supports_backdating(client) {
+                    ordering.order = MutationOrder::Backdated(index);
+                } else {
+                    ordering.start.index = index;
+                }
+            }
+        }
+        Ok(ordering)
+    }
+
+    /// Returns the position before which the attempt supersedes every mutation.
+    pub fn get_position(&self) -> CatalogPosition {
+        let index = match self.order {
+            MutationOrder::Index(index) | MutationOrder::Backdated(index) => index,
+            MutationOrder::Start | MutationOrder::StartOrConflict => self.start.index,
+        };
+        CatalogPosition {
+            index,
+            ..self.start
+        }
+    }
+
+    /// Prepares the second and last attempt after a `Conflict`. Otherwise returns the error for
+    /// `refusal`.
+    pub async fn recover_from_refusal(&mut self, client: &Client, refusal: Refusal) -> Result<()> {
+        let is_first_attempt = self.order == MutationOrder::StartOrConflict;
+        match refusal {
+            Refusal::Conflict if self.is_backdated => return Err(ClientError::OrderUnknown),
+            // The bucket may have been created after the backdated start.
+            Refusal::NoSuchBucket if self.is_backdated && is_first_attempt => {
+                return Err(ClientError::OrderUnknown);
+            }
+            Refusal::Conflict if is_first_attempt => {}
+            refusal => return Err(refusal.into()),
+        }
+        let current = client.read_start().await?;
+        let Some(deadline) = self.find_missed_deadline(current.received_at) else {
+            self.order = MutationOrder::Index(current.position.index);
+            return Ok(());
+        };
+        let index = self.find_index(client, deadline)?;
+        if index <= self.start.index || !supports_backdating(client) {
+            return Err(ClientError::OrderUnknown);
+        }
+        (self.order, self.is_backdated) = (MutationOrder::Backdated(index), true);
+        Ok(())
+    }
+
+    fn find_missed_deadline(&self, time: Instant) -> Option<Instant> {
+        self.deadline.filter(|&deadline| deadline < time)
+    }
+
+    fn find_index(&self, client: &Client, deadline: Instant) -> Result<CommitIndex> {
+        match client.0.positions.find_position(deadline) {
+            Some(position) if position.incarnation == self.start.incarnation => Ok(position.index),
+            _ => Err(ClientError::OrderUnknown),
+        }
+    }
+}
+
+fn supports_backdating(client: &Client) -> bool {
+    client
+        .0
+        .monitor
+        .get_view()
+        .get_map()
+        .membership
+        .feature_level
+        >= FeatureLevel::BATCHED_REPAIR
+}

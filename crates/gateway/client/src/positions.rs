@@ -1,0 +1,104 @@
+//! The catalog positions that this client has known, and since when.
+
+use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::query::{GetPosition, PositionResponse};
+use coravel_rpc::{CatalogClient, CatalogError};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Entries within this duration are merged, so the history covers at least 20 s.
+const RESOLUTION: Duration = Duration::from_millis(5);
+const MAX_ENTRY_COUNT: usize = 8192;
+const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub(crate) struct PositionHistory {
+    /// Ascending in time and in index, and of one incarnation.
+    entries: Mutex<VecDeque<(Instant, CatalogPosition)>>,
+    last_query_at: Mutex<Option<Instant>>,
+}
+
+impl PositionHistory {
+    /// Reads the current position linearizably, and records it.
+    pub async fn query_position(
+        &self,
+        catalog: &CatalogClient,
+    ) -> Result<PositionResponse, CatalogError> {
+        *self.last_query_at.lock() = Some(Instant::now());
+        let response = catalog.run_query(GetPosition {}).await?;
+        self.record_position(response.position);
+        Ok(response)
+    }
+
+    /// Keeps the history current until it is dropped. Concurrent calls share their queries.
+    pub async fn sample_positions(&self, catalog: &CatalogClient) {
+        loop {
+            tokio::time::sleep(SAMPLING_INTERVAL).await;
+            let last_query_at = *self.last_query_at.lock();
+            if last_query_at.is_none_or(|time| time.elapsed() >= SAMPLING_INTERVAL) {
+                // A gap in the history can only cause a refusal.
+                let _ = self.query_position(catalog).await;
+            }
+        }
+    }
+
+    /// Records that the catalog has reached `position`.
+    pub fn record_position(&self, position: CatalogPosition) {
+        let mut entries = self.entries.lock();
+        let now = Instant::now();
+        match entries.back() {
+            Some((_, last)) if last.incarnation != position.incarnation => entries.clear(),
+            Some((_, last)) if last.index >= position.index => return,
+            _ => {}
+        }
+        if entries.len() >= 2 && now - entries[entries.len() - 2].0 < RESOLUTION {
+            entries.pop_back();
+        } else if entries.len() == MAX_ENTRY_COUNT {
+            entries.pop_front();
+        }
+        entries.push_back((now, position));
+    }
+
+    /// Returns the latest position that the catalog is known to have reached by `time`.
+    pub fn find_position(&self, time: Instant) -> Option<CatalogPosition> {
+        let entries = self.entries.lock();
+        let known_count = entries.partition_point(|(known_at, _)| *known_at <= time);
+        Some(entries[known_count.checked_sub(1)?].1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_types::{CatalogIncarnation, CommitIndex};
+
+    #[tokio::test(start_paused = true)]
+    async fn history_is_bounded_and_returns_no_position_before_it_was_known() {
+        let (history, started_at) = (PositionHistory::default(), Instant::now());
+        let build_position = |incarnation, index| CatalogPosition {
+            incarnation: CatalogIncarnation(incarnation),
+            index: CommitIndex(index),
+        };
+        for index in 0..60_000 {
+            history.record_position(build_position(1, index));
+            history.record_position(build_position(1, index / 2));
+            tokio::time::advance(Duration::from_millis(1)).await;
+        }
+        assert!(history.entries.lock().len() <= MAX_ENTRY_COUNT);
+        let find_position =
+            |time_ms| history.find_position(started_at + Duration::from_millis(time_ms));
+        assert_eq!(find_position(0), None);
+        for time_ms in 40_000..60_000 {
+            let index = find_position(time_ms).unwrap().index.0;
+            assert!(
+                (time_ms - 5..=time_ms).contains(&index),
+                "{index} at {time_ms} ms"
+            );
+        }
+        history.record_position(build_position(2, 7));
+        assert_eq!(find_position(59_999), None);
+        assert_eq!(find_position(60_000), Some(build_position(2, 7)));
+    }
+}

@@ -1,0 +1,203 @@
+//! When a request's bytes arrived, or would have arrived if the gateway had not stalled (I11).
+//!
+//! During a stall, a request waits in the listener's backlog, in its socket and, once that is full,
+//! in a proxy. The kernel's timestamps do not cover the proxy, so everything that a connection
+//! receives after a stall is dated at the stall's start, until the gateway has waited for it again.
+
+use coravel_client::ORDERING_TOLERANCE;
+use parking_lot::Mutex;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
+/// A longer gap between two reads of one socket, as when nodes accept no data, is a stall.
+const MAX_READ_GAP: Duration = Duration::from_millis(500);
+
+/// Detects the intervals in which the process did not run, or could not accept connections.
+pub(super) struct StallMonitor(Mutex<StallState>);
+
+struct StallState {
+    last_heartbeat_at: Instant,
+    last_stall: Option<Range<Instant>>,
+}
+
+impl StallState {
+    fn add_stall(&mut self, stall: Range<Instant>) {
+        let start = match &self.last_stall {
+            Some(last) if stall.start < last.end + ORDERING_TOLERANCE => {
+                last.start.min(stall.start)
+            }
+            _ => stall.start,
+        };
+        self.last_stall = Some(start..stall.end);
+    }
+
+    /// After a pause, a connection's task may run before the heartbeat's.
+    fn detect_pause(&mut self, now: Instant) {
+        if now - self.last_heartbeat_at > ORDERING_TOLERANCE {
+            self.add_stall(self.last_heartbeat_at..now);
+            self.last_heartbeat_at = now;
+        }
+    }
+}
+
+impl StallMonitor {
+    pub fn new() -> Self {
+        Self(Mutex::new(StallState {
+            last_heartbeat_at: Instant::now(),
+            last_stall: None,
+        }))
+    }
+
+    pub async fn run_heartbeat(self: Arc<Self>) {
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            let (mut state, now) = (self.0.lock(), Instant::now());
+            state.detect_pause(now);
+            state.last_heartbeat_at = now;
+        }
+    }
+
+    /// Records a stall from `started_at` until now.
+    pub fn record_stall(&self, started_at: Instant) {
+        self.0.lock().add_stall(started_at..Instant::now());
+    }
+
+    /// Returns the last stall, if it ended after `time`.
+    fn find_stall(&self, time: Instant, now: Instant) -> Option<Range<Instant>> {
+        let mut state = self.0.lock();
+        state.detect_pause(now);
+        state.last_stall.clone().filter(|stall| stall.end > time)
+    }
+}
+
+/// The arrival time of the bytes that one connection has read last.
+pub(super) struct ArrivalClock {
+    monitor: Arc<StallMonitor>,
+    arrived_at: Instant,
+    last_read_at: Instant,
+    /// Set while the socket is empty.
+    waiting_since: Option<Instant>,
+    /// The start of the stall that may have delayed the next bytes.
+    stalled_at: Option<Instant>,
+}
+
+impl ArrivalClock {
+    /// Call when the connection is accepted.
+    pub fn new(monitor: Arc<StallMonitor>) -> Self {
+        let now = Instant::now();
+        // The backlog takes time to drain after a stall.
+        let stall = monitor.find_stall(now - ORDERING_TOLERANCE, now);
+        Self {
+            monitor,
+            arrived_at: now,
+            last_read_at: now,
+            waiting_since: None,
+            stalled_at: stall.map(|stall| stall.start),
+        }
+    }
+
+    pub fn get_arrival_time(&self) -> Instant {
+        self.arrived_at
+    }
+
+    pub fn record_empty_socket(&mut self) {
+        self.waiting_since.get_or_insert_with(Instant::now);
+    }
+
+    pub fn record_read(&mut self) {
+        let now = Instant::now();
+        let stall = self.monitor.find_stall(self.last_read_at, now);
+        let polled_at = self.waiting_since.take().unwrap_or(now);
+        let wait_started_at = stall
+            .as_ref()
+            .map_or(polled_at, |stall| stall.end.max(polled_at));
+        self.stalled_at = if now - wait_started_at >= ORDERING_TOLERANCE {
+            None
+        } else {
+            let gap_start = Some(self.last_read_at).filter(|&time| polled_at - time > MAX_READ_GAP);
+            let starts = [self.stalled_at, gap_start, stall.map(|stall| stall.start)];
+            starts.into_iter().flatten().min()
+        };
+        self.last_read_at = now;
+        self.arrived_at = self.stalled_at.unwrap_or(now);
+    }
+
+    /// A client sends its next request after the response, so no earlier stall has delayed that.
+    pub fn record_response(&mut self) {
+        (self.last_read_at, self.stalled_at) = (Instant::now(), None);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tokio::time::advance;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn start_clock() -> ArrivalClock {
+        let monitor = Arc::new(StallMonitor::new());
+        tokio::spawn(monitor.clone().run_heartbeat());
+        ArrivalClock::new(monitor)
+    }
+
+    /// Waits `duration` on an empty socket, reads, and returns the age of the bytes.
+    async fn read_after_wait(clock: &mut ArrivalClock, duration: Duration) -> Duration {
+        clock.record_empty_socket();
+        sleep(duration).await;
+        clock.record_read();
+        clock.get_arrival_time().elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bytes_that_follow_a_pause_are_dated_at_its_start() {
+        let mut clock = start_clock();
+        assert_eq!(read_after_wait(&mut clock, SECOND).await, Duration::ZERO);
+        clock.record_empty_socket();
+        advance(SECOND).await;
+        let mut accepted = ArrivalClock::new(clock.monitor.clone());
+        for _ in 0..100 {
+            for clock in [&mut clock, &mut accepted] {
+                assert!(read_after_wait(clock, ORDERING_TOLERANCE / 10).await >= SECOND);
+            }
+        }
+        assert_eq!(
+            read_after_wait(&mut clock, ORDERING_TOLERANCE).await,
+            Duration::ZERO
+        );
+        accepted.record_response();
+        assert_eq!(
+            read_after_wait(&mut accepted, Duration::ZERO).await,
+            Duration::ZERO
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bytes_that_follow_backpressure_are_dated_at_its_start() {
+        let mut clock = start_clock();
+        sleep(MAX_READ_GAP).await;
+        assert_eq!(
+            read_after_wait(&mut clock, Duration::ZERO).await,
+            Duration::ZERO
+        );
+        sleep(SECOND).await;
+        for _ in 0..2 {
+            assert_eq!(read_after_wait(&mut clock, Duration::ZERO).await, SECOND);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn consecutive_accept_failures_are_one_stall() {
+        let monitor = start_clock().monitor;
+        for _ in 0..20 {
+            let started_at = Instant::now();
+            sleep(SECOND / 20).await;
+            monitor.record_stall(started_at);
+        }
+        let mut clock = ArrivalClock::new(monitor);
+        assert_eq!(read_after_wait(&mut clock, Duration::ZERO).await, SECOND);
+    }
+}

@@ -1,0 +1,167 @@
+"""A stalled mutation does not undo a newer write, although its gateway never sees the disconnect (I11)."""
+
+import hashlib
+import time
+from concurrent.futures import Future
+
+import pytest
+
+from proxy import start_proxy
+from raw_client import RawClient, encode_base64
+from samples import check_object, generate_bytes, list_keys
+
+CLIENT_TIMEOUT_S = 0.3
+REFUSAL = (503, "ServiceUnavailable")
+NEWER_TAGS = [{"Key": "state", "Value": "newer"}]
+# Larger than the gateway's socket buffers, so that its end waits in the proxy.
+LARGE_BODY = generate_bytes(12 << 20)
+
+
+class AbandonedRequests:
+    """One request of each kind for gateway 1, and a newer write of what each one changes."""
+
+    def __init__(self, cluster, s3, bucket):
+        self.raw, self.s3, self.bucket = RawClient(cluster, 1), s3, bucket
+        for key in ["source", "delete", "delete-objects", "put-tags", "delete-tags", "replaced-tags"]:
+            s3.put_object(Bucket=bucket, Key=key, Body=b"original")
+        self.uploads = {
+            key: s3.create_multipart_upload(Bucket=bucket, Key=key)["UploadId"]
+            for key in ["part", "part-copy", "complete"]
+        }
+        etag = self.upload_part("complete", b"older")
+        copy = {"x-amz-copy-source": f"{bucket}/source"}
+        tagging = b"<Tagging><TagSet><Tag><Key>state</Key><Value>older</Value></Tag></TagSet></Tagging>"
+        part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
+        completion = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+        self.requests = {
+            "put": self.encode_request("PUT", "/put", b"older"),
+            "large-put": self.encode_request("PUT", "/large-put", LARGE_BODY),
+            "deleted-put": self.encode_request("PUT", "/deleted-put", b"older"),
+            "delete": self.encode_request("DELETE", "/delete"),
+            "delete-objects": self.encode_request(
+                "POST", "?delete", b"<Delete><Object><Key>delete-objects</Key></Object></Delete>"
+            ),
+            "copy": self.encode_request("PUT", "/copy", headers=copy),
+            "put-tags": self.encode_request("PUT", "/put-tags?tagging", tagging),
+            "delete-tags": self.encode_request("DELETE", "/delete-tags?tagging"),
+            "replaced-tags": self.encode_request("PUT", "/replaced-tags?tagging", tagging),
+            "part": self.encode_request("PUT", f"/part?partNumber=1&uploadId={self.uploads['part']}", b"older"),
+            "part-copy": self.encode_request(
+                "PUT", f"/part-copy?partNumber=1&uploadId={self.uploads['part-copy']}", headers=copy
+            ),
+            "complete": self.encode_request("POST", f"/complete?uploadId={self.uploads['complete']}", completion),
+        }
+
+    def encode_request(self, method, suffix, body=b"", headers=None):
+        target = f"/{self.bucket}{suffix}"
+        headers = {"content-length": str(len(body))} | (headers or {})
+        if body:
+            headers["content-md5"] = encode_base64(hashlib.md5(body).digest())
+        return self.raw.encode_head(method, target, self.raw.sign_v4(method, target, headers)) + body
+
+    def upload_part(self, key, body):
+        upload = {"Bucket": self.bucket, "Key": key, "UploadId": self.uploads[key]}
+        return self.s3.upload_part(**upload, PartNumber=1, Body=body)["ETag"]
+
+    def write_newer_value(self, key):
+        name = {"Bucket": self.bucket, "Key": key}
+        if key in ["part", "part-copy"]:
+            self.upload_part(key, b"newer")
+        elif key in ["put-tags", "delete-tags"]:
+            self.s3.put_object_tagging(**name, Tagging={"TagSet": NEWER_TAGS})
+        elif key == "deleted-put":
+            self.s3.delete_object(**name)
+        else:
+            self.s3.put_object(**name, Body=b"newer", Tagging="state=newer")
+
+    def check_newer_value(self, key):
+        name = {"Bucket": self.bucket, "Key": key}
+        if key in ["part", "part-copy"]:
+            [part] = self.s3.list_parts(**name, UploadId=self.uploads[key])["Parts"]
+            assert part["ETag"].strip('"') == hashlib.md5(b"newer").hexdigest()
+        elif key == "deleted-put":
+            assert key not in list_keys(self.s3, self.bucket)
+        elif key.endswith("-tags"):
+            assert self.s3.get_object_tagging(**name)["TagSet"] == NEWER_TAGS
+        else:
+            check_object(self.s3, self.bucket, key, b"newer")
+
+
+@pytest.fixture
+def abandoned(cluster, s3, bucket):
+    requests = AbandonedRequests(cluster, s3, bucket)
+    # Gateway 1 learns a position that follows the preparation.
+    cluster.create_client(1).put_object(Bucket=bucket, Key="source", Body=b"original")
+    return requests
+
+
+@pytest.fixture
+def proxy(abandoned):
+    with start_proxy(abandoned.raw.endpoint) as started:
+        yield started
+
+
+def get_outcome(response: Future):
+    return response.result(timeout=60).outcome
+
+
+KINDS = [
+    *("put", "large-put", "deleted-put", "delete", "delete-objects", "copy"),
+    *("put-tags", "delete-tags", "replaced-tags", "part", "part-copy", "complete"),
+]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_request_that_waited_for_a_paused_gateway_undoes_no_newer_write(cluster, abandoned, proxy, kind):
+    with cluster.pause_processes([cluster.get_gateway(1)]):
+        response = proxy.abandon_request(abandoned.requests[kind])
+        time.sleep(CLIENT_TIMEOUT_S)
+        abandoned.write_newer_value(kind)
+    outcome = get_outcome(response)
+    abandoned.check_newer_value(kind)
+    assert outcome == REFUSAL
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_request_that_was_paused_before_its_commit_undoes_no_newer_write(cluster, abandoned, proxy, kind):
+    """Paused nodes hold the request after its position was read, until the gateway is paused too."""
+    gateway = cluster.get_gateway(1)
+    with cluster.pause_processes(cluster.list_processes(role="node")[:2]) as resume_nodes:
+        response = proxy.abandon_request(abandoned.requests[kind])
+        time.sleep(CLIENT_TIMEOUT_S)
+        with cluster.pause_processes([gateway]):
+            resume_nodes()
+            time.sleep(CLIENT_TIMEOUT_S)
+            abandoned.write_newer_value(kind)
+    get_outcome(response)
+    abandoned.check_newer_value(kind)
+
+
+def test_delayed_requests_take_effect_without_a_newer_write(cluster, s3, bucket, abandoned, proxy):
+    with cluster.pause_processes([cluster.get_gateway(1)]):
+        responses = {kind: proxy.abandon_request(request) for kind, request in abandoned.requests.items()}
+        time.sleep(CLIENT_TIMEOUT_S)
+        s3.put_object(Bucket=bucket, Key="unrelated")
+    for kind, response in responses.items():
+        assert get_outcome(response) in [(200, None), (204, None)], kind
+    check_object(s3, bucket, "large-put", LARGE_BODY)
+    assert not {"delete", "delete-objects"} & set(list_keys(s3, bucket))
+
+
+def test_delayed_bucket_requests_undo_no_newer_change(cluster, s3, bucket, abandoned, proxy):
+    recreated, deleted = cluster.create_bucket(), f"{bucket}-x"
+    rules = [{"AllowedMethods": ["GET"], "AllowedOrigins": ["*"]}]
+    requests = [abandoned.encode_request("DELETE", "?cors"), abandoned.encode_request("PUT", "-x")]
+    target = f"/{recreated}"
+    requests.append(abandoned.raw.encode_head("DELETE", target, abandoned.raw.sign_v4("DELETE", target, {})))
+    with cluster.pause_processes([cluster.get_gateway(1)]):
+        responses = [proxy.abandon_request(request) for request in requests]
+        time.sleep(CLIENT_TIMEOUT_S)
+        s3.put_bucket_cors(Bucket=bucket, CORSConfiguration={"CORSRules": rules})
+        s3.delete_bucket(Bucket=recreated)
+        for name in [recreated, deleted]:
+            s3.create_bucket(Bucket=name)
+        s3.delete_bucket(Bucket=deleted)
+    assert [get_outcome(response) for response in responses] == [REFUSAL] * 3
+    assert s3.get_bucket_cors(Bucket=bucket)["CORSRules"] == rules
+    assert {entry["Name"] for entry in s3.list_buckets()["Buckets"]} & {recreated, deleted} == {recreated}
