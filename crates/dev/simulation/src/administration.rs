@@ -1,0 +1,111 @@
+//! What the Trust's administrator does and observes.
+
+use crate::cluster::{BUCKET, Cluster, Operator};
+use anyhow::{Result, bail, ensure};
+use coravel_client::ObjectName;
+use coravel_protocol::command::{AdminCommand, Command};
+use coravel_protocol::status::{ClusterStatus, OperatorStatus};
+use coravel_types::{OperatorId, Slot};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+/// In simulated time. It detects a cluster that does not recover.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(600);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub fn build_object_name(key: &str) -> ObjectName {
+    ObjectName {
+        bucket: BUCKET.into(),
+        key: key.into(),
+    }
+}
+
+fn format_operator_name(id: OperatorId) -> String {
+    format!("op{}", id.0)
+}
+
+pub fn find_operator(status: &ClusterStatus, id: OperatorId) -> Option<&OperatorStatus> {
+    let name = format_operator_name(id);
+    status.operators.iter().find(|it| it.name == name)
+}
+
+impl Cluster {
+    pub fn wait_for_status(
+        &mut self,
+        condition: &'static str,
+        is_expected: impl Fn(&ClusterStatus) -> bool + Send + 'static,
+    ) -> Result<ClusterStatus> {
+        let catalog = self.catalog.clone();
+        self.processes.run_task(self.admin_host, async move {
+            let start_time = Instant::now();
+            loop {
+                match catalog.get_status().await {
+                    Ok(status) if is_expected(&status) => return Ok(status),
+                    result if start_time.elapsed() > STATUS_TIMEOUT => {
+                        bail!("waited {STATUS_TIMEOUT:?} for {condition}; status: {result:?}")
+                    }
+                    _ => sleep(POLL_INTERVAL.max(start_time.elapsed() / 200)).await,
+                }
+            }
+        })
+    }
+
+    pub fn run_admin_command(&mut self, command: AdminCommand) -> Result<()> {
+        self.wait_for_status("a catalog leader", |_| true)?;
+        let catalog = self.catalog.clone();
+        self.processes.run_task(self.admin_host, async move {
+            Ok(catalog.run_command(Command::Administer(command)).await?)
+        })
+    }
+
+    pub fn enrol_operator(&mut self, operator: OperatorId, slot: Option<Slot>) -> Result<()> {
+        self.run_admin_command(AdminCommand::EnrolOperator {
+            operator,
+            name: format_operator_name(operator),
+            grant: slot.map(|slot| self.pki.sign_slot_grant(operator, slot)),
+        })
+    }
+
+    pub fn place_groups(&mut self) -> Result<()> {
+        self.run_admin_command(AdminCommand::PlaceGroups {
+            group_count: self.options.group_count,
+            allow_shared_hosts: false,
+        })
+    }
+
+    pub fn wait_until_up(&mut self, operator: &Operator) -> Result<()> {
+        let (id, node_count) = (operator.id, operator.hosts.len() as u32);
+        let is_up = move |status: &ClusterStatus| {
+            find_operator(status, id).is_some_and(|it| it.up_node_count == node_count)
+        };
+        self.wait_for_status("an operator's nodes", is_up).map(drop)
+    }
+
+    pub fn wait_for_full_redundancy(&mut self) -> Result<()> {
+        self.wait_for_status("full redundancy", |status| status.full_redundancy)
+            .map(drop)
+    }
+
+    /// Signs `slot` over to `operator`, and returns its previous operator.
+    pub fn replace_operator(&mut self, slot: Slot, operator: Operator) -> Result<Operator> {
+        self.run_admin_command(AdminCommand::ReplaceOperator {
+            old: self.operators[slot.to_index()].id,
+            grant: self.pki.sign_slot_grant(operator.id, slot),
+        })?;
+        Ok(std::mem::replace(
+            &mut self.operators[slot.to_index()],
+            operator,
+        ))
+    }
+
+    /// Checks that all six projections of every segment equal a fresh encode (P4).
+    pub fn verify_objects(&mut self, keys: Vec<String>) -> Result<()> {
+        self.run_client(self.gateways[0], async move |client| {
+            for key in keys {
+                let report = client.verify_object(&build_object_name(&key)).await?;
+                ensure!(report.is_intact(), "an object is not intact: {report}");
+            }
+            Ok(())
+        })
+    }
+}

@@ -1,0 +1,24 @@
+//! Hosts, links and one clock on a single thread. Nothing here knows the product's roles.
+
+mod link;
+mod logging;
+mod network;
+mod overrides;
+mod processes;
+mod socket;
+mod world;
+
+pub use overrides::get_elapsed_time;
+pub use processes::Processes;
+pub use socket::get_address;
+pub use world::{HostId, HostModel, with_world};
+
+/// Takes over the calling thread's clock, randomness and sockets. Must be called once per OS
+/// process, before the thread has used any of them.
+pub fn start_engine(seed: u64) -> Processes {
+    overrides::enable_overrides(seed);
+    coravel_runtime::simulator::install_simulator(&socket::WorldSimulator);
+    world::initialize_world(seed);
+    logging::initialize_logging();
+    Processes::default()
+}

@@ -1,0 +1,125 @@
+//! One process per host. Each is an ordinary current-thread runtime on the calling thread.
+
+use super::overrides::{get_elapsed_time, run_until_idle, set_elapsed_time, set_wall_clock_offset};
+use super::world::{HostId, HostModel, with_world};
+use anyhow::{Context, Result, bail};
+use futures::FutureExt;
+use std::time::Duration;
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinHandle;
+
+/// In simulated time. It detects a hang.
+const TASK_TIMEOUT: Duration = Duration::from_secs(1800);
+
+#[derive(Default)]
+struct Process {
+    runtime: Option<Runtime>,
+    is_paused: bool,
+}
+
+/// Its methods must be called outside every runtime.
+#[derive(Default)]
+pub struct Processes(Vec<Process>);
+
+impl Processes {
+    pub fn add_host(&mut self, name: String, model: HostModel) -> HostId {
+        self.0.push(Process::default());
+        with_world(|world| world.add_host(name, model))
+    }
+
+    /// Powers `host` on and starts its process, unless that is running.
+    pub fn spawn_task<T: Send + 'static>(
+        &mut self,
+        host: HostId,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        let runtime = self.0[host].runtime.get_or_insert_with(|| {
+            let runtime = Builder::new_current_thread().enable_all().build();
+            runtime.expect("descriptors are available for a runtime")
+        });
+        with_world(|world| {
+            world.hosts[host].is_powered_off = false;
+            world.wake_host(host);
+        });
+        runtime.spawn(task)
+    }
+
+    pub fn wait_for_task<T>(&mut self, task: JoinHandle<T>) -> Result<T> {
+        self.run_until(TASK_TIMEOUT, || task.is_finished());
+        if let Some(error) = with_world(|world| world.errors.first().cloned()) {
+            bail!(error);
+        }
+        let result = task.now_or_never();
+        Ok(result.with_context(|| format!("a task exceeded {TASK_TIMEOUT:?}"))??)
+    }
+
+    pub fn run_task<T: Send + 'static>(
+        &mut self,
+        host: HostId,
+        task: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let task = self.spawn_task(host, task);
+        self.wait_for_task(task)?
+    }
+
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.run_until(duration, || false);
+    }
+
+    /// As SIGKILL: peers see their connections end.
+    pub fn kill_process(&mut self, host: HostId) {
+        with_world(|world| (world.current_host, world.hosts[host].is_crashing) = (host, true));
+        self.0[host] = Process::default();
+        with_world(|world| world.hosts[host].is_crashing = false);
+    }
+
+    /// Peers see silence, and a reset once the host runs again.
+    pub fn power_off_host(&mut self, host: HostId) {
+        with_world(|world| {
+            world.hosts[host].is_powered_off = true;
+            world.lose_connections(host);
+        });
+        self.kill_process(host);
+    }
+
+    /// As SIGSTOP and SIGCONT: the host still accepts connections and buffers their input.
+    pub fn set_paused(&mut self, host: HostId, is_paused: bool) {
+        self.0[host].is_paused = is_paused;
+        with_world(|world| world.wake_host(host));
+    }
+
+    /// Handles events until `is_done` returns true or `timeout` has passed.
+    pub fn run_until(&mut self, timeout: Duration, is_done: impl Fn() -> bool) {
+        let deadline = get_elapsed_time() + timeout;
+        while !is_done() {
+            let Some((time, event)) = with_world(|world| world.pop_event(deadline)) else {
+                return set_elapsed_time(deadline);
+            };
+            set_elapsed_time(time);
+            if let Some(host) = with_world(|world| world.handle_event(event)) {
+                self.run_process(host);
+            }
+        }
+    }
+
+    fn run_process(&mut self, host: HostId) {
+        let Process {
+            runtime: Some(runtime),
+            is_paused: false,
+        } = &self.0[host]
+        else {
+            return;
+        };
+        with_world(|world| {
+            world.current_host = host;
+            world.charge_cpu(0);
+            set_wall_clock_offset(world.hosts[host].model.wall_clock_offset);
+        });
+        if let Some(timeout) = run_until_idle(runtime) {
+            with_world(|world| {
+                let time = (get_elapsed_time() + timeout).max(world.hosts[host].cpu_idle_time);
+                world.schedule_wakeup(host, time);
+            });
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! Rebuild rates and read latencies on modelled links and disks.
+
+mod load;
+mod options;
+mod table;
+
+pub use options::MeasureOptions;
+pub use table::{TableOptions, print_table};
+
+use crate::administration::find_operator;
+use crate::cluster::Cluster;
+use crate::engine::{HostId, get_elapsed_time, with_world};
+use anyhow::{Result, ensure};
+use coravel_types::Slot;
+use load::{DataSet, ReadLoad};
+use options::{Activity, Impairment, Party};
+use rand::{SeedableRng, rngs::SmallRng};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
+
+const REPLACED_SLOT: Slot = Slot::ALL[0];
+const IMPAIRED_SLOT_INDEX: usize = 1;
+const SLOWDOWN_FACTOR: u64 = 5;
+const WARM_UP_READ_COUNT: usize = 8;
+const READ_ROUND_DURATION: Duration = Duration::from_secs(10);
+const PAUSE_DELAY: Duration = Duration::from_millis(500);
+const OUTAGE_DURATION: Duration = Duration::from_secs(5);
+/// Longer than the catalog's `report_timeout`, so that every process knows which nodes are up.
+const SETTLING_TIME: Duration = Duration::from_secs(6);
+/// Verifying every object would take as long as the measurement.
+const VERIFIED_BYTES: usize = 200_000_000;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Figures {
+    /// Projection bytes per second and target node, from the replacement to the last segment.
+    pub rebuild_mb_per_second: Option<f64>,
+    pub round_count: usize,
+    pub read_count: usize,
+    pub failed_read_count: usize,
+    /// A failed read counts as `Duration::MAX`.
+    pub read_p50_ms: f64,
+    pub read_p99_ms: f64,
+    pub read_max_ms: f64,
+    pub trace_hash: String,
+}
+
+struct Measurement<'a> {
+    options: &'a MeasureOptions,
+    cluster: Cluster,
+    data_set: DataSet,
+    random: SmallRng,
+    latencies: Vec<Duration>,
+    rebuild_time: Duration,
+}
+
+pub fn run_measurement(options: &MeasureOptions) -> Result<Figures> {
+    ensure!(
+        options.read_rate >= 0.0,
+        "--read-rate is {}, expected at least 0",
+        options.read_rate
+    );
+    let mut measurement = Measurement {
+        options,
+        cluster: Cluster::start(options.build_cluster_options())?,
+        data_set: DataSet::generate(options.objects as usize, options.object_size as usize),
+        random: SmallRng::seed_from_u64(options.seed),
+        latencies: Vec::new(),
+        rebuild_time: Duration::ZERO,
+    };
+    measurement.store_objects()?;
+    let mut round_count = 0;
+    loop {
+        round_count += 1;
+        match options.activity {
+            Activity::Rebuild => measurement.run_rebuild_round()?,
+            Activity::Read => measurement.run_read_round()?,
+            Activity::ColdRead | Activity::CachedRead => {
+                measurement.run_sequential_reads()?;
+                break;
+            }
+        }
+        if options.read_rate == 0.0 || measurement.latencies.len() >= options.min_reads {
+            break;
+        }
+    }
+    measurement.verify_objects()?;
+    Ok(measurement.compute_figures(round_count))
+}
+
+impl Measurement<'_> {
+    fn store_objects(&mut self) -> Result<()> {
+        let (cluster, data_set) = (&mut self.cluster, self.data_set.clone());
+        let last_gateway = *cluster.gateways.last().expect("a gateway exists");
+        cluster.run_client(last_gateway, |client| data_set.put_objects(client))?;
+        cluster.wait_for_full_redundancy()?;
+        cluster.options.node_model = self.options.build_node_model();
+        for host in Vec::from_iter(cluster.operators.iter().flat_map(|it| it.hosts.clone())) {
+            cluster.set_node_model(host, cluster.options.node_model);
+        }
+        let warm_up_count = WARM_UP_READ_COUNT.min(self.data_set.object_count / 2);
+        for gateway in self.cluster.gateways.clone() {
+            self.read_sequentially(gateway, 0..warm_up_count)?;
+        }
+        if self.options.party != Party::PreviousOwner {
+            self.impair_hosts(&self.list_impaired_hosts());
+        }
+        self.cluster.processes.advance_time(SETTLING_TIME);
+        Ok(())
+    }
+
+    fn list_impaired_hosts(&self) -> Vec<HostId> {
+        let operators = &self.cluster.operators;
+        match self.options.party {
+            Party::Node => operators[IMPAIRED_SLOT_INDEX].hosts[..1].to_vec(),
+            Party::Operator => operators[IMPAIRED_SLOT_INDEX].hosts.clone(),
+            Party::PreviousOwner => operators[REPLACED_SLOT.to_index()].hosts.clone(),
+        }
+    }
+
+    /// Applies an impairment that begins before the round.
+    fn impair_hosts(&mut self, hosts: &[HostId]) {
+        let mut slow_model = self.cluster.options.node_model;
+        slow_model.link_bytes_per_second /= SLOWDOWN_FACTOR;
+        for &host in hosts {
+            match self.options.impairment {
+                Some(Impairment::Slow) => self.cluster.set_node_model(host, slow_model),
+                Some(Impairment::Stopped) => self.cluster.kill_process(host),
+                _ => {}
+            }
+        }
+    }
+
+    fn set_paused(&mut self, hosts: &[HostId], is_paused: bool) {
+        for &host in hosts {
+            self.cluster.processes.set_paused(host, is_paused);
+        }
+    }
+
+    fn start_reads(&mut self) -> ReadLoad {
+        let rate = self.options.read_rate;
+        ReadLoad::start(&mut self.cluster, &self.data_set, rate, &mut self.random)
+    }
+
+    /// The reads of the outage cannot be served, so they are not measured.
+    fn run_outage(&mut self) -> Result<()> {
+        if self.options.impairment == Some(Impairment::PausedAfterOutage) {
+            let operators = &self.cluster.operators[3..];
+            let hosts = Vec::from_iter(operators.iter().flat_map(|it| it.hosts.clone()));
+            let reads = self.start_reads();
+            self.set_paused(&hosts, true);
+            self.cluster.processes.advance_time(OUTAGE_DURATION);
+            self.set_paused(&hosts, false);
+            reads.finish(&mut self.cluster)?;
+        }
+        Ok(())
+    }
+
+    /// Measures reads while `run_activity` runs, with `impaired_hosts` paused if that is selected.
+    fn run_round(
+        &mut self,
+        impaired_hosts: &[HostId],
+        run_activity: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<()> {
+        let reads = self.start_reads();
+        if let Some(Impairment::Paused | Impairment::PausedAfterOutage) = self.options.impairment {
+            self.cluster.processes.advance_time(PAUSE_DELAY);
+            self.set_paused(impaired_hosts, true);
+        }
+        run_activity(self)?;
+        self.latencies.extend(reads.finish(&mut self.cluster)?);
+        self.set_paused(impaired_hosts, false);
+        Ok(())
+    }
+
+    fn run_read_round(&mut self) -> Result<()> {
+        self.run_outage()?;
+        self.run_round(&self.list_impaired_hosts(), |this| {
+            this.cluster.processes.advance_time(READ_ROUND_DURATION);
+            Ok(())
+        })?;
+        self.cluster.processes.advance_time(SETTLING_TIME);
+        Ok(())
+    }
+
+    fn run_rebuild_round(&mut self) -> Result<()> {
+        let operator = self.cluster.add_operator(REPLACED_SLOT)?;
+        let (id, impaired_hosts) = (operator.id, self.list_impaired_hosts());
+        let previous_hosts = self.cluster.operators[REPLACED_SLOT.to_index()]
+            .hosts
+            .clone();
+        if self.options.party == Party::PreviousOwner {
+            self.impair_hosts(&previous_hosts);
+        } else {
+            previous_hosts
+                .iter()
+                .try_for_each(|&host| self.cluster.wipe_process(host))?;
+        }
+        self.cluster.processes.advance_time(SETTLING_TIME);
+        self.run_outage()?;
+        self.cluster.replace_operator(REPLACED_SLOT, operator)?;
+        let start_time = get_elapsed_time();
+        self.run_round(&impaired_hosts, |this| {
+            this.cluster.wait_for_status("the rebuild", move |status| {
+                find_operator(status, id).is_some_and(|it| it.slot.is_some() && !it.rebuilding)
+            })?;
+            let duration = get_elapsed_time() - start_time;
+            tracing::info!("the rebuild took {duration:?}");
+            this.rebuild_time += duration;
+            Ok(())
+        })?;
+        previous_hosts
+            .iter()
+            .try_for_each(|&host| self.cluster.wipe_process(host))
+    }
+
+    fn run_sequential_reads(&mut self) -> Result<()> {
+        let (gateway, count) = (self.cluster.gateways[0], self.data_set.object_count);
+        self.latencies = self.read_sequentially(gateway, count / 2..count)?;
+        if self.options.activity == Activity::CachedRead {
+            self.latencies = self.read_sequentially(gateway, count / 2..count)?;
+        }
+        Ok(())
+    }
+
+    fn read_sequentially(
+        &mut self,
+        gateway: HostId,
+        indices: std::ops::Range<usize>,
+    ) -> Result<Vec<Duration>> {
+        let data_set = self.data_set.clone();
+        self.cluster.run_client(gateway, async move |client| {
+            let mut latencies = Vec::new();
+            for index in indices {
+                // Lets the hedges and cancellations of the previous read end.
+                sleep(Duration::from_millis(200)).await;
+                let read = data_set
+                    .clone()
+                    .read_object(client.clone(), index, Instant::now());
+                latencies.push(read.await?);
+            }
+            Ok(latencies)
+        })
+    }
+
+    fn verify_objects(&mut self) -> Result<()> {
+        for host in self.list_impaired_hosts() {
+            self.cluster.start_process(host)?;
+        }
+        self.cluster.processes.advance_time(SETTLING_TIME);
+        self.cluster.wait_for_full_redundancy()?;
+        let mut keys = self.data_set.list_keys();
+        keys.truncate(VERIFIED_BYTES.div_ceil(self.data_set.object_size));
+        self.cluster.verify_objects(keys)
+    }
+
+    fn compute_figures(mut self, round_count: usize) -> Figures {
+        self.latencies.sort();
+        let get_percentile_ms = |percent: usize| {
+            let index = (self.latencies.len() * percent)
+                .div_ceil(100)
+                .saturating_sub(1);
+            self.latencies
+                .get(index)
+                .map_or(0.0, |it| it.as_secs_f64() * 1e3)
+        };
+        // A projection is a quarter of its segment.
+        let restored_mb =
+            (round_count * self.data_set.object_count * self.data_set.object_size) as f64 / 4e6;
+        let node_seconds =
+            self.rebuild_time.as_secs_f64() * f64::from(self.options.nodes_per_operator);
+        Figures {
+            rebuild_mb_per_second: (node_seconds > 0.0).then(|| restored_mb / node_seconds),
+            round_count,
+            read_count: self.latencies.len(),
+            failed_read_count: self
+                .latencies
+                .iter()
+                .filter(|it| **it == Duration::MAX)
+                .count(),
+            read_p50_ms: get_percentile_ms(50),
+            read_p99_ms: get_percentile_ms(99),
+            read_max_ms: get_percentile_ms(100),
+            trace_hash: with_world(|world| world.get_trace_hash()),
+        }
+    }
+}
