@@ -119,6 +119,7 @@ fn run_in_runtime(command: Command) -> Result<()> {
     let runtime = builder.enable_all().build()?;
     let result = runtime.block_on(command.run_command());
     runtime.shutdown_background();
+    coravel_service::flush_log();
     result
 }
 

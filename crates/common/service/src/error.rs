@@ -4,6 +4,8 @@ use std::io;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServiceError {
+    #[error("cannot start the log's thread: {0}")]
+    LogThread(io::Error),
     #[error("log.level = {level:?} is not a valid filter: {reason}")]
     InvalidLogLevel { level: String, reason: String },
     #[error("cannot install a signal handler: {0}")]

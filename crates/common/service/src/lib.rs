@@ -13,7 +13,7 @@ mod renewal;
 
 pub use context::ServiceContext;
 pub use error::ServiceError;
-pub use logging::{LogConfig, LogFormat, initialize_logging};
+pub use logging::{LogConfig, LogFormat, flush_log, initialize_logging};
 pub use metrics::MetricsRegistry;
 pub use monitoring::serve_monitoring;
 pub use panics::{install_panic_hook, isolate_panics};

@@ -1,7 +1,9 @@
 //! What a panic ends: the process, or one client's connection.
 
+use crate::logging::{flush_log, push_unfiltered_text};
 use futures::FutureExt;
-use std::panic::{self, AssertUnwindSafe};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::panic::{self, AssertUnwindSafe, PanicHookInfo};
 
 tokio::task_local! {
     static ISOLATION_MARKER: ();
@@ -12,11 +14,27 @@ tokio::task_local! {
 pub fn install_panic_hook() {
     let print_message = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
-        print_message(information);
+        if !push_unfiltered_text(|| describe_panic(information)) {
+            print_message(information);
+        }
         if ISOLATION_MARKER.try_get().is_err() {
+            flush_log();
             std::process::abort();
         }
     }));
+}
+
+fn describe_panic(information: &PanicHookInfo) -> String {
+    let thread = std::thread::current();
+    let mut text = format!(
+        "thread '{}' {information}\n",
+        thread.name().unwrap_or("<unnamed>")
+    );
+    let backtrace = Backtrace::capture();
+    if backtrace.status() == BacktraceStatus::Captured {
+        text += &backtrace.to_string();
+    }
+    text
 }
 
 /// Returns `None` if `future` panics. It must be safe to cancel at any point, like a connection.
