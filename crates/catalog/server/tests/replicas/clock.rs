@@ -2,20 +2,20 @@
 
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use coravel_catalog::restore_data_dir;
-use coravel_catalog_raft::{storage::AppliedState, types::encode_value};
+use coravel_catalog_raft::storage::{AppliedState, DataDir};
+use coravel_catalog_raft::types::{RaftGroupId, ReplicaId, encode_value};
 use coravel_catalog_state::{Durability, LogCommand, StateMachine};
 use coravel_protocol::command::*;
 use coravel_protocol::query::{ListRange, ListUploads};
 use coravel_types::{CatalogHostId, CommitIndex, LeaseId, UploadId};
-use std::{fs::File, path::Path, time::Duration};
+use std::{fs::File, time::Duration};
 
 const BUCKET: &str = "scans";
 const UPLOAD_TIMEOUT: Duration = Duration::from_hours(24);
 
-/// Writes a backup whose commands are from 1970. Upload "overdue" has reached `UPLOAD_TIMEOUT` at
+/// Applies commands that are from 1970. Upload "overdue" has reached `UPLOAD_TIMEOUT` at
 /// the last command, which creates upload "recent".
-fn write_old_backup(state_path: &Path, backup_path: &Path) {
-    let machine = StateMachine::open(state_path, 1 << 20).unwrap();
+fn apply_old_commands(machine: &StateMachine) {
     let (lease, incarnation) = (LeaseId([1; 16]), machine.get_position().incarnation);
     let build_upload = |key: &str| Operation::CreateUpload {
         name: ObjectName {
@@ -58,10 +58,6 @@ fn write_old_backup(state_path: &Path, backup_path: &Path) {
     let metadata = encode_value(&AppliedState::default());
     let outcomes = machine.apply_batch(&commands, &metadata, Durability::Deferred);
     assert_eq!(outcomes.unwrap(), vec![Ok(()); 4]);
-    let snapshot = machine.open_snapshot().unwrap();
-    snapshot
-        .export_to_writer(File::create(backup_path).unwrap())
-        .unwrap();
 }
 
 /// Uploads and grace periods are timed in the same way, and an upload needs no storage node.
@@ -69,16 +65,16 @@ fn write_old_backup(state_path: &Path, backup_path: &Path) {
 async fn wall_clock_far_ahead_of_the_last_command_expires_nothing_early() {
     let mut cluster = Cluster::create();
     cluster.adjust_config = Box::new(|config| config.monitor.upload_timeout = UPLOAD_TIMEOUT);
-    HOSTS.into_iter().for_each(|host| cluster.wipe_disk(host));
-    let backup = cluster.get_path("backup");
-    write_old_backup(&cluster.get_path("state"), &backup);
-    restore_data_dir(
-        &cluster.get_data_dir(0),
-        CatalogHostId(0),
-        &cluster.addresses,
-        &coravel_catalog::RestoreOptions::from_path(&backup),
-    )
-    .unwrap();
+    let voters = HOSTS.map(|host| ReplicaId::from_founding_host(CatalogHostId(host)));
+    for id in voters {
+        cluster.wipe_disk(id.host.0);
+        let directory = DataDir::open_empty(&cluster.get_data_dir(id.host.0)).unwrap();
+        let machine = directory.open_offline_state().unwrap();
+        apply_old_commands(&machine);
+        directory
+            .create_group(&machine, RaftGroupId(0), id, voters.into())
+            .unwrap();
+    }
     cluster.start_hosts(&HOSTS).await;
 
     let writer = Writer::open(cluster.create_client(GATEWAY)).await;
@@ -97,4 +93,28 @@ async fn wall_clock_far_ahead_of_the_last_command_expires_nothing_early() {
     })
     .await;
     assert_eq!(keys, ["recent"]);
+}
+
+#[test]
+fn restore_continues_from_the_time_of_the_last_command() {
+    let cluster = Cluster::create();
+    let (backup, data_dir) = (cluster.get_path("backup"), cluster.get_path("restored"));
+    let machine = StateMachine::open(&cluster.get_path("state"), 1 << 20).unwrap();
+    apply_old_commands(&machine);
+    let snapshot = machine.open_snapshot().unwrap();
+    snapshot
+        .export_to_writer(File::create(&backup).unwrap())
+        .unwrap();
+    let options = coravel_catalog::RestoreOptions::from_path(&backup);
+    let summary = restore_data_dir(&data_dir, CatalogHostId(0), &cluster.addresses, &options);
+    assert_eq!(summary.unwrap().last_commit_unix_ms, machine.get_unix_ms());
+    let restored = DataDir::open(&data_dir)
+        .unwrap()
+        .open_offline_state()
+        .unwrap();
+    let time = Duration::from_millis(restored.get_unix_ms().unwrap());
+    assert!(
+        (UPLOAD_TIMEOUT..2 * UPLOAD_TIMEOUT).contains(&time),
+        "time={time:?}"
+    );
 }
