@@ -442,3 +442,17 @@ pub enum Refusal {
         processes: Vec<String>,
     },
 }
+
+impl Refusal {
+    /// Whether a mutation's refusal comes from the record of its request ID's outcome. Any other
+    /// refusal proves nothing about an earlier attempt under that ID.
+    pub fn is_outcome_recorded(&self) -> bool {
+        !matches!(
+            self,
+            Self::LeaseClosed
+                | Self::WrongIncarnation
+                | Self::CatalogFull
+                | Self::PermissionDenied { .. }
+        )
+    }
+}

@@ -115,18 +115,13 @@ impl CatalogClient {
         let result = result.await;
         let may_have_applied = undecided_count.into_inner() > 0;
         match result {
-            // These refusals do not consult the recorded outcome of an earlier attempt.
-            Ok((
-                Err(
-                    refusal @ (Refusal::LeaseClosed
-                    | Refusal::WrongIncarnation
-                    | Refusal::CatalogFull
-                    | Refusal::PermissionDenied { .. }),
-                ),
-                _,
-            )) if is_mutation && may_have_applied => Err(CatalogError::OutcomeUnknown {
-                reason: refusal.to_string(),
-            }),
+            Ok((Err(refusal), _))
+                if is_mutation && may_have_applied && !refusal.is_outcome_recorded() =>
+            {
+                Err(CatalogError::OutcomeUnknown {
+                    reason: refusal.to_string(),
+                })
+            }
             Ok((outcome, _)) => Ok(outcome?),
             Err(reason) if may_have_applied => Err(CatalogError::OutcomeUnknown { reason }),
             Err(reason) => Err(CatalogError::Unavailable { reason }),

@@ -120,20 +120,15 @@ impl Client {
 /// Returns what the retry of a request with an unknown outcome proves about that request. Only an
 /// answer from the catalog's record of request IDs proves anything.
 fn interpret_retry(result: Result<(), CatalogError>) -> Result<(), CatalogError> {
-    match result {
-        Err(
-            error @ (CatalogError::Unavailable { .. }
-            | CatalogError::Refused(
-                Refusal::LeaseClosed
-                | Refusal::WrongIncarnation
-                | Refusal::CatalogFull
-                | Refusal::PermissionDenied { .. },
-            )),
-        ) => Err(CatalogError::OutcomeUnknown {
-            reason: error.to_string(),
-        }),
-        result => result,
-    }
+    result.map_err(|error| match &error {
+        CatalogError::Refused(refusal) if refusal.is_outcome_recorded() => error,
+        CatalogError::OutcomeUnknown { .. } => error,
+        CatalogError::Refused(_) | CatalogError::Unavailable { .. } => {
+            CatalogError::OutcomeUnknown {
+                reason: error.to_string(),
+            }
+        }
+    })
 }
 
 #[cfg(test)]
