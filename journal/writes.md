@@ -33,7 +33,7 @@ Three alternating runs; reads are a closed loop of 8.
 
 64 MiB saves 6% of write CPU, but a large write would reserve 166 MiB in place of 46. Placement made no
 measurable difference with 12 nodes on tmpfs. A group per segment stays the default because it spreads a
-large object over more disks; that benefit is unmeasured. Both remain settings.
+large object over more disks; that benefit is unmeasured. The segment size remains a setting; a group per object was removed.
 
 ## The sixth projection
 

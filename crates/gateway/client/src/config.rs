@@ -2,6 +2,7 @@
 
 use crate::{ClientError, Result};
 use coravel_types::{COLUMN_SIZE, MAX_COLUMN_COUNT, MAX_DATA_STRIPE_COUNT, MIN_COLUMN_COUNT};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::fmt::Debug;
 use std::ops::RangeInclusive;
@@ -17,7 +18,9 @@ pub struct ClientConfig {
     pub segment_size: usize,
     /// Object bytes per stripe; a multiple of 256.
     pub stripe_data_size: usize,
-    pub placement: Placement,
+    /// Ignored, so that a file of release 0.2.0 still loads.
+    #[serde(rename = "placement", skip_serializing)]
+    pub removed_placement: IgnoredAny,
     /// Bounds the buffers of all reads. A read that does not fit waits for `memory_timeout`.
     pub read_memory_bytes: usize,
     /// Bounds the buffers of all writes. A quarter more is allowed for sixth projections that are
@@ -37,16 +40,6 @@ pub struct ClientConfig {
     pub stall_timeout: Duration,
     pub hedge: HedgeConfig,
     pub audit: AuditConfig,
-}
-
-/// How often a write chooses a placement group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Placement {
-    /// A read depends on fewer nodes.
-    PerObject,
-    /// A read uses more disks at once.
-    PerSegment,
 }
 
 /// When a read requests another projection in place of one that lags.
@@ -79,7 +72,7 @@ impl Default for ClientConfig {
         Self {
             segment_size: 16 * MIB,
             stripe_data_size: 256 * KIB,
-            placement: Placement::PerSegment,
+            removed_placement: IgnoredAny,
             read_memory_bytes: 2048 * MIB,
             write_memory_bytes: 2048 * MIB,
             memory_timeout: Duration::from_secs(10),

@@ -27,7 +27,7 @@ mod write;
 
 pub use buckets::SettingDocument;
 pub use client::Client;
-pub use config::{AuditConfig, ClientConfig, HedgeConfig, Placement};
+pub use config::{AuditConfig, ClientConfig, HedgeConfig};
 pub use coravel_protocol::command::{ObjectName, Precondition, Refusal, SettingName};
 pub use coravel_protocol::query::{BucketEntry, ListPage, ListRange};
 pub use coravel_segment::{

@@ -8,8 +8,7 @@ use crate::{Client, ClientError, Result};
 use coravel_runtime::{Buffer, PlaintextBuffer};
 use coravel_segment::{RecoveryRecord, SegmentEncoder};
 use coravel_types::{
-    Geometry, GroupId, ManifestSegment, SLOT_COUNT, SegmentDescriptor, SegmentId, Slot,
-    WRITE_QUORUM,
+    Geometry, ManifestSegment, SLOT_COUNT, SegmentDescriptor, SegmentId, Slot, WRITE_QUORUM,
 };
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::ops::Range;
@@ -48,17 +47,12 @@ struct Attempt {
 
 impl SegmentWriter {
     /// `record` gives the segment's size and bounds the size of its final record.
-    pub async fn start(
-        client: Client,
-        lease: Arc<Lease>,
-        record: &RecoveryRecord,
-        preferred_group: Option<GroupId>,
-    ) -> Result<Self> {
+    pub async fn start(client: Client, lease: Arc<Lease>, record: &RecoveryRecord) -> Result<Self> {
         let (stripe_data_size, data_size) =
             (client.0.config.stripe_data_size, record.data_size as usize);
         let geometry =
             Geometry::from_sizes(stripe_data_size, data_size, record.compute_max_size())?;
-        let attempt = Attempt::start(&client, &lease, geometry, preferred_group).await?;
+        let attempt = Attempt::start(&client, &lease, geometry).await?;
         let stripes = Vec::with_capacity(geometry.get_stripe_count());
         Ok(Self {
             client,
@@ -70,10 +64,6 @@ impl SegmentWriter {
             attempt,
             attempt_count: 1,
         })
-    }
-
-    pub fn get_group(&self) -> GroupId {
-        self.attempt.segment.group
     }
 
     pub fn get_remaining_size(&self) -> usize {
@@ -137,8 +127,7 @@ impl SegmentWriter {
                 }
                 Err(error) => {
                     check_retry(&self.client, &mut self.attempt_count, error)?;
-                    self.attempt =
-                        Attempt::start(&self.client, &self.lease, self.geometry, None).await?;
+                    self.attempt = Attempt::start(&self.client, &self.lease, self.geometry).await?;
                 }
             }
         }
@@ -146,7 +135,7 @@ impl SegmentWriter {
 
     async fn start_next_attempt(&mut self, error: ClientError) -> Result<Attempt> {
         check_retry(&self.client, &mut self.attempt_count, error)?;
-        Attempt::start(&self.client, &self.lease, self.geometry, None).await
+        Attempt::start(&self.client, &self.lease, self.geometry).await
     }
 }
 
@@ -162,13 +151,8 @@ fn check_retry(client: &Client, attempt_count: &mut u32, error: ClientError) -> 
 }
 
 impl Attempt {
-    async fn start(
-        client: &Client,
-        lease: &Lease,
-        geometry: Geometry,
-        preferred_group: Option<GroupId>,
-    ) -> Result<Self> {
-        let choice = find_writable_group(&client.0.monitor, preferred_group).await?;
+    async fn start(client: &Client, lease: &Lease, geometry: Geometry) -> Result<Self> {
+        let choice = find_writable_group(&client.0.monitor).await?;
         let segment = lease.allocate_segment_id(choice.group);
         Ok(Self {
             segment,
@@ -232,10 +216,7 @@ impl Attempt {
 
 /// Returns a group with at least five usable owners. Before it refuses, it probes the owners that
 /// earlier failures have excluded.
-async fn find_writable_group(
-    monitor: &NodeMonitor,
-    preferred: Option<GroupId>,
-) -> Result<GroupChoice> {
+async fn find_writable_group(monitor: &NodeMonitor) -> Result<GroupChoice> {
     let choose_group = |preferred| {
         let (map, hints) = (monitor.get_view().get_map(), monitor.get_view().get_hints());
         let table = monitor.get_table().lock();
@@ -251,11 +232,11 @@ async fn find_writable_group(
         count: 0,
         reason: "the placement groups are not placed".to_owned(),
     };
-    let mut choice = match choose_group(preferred) {
+    let mut choice = match choose_group(None) {
         Some(choice) => choice,
         None => {
             monitor.wait_for_placement().await;
-            choose_group(preferred).ok_or_else(no_groups)?
+            choose_group(None).ok_or_else(no_groups)?
         }
     };
     if choice.targets.len() >= WRITE_QUORUM {

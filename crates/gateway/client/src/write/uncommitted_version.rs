@@ -180,7 +180,6 @@ impl UncommittedVersion {
             self.segments.client.clone(),
             self.segments.lease.clone(),
             &record,
-            None,
         )
         .await?;
         while let Some(chunk) = reader.read_chunk().await? {

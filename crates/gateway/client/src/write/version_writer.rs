@@ -6,7 +6,7 @@ use crate::lease::Lease;
 use crate::memory::Reservation;
 use crate::ordering::{MutationOrdering, MutationStart};
 use crate::requester::check_requester;
-use crate::{Client, ClientError, Placement, Result};
+use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, ObjectName};
 use coravel_runtime::read_wall_clock_ms;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole};
@@ -117,7 +117,6 @@ impl VersionWriter {
             client.clone(),
             version.lease.clone(),
             &version.build_record(0),
-            None,
         )
         .await?;
         Ok(Self {
@@ -160,16 +159,9 @@ impl VersionWriter {
             version.stored.push(join_task(task).await?);
         }
         let index = version.stored.len();
-        let is_per_object = version.client.0.config.placement == Placement::PerObject;
-        let group = is_per_object.then(|| self.current.get_group());
         let record = version.build_record(index + 1);
-        let next = SegmentWriter::start(
-            version.client.clone(),
-            version.lease.clone(),
-            &record,
-            group,
-        )
-        .await?;
+        let next =
+            SegmentWriter::start(version.client.clone(), version.lease.clone(), &record).await?;
         let finishing =
             std::mem::replace(&mut self.current, next).finish(version.build_record(index));
         self.finishing = Some(AbortOnDropHandle::new(tokio::spawn(finishing)));
