@@ -280,3 +280,15 @@ def test_cors(s3, raw, bucket):
     s3.delete_bucket_cors(Bucket=bucket)
     with expect_error("NoSuchCORSConfiguration"):
         s3.get_bucket_cors(Bucket=bucket)
+
+
+def test_subresource_is_not_answered_with_the_object(s3, raw, bucket):
+    """Covers every subresource that the installed SDK knows, so that a new one fails this test."""
+    s3.put_object(Bucket=bucket, Key="k", Body=b"content")
+    model = s3.meta.service_model
+    queries = {model.operation_model(name).http["requestUri"].partition("?")[2] for name in model.operation_names}
+    for query in (queries | {"annotation", "annotation&annotationName=a"}) - {""}:
+        assert raw.send_signed("HEAD", f"/{bucket}/k?{query}").status == 501, query
+        if query not in ["acl", "attributes", "tagging"]:
+            assert raw.send_signed("GET", f"/{bucket}/k?{query}").outcome == (501, "NotImplemented"), query
+    assert raw.send_signed("GET", f"/{bucket}/k?cache-key=1").body == b"content"

@@ -144,6 +144,28 @@ def test_presigned_url_carries_headers_as_parameters(s3, raw, bucket):
     assert s3.head_object(**name)["Metadata"] == {"a": "1"}
 
 
+def test_payload_hash_in_a_presigned_url_is_verified(cluster, raw, bucket):
+    def presign(operation, payload_hash, **arguments):
+        def add_hash(request, **_):
+            request.url += f"{'&' if '?' in request.url else '?'}X-Amz-Content-Sha256={payload_hash}"
+
+        client = cluster.create_client(signature_version="s3v4")
+        client.meta.events.register("before-sign.s3", add_hash)
+        return client.generate_presigned_url(operation, {"Bucket": bucket, "Key": "k"} | arguments)
+
+    payload_hash = hashlib.sha256(b"123").hexdigest()
+    upload_id = cluster.create_client().create_multipart_upload(Bucket=bucket, Key="k")["UploadId"]
+    for url in [
+        presign("put_object", payload_hash),
+        presign("upload_part", payload_hash, UploadId=upload_id, PartNumber=1),
+    ]:
+        assert raw.send_url("PUT", url, body=b"124").outcome == (400, "XAmzContentSHA256Mismatch")
+        assert raw.send_url("PUT", url, body=b"123").status == 200
+    assert raw.send_url("PUT", presign("put_object", "other"), body=b"123").outcome == (400, "InvalidArgument")
+    for headers in [{}, {"x-amz-content-sha256": payload_hash}]:
+        assert raw.send_url("PUT", presign("put_object", "UNSIGNED-PAYLOAD"), headers, b"123").status == 200
+
+
 def test_authorization_cannot_claim_an_unsigned_header(s3, raw, bucket, existing_path):
     s3.put_object(Bucket=bucket, Key="other", Body=b"other")
     signed, names = raw.sign_v4("PUT", existing_path, {}), "SignedHeaders=host;x-amz-date;x-amz-copy-source"

@@ -278,10 +278,9 @@ async fn unauthentic_manifest_is_listed_and_named_and_fails_only_its_own_read() 
 
     let objects = s3.list_objects("", None).await.unwrap().objects;
     let entries = objects.into_iter().map(|object| (object.key, object.etag));
-    let zero_etag = format!("\"{}\"", "0".repeat(32));
     assert_eq!(
         Vec::from_iter(entries),
-        [("bad".into(), zero_etag), ("good".into(), etag)]
+        [("bad".into(), String::new()), ("good".into(), etag)]
     );
     assert_eq!(
         s3.get_object("bad").await.unwrap_err().get_status(),

@@ -84,6 +84,18 @@ const WRITE_CONDITIONS: &[&str] = &["if-match", "if-none-match"];
 const READ_HEADERS: &[&str] = &["if-*", "x-amz-checksum-mode", "x-amz-tagging-directive"];
 /// A read changes nothing, so an unknown parameter, such as one that bypasses a cache, is harmless.
 const READ_PARAMETERS: &[&str] = &["*"];
+/// Parameters that select another S3 operation, so that the object's bytes would be a wrong answer.
+#[rustfmt::skip]
+const SUBRESOURCES: &[&str] = &[
+    "abac", "accelerate", "acl", "analytics", "annotation*", "attributes", "cors", "delete",
+    "encryption", "intelligent-tiering", "inventory", "legal-hold", "lifecycle", "list-type",
+    "location", "logging", "metadataAnnotationTable", "metadataConfiguration",
+    "metadataInventoryTable", "metadataJournalTable", "metadataTable", "metrics",
+    "notification", "object-lock",
+    "ownershipControls", "policy", "policyStatus", "publicAccessBlock", "renameObject",
+    "replication", "requestPayment", "restore", "retention", "select", "session", "tagging",
+    "torrent", "uploadId", "uploads", "versioning", "versions", "website",
+];
 
 const fn define_rule(
     name: &'static str,
@@ -215,7 +227,12 @@ impl OperationRule {
             // S3 reserves `x-` for parameters that have no effect, such as the SDKs' `x-id`.
             let is_common =
                 is_signature_parameter(name) || is_header_parameter(name) || name.starts_with("x-");
-            if !is_common && !match_name(self.parameters, name) {
+            let is_supported = if match_name(SUBRESOURCES, name) {
+                self.parameters.contains(&name.as_str())
+            } else {
+                is_common || match_name(self.parameters, name)
+            };
+            if !is_supported {
                 return Err(s3_error!(
                     NotImplemented,
                     "{} does not support the parameter {name:?}",

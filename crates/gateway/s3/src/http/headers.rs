@@ -53,7 +53,12 @@ pub(crate) fn parse_query(uri: &Uri) -> S3Result<Query> {
 /// Copies header parameters into `headers`, where s3s looks for them. They are signed either way:
 /// as part of the query in version 4, and as headers in version 2.
 pub(super) fn copy_header_parameters(query: &Query, headers: &mut HeaderMap) -> S3Result {
-    for (name, value) in query.iter().filter(|(name, _)| is_header_parameter(name)) {
+    for (name, value) in query {
+        // `UNSIGNED-PAYLOAD` in a URL leaves its sender free to give a hash in the header.
+        let is_payload_hash = name == "X-Amz-Content-Sha256" && value != "UNSIGNED-PAYLOAD";
+        if !is_payload_hash && !is_header_parameter(name) {
+            continue;
+        }
         let (Ok(name), Ok(value)) = (
             HeaderName::try_from(name),
             HeaderValue::from_bytes(value.as_bytes()),

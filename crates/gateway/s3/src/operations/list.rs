@@ -74,19 +74,23 @@ impl NameEncoder {
         objects: Vec<ListedObject>,
         owner: Option<Owner>,
     ) -> Option<Vec<Object>> {
-        let objects = objects
-            .into_iter()
-            .map(|ListedObject { key, info, .. }| Object {
+        let objects = objects.into_iter().map(
+            |ListedObject {
+                 key,
+                 info,
+                 is_authentic,
+             }| Object {
                 key: self.encode_name(key),
                 size: Some(info.size as i64),
-                e_tag: Some(convert_etag(&info.attributes)),
+                e_tag: is_authentic.then(|| convert_etag(&info.attributes)),
                 last_modified: Some(convert_time(info.modified_unix_ms)),
                 checksum_algorithm: convert_algorithm(&info.attributes).map(|name| vec![name]),
                 checksum_type: convert_checksum_type(&info.attributes),
-                storage_class: Some(get_storage_class(&info.attributes).into()),
+                storage_class: is_authentic.then(|| get_storage_class(&info.attributes).into()),
                 owner: owner.clone(),
                 restore_status: None,
-            });
+            },
+        );
         Some(objects.collect())
     }
 }
@@ -244,7 +248,9 @@ pub(super) async fn list_multipart_uploads(
         initiator: None,
         key: encoder.encode_name(upload.key),
         owner: create_owner(),
-        storage_class: Some(get_storage_class(&upload.attributes).into()),
+        storage_class: upload
+            .is_authentic
+            .then(|| get_storage_class(&upload.attributes).into()),
         upload_id: Some(upload.upload.to_string()),
     });
     Ok(S3Response::new(ListMultipartUploadsOutput {
