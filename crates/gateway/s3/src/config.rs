@@ -136,6 +136,12 @@ mod tests {
     use super::*;
 
     #[test]
+    fn removed_placement_setting_is_ignored() {
+        let config = serde_json::from_str(r#"{"placement": "per_object"}"#);
+        assert_eq!(config.ok(), Some(ClientConfig::default()));
+    }
+
+    #[test]
     fn plain_http_needs_loopback_or_permission() {
         let create_config =
             |address: &str| GatewayConfig::new(address.parse().unwrap(), "k".into(), "a".into());
