@@ -109,6 +109,17 @@ counts only if it was known by 100 ms after that.
 the socket's buffer waits in the proxy, and arrives fresh after the pause. A heartbeat detects the pause instead, and a
 connection's bytes are dated at its start until the gateway has waited 100 ms on the empty socket.
 
+Through HAProxy 2.6 in HTTP mode, 12 of 12 kinds of mutation undid the newer write before, and none does now. The cost
+is a 503 for a write that overlaps another of its key and takes over 100 ms from its last byte. Without retries, over
+6 s each (loopback, tmpfs, a development build, a busy machine):
+
+| Writers | Size | Keys | 503 |
+|---|---|---|---|
+| 1, alternating between two gateways | 1 kB | 1 | 0 of 336 |
+| 16 | 1 kB | 1 | 0 of 872 |
+| 8 | 300 kB | 4 | 0 of 634 |
+| 8 | 8 MiB | 1 | 17 of 97 |
+
 A copy's last byte is that of its header. So a copy no longer supersedes a write that commits while it runs: that test
 described the fault.
 
