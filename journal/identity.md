@@ -68,6 +68,20 @@ SigV4 needs the secret itself, so a hash will not do. All gateways need a second
 | Derive it from the authority's key, and deliver it in gateway certificates | Alone it needs every certificate reissued at once, and breaks when the authority's key changes |
 | The last two together | Chosen. The authority's key with the keyring already gave everything, so no new party gains access |
 
+### A list that only grew
+
+Every gateway certificate stayed a recipient until it expired, at 3.5 KB each. After 297 within a year the
+setting exceeded 1 MiB, and a revocation, which rewrites it, failed.
+
+| Option | Outcome |
+|---|---|
+| One entry per identity | Rejected. Two running processes with one identity and different keys would replace each other twice a second |
+| One entry per key, the last to arrive | Rejected. A gateway that has not reloaded its certificate yet would undo the renewal |
+| One entry per key, the last issued, and at most 100 | Chosen. More than 100 *running* gateways of one hospital would evict each other continually; the whole design has 40 |
+| Reserve space for revocations | Rejected. It needs a bound on every part, also in documents that are already stored. Removing a key frees more than its ID takes, so a revocation that does not reseal always fits |
+
+Revoked IDs stay for good, at 23 bytes each: about 25,000 fit beside 100 recipients.
+
 ## The keyring's first backup
 
 Making `keyring create` write a backup puts it on the same disk and asks nobody to move it. Refusing every

@@ -26,6 +26,7 @@ pub(crate) struct CertificateFields {
     pub public_key: Vec<u8>,
     pub mask_key: Option<MaskPublicKey>,
     pub sealed_shared_key: Option<Vec<u8>>,
+    pub validity_start: SystemTime,
     pub expiry: SystemTime,
 }
 
@@ -55,6 +56,7 @@ pub(crate) fn parse_certificate(der: &[u8]) -> Result<CertificateFields, PkiErro
         mask_key: uris.clone().find_map(decode_mask_key),
         sealed_shared_key: uris
             .find_map(|uri| hex::decode(uri.strip_prefix(SHARED_KEY_URI_PREFIX)?).ok()),
+        validity_start: certificate.validity().not_before.to_datetime().into(),
         expiry: certificate.validity().not_after.to_datetime().into(),
     })
 }

@@ -53,6 +53,14 @@ pub struct Recipient {
     signature: Vec<u8>,
 }
 
+impl Recipient {
+    /// Returns the start of the leaf certificate's validity, which orders the renewals of a key.
+    pub fn get_validity_start(&self) -> Result<SystemTime, PkiError> {
+        let leaf = self.chain.0.first().map_or(&[][..], |leaf| leaf);
+        Ok(parse_certificate(leaf)?.validity_start)
+    }
+}
+
 /// Returns the bytes that a recipient signs. They differ from DER and from TLS's signed content.
 fn encode_recipient(keys: &[MaskPublicKey]) -> Vec<u8> {
     let keys = keys.iter().flat_map(|key| key.0);

@@ -6,13 +6,17 @@
 
 use super::envelope::{SecretEnvelope, Secrets};
 use super::keys::AccessKey;
-use coravel_pki::{Credentials, PkiError, Recipient, Subject, list_public_keys};
+use super::recipients::update_recipients;
+use crate::GatewayError;
+use coravel_pki::{Credentials, PkiError, Recipient};
 use coravel_transport::Endpoint;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 const FORMAT_VERSION: u32 = 2;
+/// The catalog's limit for a setting, less a margin for the envelope and the authentication tag.
+const MAX_DOCUMENT_SIZE: usize = (1 << 20) - 1024;
 
 /// What is known about revoked access keys. The setting and each gateway have a copy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -100,10 +104,38 @@ impl KeyDocument {
 
     /// Removes revoked keys, updates the recipients, and seals for them every secret that the
     /// gateway at `endpoint` knows. Changes nothing if that is already the case.
-    pub fn seal_secrets(&mut self, endpoint: &Endpoint) -> Result<(), PkiError> {
-        let credentials = endpoint.get_credentials();
+    ///
+    /// If the result would exceed `MAX_DOCUMENT_SIZE`, a new secret is refused, and otherwise only
+    /// the revoked keys are removed. That shrinks the document, so a revocation always fits.
+    pub fn seal_secrets(&mut self, endpoint: &Endpoint) -> Result<(), GatewayError> {
         (self.keys).retain(|key| !self.revocations.revoked_ids.contains(&key.id));
-        let recipients = self.update_recipients(endpoint, &credentials)?;
+        let mut sealed = self.clone();
+        sealed.update_envelopes(endpoint)?;
+        if sealed == *self {
+            return Ok(());
+        }
+        let size = sealed.compute_size();
+        if size <= MAX_DOCUMENT_SIZE {
+            *self = sealed;
+        } else if self.keys.iter().any(|key| key.secret.is_some()) {
+            let reason = format!(
+                "the hospital's access keys would take {size} bytes, and the limit is \
+                 {MAX_DOCUMENT_SIZE}; revoke unused keys first"
+            );
+            return Err(GatewayError::InvalidAccessKey { reason });
+        }
+        Ok(())
+    }
+
+    fn compute_size(&self) -> usize {
+        (serde_json::to_vec(self).expect("the document is serializable")).len()
+    }
+
+    fn update_envelopes(&mut self, endpoint: &Endpoint) -> Result<(), PkiError> {
+        let credentials = endpoint.get_credentials();
+        update_recipients(&mut self.recipients, endpoint, &credentials)?;
+        let listed_keys = self.recipients.iter().flat_map(|it| &it.encryption_keys);
+        let recipients: BTreeSet<_> = listed_keys.map(|key| key.0).collect();
         let opened = self.open_keys(&credentials).into_iter();
         let secrets: Secrets = opened
             .filter_map(|key| Some((key.id, key.secret?)))
@@ -123,36 +155,13 @@ impl KeyDocument {
         self.keys.iter_mut().for_each(|key| key.secret = None);
         Ok(())
     }
-
-    /// Keeps the hospital's gateways that are neither expired nor revoked, adds this one, and
-    /// returns their encryption keys.
-    fn update_recipients(
-        &mut self,
-        endpoint: &Endpoint,
-        credentials: &Credentials,
-    ) -> Result<BTreeSet<[u8; 32]>, PkiError> {
-        let hospital = Subject::Leaf(credentials.get_identity()).get_issuer();
-        self.recipients.retain(|recipient| {
-            let identity = credentials.get_trust_anchor().verify_recipient(recipient);
-            identity.is_ok_and(|identity| {
-                Subject::Leaf(identity).get_issuer() == hospital
-                    && list_public_keys(&recipient.chain)
-                        .is_ok_and(|keys| !endpoint.is_revoked(identity, &keys))
-            })
-        });
-        let own = credentials.sign_recipient()?;
-        if !self.recipients.contains(&own) {
-            self.recipients.push(own);
-        }
-        let keys = self.recipients.iter().flat_map(|it| &it.encryption_keys);
-        Ok(keys.map(|key| key.0).collect())
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coravel_pki::TestCluster;
+    use crate::access::recipients::MAX_RECIPIENT_COUNT;
+    use coravel_pki::{Authority, DEFAULT_LEAF_VALIDITY, Subject, TestCluster};
     use coravel_runtime::Executors;
     use coravel_types::{GatewayId, HospitalId, Identity, Revocation};
 
@@ -229,6 +238,91 @@ mod tests {
         document.seal_secrets(&first).unwrap();
         assert_eq!(list_secrets(&document, &unrelated).len(), 0);
         assert_eq!(list_secrets(&document, &first).len(), 2);
+    }
+
+    fn renew_gateway(gateway: &Endpoint, authority: &Authority) {
+        let keys = gateway.get_credentials().get_private_keys().clone();
+        let (request, subject) = (
+            keys.create_signing_request().unwrap(),
+            gateway.get_identity(),
+        );
+        let bundle = authority.issue_certificate(&request, subject.into(), DEFAULT_LEAF_VALIDITY);
+        let credentials = Credentials::new(keys, bundle.unwrap()).unwrap();
+        gateway.replace_credentials(credentials).unwrap();
+    }
+
+    #[tokio::test]
+    async fn renewal_replaces_its_predecessor_for_good() {
+        let cluster = TestCluster::new();
+        let gateway = create_gateway(&cluster, HOSPITAL, 0, false);
+        let credentials = Credentials::clone(&gateway.get_credentials());
+        let outdated = Endpoint::new(credentials, Executors::from_current_runtime()).unwrap();
+        let mut document = parse_format1(&["A"]);
+        document.seal_secrets(&gateway).unwrap();
+        // A certificate's times have a resolution of one second.
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        for _ in 0..3 {
+            renew_gateway(
+                &gateway,
+                &cluster.get_authority(Subject::Hospital(HOSPITAL)),
+            );
+            document.seal_secrets(&gateway).unwrap();
+            document.seal_secrets(&outdated).unwrap();
+            let expected = gateway.get_credentials().sign_recipient().unwrap();
+            assert_eq!(document.recipients, [expected]);
+        }
+    }
+
+    #[tokio::test]
+    async fn oldest_recipients_are_evicted() {
+        let cluster = TestCluster::new();
+        let gateways = (0..300).map(|index| create_gateway(&cluster, HOSPITAL, index, false));
+        let gateways: Vec<_> = gateways.collect();
+        let mut document = parse_format1(&["A"]);
+        let recipients = gateways
+            .iter()
+            .map(|it| it.get_credentials().sign_recipient());
+        document.recipients = recipients.take(299).collect::<Result<_, _>>().unwrap();
+        document.seal_secrets(&gateways[299]).unwrap();
+        assert_eq!(document.recipients.len(), MAX_RECIPIENT_COUNT);
+        assert!(document.compute_size() < MAX_DOCUMENT_SIZE / 2);
+        assert_eq!(list_secrets(&document, &gateways[0]), ["secret-of-A"]);
+    }
+
+    #[tokio::test]
+    async fn gateway_whose_certificate_has_expired_keeps_the_secrets() {
+        let cluster = TestCluster::new();
+        let gateway = create_gateway(&cluster, HOSPITAL, 0, false);
+        let keys = gateway.get_credentials().get_private_keys().clone();
+        let request = keys.create_signing_request().unwrap();
+        let (subject, validity) = (gateway.get_identity(), std::time::Duration::from_secs(2));
+        let authority = cluster.get_authority(Subject::Hospital(HOSPITAL));
+        let bundle = authority.issue_certificate(&request, subject.into(), validity);
+        let credentials = Credentials::new(keys, bundle.unwrap()).unwrap();
+        gateway.replace_credentials(credentials).unwrap();
+        tokio::time::sleep(validity + validity / 2).await;
+        let mut document = parse_format1(&["A"]);
+        document.seal_secrets(&gateway).unwrap();
+        assert_eq!(list_secrets(&document, &gateway), ["secret-of-A"]);
+    }
+
+    #[tokio::test]
+    async fn full_document_refuses_a_new_key_and_takes_a_revocation() {
+        let cluster = TestCluster::new();
+        let [first, unlisted] = [0, 1].map(|it| create_gateway(&cluster, HOSPITAL, it, false));
+        let mut document = parse_format1(&["A", "B"]);
+        document.seal_secrets(&first).unwrap();
+        document.keys[1].description = "x".repeat(MAX_DOCUMENT_SIZE - document.compute_size());
+
+        let mut extended = document.clone();
+        extended.keys.extend(parse_format1(&["C"]).keys);
+        let error = extended.seal_secrets(&first).unwrap_err();
+        assert!(error.to_string().contains("revoke unused keys first"));
+
+        document.revocations.revoked_ids.insert("A".into());
+        document.seal_secrets(&unlisted).unwrap();
+        assert!(document.compute_size() <= MAX_DOCUMENT_SIZE);
+        assert_eq!(list_secrets(&document, &unlisted), ["secret-of-B"]);
     }
 
     #[test]

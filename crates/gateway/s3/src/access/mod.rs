@@ -5,6 +5,7 @@ mod document;
 mod envelope;
 mod keys;
 mod policy;
+mod recipients;
 mod signature;
 
 pub(crate) use cache::AccessKeyCache;
