@@ -82,6 +82,20 @@ setting exceeded 1 MiB, and a revocation, which rewrites it, failed.
 
 Revoked IDs stay for good, at 23 bytes each: about 25,000 fit beside 100 recipients.
 
+### The derived key of a replaced authority
+
+After the documented rotation, a disclosed gateway still opened new secrets: the other gateways' earlier
+certificates stayed listed, and with them the key that the old authority derives. Replacing predecessors is not
+enough, because a gateway may be stopped or not renewed yet.
+
+| Option | Outcome |
+|---|---|
+| Retire the derived key when one of its gateways is revoked | Rejected. Every lost gateway would then need a new authority key, or the next one takes the access keys with it |
+| Seal for the newest authority's derived key only | Rejected. Secrecy would depend on the order of two certificates' times |
+| Seal for no derived key while two authorities are listed | Chosen. It has no state and no clock. Until the last old certificate is renewed, revoked or expired, a new gateway needs a running one |
+
+A gateway of the previous release seals for every listed key, so the rotation needs upgraded gateways.
+
 ## The keyring's first backup
 
 Making `keyring create` write a backup puts it on the same disk and asks nobody to move it. Refusing every

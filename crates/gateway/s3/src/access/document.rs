@@ -6,7 +6,7 @@
 
 use super::envelope::{SecretEnvelope, Secrets};
 use super::keys::AccessKey;
-use super::recipients::update_recipients;
+use super::recipients::{EncryptionKeys, update_recipients};
 use crate::GatewayError;
 use coravel_pki::{Credentials, PkiError, Recipient};
 use coravel_transport::Endpoint;
@@ -134,15 +134,14 @@ impl KeyDocument {
     fn update_envelopes(&mut self, endpoint: &Endpoint) -> Result<(), PkiError> {
         let credentials = endpoint.get_credentials();
         update_recipients(&mut self.recipients, endpoint, &credentials)?;
-        let listed_keys = self.recipients.iter().flat_map(|it| &it.encryption_keys);
-        let recipients: BTreeSet<_> = listed_keys.map(|key| key.0).collect();
+        let recipients = EncryptionKeys::new(&self.recipients, &credentials)?;
         let opened = self.open_keys(&credentials).into_iter();
         let secrets: Secrets = opened
             .filter_map(|key| Some((key.id, key.secret?)))
             .collect();
         let known_ids: BTreeSet<String> = secrets.keys().cloned().collect();
         let is_current = |envelope: &SecretEnvelope| {
-            envelope.key_ids == known_ids && envelope.list_recipients() == recipients
+            envelope.key_ids == known_ids && recipients.accepts_keys(&envelope.list_recipients())
         };
         let has_unknown_secret = |envelope: &SecretEnvelope| {
             (self.keys.iter())
@@ -150,7 +149,7 @@ impl KeyDocument {
         };
         (self.envelopes).retain(|envelope| is_current(envelope) || has_unknown_secret(envelope));
         if !secrets.is_empty() && !self.envelopes.iter().any(is_current) {
-            (self.envelopes).push(SecretEnvelope::seal(&secrets, &recipients)?);
+            (self.envelopes).push(SecretEnvelope::seal(&secrets, &recipients.required)?);
         }
         self.keys.iter_mut().for_each(|key| key.secret = None);
         Ok(())
@@ -271,6 +270,38 @@ mod tests {
             let expected = gateway.get_credentials().sign_recipient().unwrap();
             assert_eq!(document.recipients, [expected]);
         }
+    }
+
+    #[tokio::test]
+    async fn derived_key_of_a_replaced_authority_opens_no_new_secret() {
+        let cluster = TestCluster::new();
+        let gateways = [0, 1, 2].map(|index| create_gateway(&cluster, HOSPITAL, index, false));
+        let mut document = parse_format1(&["A"]);
+        for gateway in &gateways {
+            document.seal_secrets(gateway).unwrap();
+        }
+        let [disclosed, first, second] = &gateways;
+        let root = cluster.get_authority(Subject::Root);
+        let authority = root.issue_authority(Subject::Hospital(HOSPITAL)).unwrap();
+        for gateway in [first, second] {
+            gateway.set_revocations([Revocation::Identity(disclosed.get_identity())].into());
+        }
+
+        // `second` has not been renewed yet when B and C are created.
+        renew_gateway(first, &authority);
+        for (id, creator) in [("B", first), ("C", second)] {
+            document.keys.extend(parse_format1(&[id]).keys);
+            document.seal_secrets(creator).unwrap();
+            assert_eq!(list_secrets(&document, disclosed), [""; 0]);
+        }
+        assert_eq!(list_secrets(&document, first).len(), 3);
+
+        renew_gateway(second, &authority);
+        document.seal_secrets(second).unwrap();
+        assert_eq!(list_secrets(&document, disclosed), [""; 0]);
+        let successor = create_gateway(&cluster, HOSPITAL, 3, false);
+        renew_gateway(&successor, &authority);
+        assert_eq!(list_secrets(&document, &successor).len(), 3);
     }
 
     #[tokio::test]

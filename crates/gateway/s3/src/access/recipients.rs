@@ -2,7 +2,7 @@
 
 use coravel_pki::{Credentials, PkiError, Recipient, Subject, list_public_keys};
 use coravel_transport::Endpoint;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Each takes about 4 KB of the setting. A running gateway that was evicted lists itself again.
 pub(super) const MAX_RECIPIENT_COUNT: usize = 100;
@@ -44,4 +44,39 @@ pub(super) fn update_recipients(
     }
     *recipients = indexes.iter().map(|&it| recipients[it].clone()).collect();
     Ok(())
+}
+
+/// The X25519 keys of the recipients.
+pub(super) struct EncryptionKeys {
+    /// Those for which this gateway seals.
+    pub required: BTreeSet<[u8; 32]>,
+    listed: BTreeSet<[u8; 32]>,
+}
+
+impl EncryptionKeys {
+    /// Every gateway of an authority has the key that it derives, also a disclosed gateway. So
+    /// while two authorities are in use, one of which may be replacing the other for that reason,
+    /// only the gateways' own keys are required.
+    pub fn new(recipients: &[Recipient], credentials: &Credentials) -> Result<Self, PkiError> {
+        let own_chain = credentials.get_chain();
+        let mut authority_keys = BTreeSet::new();
+        for chain in recipients.iter().map(|it| &it.chain).chain([&own_chain]) {
+            authority_keys.insert(list_public_keys(chain)?.pop());
+        }
+        let collect_keys = |count_per_recipient| {
+            let keys = recipients.iter().map(|it| &it.encryption_keys);
+            let keys = keys.flat_map(|keys| keys.iter().take(count_per_recipient));
+            keys.map(|key| key.0).collect()
+        };
+        Ok(Self {
+            required: collect_keys(if authority_keys.len() == 1 { 2 } else { 1 }),
+            listed: collect_keys(usize::MAX),
+        })
+    }
+
+    /// Returns whether an envelope for `keys` can stay. It may have a listed key that is not
+    /// required: resealing takes no secret back, and the previous release would undo it.
+    pub fn accepts_keys(&self, keys: &BTreeSet<[u8; 32]>) -> bool {
+        self.required.is_subset(keys) && keys.is_subset(&self.listed)
+    }
 }
