@@ -55,6 +55,19 @@ A restore undid revocations, and a disclosed administrator key could revoke ever
   which keys existed at the upgrade, and revokes any other that an older backup brings. Checked on a cluster
   written by 0.1.0: the key got 403 on both gateways after the upgrade, and after restoring an earlier backup.
 
+### The check before a revocation
+
+The check was one request and the revocation another, so three concurrent commands all passed. It also counted
+a voter whose key had just been revoked, and ignored a replaced host that still voted.
+
+- The check now carries the signed revocation, and the leader observes the cluster under the lock of the map.
+  A new command would have needed a feature level, and left the race until `upgrade finalize`. An earlier leader
+  skips the new field, so the command always repeats the revocation without a check.
+- The leader does not know its peers' keys. It applies the map's revocations to its connections, and counts the
+  voters that answer a heartbeat sent after that. This costs one heartbeat, or an election timeout if a voter is down.
+- A refusal of the second check leaves the leader with a valid signature that it did not use. The catalog is
+  trusted for availability, and the unsigned first check keeps this to races.
+
 ## S3 secrets out of the keyring's reach
 
 SigV4 needs the secret itself, so a hash will not do. All gateways need a second key that no backup has.

@@ -360,11 +360,15 @@ pub enum AdminCommand {
         #[n(1)]
         new: OperatorId,
     },
-    /// Changes nothing. Refused if a party is unknown, or if service would end without them all.
+    /// Refused if a party is unknown, or if service would end without them all.
     #[n(12)]
     CheckRevocation {
         #[n(0)]
         revocations: BTreeSet<Revocation>,
+        /// Takes effect in the same decision, unless that is a refusal. A leader of release 0.2.0
+        /// skips this field, so the caller follows a success with `Command::Revoke`.
+        #[n(1)]
+        signed: Option<SignedRevocation>,
     },
 }
 

@@ -1,4 +1,4 @@
-//! Refuses a revocation that names nobody or would end service, before it is signed.
+//! Revokes a party, unless it is unknown or service would end without it.
 
 use anyhow::{Result, bail, ensure};
 use coravel_admin::{Administrator, DeploymentError};
@@ -6,10 +6,15 @@ use coravel_catalog::CatalogAdmin;
 use coravel_pki::list_public_keys;
 use coravel_protocol::command::{AdminCommand, Refusal};
 use coravel_rpc::CatalogError;
-use coravel_types::{Identity, PublicKey, Revocation};
+use coravel_types::{Identity, PublicKey, Revocation, SignedRevocation};
 use std::collections::BTreeSet;
 
-pub async fn check_revocation(administrator: &Administrator, revocation: Revocation) -> Result<()> {
+/// The catalog checks twice: before `revocation` is signed, because whoever has the signature can
+/// make it take effect, and in the decision that adds it.
+pub async fn revoke_with_check(
+    administrator: &Administrator,
+    revocation: Revocation,
+) -> Result<()> {
     let revocations = match revocation {
         Revocation::Key(key) => {
             let identities = find_key_users(administrator, key).await?;
@@ -17,7 +22,23 @@ pub async fn check_revocation(administrator: &Administrator, revocation: Revocat
         }
         _ => BTreeSet::from([revocation]),
     };
-    let check = AdminCommand::CheckRevocation { revocations };
+    run_check(administrator, &revocations, None).await?;
+    let signed = (administrator.open_trust()?.get_root()).sign_revocation(revocation)?;
+    run_check(administrator, &revocations, Some(signed)).await?;
+    // This changes nothing, unless the leader is of release 0.2.0 and has only checked.
+    Ok(administrator.revoke(revocation).await?)
+}
+
+async fn run_check(
+    administrator: &Administrator,
+    revocations: &BTreeSet<Revocation>,
+    signed: Option<SignedRevocation>,
+) -> Result<()> {
+    let revocations = revocations.clone();
+    let check = AdminCommand::CheckRevocation {
+        revocations,
+        signed,
+    };
     match administrator.run_command(check).await {
         Err(DeploymentError::Catalog(CatalogError::Refused(Refusal::InvalidRequest {
             reason,

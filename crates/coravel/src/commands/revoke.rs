@@ -1,7 +1,7 @@
 //! `coravel revoke`.
 
 use super::admin::{AdminArguments, ProcessReference};
-use super::revocation_check::check_revocation;
+use super::revocation_check::revoke_with_check;
 use crate::terminal::print_line;
 use anyhow::{Context, Error, Result};
 use clap::{Args, ValueEnum};
@@ -61,10 +61,11 @@ impl RevokeArguments {
             RevokedKind::Hospital => Revocation::Hospital(resolve_hospital(name)?),
             RevokedKind::Key => Revocation::Key(resolve_key(name)?),
         };
-        if !self.force {
-            check_revocation(&administrator, revocation).await?;
+        if self.force {
+            administrator.revoke(revocation).await?;
+        } else {
+            revoke_with_check(&administrator, revocation).await?;
         }
-        administrator.revoke(revocation).await?;
         Ok(print_line(format_args!("Revoked {name}."))?)
     }
 }

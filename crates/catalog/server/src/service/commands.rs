@@ -95,7 +95,11 @@ fn verify_signatures(replica: &Replica, caller: Identity, command: &Command) -> 
         Command::Administer(AdminCommand::Revoke(_)) => {
             Err(deny("a revocation needs the root key's signature".into()))
         }
-        Command::Revoke(signed) => (get_credentials().get_trust_anchor())
+        Command::Revoke(signed)
+        | Command::Administer(AdminCommand::CheckRevocation {
+            signed: Some(signed),
+            ..
+        }) => (get_credentials().get_trust_anchor())
             .verify_revocation(signed)
             .map_err(|error| deny(error.to_string())),
         _ => Ok(()),

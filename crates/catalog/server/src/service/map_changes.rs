@@ -1,19 +1,18 @@
 //! Plans each change of the cluster map on the leader, and logs the decision.
 
 use super::commands::run_internal_commands;
+use super::health::{HealthScope, compute_health};
 use super::leadership::{Leadership, get_leadership};
 use super::reads::wait_for_commits;
-use crate::consensus::list_replicas;
 use crate::error::build_unavailable;
 use crate::replica::Replica;
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{ClusterHealth, PlanOutcome, StateError, StateMachine};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
-use coravel_types::{CatalogHostId, Identity, OperatorId};
+use coravel_types::{CatalogHostId, Identity, OperatorId, Revocation};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
 use tokio::sync::Mutex;
 
 /// Orders the changes of the map, each of which is planned on the result of the last.
@@ -39,17 +38,28 @@ pub async fn run_planned_command(
         }
         _ => None,
     };
-    let health = match &command {
+    let scope = select_health_scope(&command);
+    let plan = move |state: &StateMachine, health: &_| state.plan_command(caller, &command, health);
+    change_map(replica, &leadership, scope, plan).await
+}
+
+fn select_health_scope(command: &Command) -> HealthScope {
+    let is_host = |it: &Revocation| matches!(it, Revocation::Identity(Identity::Catalog(_)));
+    match command {
         Command::Administer(
             AdminCommand::DrainNode { .. }
             | AdminCommand::ReplaceOperator { .. }
-            | AdminCommand::CheckReplacement { .. }
-            | AdminCommand::CheckRevocation { .. },
-        ) => compute_health(replica, &leadership).await?,
-        _ => ClusterHealth::default(),
-    };
-    let plan = move |state: &StateMachine| state.plan_command(caller, &command, &health);
-    change_map(replica, &leadership, plan).await
+            | AdminCommand::CheckReplacement { .. },
+        ) => HealthScope {
+            has_nodes: true,
+            has_hosts: false,
+        },
+        Command::Administer(AdminCommand::CheckRevocation { revocations, .. }) => HealthScope {
+            has_nodes: true,
+            has_hosts: revocations.iter().any(is_host),
+        },
+        _ => HealthScope::default(),
+    }
 }
 
 pub async fn replace_host(
@@ -59,22 +69,28 @@ pub async fn replace_host(
     address: String,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let leadership = get_leadership(replica)?;
-    let mut health = ClusterHealth::default();
-    add_unavailable_hosts(replica, &mut health);
-    let plan = move |state: &StateMachine| state.plan_host_replacement(old, new, address, &health);
-    change_map(replica, &leadership, plan).await
+    let scope = HealthScope {
+        has_nodes: false,
+        has_hosts: true,
+    };
+    let plan = move |state: &StateMachine, health: &_| {
+        state.plan_host_replacement(old, new, address, health)
+    };
+    change_map(replica, &leadership, scope, plan).await
 }
 
 async fn change_map(
     replica: &Replica,
     leadership: &Leadership,
-    plan: impl FnOnce(&StateMachine) -> Result<PlanOutcome, StateError> + Send + 'static,
+    scope: HealthScope,
+    plan: impl FnOnce(&StateMachine, &ClusterHealth) -> Result<PlanOutcome, StateError> + Send + 'static,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let _guard = leadership.map_locks.change.lock().await;
     // A refusal or an empty plan is not logged, so it must come from the current map.
     wait_for_commits(replica).await?;
+    let health = compute_health(replica, leadership, scope).await?;
     let state = replica.state.clone();
-    let outcome = run_blocking(move || plan(&state)).await;
+    let outcome = run_blocking(move || plan(&state, &health)).await;
     let command = match outcome.map_err(|error| replica.stop_with_error(error))? {
         Ok(Some(command)) => command,
         outcome => return Ok(outcome.map(drop)),
@@ -82,29 +98,5 @@ async fn change_map(
     match run_internal_commands(replica, leadership.clock, vec![command]).await? {
         Err(Refusal::Conflict) => Err(build_unavailable("the cluster map changed during the plan")),
         outcome => Ok(outcome),
-    }
-}
-
-async fn compute_health(
-    replica: &Replica,
-    leadership: &Leadership,
-) -> Result<ClusterHealth, CatalogFailure> {
-    let health = leadership.run_on_monitor(replica, |monitor, state| {
-        Ok(monitor.compute_health(state, Instant::now()))
-    });
-    let mut health =
-        (health.await?).ok_or_else(|| build_unavailable("the leader awaits the nodes' reports"))?;
-    add_unavailable_hosts(replica, &mut health);
-    Ok(health)
-}
-
-fn add_unavailable_hosts(replica: &Replica, health: &mut ClusterHealth) {
-    let map = replica.state.get_map();
-    let hosts = map.membership.catalog_addresses.keys();
-    health.unavailable_hosts.extend(hosts);
-    for (id, member) in list_replicas(replica) {
-        if member.is_voter && member.is_up {
-            health.unavailable_hosts.remove(&id.host);
-        }
     }
 }

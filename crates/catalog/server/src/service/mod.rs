@@ -5,6 +5,7 @@ mod commands;
 mod disk_space;
 mod dispatch;
 mod feed;
+mod health;
 mod internal_server;
 mod leadership;
 mod map_changes;

@@ -28,10 +28,7 @@ pub(super) fn check_revocations(
         !is_covered(Identity::Admin),
         "no administrator would remain"
     );
-    let mut hosts = map.membership.catalog_addresses.keys();
-    if hosts.any(|&host| is_covered(Identity::Catalog(host))) {
-        check_catalog_majority(map, |host| is_covered(Identity::Catalog(host)), health)?;
-    }
+    check_catalog_majority(map, |host| is_covered(Identity::Catalog(host)), health)?;
     let nodes = map.nodes.keys().copied();
     let covered_nodes = nodes.filter(|&id| is_covered(Identity::Node(id))).collect();
     Ok(check_groups_stay_readable(map, &covered_nodes, health)?)
@@ -82,25 +79,28 @@ fn has_opened_lease(view: &View, gateway: GatewayId) -> StateResult<bool> {
     Ok(false)
 }
 
-/// Fails unless a majority of the catalog's hosts vote without those for which `is_removed` holds.
+/// Fails unless a majority of the map's hosts, and of each set of Raft's voters, vote without those
+/// for which `is_removed` holds. A set that loses no host is not checked.
 pub(super) fn check_catalog_majority(
     map: &ClusterMap,
     is_removed: impl Fn(CatalogHostId) -> bool,
     health: &ClusterHealth,
 ) -> Result<(), Refusal> {
-    let hosts = map.membership.catalog_addresses.keys();
-    let host_count = hosts.len();
     let is_voting = |&&host: &&CatalogHostId| {
         !is_removed(host)
             && !health.unavailable_hosts.contains(&host)
             && !map.is_revoked(Identity::Catalog(host))
     };
-    let (voter_count, min_count) = (hosts.filter(is_voting).count(), host_count / 2 + 1);
-    ensure_valid!(
-        voter_count >= min_count,
-        "only {voter_count} of {host_count} catalog hosts would be voting, and the catalog needs \
-         {min_count}; first restore or replace the others"
-    );
+    let listed_hosts = map.membership.catalog_addresses.keys().copied().collect();
+    for hosts in [&listed_hosts].into_iter().chain(&health.voter_sets) {
+        let (voter_count, host_count) = (hosts.iter().filter(is_voting).count(), hosts.len());
+        let min_count = host_count / 2 + 1;
+        ensure_valid!(
+            voter_count >= min_count || !hosts.iter().any(|&host| is_removed(host)),
+            "only {voter_count} of {host_count} catalog hosts would be voting, and the catalog \
+             needs {min_count}; first restore or replace the others"
+        );
+    }
     Ok(())
 }
 

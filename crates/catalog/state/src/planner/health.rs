@@ -12,6 +12,8 @@ pub struct ClusterHealth {
     pub disk_bytes: BTreeMap<NodeId, u64>,
     /// Owners that may lack segments of the group from before their assignment.
     pub incomplete_owners: BTreeSet<(GroupId, NodeId)>,
-    /// Catalog hosts of the map that are down or do not vote.
+    /// The hosts of Raft's voters; two sets during a change. A replaced host may still be one.
+    pub voter_sets: Vec<BTreeSet<CatalogHostId>>,
+    /// Hosts of the map or of `voter_sets` that are down or do not vote.
     pub unavailable_hosts: BTreeSet<CatalogHostId>,
 }

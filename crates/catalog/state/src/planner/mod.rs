@@ -18,7 +18,7 @@ use crate::placement::Placement;
 use crate::records::Header;
 use crate::validation::{require_node, validate_command};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
-use coravel_types::{CatalogHostId, ClusterMap, CommitIndex, Identity};
+use coravel_types::{CatalogHostId, ClusterMap, CommitIndex, Identity, SignedRevocation};
 
 /// The command to log, or `None` if the map already is as requested.
 pub type PlanOutcome = Result<Option<InternalCommand>, Refusal>;
@@ -48,15 +48,7 @@ impl StateMachine {
                 }
                 Command::Administer(command) => draft.run_admin_command(command, health),
                 Command::Revoke(signed) => {
-                    if draft
-                        .map
-                        .membership
-                        .signed_revocations
-                        .insert(signed.clone())
-                    {
-                        draft
-                            .run_admin_command(&AdminCommand::Revoke(signed.revocation), health)?;
-                    }
+                    draft.add_revocation(signed);
                     Ok(())
                 }
                 _ => Err(build_invalid("the command does not change the cluster map").into()),
@@ -152,14 +144,31 @@ impl<'a> Draft<'a> {
                 node,
                 capacity_bytes,
             } => self.approve_capacity(*node, *capacity_bytes)?,
-            AdminCommand::CheckRevocation { revocations } => {
-                consequences::check_revocations(self.view, revocations, health)?
+            AdminCommand::CheckRevocation {
+                revocations,
+                signed,
+            } => {
+                let known = &self.map.membership.revocations;
+                // A repetition ends no service, and must not be reported as a refusal.
+                if !(signed.as_ref()).is_some_and(|it| known.contains(&it.revocation)) {
+                    consequences::check_revocations(self.view, revocations, health)?;
+                }
+                if let Some(signed) = signed {
+                    self.add_revocation(signed);
+                }
             }
             AdminCommand::Revoke(revocation) => {
                 membership::revoke_identities(&mut self.map, *revocation, placement)
             }
         }
         Ok(())
+    }
+
+    fn add_revocation(&mut self, signed: &SignedRevocation) {
+        let placement = self.get_placement();
+        if (self.map.membership.signed_revocations).insert(signed.clone()) {
+            membership::revoke_identities(&mut self.map, signed.revocation, placement);
+        }
     }
 
     fn place_groups(

@@ -16,7 +16,10 @@ fn check_revocation(harness: &Harness, revocation: Revocation, health: &ClusterH
     let revocations = [revocation].into();
     let outcome = run_admin_command(
         harness,
-        AdminCommand::CheckRevocation { revocations },
+        AdminCommand::CheckRevocation {
+            revocations,
+            signed: None,
+        },
         health,
     );
     assert_eq!(harness.machine.get_position(), position);
@@ -138,6 +141,23 @@ fn catalog_keeps_a_voting_majority_of_its_hosts() {
     );
     replace_host(1, 5, "new:1", &health).unwrap();
     check_revocation(&harness, build_host_revocation(1), &health).unwrap();
+}
+
+#[test]
+fn replaced_host_counts_while_it_is_a_voter() {
+    let harness = create_catalog_hosts();
+    let (old, new) = (CatalogHostId(0), CatalogHostId(5));
+    let mut health = ClusterHealth {
+        voter_sets: vec![(0..5).map(CatalogHostId).collect()],
+        ..ClusterHealth::default()
+    };
+    let plan = (harness.machine).plan_host_replacement(old, new, "new:1".into(), &health);
+    (harness.apply_internal(plan.unwrap().unwrap().unwrap())).unwrap();
+    health.unavailable_hosts = [1, 5].map(CatalogHostId).into();
+    check_revocation(&harness, build_host_revocation(0), &health).unwrap();
+    health.unavailable_hosts.insert(CatalogHostId(2));
+    let outcome = check_revocation(&harness, build_host_revocation(0), &health);
+    assert_invalid(outcome, "only 2 of 5 catalog hosts");
 }
 
 #[test]

@@ -6,5 +6,6 @@ mod keys;
 mod monitoring;
 mod release_fixture;
 mod restart;
+mod revocation_checks;
 mod revocations;
 mod support;
