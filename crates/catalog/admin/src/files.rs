@@ -1,10 +1,9 @@
 //! File operations whose errors name the path.
 
 use crate::DeploymentError;
-use coravel_runtime::private_file::{ExistingFile, create_directory, write_file};
+use coravel_runtime::private_file::{ExistingFile, create_directory, open_file, write_file};
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 pub fn read_text_file(path: &Path) -> Result<String, DeploymentError> {
@@ -25,7 +24,7 @@ pub fn write_private_file(path: &Path, content: impl AsRef<[u8]>) -> Result<(), 
 /// Waits for an exclusive lock on `path`, which is held until the returned file is dropped.
 pub fn lock_file(path: &Path) -> Result<File, DeploymentError> {
     let open_and_lock = || -> io::Result<File> {
-        let file = (File::options().create(true).append(true).mode(0o600)).open(path)?;
+        let file = open_file(path, File::options().create(true).append(true))?;
         file.lock()?;
         Ok(file)
     };

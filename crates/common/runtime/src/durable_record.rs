@@ -7,8 +7,8 @@
 use crate::private_file::{self, ExistingFile};
 use bytes::Buf;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::FileExt;
+use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 const MAGIC: [u8; 8] = *b"CORAVELD";
@@ -35,6 +35,28 @@ impl DurableRecord {
     /// If neither exists, creates them with an empty payload. Fails with `InvalidData` if a copy
     /// exists and none is intact, and with `Unsupported` for another format version.
     pub fn open(path: &Path) -> io::Result<Self> {
+        let (mut record, intact_count) = Self::read_copies(path)?;
+        if intact_count == 0 {
+            for _ in 0..2 {
+                write_copy(&record.paths, &record.content)?;
+                record.paths.reverse();
+            }
+        } else if intact_count == 1 {
+            tracing::warn!(path = %record.paths[0].display(), "restoring a record's copy");
+            if let Err(error) = write_copy(&record.paths, &record.content) {
+                tracing::error!(%error, "cannot restore a record's copy");
+            }
+        }
+        Ok(record)
+    }
+
+    /// Returns the payload that `open` would find, and writes nothing.
+    pub fn read_payload(path: &Path) -> io::Result<Vec<u8>> {
+        Ok(Self::read_copies(path)?.0.content.payload)
+    }
+
+    /// Also returns the number of copies that have the content.
+    fn read_copies(path: &Path) -> io::Result<(Self, usize)> {
         let mut paths = ["0", "1"].map(|extension| path.with_added_extension(extension));
         let mut copies = paths.each_ref().map(|path| read_copy(path));
         let get_sequence = |copy: &io::Result<Content>| Some(copy.as_ref().ok()?.sequence);
@@ -43,24 +65,14 @@ impl DurableRecord {
             copies.reverse();
         }
         let is_absent = |error: &io::Error| error.kind() == ErrorKind::NotFound;
-        let content = match copies {
+        let (intact_count, content) = match copies {
             [Err(error), _] | [_, Err(error)] if error.kind() == ErrorKind::Unsupported => {
                 return Err(error);
             }
-            [Ok(older), Ok(newer)] if older == newer => newer,
-            [older, Ok(newer)] => {
-                let error = older.err();
-                tracing::warn!(path = %paths[0].display(), ?error, "restoring a record's copy");
-                if let Err(error) = write_copy(&paths[0], &newer) {
-                    tracing::error!(%error, "cannot restore a record's copy");
-                }
-                newer
-            }
+            [Ok(older), Ok(newer)] if older == newer => (2, newer),
+            [_, Ok(newer)] => (1, newer),
             [Err(first), Err(second)] if is_absent(&first) && is_absent(&second) => {
-                for path in &paths {
-                    write_copy(path, &Content::default())?;
-                }
-                Content::default()
+                (0, Content::default())
             }
             [first, Err(second)] => {
                 let first = first.expect_err("an intact copy is sorted last");
@@ -68,7 +80,7 @@ impl DurableRecord {
                 return Err(io::Error::new(ErrorKind::InvalidData, message));
             }
         };
-        Ok(Self { paths, content })
+        Ok((Self { paths, content }, intact_count))
     }
 
     /// Returns the last payload that reached a copy. It is empty before the first write.
@@ -83,10 +95,10 @@ impl DurableRecord {
             sequence: self.content.sequence + 1,
             payload: payload.to_vec(),
         };
-        write_copy(&self.paths[0], &content)?;
+        write_copy(&self.paths, &content)?;
         self.content = content;
         self.paths.reverse();
-        write_copy(&self.paths[0], &self.content)
+        write_copy(&self.paths, &self.content)
     }
 }
 
@@ -119,7 +131,10 @@ fn decode_content(bytes: &[u8]) -> Option<(u16, Content)> {
 }
 
 fn read_copy(path: &Path) -> io::Result<Content> {
-    let result = fs::read(path).and_then(|bytes| match decode_content(&bytes) {
+    let mut bytes = Vec::new();
+    let file = private_file::open_file(path, File::options().read(true));
+    let result = file.and_then(|mut file| file.read_to_end(&mut bytes));
+    let result = result.and_then(|_| match decode_content(&bytes) {
         Some((FORMAT_VERSION, content)) => Ok(content),
         Some((version, _)) => Err(io::Error::new(
             ErrorKind::Unsupported,
@@ -130,14 +145,16 @@ fn read_copy(path: &Path) -> io::Result<Content> {
     result.map_err(|error| add_path_to_error(path, error))
 }
 
-fn write_copy(path: &Path, content: &Content) -> io::Result<()> {
+/// Writes the first copy. If that creates it, it gets the owner of the second, also under root.
+fn write_copy([path, other_path]: &[PathBuf; 2], content: &Content) -> io::Result<()> {
     let mut bytes = encode_content(content);
     let padded_size = (2 * bytes.len()).next_multiple_of(MIN_FILE_SIZE);
-    let result = match File::options().write(true).open(path) {
+    let result = match private_file::open_file(path, File::options().write(true)) {
         Ok(file) => overwrite_file(&file, &bytes, padded_size as u64),
         Err(error) if error.kind() == ErrorKind::NotFound => {
             bytes.resize(padded_size, 0);
-            private_file::write_file(path, &bytes, ExistingFile::Refuse)
+            let owner = fs::symlink_metadata(other_path).ok().map(|it| it.uid());
+            private_file::write_owned_file(path, &bytes, ExistingFile::Refuse, owner)
         }
         Err(error) => Err(error),
     };
@@ -159,7 +176,6 @@ fn overwrite_file(file: &File, bytes: &[u8], padded_size: u64) -> io::Result<()>
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::os::unix::fs::MetadataExt;
     use tempfile::TempDir;
 
     fn create_record(payload: &[u8]) -> (TempDir, PathBuf, [PathBuf; 2]) {
@@ -205,6 +221,20 @@ mod tests {
         let error = DurableRecord::open(&path).unwrap_err();
         assert_eq!(error.kind(), ErrorKind::InvalidData);
         assert!(error.to_string().contains("facts.0: the checksum"));
+    }
+
+    #[test]
+    fn symbolic_link_is_not_followed() {
+        let (directory, path, copies) = create_record(b"old");
+        let target = directory.path().join("target");
+        fs::write(&target, "unrelated").unwrap();
+        fs::remove_file(&copies[0]).unwrap();
+        std::os::unix::fs::symlink(&target, &copies[0]).unwrap();
+        let mut record = DurableRecord::open(&path).unwrap();
+        assert_eq!(record.get_payload(), b"old");
+        let error = record.write_payload(b"new").unwrap_err();
+        assert!(error.to_string().contains("facts.0: expected a regular"));
+        assert_eq!(fs::read(&target).unwrap(), b"unrelated");
     }
 
     #[test]

@@ -1,8 +1,8 @@
 //! Atomic, durable writes of keys, certificates and records, with mode 0600.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
 use std::path::{self, Path};
 use tempfile::NamedTempFile;
 
@@ -20,13 +20,37 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
+/// Opens a regular file that `path` names directly. A command may run as root in a directory that
+/// a service can write, so a symbolic link, a device or a FIFO is refused.
+pub fn open_file(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
+    let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+    match options.mode(0o600).custom_flags(flags).open(path) {
+        Err(error) if error.raw_os_error() == Some(libc::ELOOP) => Err(io::Error::other(
+            "expected a regular file, got a symbolic link",
+        )),
+        Ok(file) if !file.metadata()?.is_file() => Err(io::Error::other("expected a regular file")),
+        result => result,
+    }
+}
+
 /// Writes `content` to a temporary file, syncs it, renames it to `path` and syncs the directory.
 pub fn write_file(path: &Path, content: &[u8], existing_file: ExistingFile) -> io::Result<()> {
+    let owner = fs::metadata(path).ok().map(|metadata| metadata.uid());
+    write_owned_file(path, content, existing_file, owner)
+}
+
+/// As `write_file`, and gives the file to the user `owner`.
+pub(crate) fn write_owned_file(
+    path: &Path,
+    content: &[u8],
+    existing_file: ExistingFile,
+    owner: Option<u32>,
+) -> io::Result<()> {
     let path = path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     let mut file = NamedTempFile::new_in(directory)?;
-    if let Ok(metadata) = fs::metadata(&path) {
-        fchown(&file, Some(metadata.uid()), None)?;
+    if owner.is_some() {
+        fchown(&file, owner, None)?;
     }
     file.write_all(content)?;
     file.as_file().sync_all()?;

@@ -2,7 +2,7 @@
 
 use super::gateway::GatewayArguments;
 use crate::terminal::print_line;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{ArgGroup, Subcommand};
 use coravel_client::Client;
 use coravel_s3::{
@@ -78,7 +78,8 @@ impl AccessKeyCommand {
             } => {
                 revoke_access_key(client, &access_key).await?;
                 record_revoked_access_key(client, &gateway.create_context()?.1, &access_key)
-                    .await?;
+                    .await
+                    .with_context(|| format!("{access_key} is revoked in the catalog only"))?;
                 print_line(format_args!("Revoked {access_key}."))?;
             }
         }

@@ -98,5 +98,15 @@ fn replica_of_a_running_catalog_is_neither_initialized_nor_restored() {
     workspace.assert_failure(&restore, "would create a second catalog");
     assert!(!data_directory.exists());
     workspace.run_command("dev down --dir cluster");
+
+    let (link, target) = (
+        data_directory.join("state.redb"),
+        workspace.get_path("target"),
+    );
+    fs::create_dir(&data_directory).unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    workspace.assert_failure(&restore, "empty");
+    assert!(!target.exists());
+    fs::remove_file(link).unwrap();
     workspace.run_command(&restore);
 }

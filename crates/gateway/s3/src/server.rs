@@ -26,7 +26,7 @@ pub async fn start_client(
     config: &GatewayConfig,
 ) -> Result<Client, GatewayError> {
     let keyring = load_keyring(&config.keyring_file)?;
-    SafetyRecord::open_existing(config, &context.endpoint).await?;
+    SafetyRecord::apply_revocations(config, &context.endpoint).await?;
     Ok(Client::start(context, config.client.clone(), keyring)?)
 }
 
@@ -37,13 +37,9 @@ pub async fn record_revoked_access_key(
     config: &GatewayConfig,
     id: &str,
 ) -> Result<(), GatewayError> {
-    if let Some(record) = SafetyRecord::open_existing(config, client.get_endpoint()).await? {
-        let mut revocations = KeyRevocations::default();
-        revocations.revoked_ids.insert(id.to_owned());
-        record.add_key_revocations(&revocations);
-        record.merge_facts(None).await?;
-    }
-    Ok(())
+    let mut revocations = KeyRevocations::default();
+    revocations.revoked_ids.insert(id.to_owned());
+    SafetyRecord::record_key_revocations(config, client.get_endpoint(), &revocations).await
 }
 
 /// Serves S3 until `context.shutdown` is cancelled and the requests in flight have finished.

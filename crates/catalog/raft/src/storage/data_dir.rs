@@ -153,7 +153,8 @@ impl DataDir {
     fn contains_any(&self, names: &[&str]) -> Result<bool, ReplicaError> {
         for name in names {
             let path = self.0.join(name);
-            if path.try_exists().with_path(&path)? {
+            // A command would create the target of a dangling link, and may run as root.
+            if path.is_symlink() || path.try_exists().with_path(&path)? {
                 return Ok(true);
             }
         }

@@ -1,5 +1,6 @@
 //! The procedures of the manual, on clusters of real processes.
 
+mod access_keys;
 mod certificates;
 mod format_fixture;
 mod keys;
