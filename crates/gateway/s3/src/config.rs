@@ -117,7 +117,7 @@ impl GatewayConfig {
         (self.data_dir.clone()).unwrap_or_else(|| file.with_file_name("."))
     }
 
-    pub(crate) fn listens_on_loopback(&self) -> bool {
+    fn listens_on_loopback(&self) -> bool {
         self.listen_address.ip().to_canonical().is_loopback()
     }
 

@@ -1,7 +1,7 @@
 //! Files that the gateway loads at startup and again when they change.
 
 use crate::metrics::KeyringMetrics;
-use crate::{GatewayConfig, GatewayError, TlsConfig};
+use crate::{GatewayError, TlsConfig};
 use arc_swap::ArcSwap;
 use coravel_client::{Client, Keyring};
 use rustls::ServerConfig;
@@ -27,20 +27,13 @@ pub(crate) fn load_keyring(path: &Path) -> Result<Keyring, GatewayError> {
 }
 
 /// Refuses a keyring that has no backup. A later key cannot seal before it has one either.
-///
-/// A test deployment is exempt: it listens on loopback, and runs on a copy of the created file.
-pub(crate) fn check_keyring_backup(
-    keyring: &Keyring,
-    config: &GatewayConfig,
-) -> Result<(), GatewayError> {
-    let (Some(original), path) = (keyring.get_unbacked_original(), &config.keyring_file) else {
-        return Ok(());
-    };
-    if config.listens_on_loopback() && original.canonicalize().ok() != path.canonicalize().ok() {
+pub(crate) fn check_keyring_backup(keyring: &Keyring, path: &Path) -> Result<(), GatewayError> {
+    if keyring.get_unbacked_original().is_none() {
         return Ok(());
     }
     let reason = format!(
-        "it has never been backed up; run `coravel keyring backup --file {} --output FILE`",
+        "it has never been backed up; run `coravel keyring backup --file {} --output FILE`, with \
+         FILE on another file system",
         path.display()
     );
     Err(create_file_error("keyring_file", path, reason))
@@ -129,18 +122,10 @@ async fn watch_files(paths: Vec<PathBuf>, mut reload: impl FnMut() -> Result<(),
 }
 
 #[test]
-fn only_a_copy_on_loopback_needs_no_backup() {
-    let mut keyring = Keyring::generate();
-    let is_accepted = |keyring: &Keyring, address: &str, file: &str| {
-        let config = GatewayConfig::new(address.parse().unwrap(), file.into(), "audit".into());
-        check_keyring_backup(keyring, &config).is_ok()
-    };
-    let (original, copy) = ("Cargo.toml", "src/lib.rs");
-    keyring.require_backup(std::path::absolute(original).unwrap());
-    assert!(!is_accepted(&keyring, "0.0.0.0:443", original));
-    assert!(!is_accepted(&keyring, "0.0.0.0:443", copy));
-    assert!(!is_accepted(&keyring, "127.0.0.1:9000", original));
-    assert!(is_accepted(&keyring, "127.0.0.1:9000", copy));
+fn keyring_needs_a_backup_under_any_path() {
+    let (mut keyring, path) = (Keyring::generate(), Path::new("moved"));
+    keyring.require_backup("original".into());
+    assert!(check_keyring_backup(&keyring, path).is_err());
     keyring.confirm_backup();
-    assert!(is_accepted(&keyring, "0.0.0.0:443", original));
+    assert!(check_keyring_backup(&keyring, path).is_ok());
 }

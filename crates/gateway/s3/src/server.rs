@@ -49,7 +49,7 @@ pub async fn run_gateway(
 ) -> Result<(), GatewayError> {
     config.check_transport_security()?;
     let keyring = load_keyring(&config.keyring_file)?;
-    check_keyring_backup(&keyring, &config)?;
+    check_keyring_backup(&keyring, &config.keyring_file)?;
     retain_freed_buffers();
     let mut background_tasks = JoinSet::new();
     let mut tls_config = None;
