@@ -118,3 +118,16 @@ as a backup, and it accepted a backup on the same disk. Now nothing is exempt, a
 that is not a tmpfs, or `--allow-local-copy`. A file cut between two keys was valid TOML. A new field would have stopped
 a gateway that is rolled back, so the key count is a comment.
 A rotation needed no change: `activate-key` already requires a backup with the key.
+
+## A gateway with an outdated keyring
+
+It was ready, and failed every object that a newer key had sealed.
+
+| Option | Outcome |
+|---|---|
+| Not ready after it meets an unknown key | Rejected. It is ready until a client has failed, and one object under a lost key takes every gateway out of service |
+| Seal the access keys again after a rotation | Rejected. Such a gateway could not authenticate a request, even for an older object |
+| One setting that names the newest key | Rejected. If that key is lost, no gateway can tell whether it may replace the setting |
+| A marker for each superseded key | Chosen. It is written once, costs a gateway two queries a second, and a further rotation ends the effect of a lost key |
+
+It does not detect two gateways that each activate a different key without the other's.

@@ -13,6 +13,8 @@ pub enum ProblemKind {
     Registration,
     /// A node cannot report, or a gateway cannot read its access keys.
     Catalog,
+    /// A gateway's keyring lacks a key with which its hospital seals.
+    Keyring,
     AuditLog,
     FailedDisk,
     FullDisk,

@@ -173,7 +173,7 @@ impl Client {
         self.0.monitor.list_unreachable_nodes()
     }
 
-    pub(crate) fn get_keyring(&self) -> Arc<Keyring> {
+    pub fn get_keyring(&self) -> Arc<Keyring> {
         self.0.keyring.load_full()
     }
 

@@ -86,6 +86,7 @@ pub async fn run_gateway(
         tokio::select! {
             () = access_keys.clone().run_refresh_loop() => {}
             () = access_keys.maintain_document() => {}
+            () = access_keys.track_keyring(&readiness) => {}
             () = access_keys.track_readiness(&readiness) => {}
             () = shutdown.cancelled() => readiness.set_ready(false),
         }

@@ -77,6 +77,10 @@ async fn lost_gateway_is_replaced_from_the_backup() -> Result<()> {
     back_up_keyring(&cluster, FIRST_KEYRING).await?;
     activate_key(&cluster, id).await?;
     objects.extend(cluster.put_objects("second-key", OBJECT_SIZES).await?);
+    wait_until("the first key's marker", async || {
+        Ok(cluster.read_log("gateway0")?.contains("key as superseded"))
+    })
+    .await?;
 
     cluster.kill_processes(&["gateway0"])?;
     fs::remove_file(cluster.get_directory().join("hospitals/hospital0/keyring"))?;
@@ -88,8 +92,17 @@ async fn lost_gateway_is_replaced_from_the_backup() -> Result<()> {
     ] {
         run_words(&cluster, command).await?;
     }
-    cluster.start_and_wait(&["gateway0"]).await?;
-    // A backup from before the rotation opens the older objects only.
+    cluster.start_processes(&["gateway0"])?;
+    // With a backup from before the rotation, it is not ready, and opens the older objects only.
+    wait_until("the keyring's problem", async || {
+        let response = cluster
+            .request_monitoring("gateway0", "/health/ready")
+            .await;
+        let response = response.unwrap_or_default();
+        assert!(!response.contains(" 200 "), "{response}");
+        Ok(response.contains(" 503 ") && response.contains(&format!("lacks key {id}")))
+    })
+    .await?;
     assert_eq!(
         cluster.s3[0].get_object("first-key1").await?,
         objects["first-key1"]
@@ -103,6 +116,7 @@ async fn lost_gateway_is_replaced_from_the_backup() -> Result<()> {
     );
 
     restore_keyring(&cluster, FIRST_KEYRING).await?;
+    cluster.start_and_wait(&["gateway0"]).await?;
     wait_until("every object", async || {
         cluster.check_objects(&objects).await.map(|()| true)
     })

@@ -2,16 +2,19 @@
 
 use super::document::KeyDocument;
 use super::keys::{AccessKey, read_document, update_document};
+use super::rotation_markers::{find_missing_key, mark_superseded_keys};
 use crate::GatewayError;
 use crate::error::IntoS3Result;
 use crate::safety_record::SafetyRecord;
 use arc_swap::ArcSwap;
 use coravel_client::Client;
+use coravel_segment::KeyId;
 use coravel_service::{ProblemKind, Readiness, describe_expiry};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::{S3Result, s3_error};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use tokio::sync::Mutex;
 
@@ -36,6 +39,7 @@ struct Shared {
     refresh_lock: Mutex<()>,
     /// Of the last periodic refresh.
     refresh_error: ArcSwap<Option<String>>,
+    has_checked_keyring: AtomicBool,
 }
 
 #[derive(Default)]
@@ -62,6 +66,7 @@ impl AccessKeyCache {
             snapshot: ArcSwap::default(),
             refresh_lock: Mutex::default(),
             refresh_error: ArcSwap::default(),
+            has_checked_keyring: AtomicBool::default(),
         }))
     }
 
@@ -123,6 +128,44 @@ impl AccessKeyCache {
         Ok(())
     }
 
+    /// Reports an outdated keyring, and lets other gateways detect theirs. Never returns.
+    pub async fn track_keyring(&self, readiness: &Readiness) {
+        let (client, mut marked_ids) = (&self.0.client, BTreeSet::new());
+        let (mut version, mut was_failing) = (client.get_map_version(), false);
+        loop {
+            // A restored catalog may lack the markers.
+            let previous = std::mem::replace(&mut version, client.get_map_version());
+            if previous.incarnation != version.incarnation {
+                marked_ids.clear();
+            }
+            let result = self.check_keyring(readiness, &mut marked_ids).await;
+            if let (Err(error), false) = (&result, was_failing) {
+                tracing::warn!(%error, "cannot compare the keyring with the hospital's");
+            }
+            was_failing = result.is_err();
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+        }
+    }
+
+    async fn check_keyring(
+        &self,
+        readiness: &Readiness,
+        marked_ids: &mut BTreeSet<KeyId>,
+    ) -> Result<(), GatewayError> {
+        let problem = find_missing_key(&self.0.client).await?.map(|id| {
+            format!(
+                "the keyring lacks key {id}; run `coravel keyring restore` with the latest backup"
+            )
+        });
+        readiness.set_problem(ProblemKind::Keyring, problem);
+        self.0.has_checked_keyring.store(true, Ordering::Release);
+        // Only the hospital's own keyring opens its access keys, so a trial keyring marks nothing.
+        if !self.0.snapshot.load().keys.is_empty() {
+            mark_superseded_keys(&self.0.client, marked_ids).await?;
+        }
+        Ok(())
+    }
+
     /// Keeps the copy younger than `MAX_AGE`, so that requests do not wait. Never returns.
     pub async fn run_refresh_loop(self) {
         let mut was_failing = false;
@@ -151,7 +194,7 @@ impl AccessKeyCache {
                 _ => (snapshot.lacks_every_secret()).then(|| SEALED_SECRET_MESSAGE.to_owned()),
             };
             readiness.set_problem(ProblemKind::Catalog, problem);
-            readiness.set_ready(is_fresh);
+            readiness.set_ready(is_fresh && self.0.has_checked_keyring.load(Ordering::Acquire));
             tokio::time::sleep(READINESS_INTERVAL).await;
         }
     }

@@ -6,6 +6,7 @@ mod envelope;
 mod keys;
 mod policy;
 mod recipients;
+mod rotation_markers;
 mod signature;
 
 pub(crate) use cache::AccessKeyCache;
