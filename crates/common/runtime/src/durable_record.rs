@@ -50,6 +50,13 @@ impl DurableRecord {
         Ok(record)
     }
 
+    /// Replaces a record for which `open` fails with `InvalidData`, for a caller that still knows
+    /// its `payload`.
+    pub fn rewrite(path: &Path, payload: &[u8]) -> io::Result<()> {
+        let (paths, content) = (list_copy_paths(path), Content::default());
+        Self { paths, content }.write_payload(payload)
+    }
+
     /// Returns the payload that `open` would find, and writes nothing.
     pub fn read_payload(path: &Path) -> io::Result<Vec<u8>> {
         Ok(Self::read_copies(path)?.0.content.payload)
@@ -57,7 +64,7 @@ impl DurableRecord {
 
     /// Also returns the number of copies that have the content.
     fn read_copies(path: &Path) -> io::Result<(Self, usize)> {
-        let mut paths = ["0", "1"].map(|extension| path.with_added_extension(extension));
+        let mut paths = list_copy_paths(path);
         let mut copies = paths.each_ref().map(|path| read_copy(path));
         let get_sequence = |copy: &io::Result<Content>| Some(copy.as_ref().ok()?.sequence);
         if get_sequence(&copies[0]) > get_sequence(&copies[1]) {
@@ -100,6 +107,10 @@ impl DurableRecord {
         self.paths.reverse();
         write_copy(&self.paths, &self.content)
     }
+}
+
+fn list_copy_paths(path: &Path) -> [PathBuf; 2] {
+    ["0", "1"].map(|extension| path.with_added_extension(extension))
 }
 
 fn compute_checksum(bytes: &[u8]) -> u64 {

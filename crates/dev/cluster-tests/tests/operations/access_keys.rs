@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use anyhow::{Context, Result};
-use coravel_cluster_tests::{TestCluster, TestOptions};
+use coravel_cluster_tests::{TestCluster, TestOptions, wait_until};
 use std::fs;
 use std::path::PathBuf;
 
@@ -42,5 +42,31 @@ async fn commands_follow_no_link_and_a_listing_writes_nothing() -> Result<()> {
     fs::rename(&copy, &lock)?;
     let message = format!("{:?}", run_access_key(&cluster, "list").await);
     assert!(message.contains("got a symbolic link"), "{message}");
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn running_gateway_rewrites_a_record_whose_copies_are_truncated() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let id = cluster.get_description().s3.access_key.clone();
+    run_access_key(&cluster, &format!("revoke {id}")).await?;
+    wait_until("403", async || {
+        let error = cluster.s3[0].get_object("absent").await.err();
+        Ok(error.and_then(|it| it.get_status()) == Some(403))
+    })
+    .await?;
+    let [copies @ .., lock] = find_record_files(&cluster)?;
+    let lock = fs::File::open(lock)?;
+    lock.lock()?;
+    copies.iter().try_for_each(|copy| fs::write(copy, ""))?;
+    drop(lock);
+    for copy in &copies {
+        wait_until("the revoked key in the record", async || {
+            Ok(String::from_utf8_lossy(&fs::read(copy)?).contains(&id))
+        })
+        .await?;
+    }
+    cluster.stop_processes(&["gateway0"])?;
+    cluster.start_and_wait(&["gateway0"]).await?;
     cluster.finish()
 }
