@@ -54,6 +54,9 @@ A restore undid revocations, and a disclosed administrator key could revoke ever
 - Version 1 revoked an access key by removing it, which leaves no tombstone. A gateway therefore records
   which keys existed at the upgrade, and revokes any other that an older backup brings. Checked on a cluster
   written by 0.1.0: the key got 403 on both gateways after the upgrade, and after restoring an earlier backup.
+- That rule also revoked a key that 0.1.0 created after a rollback. Nothing in the list tells the two apart but
+  the key's creation time, so a gateway records when it saw the upgrade and exempts later keys. The exemption is
+  wrong only for a key that was created under a clock later than that, revoked by 0.1.0, and restored.
 
 ### The check before a revocation
 

@@ -70,3 +70,30 @@ async fn running_gateway_rewrites_a_record_whose_copies_are_truncated() -> Resul
     cluster.start_and_wait(&["gateway0"]).await?;
     cluster.finish()
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn start_with_a_trial_keyring_binds_the_hospital_to_nothing() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    cluster.stop_processes(&["gateway0"])?;
+    for command in [
+        "certificate request --dir DIR/north --output DIR/request",
+        "hospital enrol north --request DIR/request --output DIR/answer",
+        "certificate install DIR/answer --dir DIR/north",
+    ] {
+        run_words(&cluster, command).await?;
+    }
+    fs::remove_dir_all(&cluster.get_process("gateway0")?.credentials_dir)?;
+    let issue = "certificate issue gateway 0 --authority DIR/north --dir DIR/gateway0/credentials";
+    run_words(&cluster, issue).await?;
+    for name in ["trial", "final"] {
+        let path = cluster.get_directory().join("gateway0").join(name);
+        coravel_client::Keyring::generate().save(&path)?;
+        cluster.set_config_value("gateway0", "gateway.keyring_file", name)?;
+        cluster.start_and_wait(&["gateway0"]).await?;
+        // Longer than the interval at which a gateway updates the access keys.
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        cluster.stop_processes(&["gateway0"])?;
+    }
+    run_access_key(&cluster, "create --read *").await?;
+    cluster.finish()
+}

@@ -1,6 +1,6 @@
 //! The gateway's copy of the access keys.
 
-use super::document::KeyDocument;
+use super::document::{KeyDocument, KeyRevocations};
 use super::keys::{AccessKey, read_document, update_document};
 use super::rotation_markers::{find_missing_key, mark_superseded_keys};
 use crate::GatewayError;
@@ -70,6 +70,13 @@ impl AccessKeyCache {
         }))
     }
 
+    /// Records the revocations of `document`, and returns all that are known.
+    fn merge_revocations(&self, document: &KeyDocument) -> KeyRevocations {
+        let record = &self.0.record;
+        let known = record.add_key_revocations(&KeyRevocations::default());
+        record.add_key_revocations(&document.select_revocations(&known))
+    }
+
     /// Returns once the copy reflects every change that was acknowledged before this call.
     async fn refresh_keys(&self) -> Result<(), GatewayError> {
         let requested_at = Instant::now();
@@ -79,7 +86,7 @@ impl AccessKeyCache {
         }
         let read_at = Some(Instant::now());
         let document = read_document(&self.0.client).await?;
-        let revocations = self.0.record.add_key_revocations(&document.revocations);
+        let revocations = self.merge_revocations(&document);
         let keys = document.open_keys(&self.0.client.get_endpoint().get_credentials());
         let keys = (keys.into_iter())
             .filter(|key| !revocations.revoked_ids.contains(&key.id))
@@ -113,13 +120,17 @@ impl AccessKeyCache {
 
     async fn repair_document(&self) -> Result<(), GatewayError> {
         let add_revocations = |document: &mut KeyDocument| {
-            let known = self.0.record.add_key_revocations(&document.revocations);
+            let known = self.merge_revocations(document);
             document.revocations.revoked_ids = known.revoked_ids;
             Ok(())
         };
         let snapshot = self.0.snapshot.load_full();
         let mut expected = snapshot.document.clone();
         add_revocations(&mut expected)?;
+        // The setting binds the hospital to this keyring, so only the first access key creates it.
+        if expected == KeyDocument::default() {
+            return Ok(());
+        }
         expected.seal_secrets(self.0.client.get_endpoint())?;
         if snapshot.read_at.is_some() && expected != snapshot.document {
             update_document(&self.0.client, add_revocations).await?;

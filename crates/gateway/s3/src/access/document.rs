@@ -9,6 +9,7 @@ use super::keys::AccessKey;
 use super::recipients::{EncryptionKeys, update_recipients};
 use crate::GatewayError;
 use coravel_pki::{Credentials, PkiError, Recipient};
+use coravel_runtime::read_wall_clock_ms;
 use coravel_transport::Endpoint;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,10 @@ pub(crate) struct KeyRevocations {
     /// The keys that version 1 held at the upgrade. That version revoked a key by removing it.
     #[n(1)]
     migrated_ids: Option<BTreeSet<String>>,
+    /// When this gateway first had `migrated_ids`, in seconds since 1970. Not in the setting.
+    #[n(2)]
+    #[serde(skip)]
+    migration_time: Option<u64>,
 }
 
 impl KeyRevocations {
@@ -35,6 +40,8 @@ impl KeyRevocations {
         if let Some(other_ids) = &other.migrated_ids {
             let own_ids = self.migrated_ids.get_or_insert_with(|| other_ids.clone());
             (self.revoked_ids).extend(other_ids.difference(own_ids).cloned());
+            let times = self.migration_time.into_iter().chain(other.migration_time);
+            self.migration_time = times.min().or_else(|| Some(read_wall_clock_ms() / 1000));
         }
     }
 }
@@ -87,6 +94,18 @@ impl TryFrom<StoredKeys> for KeyDocument {
 }
 
 impl KeyDocument {
+    /// Returns the revocations to merge into `known`. A key that version 1 created after the
+    /// upgrade that `known` records follows a rollback, so its absence there is no revocation.
+    pub fn select_revocations(&self, known: &KeyRevocations) -> KeyRevocations {
+        let mut revocations = self.revocations.clone();
+        if let (Some(ids), Some(time)) = (&mut revocations.migrated_ids, known.migration_time) {
+            for key in self.keys.iter().filter(|it| it.created_unix_seconds > time) {
+                ids.remove(&key.id);
+            }
+        }
+        revocations
+    }
+
     /// Returns the keys, each with its secret if `credentials` open it.
     pub fn open_keys(&self, credentials: &Credentials) -> Vec<AccessKey> {
         let decryption_keys = credentials.list_decryption_keys();
@@ -354,6 +373,16 @@ mod tests {
         document.seal_secrets(&unlisted).unwrap();
         assert!(document.compute_size() <= MAX_DOCUMENT_SIZE);
         assert_eq!(list_secrets(&document, &unlisted), ["secret-of-B"]);
+    }
+
+    #[test]
+    fn key_that_version_1_created_after_a_rollback_is_not_revoked() {
+        let mut known = KeyRevocations::default();
+        known.merge_revocations(&parse_format1(&["A"]).revocations);
+        let mut document = parse_format1(&["A", "removed", "new"]);
+        document.keys[2].created_unix_seconds = read_wall_clock_ms() / 1000 + 1;
+        known.merge_revocations(&document.select_revocations(&known));
+        assert_eq!(known.revoked_ids, ["removed".to_owned()].into());
     }
 
     #[test]
