@@ -69,6 +69,12 @@ Considered: refilling two outvoted replicas one at a time. It would close the re
 learners and a third restarts, but needs an order among replicas that cannot trust their state. That window loses
 nothing, and `confirm-disk` ends it.
 
+## Later formats
+
+An unknown format marker counted as corruption, so a rollback would have replaced the files of a later release.
+The markers are now checked before anything is opened. `CVRLOG03` is one bit from `CVRLOG02`, and no checksum
+covers it, so a few flipped bits now stop a replica instead of refilling it. That is the error that loses nothing.
+
 ## A failed fsync
 
 Linux marks the pages clean after it reports the failure, so a restarted process reads data that the

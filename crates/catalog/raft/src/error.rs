@@ -30,6 +30,10 @@ pub enum ReplicaError {
     Locked { path: PathBuf },
     #[error("{path} is corrupt: {reason}")]
     Corrupt { path: PathBuf, reason: String },
+    #[error(
+        "{path} has an unknown format, and is left unchanged: {reason}. Start the release that wrote it"
+    )]
+    UnknownFormat { path: PathBuf, reason: String },
     #[error("{path} is not empty: a new catalog needs an empty data directory")]
     NotEmpty { path: PathBuf },
     #[error("{path} belongs to catalog host {actual}, expected host {expected}")]
@@ -71,6 +75,13 @@ impl ReplicaError {
     pub fn from_cause(cause: impl std::fmt::Display) -> Self {
         Self::Stopped {
             reason: cause.to_string(),
+        }
+    }
+
+    pub fn from_unknown_format(path: &Path, reason: impl std::fmt::Display) -> Self {
+        Self::UnknownFormat {
+            path: path.to_owned(),
+            reason: reason.to_string(),
         }
     }
 

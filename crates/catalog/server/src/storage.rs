@@ -34,7 +34,11 @@ impl Storage {
         let mut was_refilled = false;
         loop {
             let owned_directory = directory.clone();
-            let record = run_blocking(move || owned_directory.load_record(host)).await?;
+            let record = run_blocking(move || {
+                owned_directory.check_formats()?;
+                owned_directory.load_record(host)
+            })
+            .await?;
             let quarantine = Quarantine::for_replica(directory.get_path(), record.id);
             quarantine.check_sync_marker()?;
             if !directory.is_retirement_interrupted(record.id) {

@@ -37,5 +37,6 @@ pub use machine::{Durability, FORMAT_VERSION, StateMachine};
 pub use monitor::{Monitor, MonitorConfig, ReportStreamId};
 pub use planner::{ClusterHealth, PlanOutcome, is_planned_command};
 pub use snapshot::{Snapshot, SnapshotSummary};
+pub use state_file::check_file_version;
 pub use state_hash::StateHash;
 pub use validation::validate_command;

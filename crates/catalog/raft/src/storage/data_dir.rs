@@ -1,13 +1,15 @@
 //! The layout of a data directory, and the creation of a catalog.
 
+use super::log_scan::check_log_version;
 use super::record::{
-    append_record, create_directory, decode_record, replace_file, strip_magic, sync_directory,
+    append_record, check_magic_version, create_directory, decode_record, replace_file, strip_magic,
+    sync_directory,
 };
 use super::state_store::AppliedState;
 use crate::error::{PathContext, ReplicaError};
 use crate::restart::Epoch;
 use crate::types::{RaftGroupId, ReplicaId, Vote, encode_value};
-use coravel_catalog_state::{Durability, StateMachine};
+use coravel_catalog_state::{Durability, StateError, StateMachine, check_file_version};
 use coravel_types::CatalogHostId;
 use coravel_types::tagged;
 use minicbor::{Decode, Encode};
@@ -159,6 +161,17 @@ impl DataDir {
             }
         }
         Ok(false)
+    }
+
+    /// Fails if a later release has written one of the files, which must not be taken for corrupt.
+    pub fn check_formats(&self) -> Result<(), ReplicaError> {
+        check_magic_version(&self.0.join(RECORD_NAME), RECORD_MAGIC)?;
+        check_log_version(&self.get_log_path())?;
+        let path = self.0.join(STATE_NAME);
+        check_file_version(&path).map_err(|error| match error {
+            StateError::Io(error) => ReplicaError::Io { path, error },
+            error => ReplicaError::from_unknown_format(&path, error),
+        })
     }
 
     /// Opens the state machine, whose file lock excludes other processes from the directory.

@@ -10,7 +10,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-const MAGIC: &[u8] = b"CVREND02";
+pub const MAGIC: &[u8] = b"CVREND02";
 /// Sorts before the log files, so that a copy in name order reads the marker before the entries.
 const FILE_NAME: &str = "0.end";
 

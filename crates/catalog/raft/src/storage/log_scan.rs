@@ -1,7 +1,7 @@
 //! Indexes the files of a log directory, and distinguishes an interrupted append from damage.
 
 use super::log_end::{StoredEnd, get_marker_path, read_marker};
-use super::record::{HEADER_SIZE, split_record};
+use super::record::{HEADER_SIZE, check_magic_version, split_record};
 use crate::error::{PathContext, ReplicaError};
 use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
@@ -130,6 +130,15 @@ fn list_log_files(directory: &Path) -> Result<Vec<LogFile>, ReplicaError> {
     }
     files.sort_by_key(|file| file.first_index);
     Ok(files)
+}
+
+/// Fails if a later release has written to the log in `directory`.
+pub fn check_log_version(directory: &Path) -> Result<(), ReplicaError> {
+    check_magic_version(&get_marker_path(directory), super::log_end::MAGIC)?;
+    let files = list_log_files(directory)?;
+    files
+        .iter()
+        .try_for_each(|file| check_magic_version(&file.path, MAGIC))
 }
 
 fn index_records(file: &mut LogFile) -> Result<FileTail, ReplicaError> {

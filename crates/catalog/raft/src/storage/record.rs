@@ -3,7 +3,7 @@
 use crate::error::{PathContext, ReplicaError};
 use crate::types::{StoredValue, decode_value, encode_value};
 use std::fs::{DirBuilder, File};
-use std::io::Write;
+use std::io::{Read, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
@@ -42,8 +42,9 @@ pub fn decode_record<'a, T: StoredValue>(
 ) -> Result<(T, &'a [u8]), ReplicaError> {
     let (payload, remainder) = split_record(bytes)
         .ok_or_else(|| ReplicaError::from_corruption(path, "a record fails its checksum"))?;
+    // The checksum is valid, so these are the bytes that were written.
     let value =
-        decode_value(payload).map_err(|error| ReplicaError::from_corruption(path, error))?;
+        decode_value(payload).map_err(|error| ReplicaError::from_unknown_format(path, error))?;
     Ok((value, remainder))
 }
 
@@ -57,6 +58,25 @@ pub fn strip_magic<'a>(
         let reason = format!("expected the format marker {}", magic.escape_ascii());
         ReplicaError::from_corruption(path, reason)
     })
+}
+
+/// Fails if the file at `path` starts with a later version of the format marker `magic`, whose last
+/// two bytes are a decimal version. An absent or damaged file passes.
+pub fn check_magic_version(path: &Path, magic: &[u8]) -> Result<(), ReplicaError> {
+    let mut actual = vec![0; magic.len()];
+    if File::open(path)
+        .and_then(|mut file| file.read_exact(&mut actual))
+        .is_err()
+    {
+        return Ok(());
+    }
+    let version = actual.strip_prefix(&magic[..magic.len() - 2]);
+    if version.is_some_and(|digits| digits.iter().all(u8::is_ascii_digit)) && *actual > *magic {
+        let (actual, expected) = (actual.escape_ascii(), magic.escape_ascii());
+        let reason = format!("its format marker is {actual}, expected at most {expected}");
+        return Err(ReplicaError::from_unknown_format(path, reason));
+    }
+    Ok(())
 }
 
 pub fn sync_directory(path: &Path) -> Result<(), ReplicaError> {

@@ -48,6 +48,37 @@ async fn unusable_directory_is_refused_with_its_path() {
 }
 
 #[tokio::test]
+async fn file_of_a_later_format_is_refused_and_kept() {
+    let mut cluster = Cluster::start().await;
+    cluster.create_bucket("first").await;
+    cluster.stop_host(0).await;
+    let data_dir = cluster.get_data_dir(0);
+    // Not even a marker from an earlier start leads to a refill.
+    fs::write(data_dir.join("corrupt-0-1"), "an earlier fault").unwrap();
+    for (name, version_offsets) in [
+        ("state.redb", &[14, 4096 + 14][..]),
+        ("log/00000000000000000001.log", &[7]),
+        ("log/0.end", &[7]),
+        ("replica", &[7]),
+    ] {
+        let path = data_dir.join(name);
+        let original_bytes = fs::read(&path).unwrap();
+        let mut bytes = original_bytes.clone();
+        version_offsets
+            .iter()
+            .for_each(|&offset| bytes[offset] += 1);
+        fs::write(&path, &bytes).unwrap();
+        let error = collect_start_error(&mut cluster, 0).await.to_string();
+        assert!(
+            error.contains(&format!("{name} has an unknown format")),
+            "{error}"
+        );
+        assert!(fs::read(&path).unwrap() == bytes, "{name}");
+        fs::write(&path, original_bytes).unwrap();
+    }
+}
+
+#[tokio::test]
 async fn write_error_stops_the_replica_and_loses_nothing() {
     let mut cluster = Cluster::start().await;
     cluster.create_bucket("first").await;

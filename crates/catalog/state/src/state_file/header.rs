@@ -6,12 +6,14 @@
 
 use super::checksums::{Checksum, compute_checksum};
 use super::{BLOCK_SIZE, BackendResult};
+use crate::FORMAT_VERSION;
 use redb::StorageBackend;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 pub const HEADER_BLOCK_COUNT: u64 = 2;
 const MAGIC: [u8; 16] = *b"coravel state 2\n";
+const MAGIC_PREFIX: &[u8] = b"coravel state ";
 const SECTOR_SIZE: usize = 512;
 const MAX_HEADER_SIZE: usize = SECTOR_SIZE - MAGIC.len() - size_of::<u64>() - size_of::<Checksum>();
 
@@ -50,11 +52,37 @@ impl HeaderCopies {
     }
 }
 
+/// Returns the format version that the start of a state file names, if it is later than this one.
+/// The name counts with a valid checksum, or in both copies: a later checksum may differ.
+pub fn find_later_version(blocks: &[u8]) -> Option<u32> {
+    let parse_version = |block: &[u8]| {
+        let text = block
+            .strip_prefix(MAGIC_PREFIX)?
+            .split(|&byte| byte == b'\n')
+            .next()?;
+        let version = str::from_utf8(text).ok()?.parse().ok()?;
+        (version > FORMAT_VERSION).then_some(version)
+    };
+    let mut copies = blocks.chunks(BLOCK_SIZE);
+    let first_version = parse_version(blocks);
+    if first_version.is_some() && first_version == copies.clone().nth(1).and_then(parse_version) {
+        return first_version;
+    }
+    copies.find_map(|block| parse_version(verify_sector(block)?))
+}
+
+/// Returns the block's first sector without its checksum, if that is valid.
+fn verify_sector(block: &[u8]) -> Option<&[u8]> {
+    let (contents, checksum) = block.get(..SECTOR_SIZE)?.split_last_chunk()?;
+    (compute_checksum(0, contents) == *checksum).then_some(contents)
+}
+
 /// Returns the sequence number and the padded header.
 fn decode_copy(block: &[u8]) -> Option<(u64, &[u8])> {
-    let (contents, checksum) = block[..SECTOR_SIZE].split_last_chunk()?;
-    let (sequence, header) = contents.strip_prefix(&MAGIC)?.split_first_chunk()?;
-    (compute_checksum(0, contents) == *checksum).then_some((u64::from_le_bytes(*sequence), header))
+    let (sequence, header) = verify_sector(block)?
+        .strip_prefix(&MAGIC)?
+        .split_first_chunk()?;
+    Some((u64::from_le_bytes(*sequence), header))
 }
 
 fn check_header_size(size: usize) -> io::Result<()> {

@@ -13,10 +13,10 @@ mod header;
 #[cfg(test)]
 mod tests;
 
-use crate::error::StateResult;
+use crate::error::{StateError, StateResult};
 use crate::fault::{FaultLatch, StorageFault};
 use checksums::{ChecksumTable, PAGES_PER_EXTENT, compute_checksum};
-use header::{HEADER_BLOCK_COUNT, HeaderCopies};
+use header::{HEADER_BLOCK_COUNT, HeaderCopies, find_later_version};
 use redb::backends::FileBackend;
 use redb::{BackendError, Database, StorageBackend};
 use std::fs::File;
@@ -37,6 +37,7 @@ pub fn open_database(
     cache_size_bytes: usize,
     faults: &FaultLatch,
 ) -> StateResult<Database> {
+    check_file_version(path)?;
     let mut options = File::options();
     let file = options.read(true).write(true).create(true).open(path)?;
     let backend = VerifiedBackend::new(FileBackend::new(file), faults.clone());
@@ -45,16 +46,24 @@ pub fn open_database(
     Ok(builder.create_with_backend(backend)?)
 }
 
+/// Fails if the state file at `path` has the format of a later release. It changes nothing.
+pub fn check_file_version(path: &Path) -> Result<(), StateError> {
+    let version = find_later_version(&read_header_blocks(path)?);
+    version.map_or(Ok(()), |version| Err(StateError::FormatVersion(version)))
+}
+
 /// Returns whether `path` is a database without checksum blocks, as format version 1 stored it.
 pub fn is_plain_redb_file(path: &Path) -> io::Result<bool> {
-    const REDB_MAGIC: [u8; 9] = *b"redb\x1a\n\xa9\r\n";
-    let mut magic = [0; REDB_MAGIC.len()];
-    match File::open(path).and_then(|mut file| file.read_exact(&mut magic)) {
-        Ok(()) => Ok(magic == REDB_MAGIC),
-        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {
-            Ok(false)
-        }
-        Err(error) => Err(error),
+    Ok(read_header_blocks(path)?.starts_with(b"redb\x1a\n\xa9\r\n"))
+}
+
+/// Returns fewer bytes for a shorter file, and none for an absent one.
+fn read_header_blocks(path: &Path) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let size = HEADER_BLOCK_COUNT * BLOCK_SIZE as u64;
+    match File::open(path).and_then(|file| file.take(size).read_to_end(&mut bytes)) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => Ok(bytes),
     }
 }
 

@@ -223,3 +223,19 @@ fn failed_sync_is_recorded() {
         Some(StorageFault::SyncFailed(_))
     ));
 }
+
+#[test]
+fn later_version_needs_a_valid_checksum_or_both_copies() {
+    let disk = Disk::default();
+    drop(disk.open_database(&FaultLatch::default()).unwrap());
+    let mut blocks = disk.get_bytes()[..2 * BLOCK_SIZE].to_vec();
+    assert_eq!(find_later_version(&blocks), None);
+    blocks[14] = b'3';
+    assert_eq!(find_later_version(&blocks), None);
+    let mut both_copies = blocks.clone();
+    both_copies[BLOCK_SIZE + 14] = b'3';
+    assert_eq!(find_later_version(&both_copies), Some(3));
+    let checksum = compute_checksum(0, &blocks[..508]);
+    blocks[508..512].copy_from_slice(&checksum);
+    assert_eq!(find_later_version(&blocks), Some(3));
+}
