@@ -75,6 +75,20 @@ An unknown format marker counted as corruption, so a rollback would have replace
 The markers are now checked before anything is opened. `CVRLOG03` is one bit from `CVRLOG02`, and no checksum
 covers it, so a few flipped bits now stop a replica instead of refilling it. That is the error that loses nothing.
 
+## Scrubbing the device
+
+The scrub read rows through redb's cache, which holds the whole of a small state. Bits flipped on three disks,
+20 s apart, passed every scrub, and the next restart found no quorum.
+
+| Option | Why not |
+|---|---|
+| A second redb handle without a cache | It needs the durable commit pinned for the whole scan, and reads 4 KiB at random |
+| Verify every page of the file | After a crash, free pages have wrong checksums, and redb does not say which pages are free |
+| **Verify the pages that this process has read or written** | Chosen. One bit per page; the scrub of the rows has just read or cached every page in use |
+
+It reads 4 MiB at a time with `O_DIRECT`, without a lock, and repeats a mismatch while writes are excluded. The log
+is small and is read after `POSIX_FADV_DONTNEED`. The cost on a spinning disk was not measured.
+
 ## A failed fsync
 
 Linux marks the pages clean after it reports the failure, so a restarted process reads data that the

@@ -43,7 +43,7 @@ define_metrics! {
     map_watchers: Gauge = Gauge::default(), "Open cluster map streams";
     state_hash_confirmations: Counter = Counter::default(), "Comparisons in which a majority of the voters had this replica's state hash";
     is_disputed: Gauge = Gauge::default(), "1 while the voters' state hashes differ and no majority decides";
-    state_scrubs: Counter = Counter::default(), "Completed recomputations of the state hash from the stored rows";
+    state_scrubs: Counter = Counter::default(), "Completed scrubs of the rows and of the files on the device";
     refills: Counter = Counter::default(), "1 if this process retired the files of a corrupt data directory";
     snapshots_installed: Counter = Counter::default(), "Snapshots received from a leader";
     archive_lag_entries: Gauge = Gauge::default(), "Applied log entries that the archive lacks";

@@ -11,7 +11,7 @@ use crate::log_command::LogCommand;
 use crate::map_store::load_map;
 use crate::records::Header;
 use crate::snapshot::{Snapshot, import_tables};
-use crate::state_file::open_database;
+use crate::state_file::{StateFile, open_database};
 use crate::state_hash::{HashHistory, RunningHashes, Scrub, StateHash};
 use crate::tables::{META, ReadTables, Table, WriteTables};
 use arc_swap::ArcSwap;
@@ -72,12 +72,12 @@ pub(crate) struct View {
     pub state: CachedState,
     state_hash: StateHash,
     /// Last, so that the tables are closed before the database.
-    database: Arc<Database>,
+    file: Arc<StateFile>,
 }
 
 impl View {
-    fn load(database: Database) -> StateResult<Self> {
-        let tables = ReadTables::open_for_reading(&database.begin_read()?)?;
+    fn load(file: StateFile) -> StateResult<Self> {
+        let tables = ReadTables::open_for_reading(&file.database.begin_read()?)?;
         let header = tables.get(HEADER_ROW.0, &Key::from_integer(HEADER_ROW.1))?;
         let state = CachedState {
             header: header.unwrap_or_default(),
@@ -91,7 +91,7 @@ impl View {
             state_hash: tables.get_required(table, &Key::from_integer(key))?,
             tables,
             state,
-            database: Arc::new(database),
+            file: Arc::new(file),
         })
     }
 
@@ -179,11 +179,11 @@ impl StateMachine {
         durability: Durability,
     ) -> StateResult<Vec<CommandOutcome>> {
         let mut scrub = self.0.scrub.lock();
-        let (database, state, state_hash) = {
+        let (file, state, state_hash) = {
             let view = self.get_view();
-            (view.database.clone(), view.state.clone(), view.state_hash)
+            (view.file.clone(), view.state.clone(), view.state_hash)
         };
-        let transaction = begin_transaction(&database, durability)?;
+        let transaction = begin_transaction(&file.database, durability)?;
         let hashes = RunningHashes {
             state_hash,
             scrub: scrub.clone(),
@@ -202,10 +202,10 @@ impl StateMachine {
         let hashes = tables.into_hashes();
         transaction.commit()?;
         let view = Arc::new(View {
-            tables: ReadTables::open_for_reading(&database.begin_read()?)?,
+            tables: ReadTables::open_for_reading(&file.database.begin_read()?)?,
             state,
             state_hash,
-            database,
+            file,
         });
         *scrub = hashes.scrub;
         let mut history = self.0.hash_history.lock();
@@ -244,6 +244,13 @@ impl StateMachine {
             view.check_rows_hash(rows_hash, &self.0.faults)?;
             Ok(ControlFlow::Break(()))
         })
+    }
+
+    /// Verifies at most 4 MiB of the file on the device, past all caches. A scrub starts at
+    /// `extent_index` 0, and continues at the returned index until the result is `Break`.
+    pub fn scrub_device(&self, extent_index: u64) -> Result<ControlFlow<(), u64>, StateError> {
+        let file = self.get_view().file.clone();
+        self.run_guarded(|| file.scrubber.scrub_extent(extent_index))
     }
 
     /// Returns the metadata of the last batch, or `None` before the first.
@@ -309,10 +316,10 @@ fn open_view(path: &Path, cache_size_bytes: usize, faults: &FaultLatch) -> State
             replace_database(path, cache_size_bytes, faults, reader)
         })?
     } else {
-        let database = open_database(path, cache_size_bytes, faults)?;
+        let file = open_database(path, cache_size_bytes, faults)?;
         remove_file_if_present(&get_import_path(path))?;
-        initialize_database(&database, StateHash::default())?;
-        View::load(database)?
+        initialize_database(&file.database, StateHash::default())?;
+        View::load(file)?
     };
     sync_parent_directory(path, faults)?;
     Ok(view)
@@ -328,7 +335,7 @@ fn replace_database(
     let import_path = get_import_path(path);
     remove_file_if_present(&import_path)?;
     let view = open_database(&import_path, cache_size_bytes, faults)
-        .and_then(|database| build_imported_view(database, reader));
+        .and_then(|file| build_imported_view(file, reader));
     match view {
         Ok(_) => fs::rename(&import_path, path)?,
         Err(_) => remove_file_if_present(&import_path)?,
@@ -336,14 +343,14 @@ fn replace_database(
     view
 }
 
-fn build_imported_view(database: Database, reader: impl Read) -> StateResult<View> {
-    let rows_hash = import_tables(&database, reader)?;
-    let state_hash = initialize_database(&database, rows_hash)?;
+fn build_imported_view(file: StateFile, reader: impl Read) -> StateResult<View> {
+    let rows_hash = import_tables(&file.database, reader)?;
+    let state_hash = initialize_database(&file.database, rows_hash)?;
     if state_hash != rows_hash {
         let reason = format!("its rows have the hash {rows_hash:?}, expected {state_hash:?}");
         return Err(StateError::InvalidSnapshot { reason });
     }
-    View::load(database)
+    View::load(file)
 }
 
 pub(crate) fn begin_transaction(

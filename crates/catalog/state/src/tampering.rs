@@ -25,7 +25,7 @@ pub fn remove_all_rows(
 ) -> Result<(), StateError> {
     let index = TABLE_NAMES.iter().position(|name| *name == table_name);
     let table = Table::<()>::new(index.expect("table_name is in TABLE_NAMES"));
-    let database = open_database(path, 0, &FaultLatch::default())?;
+    let database = open_database(path, 0, &FaultLatch::default())?.database;
     let transaction = begin_transaction(&database, Durability::Immediate)?;
     let mut tables = WriteTables::open_for_writing(&transaction, RunningHashes::default())?;
     tables.remove_rows(table, &Key::default())?;

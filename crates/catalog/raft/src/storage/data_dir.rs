@@ -2,8 +2,8 @@
 
 use super::log_scan::check_log_version;
 use super::record::{
-    append_record, check_magic_version, create_directory, decode_record, replace_file, strip_magic,
-    sync_directory,
+    append_record, check_magic_version, create_directory, decode_record, evict_cached_pages,
+    replace_file, strip_magic, sync_directory,
 };
 use super::state_store::AppliedState;
 use crate::error::{PathContext, ReplicaError};
@@ -210,6 +210,11 @@ impl DataDir {
             });
         }
         Ok(record)
+    }
+
+    /// Returns whether the device has a valid record.
+    pub fn is_record_intact(&self, host: CatalogHostId) -> bool {
+        evict_cached_pages(&self.0.join(RECORD_NAME)).is_ok() && self.load_record(host).is_ok()
     }
 
     pub fn save_record(&self, record: &ReplicaRecord) -> Result<(), ReplicaError> {

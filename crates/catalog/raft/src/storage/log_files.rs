@@ -5,7 +5,9 @@
 
 use super::log_end::{MarkerWriter, sync_marker};
 use super::log_scan::{LogDamage, LogFile, MAGIC, scan_log};
-use super::record::{append_record, decode_record, replace_file, sync_directory};
+use super::record::{
+    append_record, decode_record, evict_cached_pages, replace_file, sync_directory,
+};
 use crate::error::{PathContext, ReplicaError};
 use crate::types::Entry;
 use std::collections::VecDeque;
@@ -17,6 +19,9 @@ use std::path::{Path, PathBuf};
 
 /// The size at which the next file starts.
 const FILE_SIZE_BYTES: u64 = 8 << 20;
+
+/// Appends wait for a scrub step.
+const SCRUB_STEP_BYTES: u64 = 256 << 10;
 
 /// Records that can be read without access to the `LogFiles`.
 pub struct LogExtent {
@@ -163,6 +168,20 @@ impl LogFiles {
             Some(extent) => Ok(extent.read_entries()?.pop()),
             None => Ok(None),
         }
+    }
+
+    /// Verifies the first few entries of `indexes` that the log has, as the device returns them.
+    /// Returns the index after them, or `None` if there are none.
+    pub fn scrub_entries(&self, indexes: Range<u64>) -> Result<Option<u64>, ReplicaError> {
+        let start = indexes.start.max(self.get_indexes().start);
+        let read_step = || {
+            let Some(extent) = self.locate_entries(start..indexes.end, SCRUB_STEP_BYTES)? else {
+                return Ok(None);
+            };
+            evict_cached_pages(&extent.path)?;
+            Ok(Some(start + extent.read_entries()?.len() as u64))
+        };
+        read_step().map_err(|error| self.diagnose_error(error))
     }
 
     /// Replaces the `error` of a read with the damage that explains it, if there is any.

@@ -79,6 +79,13 @@ pub fn check_magic_version(path: &Path, magic: &[u8]) -> Result<(), ReplicaError
     Ok(())
 }
 
+/// Makes the next read of `path` come from the device, except for pages that are not written yet.
+pub fn evict_cached_pages(path: &Path) -> Result<(), ReplicaError> {
+    let file = File::open(path).with_path(path)?;
+    let result = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
+    result.map_err(std::io::Error::from).with_path(path)
+}
+
 pub fn sync_directory(path: &Path) -> Result<(), ReplicaError> {
     let file = File::open(path).with_path(path)?;
     file.sync_all().with_sync_path(path)

@@ -3,10 +3,12 @@
 use crate::error::build_unavailable;
 use crate::replica::{Replica, publish_flag};
 use coravel_catalog_raft::ReplicaError;
-use coravel_catalog_raft::storage::run_blocking;
+use coravel_catalog_raft::storage::{LogStore, run_blocking};
 use coravel_catalog_raft::verdict::Verdict;
 use coravel_catalog_state::{Snapshot, StateError, StateMachine};
 use coravel_protocol::catalog::CatalogFailure;
+use openraft::LogIdOptionExt;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -15,6 +17,8 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while the replica waits for enough voters to confirm its hash.
 const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(4);
+/// With 4 MiB in a step, at most 100 MiB/s.
+const DEVICE_STEP_INTERVAL: Duration = Duration::from_millis(40);
 /// The pause after a scrub is this multiple of its duration, because it displaces cached pages.
 const SCRUB_PAUSE_FACTOR: u32 = 30;
 const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(10);
@@ -76,21 +80,50 @@ pub async fn run_comparisons(replica: Arc<Replica>) -> Result<(), ReplicaError> 
     }
 }
 
-/// Recomputes the state hash from the stored rows, starting at once.
+/// Recomputes the state hash from the stored rows, then verifies the files on the device. The
+/// first scrub starts at once.
 pub async fn run_scrubber(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     loop {
         let start = Instant::now();
-        loop {
-            let state = replica.state.clone();
-            if run_blocking(move || state.scrub_next_rows())
-                .await?
-                .is_break()
-            {
-                break;
-            }
-            sleep(SCRUB_STEP_INTERVAL).await;
+        scrub_state(&replica.state).await?;
+        scrub_log(&replica.log).await?;
+        let (directory, host) = (replica.directory.clone(), replica.id.host);
+        if !run_blocking(move || Ok::<_, ReplicaError>(directory.is_record_intact(host))).await? {
+            tracing::error!("the file `replica` is damaged; rewriting it from memory");
+            replica.log.update_record(|_| ()).await?;
         }
         replica.metrics.state_scrubs.inc();
         sleep(MIN_SCRUB_PAUSE.max(start.elapsed() * SCRUB_PAUSE_FACTOR)).await;
     }
+}
+
+async fn scrub_state(state: &StateMachine) -> Result<(), ReplicaError> {
+    loop {
+        let state = state.clone();
+        if run_blocking(move || state.scrub_next_rows())
+            .await?
+            .is_break()
+        {
+            break;
+        }
+        sleep(SCRUB_STEP_INTERVAL).await;
+    }
+    let mut step = ControlFlow::Continue(0);
+    while let ControlFlow::Continue(extent_index) = step {
+        let state = state.clone();
+        step = run_blocking(move || state.scrub_device(extent_index)).await?;
+        sleep(DEVICE_STEP_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn scrub_log(log: &LogStore) -> Result<(), ReplicaError> {
+    let (mut next_index, end_index) = (Some(0), log.get_last_log_id().next_index());
+    while let Some(index) = next_index {
+        next_index = log
+            .inspect_files(move |files| files.scrub_entries(index..end_index))
+            .await??;
+        sleep(SCRUB_STEP_INTERVAL).await;
+    }
+    Ok(())
 }

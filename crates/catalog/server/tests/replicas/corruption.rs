@@ -226,6 +226,41 @@ async fn restarted_replica_is_confirmed_under_continuous_writes() {
     }
 }
 
+#[tokio::test]
+async fn scrub_finds_damage_that_no_read_reaches() {
+    let mut cluster = start_with_bucket().await;
+    let stored_key = b"scans".map(|byte| byte + 1);
+    // A restart makes the row durable, and the reads put it into the cache.
+    cluster.stop_host(0).await;
+    cluster.start_hosts(&[0]).await;
+    cluster.assert_buckets(&["scans"]).await;
+    let damage_file = |host, name: &str, pattern: &[u8]| {
+        let path = cluster.get_data_dir(host).join(name);
+        let (file, bytes) = (
+            File::options().write(true).open(&path).unwrap(),
+            fs::read(&path).unwrap(),
+        );
+        for (offset, window) in (0..).zip(bytes.windows(pattern.len())) {
+            if window == pattern {
+                file.write_all_at(&[window[0] ^ 1], offset).unwrap();
+            }
+        }
+        (path, bytes)
+    };
+    damage_file(0, "state.redb", &stored_key);
+    damage_file(1, "log/00000000000000000001.log", b"scans");
+    let (record_path, _) = damage_file(2, "replica", b"CVREPL");
+    assert_corrupt_exit(&mut cluster, 0, "fails its checksum on the device").await;
+    assert_corrupt_exit(&mut cluster, 1, "a record fails its checksum").await;
+    let is_rewritten = || fs::read(&record_path).unwrap().starts_with(b"CVREPL");
+    wait_until("the record is rewritten", async || {
+        is_rewritten().then_some(())
+    })
+    .await;
+    cluster.start_hosts(&[0, 1]).await;
+    cluster.assert_buckets(&["scans"]).await;
+}
+
 /// Redirects this process's descriptors of files under `path` to a device that fails every fsync.
 #[allow(unsafe_code)]
 fn break_fsync(path: &Path) {

@@ -24,6 +24,16 @@ pub struct ChecksumTable(Mutex<Blocks>);
 struct Blocks {
     by_extent: BTreeMap<u64, Vec<Checksum>>,
     changed_extents: BTreeSet<u64>,
+    /// By extent, one bit for each page that this process has read or written.
+    used_pages: BTreeMap<u64, [u8; PAGES_PER_EXTENT as usize / 8]>,
+}
+
+/// Returns the index of the page's byte in its extent's bitmap, and its bit.
+fn locate_bit(page_index: u64) -> (usize, u8) {
+    (
+        (page_index % PAGES_PER_EXTENT / 8) as usize,
+        1 << (page_index % 8),
+    )
 }
 
 impl ChecksumTable {
@@ -68,9 +78,30 @@ impl ChecksumTable {
             guard = self.0.lock();
         }
         let blocks = &mut *guard;
+        let (byte_index, bit) = locate_bit(page_index);
+        blocks.used_pages.entry(extent_index).or_insert([0; _])[byte_index] |= bit;
         let block = blocks.by_extent.entry(extent_index).or_insert(stored_block);
         let checksum = &mut block[(page_index % PAGES_PER_EXTENT) as usize];
         Ok(access(checksum, &mut blocks.changed_extents))
+    }
+
+    /// Returns the first extent from `min_index` on of which this process has used a page.
+    pub fn find_loaded_extent(&self, min_index: u64) -> Option<u64> {
+        let blocks = self.0.lock();
+        blocks
+            .by_extent
+            .range(min_index..)
+            .next()
+            .map(|(&index, _)| index)
+    }
+
+    /// If this process has used the page, returns its checksum and whether the file has that.
+    pub fn find_used_checksum(&self, page_index: u64) -> Option<(Checksum, bool)> {
+        let (blocks, extent_index) = (self.0.lock(), page_index / PAGES_PER_EXTENT);
+        let (byte_index, bit) = locate_bit(page_index);
+        let is_used = blocks.used_pages.get(&extent_index)?[byte_index] & bit != 0;
+        let checksum = blocks.by_extent[&extent_index][(page_index % PAGES_PER_EXTENT) as usize];
+        is_used.then(|| (checksum, !blocks.changed_extents.contains(&extent_index)))
     }
 
     /// A torn write of a block is harmless: the checksums of durable pages are the same in the old
@@ -89,5 +120,11 @@ impl ChecksumTable {
         let mut blocks = self.0.lock();
         blocks.by_extent.split_off(&extent_count);
         blocks.changed_extents.split_off(&extent_count);
+        blocks.used_pages.split_off(&extent_count);
+        if let Some(bitmap) = blocks.used_pages.get_mut(&(page_count / PAGES_PER_EXTENT)) {
+            for (byte_index, bit) in (page_count..extent_count * PAGES_PER_EXTENT).map(locate_bit) {
+                bitmap[byte_index] &= !bit;
+            }
+        }
     }
 }

@@ -42,6 +42,12 @@ impl HeaderCopies {
         Ok(true)
     }
 
+    /// Returns whether `blocks` hold a valid copy of the last header that was written.
+    pub fn has_current_copy(&self, blocks: &[u8]) -> bool {
+        let mut copies = blocks.chunks(BLOCK_SIZE).filter_map(decode_copy);
+        copies.any(|(sequence, _)| sequence == self.sequence.load(Relaxed))
+    }
+
     pub fn write_header(&self, file: &impl StorageBackend, header: &[u8]) -> BackendResult<()> {
         check_header_size(header.len())?;
         let sequence = self.sequence.fetch_add(1, Relaxed) + 1;

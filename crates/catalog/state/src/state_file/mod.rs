@@ -9,6 +9,7 @@
 //! commit syncs its pages before the header refers to them.
 
 mod checksums;
+mod device_scrub;
 mod header;
 #[cfg(test)]
 mod tests;
@@ -17,12 +18,16 @@ use crate::error::{StateError, StateResult};
 use crate::fault::{FaultLatch, StorageFault};
 use checksums::{ChecksumTable, PAGES_PER_EXTENT, compute_checksum};
 use header::{HEADER_BLOCK_COUNT, HeaderCopies, find_later_version};
+use parking_lot::RwLock;
 use redb::backends::FileBackend;
 use redb::{BackendError, Database, StorageBackend};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::ops::Bound;
 use std::path::Path;
+use std::sync::Arc;
+
+pub use device_scrub::DeviceScrubber;
 
 /// The size of redb's pages, and of every block of the file.
 const BLOCK_SIZE: usize = 4096;
@@ -30,20 +35,27 @@ const BLOCKS_PER_EXTENT: u64 = PAGES_PER_EXTENT + 1;
 
 type BackendResult<T> = Result<T, BackendError>;
 
+pub struct StateFile {
+    pub database: Database,
+    pub scrubber: DeviceScrubber,
+}
+
 /// Opens the state file at `path`, or creates an empty one. Every commit to it that is durable
 /// must be a two-phase commit.
 pub fn open_database(
     path: &Path,
     cache_size_bytes: usize,
     faults: &FaultLatch,
-) -> StateResult<Database> {
+) -> StateResult<StateFile> {
     check_file_version(path)?;
     let mut options = File::options();
     let file = options.read(true).write(true).create(true).open(path)?;
     let backend = VerifiedBackend::new(FileBackend::new(file), faults.clone());
+    let scrubber = DeviceScrubber::open(path, backend.integrity.clone())?;
     let mut builder = Database::builder();
     builder.set_cache_size(cache_size_bytes);
-    Ok(builder.create_with_backend(backend)?)
+    let database = builder.create_with_backend(backend)?;
+    Ok(StateFile { database, scrubber })
 }
 
 /// Fails if the state file at `path` has the format of a later release. It changes nothing.
@@ -87,26 +99,33 @@ fn get_first_page_index(offset: u64, size: usize) -> io::Result<u64> {
     )))
 }
 
-#[derive(Debug)]
-struct VerifiedBackend<B> {
-    file: B,
+/// What the file must contain. The backend shares it with the `DeviceScrubber`.
+#[derive(Debug, Default)]
+struct Integrity {
     header: HeaderCopies,
     checksums: ChecksumTable,
     faults: FaultLatch,
+    /// Shared by writes, so that its exclusive holder sees a file that matches the other fields.
+    write_lock: RwLock<()>,
+}
+
+#[derive(Debug)]
+struct VerifiedBackend<B> {
+    file: B,
+    integrity: Arc<Integrity>,
 }
 
 impl<B: StorageBackend> VerifiedBackend<B> {
     fn new(file: B, faults: FaultLatch) -> Self {
-        Self {
-            file,
-            header: HeaderCopies::default(),
-            checksums: ChecksumTable::default(),
+        let integrity = Arc::new(Integrity {
             faults,
-        }
+            ..Integrity::default()
+        });
+        Self { file, integrity }
     }
 
     fn report_fault(&self, fault: StorageFault) -> BackendError {
-        BackendError::Other(Box::new(self.faults.record_fault(fault)))
+        BackendError::Other(Box::new(self.integrity.faults.record_fault(fault)))
     }
 
     fn report_corruption(&self, reason: String) -> BackendError {
@@ -116,7 +135,10 @@ impl<B: StorageBackend> VerifiedBackend<B> {
     fn read_page(&self, page_index: u64, page: &mut [u8]) -> BackendResult<()> {
         let offset = get_page_offset(page_index);
         self.file.read(offset, page)?;
-        if self.checksums.get_checksum(&self.file, page_index)?
+        if self
+            .integrity
+            .checksums
+            .get_checksum(&self.file, page_index)?
             != compute_checksum(page_index, page)
         {
             return Err(self.report_corruption(format!(
@@ -141,7 +163,7 @@ impl<B: StorageBackend> StorageBackend for VerifiedBackend<B> {
 
     fn read(&self, offset: u64, output: &mut [u8]) -> BackendResult<()> {
         if offset == 0 {
-            if !self.header.read_header(&self.file, output)? {
+            if !self.integrity.header.read_header(&self.file, output)? {
                 let reason = "both headers of the state file fail their checksums";
                 return Err(self.report_corruption(reason.into()));
             }
@@ -153,29 +175,34 @@ impl<B: StorageBackend> StorageBackend for VerifiedBackend<B> {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> BackendResult<()> {
+        let _guard = self.integrity.write_lock.read();
         if offset == 0 {
-            return self.header.write_header(&self.file, data);
+            return self.integrity.header.write_header(&self.file, data);
         }
         let first_index = get_first_page_index(offset, data.len())?;
         for (page_index, page) in (first_index..).zip(data.chunks(BLOCK_SIZE)) {
             self.file.write(get_page_offset(page_index), page)?;
             let checksum = compute_checksum(page_index, page);
-            self.checksums
+            self.integrity
+                .checksums
                 .set_checksum(&self.file, page_index, checksum)?;
         }
         Ok(())
     }
 
     fn set_len(&self, size: u64) -> BackendResult<()> {
+        let _guard = self.integrity.write_lock.read();
         let page_count = get_first_page_index(size, 0)?;
-        self.checksums.discard_extents_beyond(page_count);
+        self.integrity.checksums.discard_extents_beyond(page_count);
         let last_offset = page_count.checked_sub(1).map(get_page_offset);
         self.file
             .set_len(last_offset.map_or(0, |offset| offset + BLOCK_SIZE as u64))
     }
 
     fn sync_data(&self) -> BackendResult<()> {
-        self.checksums.write_changed_blocks(&self.file)?;
+        let guard = self.integrity.write_lock.read();
+        self.integrity.checksums.write_changed_blocks(&self.file)?;
+        drop(guard);
         self.file.sync_data().map_err(|error| {
             self.report_fault(StorageFault::SyncFailed(format!("the state file: {error}")))
         })

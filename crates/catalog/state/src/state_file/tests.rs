@@ -239,3 +239,62 @@ fn later_version_needs_a_valid_checksum_or_both_copies() {
     blocks[508..512].copy_from_slice(&checksum);
     assert_eq!(find_later_version(&blocks), Some(3));
 }
+
+fn scrub_file(file: &StateFile) -> StateResult<()> {
+    let mut extent_index = 0;
+    while let Some(next_index) = file.scrubber.scrub_extent(extent_index)?.continue_value() {
+        extent_index = next_index;
+    }
+    Ok(())
+}
+
+#[test]
+fn device_scrub_passes_during_writes_and_finds_every_damaged_block_in_the_cache() {
+    use std::os::unix::fs::FileExt;
+    // Beside the test binary, because `TMPDIR` may be a tmpfs, which has no device.
+    let directory =
+        tempfile::tempdir_in(std::env::current_exe().unwrap().parent().unwrap()).unwrap();
+    let path = directory.path().join("state.redb");
+    let file = open_database(&path, 64 << 20, &FaultLatch::default()).unwrap();
+    let (mut rows, mut random) = (Rows::new(), StdRng::seed_from_u64(4));
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for durability in [Durability::Deferred, Durability::Immediate].repeat(10) {
+                change_rows(&file.database, &mut rows, &mut random, durability).unwrap();
+            }
+        });
+        while !writer.is_finished() {
+            scrub_file(&file).unwrap();
+        }
+    });
+    let bytes = std::fs::read(&path).unwrap();
+    let output = File::options().write(true).open(&path).unwrap();
+    let row = rows.values().find(|value| value.len() >= 64).unwrap();
+    let row_offset = bytes
+        .windows(row.len())
+        .rposition(|window| window == row)
+        .unwrap();
+    let page_index = (row_offset - get_page_offset(0) as usize) / BLOCK_SIZE;
+    let checksum_offset = get_extent_offset(0) as usize + 4 * page_index;
+    for offsets in [
+        &[row_offset][..],
+        &[checksum_offset],
+        &[100, BLOCK_SIZE + 100],
+    ] {
+        let write_bytes = |mask: u8| {
+            for &offset in offsets {
+                output
+                    .write_all_at(&[bytes[offset] ^ mask], offset as u64)
+                    .unwrap();
+            }
+        };
+        write_bytes(1);
+        let error = scrub_file(&file).unwrap_err();
+        assert!(
+            matches!(error, StateError::Fault(StorageFault::Corrupt(_))),
+            "{error}"
+        );
+        write_bytes(0);
+        scrub_file(&file).unwrap();
+    }
+}
