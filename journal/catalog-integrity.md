@@ -122,3 +122,12 @@ Equal disks fill together, and without a quorum that can append there are no rea
 refused while a reserve remains. The leader's own disk is the wrong measure: one small disk would then refuse
 writes for as long as it leads, and three full followers would still end the quorum. Every replica polls the voters
 instead. Another program that fills the file systems still stops the replicas.
+
+One threshold was not enough. Deletions were exempt, but each writes a log entry, an outcome and a marker, so deleting
+absent keys used up the reserve. And on 12 MB disks uploads alone did: the retained log and a log file were larger
+than the disk, and redb holds two seconds of pages in memory, which no measurement of free space shows.
+
+A second fixed threshold would have to cover the worst checkpoint, which copies the whole state. Instead the leader
+charges each command an upper estimate until a measurement reflects it: four times its size, 512 bytes for each
+key, and 32 KiB of copied pages for each key, up to the size of the state. Far from a threshold that refuses nothing.
+The log's sizes now follow the file system's.

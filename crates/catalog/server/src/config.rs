@@ -42,7 +42,7 @@ pub struct StorageConfig {
     pub retained_log_bytes: u64,
     /// The size up to which the log grows for a replica that is catching up, or for the archive.
     pub max_log_bytes: u64,
-    /// Free space kept for reads and deletions. By default 1 GiB, or 5% of a smaller file system.
+    /// Free space kept for reads and deletions. By default 1 GiB, or less on a file system below 20 GiB.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reserved_bytes: Option<u64>,
 }

@@ -74,6 +74,9 @@ pub enum PeerRequest {
     /// Reply: `bool`, whether the free space is below `storage.reserved_bytes`.
     #[n(12)]
     IsDiskLow,
+    /// Reply: `DiskReport`. It supersedes `IsDiskLow`.
+    #[n(13)]
+    GetDiskReport,
     /// Reply: `HashReply`.
     #[n(11)]
     GetStateHash {
@@ -192,6 +195,21 @@ pub struct HostProbe {
     /// The hosts of the cluster map, which the prober's old disk may lack.
     #[n(4)]
     pub addresses: Addresses,
+}
+
+/// The space on the file system of a replica's data directory.
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
+pub struct DiskReport {
+    #[n(0)]
+    pub free_bytes: u64,
+    /// The free space that new data must leave.
+    #[n(1)]
+    pub reserved_bytes: u64,
+    /// The free space that deletions must leave.
+    #[n(2)]
+    pub deletion_reserved_bytes: u64,
+    #[n(3)]
+    pub state_bytes: u64,
 }
 
 /// What one replica knows about itself. It needs no quorum to answer.

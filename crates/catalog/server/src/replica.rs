@@ -13,12 +13,18 @@ use coravel_catalog_raft::storage::{DataDir, LogStore};
 use coravel_catalog_raft::types::{LogId, Raft, ReplicaId, StoredMembership, Vote};
 use coravel_catalog_state::StateMachine;
 use coravel_protocol::catalog::CatalogFailure;
+use coravel_runtime::Priority;
 use coravel_transport::Endpoint;
+use coravel_types::{CatalogHostId, tagged::Tagged};
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
+
+const POLL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The parts of openraft's state that change rarely.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -141,6 +147,26 @@ impl Replica {
     pub fn wrap_request(&self, request: PeerRequest) -> InternalRequest {
         let group = self.log.get_record().group;
         InternalRequest::Peer { group, request }
+    }
+
+    pub fn list_voter_hosts(&self) -> BTreeSet<CatalogHostId> {
+        self.view
+            .borrow()
+            .membership
+            .voter_ids()
+            .map(|id| id.host)
+            .collect()
+    }
+
+    /// Returns the reply of `host`, or `None` if it fails or is late.
+    pub async fn poll_host<T: Tagged>(
+        &self,
+        host: CatalogHostId,
+        request: PeerRequest,
+    ) -> Option<T> {
+        let request = self.wrap_request(request);
+        let call = self.dialer.call_host(host, Priority::Foreground, &request);
+        Some(timeout(POLL_TIMEOUT, call).await.ok()?.ok()?.0)
     }
 
     /// Stops the replica with `error`, and returns the failure for the request that met it.

@@ -19,6 +19,8 @@ use std::path::{Path, PathBuf};
 
 /// The size at which the next file starts.
 const FILE_SIZE_BYTES: u64 = 8 << 20;
+/// A purge removes whole files, so one takes at most the size of the file system divided by this.
+const MAX_FILE_SIZE_DIVISOR: u64 = 64;
 
 /// Appends wait for a scrub step.
 const SCRUB_STEP_BYTES: u64 = 256 << 10;
@@ -56,6 +58,7 @@ impl LogExtent {
 pub struct LogFiles {
     directory: PathBuf,
     files: VecDeque<LogFile>,
+    max_file_size_bytes: u64,
     /// The last file, opened by the first write.
     writer: Option<File>,
     /// Created by the first write.
@@ -82,10 +85,16 @@ impl LogFiles {
         let files = Self {
             directory: directory.to_owned(),
             files: scan.files,
+            max_file_size_bytes: FILE_SIZE_BYTES,
             writer: None,
             marker: None,
         };
         Ok((files, scan.damage))
+    }
+
+    pub fn limit_file_size(&mut self, file_system_size_bytes: u64) {
+        self.max_file_size_bytes =
+            FILE_SIZE_BYTES.min(file_system_size_bytes / MAX_FILE_SIZE_DIVISOR);
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -219,7 +228,7 @@ impl LogFiles {
         if self
             .files
             .back()
-            .is_none_or(|file| file.is_version_1 || file.get_size() >= FILE_SIZE_BYTES)
+            .is_none_or(|file| file.is_version_1 || file.get_size() >= self.max_file_size_bytes)
         {
             self.start_file(first_index)?;
         }

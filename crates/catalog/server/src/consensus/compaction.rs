@@ -7,6 +7,9 @@ use openraft::async_runtime::watch::WatchReceiver;
 use std::sync::{Arc, atomic::Ordering};
 use tokio::time::sleep;
 
+/// The retained log takes at most the size of the file system divided by this.
+const MAX_RETAINED_LOG_DIVISOR: u64 = 16;
+
 /// Returns once everything applied before the call is durable, or Raft has stopped.
 pub async fn write_checkpoint(replica: &Replica) {
     let applied = replica.raft.metrics().borrow_watched().last_applied;
@@ -24,7 +27,11 @@ pub async fn run_compaction(
     snapshots: Arc<SnapshotCounter>,
 ) -> Result<(), ReplicaError> {
     let config = &replica.config.storage;
-    let (retained_bytes, max_bytes) = (config.retained_log_bytes, config.max_log_bytes);
+    let disk_size_bytes = replica.directory.measure_space()?.size_bytes;
+    let retained_bytes = config
+        .retained_log_bytes
+        .min(disk_size_bytes / MAX_RETAINED_LOG_DIVISOR);
+    let max_bytes = config.max_log_bytes;
     loop {
         // The jitter keeps a quorum from flushing at the same time.
         sleep(

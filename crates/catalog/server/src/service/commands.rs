@@ -25,7 +25,7 @@ pub async fn run_command(
             return Ok(Err(refusal));
         }
     }
-    if let Err(refusal) = replica.disk_space.check_command(&command) {
+    if let Err(refusal) = replica.disk_space.admit_command(&command) {
         return Ok(Err(refusal));
     }
     if is_planned_command(&command) {

@@ -1,71 +1,243 @@
-//! Refuses new data before the replicas' disks are full, so that reads and deletions continue.
+//! Refuses commands before the replicas' disks are full, so that reads continue.
 //!
-//! A read needs a leader, and a leader needs a quorum that can append to its log.
+//! A read needs a leader, and a leader needs a quorum that can append to its log. A command takes
+//! most of its space at a later checkpoint, so recent commands are charged an upper estimate.
 
-use crate::internal::PeerRequest;
+use crate::internal::{DiskReport, PeerRequest};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::FileSystemSpace;
+use coravel_catalog_state::{InternalCommand, Limits};
 use coravel_protocol::command::{Command, Operation, Refusal};
-use coravel_runtime::Priority;
-use futures::future::join_all;
-use std::collections::BTreeSet;
+use coravel_types::tagged::encode_value;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_DEFAULT_RESERVED_BYTES: u64 = 1 << 30;
 /// On a smaller file system, the default reserve is its size divided by this.
 const DEFAULT_RESERVE_DIVISOR: u64 = 20;
+/// The default reserve is at least this, or a quarter of the file system.
+const MIN_DEFAULT_RESERVED_BYTES: u64 = 16 << 20;
+/// A command's bytes are stored in the log, and in rows of pages that may be half empty.
+const GROWTH_FACTOR: u64 = 4;
+/// What a command adds for each key: its outcome, a deletion marker and index rows.
+const GROWTH_BYTES_PER_KEY: u64 = 512;
+/// The pages that a change of one key copies, until the next checkpoint frees the old ones.
+const COPIED_BYTES_PER_KEY: u64 = 32 << 10;
+
+/// Commands in the order in which a filling disk refuses them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum SpaceClass {
+    NewData,
+    /// Takes space before it frees any.
+    Deletion,
+    /// A setting of a whole hospital, such as the one that revokes an access key.
+    HospitalSetting,
+    /// Never refused: leases, membership and revocations.
+    Control,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Charge {
+    growth_bytes: u64,
+    copied_bytes: u64,
+}
+
+impl Charge {
+    fn estimate(size_bytes: usize, key_count: usize) -> Self {
+        Self {
+            growth_bytes: size_bytes as u64 * GROWTH_FACTOR
+                + key_count as u64 * GROWTH_BYTES_PER_KEY,
+            copied_bytes: key_count as u64 * COPIED_BYTES_PER_KEY,
+        }
+    }
+
+    fn add_charge(self, other: Self) -> Self {
+        Self {
+            growth_bytes: self.growth_bytes + other.growth_bytes,
+            copied_bytes: self.copied_bytes + other.copied_bytes,
+        }
+    }
+}
+
+impl DiskReport {
+    fn has_room(&self, class: SpaceClass, charge: Charge) -> bool {
+        let threshold_bytes = match class {
+            SpaceClass::NewData => self.reserved_bytes,
+            SpaceClass::Deletion => self.deletion_reserved_bytes,
+            SpaceClass::HospitalSetting => self.deletion_reserved_bytes / 2,
+            SpaceClass::Control => return true,
+        };
+        // Between two checkpoints, each page is copied at most once.
+        let charged_bytes = charge.growth_bytes + charge.copied_bytes.min(self.state_bytes);
+        self.free_bytes >= threshold_bytes.saturating_add(charged_bytes)
+    }
+
+    pub fn is_low(&self) -> bool {
+        !self.has_room(SpaceClass::NewData, Charge::default())
+    }
+
+    /// Release 0.2.0 reports only whether it is below its reserve.
+    fn from_flag(is_low: bool) -> Self {
+        Self {
+            free_bytes: u64::MAX / 2,
+            reserved_bytes: if is_low { u64::MAX } else { 0 },
+            ..Self::default()
+        }
+    }
+}
 
 #[derive(Default)]
-pub struct DiskSpace {
-    /// Whether this replica's free space is below its reserve.
-    is_low: AtomicBool,
-    /// Whether every quorum of reachable voters includes one that is low.
-    is_quorum_low: AtomicBool,
+pub struct DiskSpace(Mutex<Ledger>);
+
+#[derive(Default)]
+struct Ledger {
+    local_report: DiskReport,
+    /// Of the voters that answered.
+    reports: Vec<DiskReport>,
+    voter_count: usize,
+    /// The charges that `reports` may not reflect, by the end of the interval that had them.
+    earlier_charges: VecDeque<(Instant, Charge)>,
+    current_charge: Charge,
+}
+
+impl Ledger {
+    /// Returns false if every quorum of reachable voters includes one without room.
+    fn has_room(&self, class: SpaceClass, charge: Charge) -> bool {
+        let count = self
+            .reports
+            .iter()
+            .filter(|report| report.has_room(class, charge))
+            .count();
+        count == self.reports.len() || count > self.voter_count / 2
+    }
+
+    fn admit_charge(&mut self, class: SpaceClass, charge: Charge) -> Result<(), Refusal> {
+        let current_charge = self.current_charge.add_charge(charge);
+        let earlier_charges = self.earlier_charges.iter().map(|(_, charge)| *charge);
+        if !self.has_room(
+            class,
+            earlier_charges.fold(current_charge, Charge::add_charge),
+        ) {
+            return Err(Refusal::CatalogFull);
+        }
+        self.current_charge = current_charge;
+        Ok(())
+    }
+
+    fn expire_charges(&mut self, now: Instant, lifetime: Duration) {
+        let charge = std::mem::take(&mut self.current_charge);
+        if charge.growth_bytes > 0 {
+            self.earlier_charges.push_back((now, charge));
+        }
+        self.earlier_charges
+            .retain(|(time, _)| now - *time < lifetime);
+    }
 }
 
 impl DiskSpace {
+    pub fn get_local_report(&self) -> DiskReport {
+        self.0.lock().local_report
+    }
+
     pub fn is_low(&self) -> bool {
-        self.is_low.load(Relaxed)
+        self.get_local_report().is_low()
     }
 
     pub fn is_quorum_low(&self) -> bool {
-        self.is_quorum_low.load(Relaxed)
+        !self
+            .0
+            .lock()
+            .has_room(SpaceClass::NewData, Charge::default())
     }
 
-    /// Settings stay writable, because deleting an access key writes one.
-    pub fn check_command(&self, command: &Command) -> Result<(), Refusal> {
-        let adds_data = matches!(command, Command::Mutate(mutation) if matches!(
-            mutation.operation,
-            Operation::CreateBucket { .. }
-                | Operation::PutObject { .. }
-                | Operation::SetTags { .. }
-                | Operation::CreateUpload { .. }
-                | Operation::PutPart { .. }
-        ));
-        if adds_data && self.is_quorum_low() {
-            return Err(Refusal::CatalogFull);
+    /// Charges `command`, or refuses it.
+    pub fn admit_command(&self, command: &Command) -> Result<(), Refusal> {
+        let (class, key_count) = match command {
+            Command::Mutate(mutation) => classify_operation(&mutation.operation),
+            _ => (SpaceClass::Control, 1),
+        };
+        let charge = Charge::estimate(encode_value(command).len(), key_count);
+        self.0.lock().admit_charge(class, charge)
+    }
+
+    /// Charges a cleanup command, or refuses it. Other internal commands pass.
+    pub fn admit_cleanup(&self, command: &InternalCommand) -> Result<(), Refusal> {
+        use InternalCommand::{AbortUploads, EndGracePeriods, Trim};
+        if !matches!(
+            command,
+            EndGracePeriods { .. } | Trim { .. } | AbortUploads { .. }
+        ) {
+            return Ok(());
         }
-        Ok(())
+        // It moves and removes rows, and so only copies pages.
+        let charge = Charge {
+            growth_bytes: GROWTH_BYTES_PER_KEY,
+            ..Charge::estimate(0, Limits::CURRENT.cleanup_batch_size)
+        };
+        self.0.lock().admit_charge(SpaceClass::Deletion, charge)
     }
 }
 
+/// Returns the class, and the number of keys that the operation changes.
+fn classify_operation(operation: &Operation) -> (SpaceClass, usize) {
+    match operation {
+        Operation::SetSetting { name, .. } if name.bucket.is_none() => {
+            (SpaceClass::HospitalSetting, 1)
+        }
+        Operation::DeleteObjects { keys, .. } => (SpaceClass::Deletion, keys.len().max(1)),
+        Operation::CompleteUpload { parts, .. } => (SpaceClass::Deletion, parts.len().max(1)),
+        Operation::DeleteBucket { .. }
+        | Operation::AbortUpload { .. }
+        | Operation::SetSetting { sealed: None, .. } => (SpaceClass::Deletion, 1),
+        Operation::CreateBucket { .. }
+        | Operation::PutObject { .. }
+        | Operation::SetTags { .. }
+        | Operation::CreateUpload { .. }
+        | Operation::PutPart { .. }
+        | Operation::SetSetting { .. } => (SpaceClass::NewData, 1),
+    }
+}
+
+/// Every replica polls the voters, so that a new leader knows their space at once.
 pub async fn watch_disk_space(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    // Covers a checkpoint that is late by one interval, a measurement and a poll.
+    let charge_lifetime = (replica.config.storage.checkpoint_interval + CHECK_INTERVAL) * 2;
     loop {
         measure_local_disk(&replica);
-        let is_quorum_low = poll_voters(&replica).await;
-        (replica.disk_space.is_quorum_low).store(is_quorum_low, Relaxed);
-        replica.metrics.is_full.set(is_quorum_low.into());
+        let fetch_report = async |host| {
+            if host == replica.id.host {
+                return Some(replica.disk_space.get_local_report());
+            }
+            if let Some(report) = replica.poll_host(host, PeerRequest::GetDiskReport).await {
+                return Some(report);
+            }
+            replica
+                .poll_host(host, PeerRequest::IsDiskLow)
+                .await
+                .map(DiskReport::from_flag)
+        };
+        let hosts = replica.list_voter_hosts();
+        let reports = futures::future::join_all(hosts.iter().copied().map(fetch_report)).await;
+        {
+            let mut ledger = replica.disk_space.0.lock();
+            ledger.reports = reports.into_iter().flatten().collect();
+            ledger.voter_count = hosts.len();
+            ledger.expire_charges(Instant::now(), charge_lifetime);
+        }
+        replica
+            .metrics
+            .is_full
+            .set(replica.disk_space.is_quorum_low().into());
         sleep(CHECK_INTERVAL).await;
     }
 }
 
 fn measure_local_disk(replica: &Replica) {
-    let path = &replica.config.data_dir;
     let Ok(FileSystemSpace {
         free_bytes,
         size_bytes,
@@ -75,10 +247,23 @@ fn measure_local_disk(replica: &Replica) {
     };
     replica.metrics.disk_free_bytes.set(free_bytes as i64);
     replica.metrics.disk_size_bytes.set(size_bytes as i64);
-    let default_bytes = MAX_DEFAULT_RESERVED_BYTES.min(size_bytes / DEFAULT_RESERVE_DIVISOR);
-    let reserved_bytes = (replica.config.storage.reserved_bytes).unwrap_or(default_bytes);
-    let is_low = free_bytes < reserved_bytes;
-    if !replica.disk_space.is_low.swap(is_low, Relaxed) && is_low {
+    let min_bytes = MIN_DEFAULT_RESERVED_BYTES.min(size_bytes / 4);
+    let default_bytes =
+        (size_bytes / DEFAULT_RESERVE_DIVISOR).clamp(min_bytes, MAX_DEFAULT_RESERVED_BYTES);
+    let reserved_bytes = replica
+        .config
+        .storage
+        .reserved_bytes
+        .unwrap_or(default_bytes);
+    let report = DiskReport {
+        free_bytes,
+        reserved_bytes,
+        deletion_reserved_bytes: reserved_bytes.min(default_bytes) / 2,
+        state_bytes: replica.directory.get_state_size(),
+    };
+    let previous = std::mem::replace(&mut replica.disk_space.0.lock().local_report, report);
+    if report.is_low() && !previous.is_low() {
+        let path = &replica.config.data_dir;
         tracing::warn!(
             ?path,
             free_bytes,
@@ -88,24 +273,55 @@ fn measure_local_disk(replica: &Replica) {
     }
 }
 
-/// Every replica polls, so that a new leader knows the result at once.
-async fn poll_voters(replica: &Replica) -> bool {
-    let membership = replica.get_view().membership;
-    let hosts: BTreeSet<_> = membership.voter_ids().map(|id| id.host).collect();
-    let request = &replica.wrap_request(PeerRequest::IsDiskLow);
-    let poll_host = async |&host| {
-        if host == replica.id.host {
-            return Some(replica.disk_space.is_low());
+#[cfg(test)]
+mod tests {
+    use super::{SpaceClass::*, *};
+
+    fn build_ledger(free_sizes: &[u64]) -> Ledger {
+        let build_report = |&free_bytes| DiskReport {
+            free_bytes,
+            reserved_bytes: 4 << 20,
+            deletion_reserved_bytes: 2 << 20,
+            state_bytes: 1 << 20,
+        };
+        Ledger {
+            reports: free_sizes.iter().map(build_report).collect(),
+            voter_count: 5,
+            ..Ledger::default()
         }
-        let call = replica
-            .dialer
-            .call_host(host, Priority::Foreground, request);
-        Some(timeout(CHECK_INTERVAL, call).await.ok()?.ok()?.0)
-    };
-    let replies = join_all(hosts.iter().map(poll_host)).await;
-    let spacious_count = replies
-        .iter()
-        .filter(|reply| **reply == Some(false))
-        .count();
-    replies.contains(&Some(true)) && spacious_count <= hosts.len() / 2
+    }
+
+    #[test]
+    fn each_class_is_refused_at_its_own_threshold_of_a_quorum() {
+        for (free_sizes, expected) in [
+            (&[5, 5, 5, 0, 0][..], [true, true, true, true]),
+            (&[5, 5, 3, 3, 3], [false, true, true, true]),
+            (&[5, 5, 2], [false, false, true, true]),
+            (&[1, 1, 1, 1, 1], [false, false, false, true]),
+        ] {
+            let mut ledger =
+                build_ledger(&Vec::from_iter(free_sizes.iter().map(|size| size << 20)));
+            let is_admitted = [NewData, Deletion, HospitalSetting, Control]
+                .map(|class| ledger.admit_charge(class, Charge::estimate(100, 1)).is_ok());
+            assert_eq!(is_admitted, expected, "{free_sizes:?}");
+        }
+    }
+
+    #[test]
+    fn charges_count_until_a_measurement_reflects_them() {
+        let mut ledger = build_ledger(&[4 << 20; 5]);
+        let (charge, lifetime, start) = (
+            Charge::estimate(20_000, 1000),
+            CHECK_INTERVAL,
+            Instant::now(),
+        );
+        ledger.admit_charge(Deletion, charge).unwrap();
+        ledger.expire_charges(start, lifetime);
+        assert_eq!(
+            ledger.admit_charge(Deletion, charge),
+            Err(Refusal::CatalogFull)
+        );
+        ledger.expire_charges(start + lifetime, lifetime);
+        ledger.admit_charge(Deletion, charge).unwrap();
+    }
 }

@@ -92,6 +92,9 @@ async fn serve_peer_request(
         }
         PeerRequest::Join { .. } => Err(build_role_failure(Identity::Catalog(host))),
         PeerRequest::IsDiskLow => send_reply(stream, replica.disk_space.is_low()).await,
+        PeerRequest::GetDiskReport => {
+            send_reply(stream, replica.disk_space.get_local_report()).await
+        }
         PeerRequest::GetStateHash { index } => {
             let reply = answer_hash_request(&replica.state, replica.applied.clone(), index).await;
             send_reply(stream, reply).await

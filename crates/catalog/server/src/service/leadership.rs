@@ -184,9 +184,9 @@ async fn propose_due_commands(replica: &Replica, leadership: &Leadership) {
         let poll = leadership.run_on_monitor(replica, move |monitor, state| {
             monitor.poll_commands(state, Instant::now(), clock.get_unix_ms())
         });
-        if let Ok(commands) = poll.await
-            && !commands.is_empty()
-        {
+        let mut commands = poll.await.unwrap_or_default();
+        commands.retain(|command| replica.disk_space.admit_cleanup(command).is_ok());
+        if !commands.is_empty() {
             let result = run_internal_commands(replica, clock, commands).await;
             if result != Ok(Ok(())) {
                 tracing::debug!(?result, "an internal command failed");

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod catalog_corruption;
+mod catalog_disks;
 mod causes;
 mod damage;
 mod garbage;
