@@ -80,3 +80,13 @@ Neither of the last two had an election during 8 s of steady load.
 
 With 996 simulated nodes that each report, list their groups and watch the map once per second, the
 leader used 0.41 to 0.43 cores and each follower 0.11 to 0.15.
+
+## A leader that clients cannot use
+
+A leader whose certificate had expired, or whose clock was three days behind, refused every new connection. Its
+connections to the followers were older, so it kept its quorum and every write got 503.
+
+A handover does not work there: the request needs a new stream, and after an expiry that needs a new connection. So the
+replica stops sending Raft requests, which costs one election timeout and also keeps it from being elected again.
+Checking its own certificate would not find a slow clock if that certificate is months old and a gateway's is new, so it
+compares clocks, and yields only to a majority that agrees. With two replicas down, a wrong clock is not detected.

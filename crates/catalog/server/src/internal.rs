@@ -77,6 +77,9 @@ pub enum PeerRequest {
     /// Reply: `DiskReport`. It supersedes `IsDiskLow`.
     #[n(13)]
     GetDiskReport,
+    /// Reply: `u64`, the replica's Unix time in milliseconds.
+    #[n(14)]
+    GetWallClock,
     /// Reply: `HashReply`.
     #[n(11)]
     GetStateHash {

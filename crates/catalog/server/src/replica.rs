@@ -62,6 +62,8 @@ pub struct Replica {
     pub is_trusted: watch::Sender<bool>,
     /// Whether the replica is connected and trusted, so that it may push its state to clients.
     pub is_current: watch::Sender<bool>,
+    /// False while its certificate or its clock keeps clients from connecting.
+    pub is_eligible: watch::Sender<bool>,
     pub leadership: watch::Sender<Option<Arc<Leadership>>>,
     pub proposals: ProposalQueue,
     pub reads: ReadQueue,
@@ -113,7 +115,10 @@ impl Replica {
     }
 
     pub fn is_ready(&self) -> bool {
-        *self.is_current.borrow() && self.is_voter() && self.is_started()
+        *self.is_current.borrow()
+            && *self.is_eligible.borrow()
+            && self.is_voter()
+            && self.is_started()
     }
 
     pub fn check_active(&self) -> Result<(), CatalogFailure> {

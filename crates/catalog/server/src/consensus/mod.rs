@@ -3,6 +3,7 @@
 mod commit_notices;
 mod compaction;
 mod election;
+mod eligibility;
 mod membership;
 mod network;
 mod observer;
@@ -13,6 +14,7 @@ mod transfer;
 
 pub use compaction::{run_compaction, write_checkpoint};
 pub use election::{run_election_timer, transfer_leadership, watch_apply_progress};
+pub use eligibility::track_eligibility;
 pub use membership::{admit_replica, list_hosts, list_replicas, reconcile_membership};
 pub use network::NetworkFactory;
 pub use observer::{follow_raft_state, read_view, track_readiness};

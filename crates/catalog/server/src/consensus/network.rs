@@ -86,6 +86,7 @@ pub struct NetworkFactory {
     log: LogStore,
     hash_comparer: HashComparer,
     restart: watch::Receiver<RestartState>,
+    is_eligible: watch::Receiver<bool>,
     snapshots: Arc<SnapshotCounter>,
 }
 
@@ -101,12 +102,14 @@ impl NetworkFactory {
         log: LogStore,
         hash_comparer: HashComparer,
         restart: watch::Receiver<RestartState>,
+        is_eligible: watch::Receiver<bool>,
     ) -> Self {
         Self {
             dialer,
             log,
             hash_comparer,
             restart,
+            is_eligible,
             snapshots: Arc::default(),
         }
     }
@@ -148,6 +151,9 @@ impl PeerClient {
     }
 
     fn check_permission(&self, permission: Permission) -> Result<(), CatalogFailure> {
+        if !*self.factory.is_eligible.borrow() {
+            return Err(build_unavailable("the replica is not eligible to lead"));
+        }
         permission.check_rule(&self.factory.restart.borrow())
     }
 

@@ -13,6 +13,7 @@ use crate::replica::Replica;
 use coravel_catalog_raft::restart::Phase;
 use coravel_catalog_raft::types::RaftGroupId;
 use coravel_protocol::{catalog::CommandOutcome, command::Refusal};
+use coravel_runtime::read_wall_clock_ms;
 use coravel_transport::Stream;
 use coravel_types::tagged::Named;
 use coravel_types::{CatalogHostId, Identity};
@@ -95,6 +96,7 @@ async fn serve_peer_request(
         PeerRequest::GetDiskReport => {
             send_reply(stream, replica.disk_space.get_local_report()).await
         }
+        PeerRequest::GetWallClock => send_reply(stream, read_wall_clock_ms()).await,
         PeerRequest::GetStateHash { index } => {
             let reply = answer_hash_request(&replica.state, replica.applied.clone(), index).await;
             send_reply(stream, reply).await

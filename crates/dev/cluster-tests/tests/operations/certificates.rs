@@ -51,6 +51,19 @@ async fn wait_until_unwritable(client: &S3Client) -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_with_an_expired_certificate_is_replaced() -> Result<()> {
+    let cluster = TestCluster::start(&TestOptions::default()).await?;
+    let leader = cluster.find_leader().await?;
+    wait_until_expired(renew_certificate(&cluster, &leader, "2s").await?).await?;
+    ensure!(cluster.find_leader().await? != leader);
+    let objects = cluster.put_objects("after", OBJECT_SIZES).await?;
+    renew_certificate(&cluster, &leader, "1day").await?;
+    cluster.wait_until_ready(&[&leader]).await?;
+    cluster.check_objects(&objects).await?;
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_certificate_is_renewed_under_load() -> Result<()> {
     let mut cluster = TestCluster::start(&TestOptions::default()).await?;
     let objects = cluster.put_objects("before", OBJECT_SIZES).await?;
