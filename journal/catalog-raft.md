@@ -90,3 +90,10 @@ A handover does not work there: the request needs a new stream, and after an exp
 replica stops sending Raft requests, which costs one election timeout and also keeps it from being elected again.
 Checking its own certificate would not find a slow clock if that certificate is months old and a gateway's is new, so it
 compares clocks, and yields only to a majority that agrees. With two replicas down, a wrong clock is not detected.
+
+## A follower with a frozen disk
+
+Heartbeats wait for no disk, so such a follower stayed ready, served an old map and reported a current archive. All three
+now follow one flag: whether an entry that the leader declared committed has waited four election timeouts to be applied.
+The index comes from the request itself, because openraft's metrics stop when its core blocks on the log. A bound on the
+number of entries would miss one map change on an idle catalog.

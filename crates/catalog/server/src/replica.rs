@@ -56,11 +56,14 @@ pub struct Replica {
     pub awaited_index: watch::Sender<u64>,
     /// The time of the last message from a leader or, on the leader, from a quorum.
     pub last_contact: Mutex<Instant>,
+    /// The first log index that the leader's last message did not declare committed.
+    pub leader_commit_end: AtomicU64,
     /// Whether the replica is active and in recent contact with a leader.
     pub is_connected: watch::Sender<bool>,
     /// Whether a majority has confirmed the state hash, and no voter has disputed it since.
     pub is_trusted: watch::Sender<bool>,
-    /// Whether the replica is connected and trusted, so that it may push its state to clients.
+    /// Whether the replica is connected, is trusted and applies the leader's commits, so that it may
+    /// push its state to clients.
     pub is_current: watch::Sender<bool>,
     /// False while its certificate or its clock keeps clients from connecting.
     pub is_eligible: watch::Sender<bool>,

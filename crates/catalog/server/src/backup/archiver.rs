@@ -151,7 +151,7 @@ impl Archiver {
 
     async fn extend_current_generation(&mut self) -> Result<(), ReplicaError> {
         let replica = &self.replica;
-        let (time, is_connected) = (Instant::now(), *replica.is_connected.borrow());
+        let (time, is_current) = (Instant::now(), *replica.is_current.borrow());
         let applied = *replica.applied.borrow();
         let (Some(open), Some(applied)) = (self.current.take(), applied) else {
             return Ok(());
@@ -169,8 +169,8 @@ impl Archiver {
         self.current = Some(open);
         let defect = defect.filter(|_| !replica.state.allows_shared_hosts());
         replica.backup_age.set_defect(defect);
-        // Without a leader's heartbeats, the replica may lack commits.
-        if is_connected && defect.is_none() {
+        // Otherwise the replica may lack commits.
+        if is_current && defect.is_none() {
             replica.backup_age.set_local_time(time);
         }
         Ok(())

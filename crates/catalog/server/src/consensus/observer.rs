@@ -7,9 +7,12 @@ use coravel_service::{CancellationToken, Readiness};
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::{Instant as _, LogIdOptionExt};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-/// A replica without a leader for this many election timeouts is disconnected.
+/// A replica without a leader for this many election timeouts is disconnected. One that takes as
+/// long to apply a commit is not current.
 const DISCONNECTION_TIMEOUT_FACTOR: u32 = 4;
 
 pub fn read_view(raft: &Raft) -> RaftView {
@@ -58,6 +61,29 @@ pub async fn follow_raft_state(replica: Arc<Replica>) -> Result<(), ReplicaError
     }
 }
 
+/// Measures how long a committed entry has waited to be applied.
+struct ApplyDelay {
+    /// The end of the committed entries at `since`.
+    awaited_end: u64,
+    since: Instant,
+}
+
+impl ApplyDelay {
+    fn measure_delay(&mut self, replica: &Replica) -> Duration {
+        let local_end = replica
+            .raft
+            .metrics()
+            .borrow_watched()
+            .local_committed
+            .next_index();
+        if replica.applied.borrow().next_index() >= self.awaited_end {
+            self.awaited_end = local_end.max(replica.leader_commit_end.load(Relaxed));
+            self.since = Instant::now();
+        }
+        self.since.elapsed()
+    }
+}
+
 pub async fn track_readiness(
     replica: Arc<Replica>,
     readiness: Readiness,
@@ -66,6 +92,11 @@ pub async fn track_readiness(
     let election_timeout = replica.config.replication.election_timeout;
     let mut restart = replica.restart.subscribe();
     let mut trust_changes = replica.is_trusted.subscribe();
+    let max_delay = election_timeout * DISCONNECTION_TIMEOUT_FACTOR;
+    let mut apply_delay = ApplyDelay {
+        awaited_end: 0,
+        since: Instant::now(),
+    };
     // The election timer counts the start as a contact, but it is no evidence of a leader.
     let initial_contact = *replica.last_contact.lock();
     loop {
@@ -79,12 +110,15 @@ pub async fn track_readiness(
             }
             (*last_contact > initial_contact).then(|| last_contact.elapsed())
         };
-        let is_connected = replica.is_active()
-            && silence
-                .is_some_and(|silence| silence < election_timeout * DISCONNECTION_TIMEOUT_FACTOR);
+        let is_connected =
+            replica.is_active() && silence.is_some_and(|silence| silence < max_delay);
         publish_flag(&replica.is_connected, is_connected);
         let is_trusted = *trust_changes.borrow_and_update();
-        publish_flag(&replica.is_current, is_connected && is_trusted);
+        let is_applying = apply_delay.measure_delay(&replica) < max_delay;
+        publish_flag(
+            &replica.is_current,
+            is_connected && is_trusted && is_applying,
+        );
         let is_ready = replica.is_ready() && !shutdown.is_cancelled();
         readiness.set_ready(is_ready);
         replica.metrics.is_ready.set(is_ready.into());

@@ -13,7 +13,9 @@ use coravel_catalog_raft::types::{ReplicaId, Snapshot, SnapshotMeta, Vote};
 use coravel_transport::Stream;
 use coravel_types::{CatalogHostId, tagged::Named};
 use minicbor::Encode;
+use openraft::LogIdOptionExt;
 use std::io::Seek;
+use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::Instant;
 
 pub async fn serve_raft_message(
@@ -42,6 +44,8 @@ pub async fn serve_raft_message(
         RaftMessage::Append(request) => {
             if request.vote >= replica.view.borrow().vote {
                 *replica.last_contact.lock() = Instant::now();
+                let commit_end = request.leader_commit.next_index();
+                replica.leader_commit_end.store(commit_end, Relaxed);
             }
             exchange
                 .send_result(

@@ -257,6 +257,11 @@ impl Cluster {
         resume
     }
 
+    /// Returns whether the process reports that it is ready.
+    pub fn is_host_ready(&self, host: u32) -> bool {
+        self.processes[&host].context.readiness.is_ready()
+    }
+
     /// Occupies the threads on which the replica uses its state machine, as a slow disk does, until
     /// the guard is dropped. Its log and its network continue.
     pub async fn stall_state_machine(&self, host: u32) -> OwnedRwLockWriteGuard<()> {

@@ -1,6 +1,7 @@
 //! Disks that are almost full or stall.
 
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
+use coravel_protocol::catalog::CatalogRequest;
 use coravel_protocol::command::{Operation, Refusal};
 use coravel_rpc::CatalogError;
 use coravel_types::Identity;
@@ -63,4 +64,28 @@ async fn leader_hands_over_again_when_its_disk_stalls_a_second_time() {
             return;
         }
     }
+}
+
+#[tokio::test]
+async fn follower_that_cannot_apply_commits_is_not_ready_and_ends_its_watch_streams() {
+    let cluster = Cluster::start().await;
+    let follower = (cluster.find_leader().await + 1) % 5;
+    let request = CatalogRequest::WatchCluster {
+        known_version: None,
+    };
+    let endpoint = cluster.create_endpoint(GATEWAY);
+    let (reply, mut stream) = cluster.call_host::<()>(&endpoint, follower, &request).await;
+    reply.unwrap();
+    let stall = cluster.stall_state_machine(follower).await;
+    cluster.create_bucket("first").await;
+    wait_until("the watch stream ends", async || {
+        (!matches!(stream.receive_bytes().await, Ok(Some(_)))).then_some(())
+    })
+    .await;
+    assert!(!cluster.is_host_ready(follower));
+    drop(stall);
+    wait_until("the follower is ready", async || {
+        cluster.is_host_ready(follower).then_some(())
+    })
+    .await;
 }
