@@ -275,7 +275,10 @@ impl Dialer {
         let address = self.addresses.read().get(&host).cloned();
         let address = address.ok_or(RequestError::UnknownHost { host })?;
         let options = StreamOptions {
-            priority,
+            class: match priority {
+                Priority::Background => coravel_types::WorkClass::Maintenance,
+                _ => coravel_types::WorkClass::Read,
+            },
             receive_window: BULK_WINDOW_BYTES,
             silence_timeout: get_silence_timeout(priority),
             ..StreamOptions::default()

@@ -78,9 +78,12 @@ impl Dialer {
         address: &str,
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
-        let pool = self.get_pool(peer, address, options.priority);
+        let pool = self.get_pool(peer, address, options.class.into());
         let connection_index = pool.opened_stream_count.fetch_add(1, Ordering::Relaxed)
-            % self.context.executors.get_thread_count(options.priority);
+            % self
+                .context
+                .executors
+                .get_thread_count(options.class.into());
         if let Some(stream) = pool.try_open_stream(&self.context, connection_index, options) {
             return Ok(stream);
         }
@@ -163,7 +166,8 @@ impl Pool {
             candidates.find_map(|(index, connection)| {
                 let mut connection_state = connection.state.lock();
                 let id = connection_state.open_stream(options, now)?;
-                let stream = Stream::new(connection.clone(), id, now);
+                let mut stream = Stream::new(connection.clone(), id, now);
+                stream.set_class(options.class);
                 Some((*index, stream, connection_state.take_transferred_size()))
             })?;
         state.record_load(transferred_size, now);

@@ -4,13 +4,15 @@ use crate::connection::Connection;
 use crate::frame::{Chunk, INITIAL_WINDOW, MAX_CHUNK_SIZE, StreamId};
 use crate::{AbortReason, MAX_MESSAGE_SIZE, TransportError};
 use coravel_runtime::{Buffer, Priority};
-use coravel_types::Identity;
 use coravel_types::tagged::{Tagged, decode_value, encode_value};
+use coravel_types::{Identity, WorkClass};
 use minicbor::Encode;
 use std::{fmt, future::poll_fn, sync::Arc, time::Duration};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+/// A receive window that covers the largest projection, so that its sender never waits for credit.
+pub const BULK_WINDOW: u32 = 4608 << 10;
 /// A message up to this size is copied, and written together with other small frames.
 const MAX_STAGED_MESSAGE_SIZE: usize = 8 << 10;
 /// The chunk size of a message that needs several.
@@ -20,7 +22,10 @@ const BYTES_PER_BUDGET_UNIT: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StreamOptions {
-    pub priority: Priority,
+    /// Selects the connections and threads, and the stream's rank at this process's link.
+    pub class: WorkClass,
+    /// Set for a stream of large messages. It leases a connection if one is free.
+    pub is_bulk: bool,
     /// The peer may start a message while fewer bytes than this are in transit or unread.
     pub receive_window: u32,
     /// The stream fails with `PeerSilent` when the peer's process sends nothing at all for this
@@ -34,7 +39,8 @@ pub struct StreamOptions {
 impl Default for StreamOptions {
     fn default() -> Self {
         Self {
-            priority: Priority::Foreground,
+            class: WorkClass::Read,
+            is_bulk: false,
             receive_window: INITIAL_WINDOW,
             silence_timeout: Duration::from_secs(10),
             max_message_size: MAX_MESSAGE_SIZE,
@@ -49,12 +55,17 @@ impl Default for StreamOptions {
 pub struct Stream {
     connection: Arc<Connection>,
     id: StreamId,
+    class: WorkClass,
     opened_at: Instant,
 }
 
 impl Stream {
     pub(crate) fn new(connection: Arc<Connection>, id: StreamId, opened_at: Instant) -> Self {
         Self {
+            class: match connection.priority {
+                Priority::Background => WorkClass::Repair,
+                _ => WorkClass::Read,
+            },
             connection,
             id,
             opened_at,
@@ -67,6 +78,16 @@ impl Stream {
 
     pub fn get_priority(&self) -> Priority {
         self.connection.priority
+    }
+
+    /// An accepted stream starts as `Read` or `Repair`, by the priority of its connection.
+    pub fn get_class(&self) -> WorkClass {
+        self.class
+    }
+
+    /// Applies to what this end sends. The stream keeps its connection and priority.
+    pub fn set_class(&mut self, class: WorkClass) {
+        self.class = class;
     }
 
     /// Returns the time since the connection last received anything, or since the stream opened

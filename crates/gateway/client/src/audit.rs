@@ -9,7 +9,6 @@ use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_protocol::query::{GetVerdicts, SampleSegments, Verdict};
 use coravel_protocol::status::{FaultReport, Finding};
 use coravel_rpc::CatalogError;
-use coravel_runtime::Priority;
 use coravel_transport::StreamOptions;
 use coravel_types::{ProjectionVerifier, SegmentDescriptor};
 use std::collections::VecDeque;
@@ -292,7 +291,7 @@ async fn verify_digest(
     descriptor: SegmentDescriptor,
 ) -> Result<(), TransferError> {
     let options = StreamOptions {
-        priority: Priority::Background,
+        class: coravel_types::WorkClass::Maintenance,
         ..monitor.get_options()
     };
     let stripes = 0..descriptor.geometry.get_stripe_count();

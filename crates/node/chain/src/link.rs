@@ -29,7 +29,11 @@ pub(crate) fn build_stream_options(
 ) -> StreamOptions {
     let receive_window = window_size.clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
     StreamOptions {
-        priority,
+        class: match priority {
+            Priority::Background => coravel_types::WorkClass::Repair,
+            _ => coravel_types::WorkClass::Read,
+        },
+        is_bulk: true,
         receive_window,
         silence_timeout: config.silence_timeout,
         ..StreamOptions::default()

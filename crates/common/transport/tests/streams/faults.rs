@@ -43,7 +43,7 @@ async fn connecting_to_a_paused_peer_times_out_and_works_after_it_resumes() {
 async fn peer_whose_background_thread_does_not_run_is_not_silent() {
     let mut fixture = Fixture::start();
     let options = StreamOptions {
-        priority: Priority::Background,
+        class: coravel_types::WorkClass::Repair,
         ..build_options(2000)
     };
     let (mut client, mut server) = fixture.open_pair(options).await;

@@ -208,7 +208,10 @@ async fn background_streams_have_their_own_connection_and_low_priority_threads()
     let mut fixture = Fixture::start();
     for priority in [Priority::Foreground, Priority::Background] {
         let options = StreamOptions {
-            priority,
+            class: match priority {
+                Priority::Background => coravel_types::WorkClass::Repair,
+                _ => coravel_types::WorkClass::Read,
+            },
             ..StreamOptions::default()
         };
         assert_eq!(fixture.open_pair(options).await.1.get_priority(), priority);

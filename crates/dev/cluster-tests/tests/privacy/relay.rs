@@ -139,7 +139,7 @@ impl RelayState {
             return Ok(inbound.send_message(&NodeReply::<()>::Err(failure)).await?);
         }
         let options = StreamOptions {
-            priority: inbound.get_priority(),
+            class: inbound.get_class(),
             ..StreamOptions::default()
         };
         let endpoint = self.get_endpoint(inbound.get_peer())?;

@@ -65,6 +65,7 @@ impl SegmentReader {
         Self {
             options: StreamOptions {
                 receive_window,
+                is_bulk: true,
                 ..client.0.monitor.get_options()
             },
             decoder: SubsetDecoder::new(client.get_keyring(), descriptor.id, descriptor.geometry),
