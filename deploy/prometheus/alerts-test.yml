@@ -79,3 +79,16 @@ tests:
           - {labels: '{alertname="CoravelKeyringsDiffer"}', value: 1}
           - {labels: '{alertname="CoravelCertificateExpiresSoon"}', value: 1}
           - {labels: '{alertname="CoravelDiskAlmostFull"}', value: 1}
+
+  - name: a rebuild of 500 TB slows from 7 to 5 GB/s after two hours
+    interval: 1m
+    input_series:
+      - {series: 'coravel_cluster_operator_rebuilding{operator="a"}', values: 1x240}
+      - {series: 'coravel_cluster_operator_rebuilding{operator="b"}', values: 0x240}
+      - {series: coravel_cluster_repair_pending_bytes, values: 5e14-4.2e11x120 4.493e14-3e11x119}
+      - {series: coravel_cluster_repair_bytes_per_second, values: 7e9x120 5e9x119}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2h, exp_samples: []}
+      - expr: count by (alertname, operator) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples: [{labels: '{alertname="CoravelRebuildTooSlow", operator="a"}', value: 1}]

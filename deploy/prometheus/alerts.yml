@@ -143,6 +143,18 @@ groups:
         annotations:
           summary: "{{ $value }} projections are pending, and none is being restored."
           runbook: runbook.md#disk
+      - alert: CoravelRebuildTooSlow
+        # The seconds of rebuilding so far, plus those of the backlog at the recent rate.
+        expr: >-
+          60 * sum_over_time(max by (operator) (coravel_cluster_operator_rebuilding)[1d:1m])
+          + scalar(max(coravel_cluster_repair_pending_bytes)
+            / avg_over_time(max(coravel_cluster_repair_bytes_per_second)[30m:1m])) > 86400
+          and max by (operator) (coravel_cluster_operator_rebuilding) == 1
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "At its rate, the rebuild of {{ $labels.operator }} will take {{ $value | humanizeDuration }}."
+          runbook: runbook.md#operator
       - alert: CoravelRebuildLate
         expr: max by (operator) (coravel_cluster_operator_rebuilding) == 1
         for: 24h

@@ -73,7 +73,7 @@ pub enum NodeRequest {
     /// Administrators. Starts a full scrub. Reply: `()`, followed by `ScrubSummary` at its end.
     #[n(6)]
     Scrub,
-    /// Nodes, to adapt their repair rate. Reply: `ForegroundLoad`.
+    /// Nodes of release 0.2, to adapt their repair rate. Reply: `ForegroundLoad::Idle`.
     #[n(7)]
     GetForegroundLoad,
     /// A node of this node's slot, before it deletes its own projections of a released group. This

@@ -1,15 +1,13 @@
 //! Schedules a node's repairs: what to restore, when and from whom. `coravel-chain` runs them.
+//!
+//! [`scheduler`] makes every decision, without I/O. [`Repairer`] carries them out.
 
-mod admission;
+mod batch_task;
 mod config;
-#[cfg(test)]
-mod fixtures;
 mod metrics;
-mod progress;
 mod repairer;
-mod selection;
-mod suspects;
-mod throttle;
+pub mod scheduler;
+mod stripe_repair;
 
 pub use config::RepairConfig;
-pub use repairer::{RepairError, Repairer};
+pub use repairer::{RepairHandle, RepairHost, Repairer};

@@ -1,99 +1,84 @@
-//! Restores one projection at a time, through as many attempts as it takes.
+//! Carries out the scheduler's actions, and tells it what happens.
 
-use crate::admission::Admission;
+use crate::batch_task::{BatchControl, run_batch_task};
 use crate::config::RepairConfig;
 use crate::metrics::RepairMetrics;
-use crate::progress::AttemptProgress;
-use crate::selection::{AttemptHistory, Rank, Selection};
-use crate::suspects::Suspects;
-use crate::throttle::{ReadLatency, Throttle, watch_sources};
-use coravel_chain::{BatchError, BatchEvent, Chain, ItemOutcome, Source};
-use coravel_protocol::node::{ForegroundLoad, HelperFault};
+use crate::scheduler::{
+    BatchId, ClusterState, PROGRESS_INTERVAL, RepairAction, RepairEvent, RepairOutcome, Scheduler,
+};
+use coravel_chain::{Chain, RateLimiter};
+use coravel_peers::Reachability;
+use coravel_protocol::node::NodeRequest;
 use coravel_protocol::query::LiveSegment;
-use coravel_rpc::{CertificationError, NodeClient};
-use coravel_runtime::{Backoff, Priority};
+use coravel_rpc::{NodeClient, NodeError};
+use coravel_runtime::Priority;
 use coravel_service::MetricsRegistry;
-use coravel_types::{BatchItem, ClusterMap, GroupId, NodeId, Slot, WorkClass};
-use futures::StreamExt;
-use parking_lot::Mutex;
-use std::collections::HashMap;
-use std::pin::pin;
+use coravel_store::StoreError;
+use coravel_transport::StreamOptions;
+use coravel_types::{DiskIncarnation, GroupId, NodeId, SegmentId, Slot};
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::num::NonZeroU64;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Mutex, mpsc};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
-/// Covers the five helper subsets and a failure of each helper.
-const MAX_ATTEMPT_COUNT: u32 = 16;
-const BUSY_AVOIDANCE: Duration = Duration::from_millis(100);
-const REFUSAL_AVOIDANCE: Duration = Duration::from_secs(10);
-const MISMATCH_AVOIDANCE: Duration = Duration::from_secs(60);
-/// Multiplied by the number of attempts.
-const BUSY_DELAY: Duration = Duration::from_millis(10);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(10);
-const RETRY_BACKOFF: Backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 
-#[derive(Debug, thiserror::Error)]
-pub enum RepairError {
-    #[error("fewer than four helpers can serve the segment")]
-    NoHelpers,
-    #[error("{MAX_ATTEMPT_COUNT} attempts failed")]
-    AttemptsExhausted,
-    #[error(transparent)]
-    Uncertified(#[from] CertificationError),
-    #[error(transparent)]
-    Batch(#[from] BatchError),
-    #[error("the node is shutting down")]
-    Cancelled,
+/// The node that owns the segments.
+pub trait RepairHost: Send + Sync + 'static {
+    /// Returns those of `segments`, all of one group, that are still not stored.
+    fn find_missing(
+        &self,
+        slot: Slot,
+        segments: Vec<LiveSegment>,
+        priority: Priority,
+    ) -> impl Future<Output = Result<Vec<LiveSegment>, StoreError>> + Send;
+
+    fn record_outcome(&self, segment: SegmentId, outcome: RepairOutcome);
 }
 
+/// What the batch tasks share.
 pub(crate) struct RepairContext {
-    pub node: NodeId,
-    pub config: RepairConfig,
-    chain: Chain,
-    pub nodes: NodeClient,
-    /// Changes after failures that a Byzantine helper can cause, so that the next call for a
-    /// segment starts with another subset, and in time with the one that omits that helper.
-    order_seed: AtomicU16,
+    pub chain: Chain,
     pub metrics: RepairMetrics,
-    pub admission: Admission,
-    /// The released node that last offered its projections of a group.
-    offered_sources: Mutex<HashMap<GroupId, NodeId>>,
-    pub throttle: Throttle,
-    pub read_latency: Mutex<ReadLatency>,
-    pub suspects: Arc<Suspects>,
+    pub rate_limiter: Option<RateLimiter>,
+    config: RepairConfig,
+    nodes: NodeClient,
+    /// Holds a few events per pending segment at most.
+    sender: mpsc::UnboundedSender<RepairEvent>,
+    receiver: Mutex<mpsc::UnboundedReceiver<RepairEvent>>,
 }
 
 impl RepairContext {
-    /// Returns whether `segment` is known to have no more than four reachable projections.
-    pub fn is_segment_urgent(&self, segment: &LiveSegment, slot: Slot) -> bool {
-        let map = self.nodes.get_view().get_map();
-        self.query_selection(&map, segment, slot, |selection| selection.is_urgent())
+    pub fn send_event(&self, event: RepairEvent) {
+        self.sender
+            .send(event)
+            .expect("the context owns the receiver");
     }
 
-    /// Calls `query` with the current hints and suspects.
-    fn query_selection<T>(
+    fn spawn_task(
         &self,
-        map: &ClusterMap,
-        segment: &LiveSegment,
-        slot: Slot,
-        query: impl FnOnce(&Selection) -> T,
-    ) -> T {
-        let view = self.nodes.get_view();
-        let rank_node = |node| match view.get_certified_node(node) {
-            Ok(_) => self.suspects.rank_node(node),
-            Err(_) => Rank::Unusable,
-        };
-        query(&Selection {
-            map,
-            hints: &view.get_hints(),
-            segment,
-            target: self.node,
-            slot,
-            rank_node: &rank_node,
-        })
+        priority: Priority,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> AbortOnDropHandle<()> {
+        let executors = self.nodes.get_view().get_endpoint().get_executors();
+        AbortOnDropHandle::new(executors.spawn(priority, task))
+    }
+}
+
+/// Dropping it cancels the repair of its segment.
+pub struct RepairHandle {
+    context: Arc<RepairContext>,
+    segment: SegmentId,
+}
+
+impl Drop for RepairHandle {
+    fn drop(&mut self) {
+        self.context
+            .send_event(RepairEvent::SegmentCancelled(self.segment));
     }
 }
 
@@ -108,23 +93,17 @@ impl Repairer {
         nodes: NodeClient,
         registry: &MetricsRegistry,
     ) -> Self {
+        config.warn_about_obsolete_keys();
+        let (sender, receiver) = mpsc::unbounded_channel();
         Self(Arc::new(RepairContext {
-            node: chain.get_node(),
-            order_seed: AtomicU16::new(0),
             chain,
             metrics: RepairMetrics::register_metrics(registry),
-            admission: Admission::new(&config),
-            offered_sources: Mutex::default(),
-            suspects: Arc::new(Suspects::new(nodes.clone(), config.silence_timeout)),
-            throttle: Throttle::default(),
-            read_latency: Mutex::default(),
-            nodes,
+            rate_limiter: NonZeroU64::new(config.max_bytes_per_second).map(RateLimiter::new),
             config,
+            nodes,
+            sender,
+            receiver: Mutex::new(receiver),
         }))
-    }
-
-    pub fn get_max_in_flight(&self) -> usize {
-        self.0.config.max_in_flight.get() as usize
     }
 
     pub fn get_in_flight_count(&self) -> u64 {
@@ -145,206 +124,179 @@ impl Repairer {
         self.0.metrics.uncommitted_bytes.get().max(0) as u64
     }
 
-    /// Records how long a gateway's read waited for its first blocks from the disk.
-    pub fn record_read_latency(&self, latency: Duration) {
-        let is_repair_running =
-            self.get_in_flight_count() + self.0.chain.count_helper_streams() > 0;
-        (self.0.read_latency.lock()).record_read(latency, is_repair_running, Instant::now());
-    }
-
-    pub fn get_foreground_load(&self) -> ForegroundLoad {
-        self.0.read_latency.lock().compute_load(Instant::now())
-    }
-
     /// Lets repairs in `group` copy from `node`, which the map no longer lists as a source.
     pub fn add_offered_source(&self, group: GroupId, node: NodeId) {
-        self.0.offered_sources.lock().insert(group, node);
+        self.0
+            .send_event(RepairEvent::SourceOffered { group, node });
     }
 
-    /// Restores this node's projection of `segment`, durably and verified against the writer's
-    /// digest. Dropping the future cancels the attempt at every hop. After an error the segment
-    /// holds no resource; call `wait_before_retry` before the next call.
-    pub async fn restore_projection(&self, segment: LiveSegment) -> Result<(), RepairError> {
-        let context = &self.0;
-        let view = context.nodes.get_view();
-        let slot = view.get_certified_slot(context.node.operator)?;
-        let size = segment.descriptor.geometry.get_projection_size(slot) as u64;
-        let group = segment.descriptor.id.group;
-        let mut history = AttemptHistory {
-            offered_source: context.offered_sources.lock().get(&group).copied(),
-            order_seed: context.order_seed.load(Ordering::Relaxed),
-            ..AttemptHistory::default()
+    /// Restores this node's projection of `segment`, starting after `delay` or at `end_delay`.
+    /// The host learns of each failure, and of the success. A segment has one handle at a time.
+    pub fn start_repair(&self, segment: LiveSegment, delay: Duration) -> RepairHandle {
+        self.0
+            .send_event(RepairEvent::SegmentAdded { segment, delay });
+        RepairHandle {
+            context: self.0.clone(),
+            segment: segment.descriptor.id,
+        }
+    }
+
+    pub fn end_delay(&self, segment: SegmentId) {
+        self.0.send_event(RepairEvent::DelayEnded(segment));
+    }
+
+    /// Runs the repairs. Dropping the future cancels them at every hop.
+    pub async fn run_repairs(&self, host: Arc<impl RepairHost>) -> Infallible {
+        let context = self.0.clone();
+        let mut receiver = self.0.receiver.lock().await;
+        let cluster = wait_for_slot(&context).await;
+        let mut driver = Driver {
+            scheduler: Scheduler::new(context.config.clone(), cluster, rand::random()),
+            context,
+            host,
+            batches: BTreeMap::new(),
+            probes: BTreeMap::new(),
+            next_tick: Instant::now(),
         };
-        let mut promotion = None;
-        while history.attempt_count < MAX_ATTEMPT_COUNT {
-            let (_, is_urgent) = self.select_source(&view.get_map(), &segment, slot, &history)?;
-            let (priority, permit) = match promotion.take() {
-                Some(admission) => admission,
-                None => context.admission.admit_attempt(size, is_urgent).await,
+        let mut events = Vec::new();
+        loop {
+            let receive_events = receiver.recv_many(&mut events, usize::MAX);
+            match driver.get_next_wakeup() {
+                Some(wakeup) => drop(timeout_at(wakeup, receive_events).await),
+                None => drop(receive_events.await),
+            }
+            driver.run_step(events.drain(..), Instant::now());
+        }
+    }
+}
+
+async fn wait_for_slot(context: &RepairContext) -> ClusterState {
+    let (view, target) = (context.nodes.get_view(), context.chain.get_node());
+    let mut maps = view.subscribe_map();
+    loop {
+        if let Ok(slot) = view.get_certified_slot(target.operator) {
+            let (map, hints) = (view.get_map(), view.get_hints());
+            return ClusterState {
+                map,
+                hints,
+                target,
+                slot,
             };
-            // The wait for a permit can be long, so the choice is made again.
-            let (source, _) = self.select_source(&view.get_map(), &segment, slot, &history)?;
-            let mut progress = AttemptProgress::new(context.clone(), segment, slot, priority);
-            let class = match priority {
-                Priority::Foreground => WorkClass::Read,
-                Priority::Background => WorkClass::Repair,
+        }
+        // The sender lives as long as `view`.
+        drop(maps.changed().await);
+    }
+}
+
+/// Runs at foreground priority and shares no lock with the batch tasks, which may be starved.
+struct Driver<Host> {
+    context: Arc<RepairContext>,
+    host: Arc<Host>,
+    scheduler: Scheduler,
+    batches: BTreeMap<BatchId, (Arc<BatchControl>, AbortOnDropHandle<()>)>,
+    probes: BTreeMap<NodeId, AbortOnDropHandle<()>>,
+    next_tick: Instant,
+}
+
+impl<Host: RepairHost> Driver<Host> {
+    fn get_next_wakeup(&self) -> Option<Instant> {
+        let is_idle = self.scheduler.is_idle() && self.probes.is_empty();
+        let tick = (!is_idle).then_some(self.next_tick);
+        tick.into_iter()
+            .chain(self.scheduler.get_next_wakeup())
+            .min()
+    }
+
+    fn run_step(&mut self, events: impl Iterator<Item = RepairEvent>, now: Instant) {
+        self.refresh_cluster(now);
+        for event in events {
+            if let RepairEvent::BatchFinished { batch, .. } = event {
+                self.batches.remove(&batch);
+            }
+            self.scheduler.handle_event(event, now);
+        }
+        if now >= self.next_tick {
+            self.next_tick = now + PROGRESS_INTERVAL;
+            for (&batch, (control, _)) in &self.batches {
+                self.scheduler
+                    .handle_event(control.build_progress_event(batch), now);
+            }
+            let peers = self.scheduler.get_peers();
+            self.probes
+                .retain(|&node, _| peers.get_reachability(node, now) == Reachability::Unreachable);
+        }
+        while let Some(action) = self.scheduler.poll_action(now) {
+            self.run_action(action);
+        }
+    }
+
+    fn refresh_cluster(&mut self, now: Instant) {
+        let (view, known) = (self.context.nodes.get_view(), self.scheduler.get_cluster());
+        let (map, hints) = (view.get_map(), view.get_hints());
+        if !Arc::ptr_eq(&map, &known.map) || !Arc::ptr_eq(&hints, &known.hints) {
+            let cluster = ClusterState {
+                map,
+                hints,
+                ..*known
             };
-            let items = vec![BatchItem::from_segment(segment.descriptor)];
-            let on_receive = Box::new(move |size| progress.record_blocks(size));
-            let events = context.chain.run_batch(source, items, class, on_receive);
-            let guards = (permit, context.metrics.track_attempt());
-            watch_sources(context, source.list_nodes());
-            let task = view
-                .get_endpoint()
-                .get_executors()
-                .spawn(priority, async move {
-                    let _guards = guards;
-                    pin!(events).next().await
-                });
-            history.attempt_count += 1;
-            let result = tokio::select! {
-                biased;
-                result = AbortOnDropHandle::new(task) => result,
-                admission = context.admission.promote_starved_attempt(size),
-                    if priority == Priority::Background =>
-                {
-                    context.metrics.count_attempt("starved");
-                    promotion = Some(admission);
-                    continue;
-                }
-            };
-            match result.ok().flatten().ok_or(RepairError::Cancelled)? {
-                BatchEvent::ItemFinished {
-                    outcome: ItemOutcome::Stored,
-                    ..
-                } => {
-                    self.record_success(&history, source, priority, size);
-                    return Ok(());
-                }
-                event => {
-                    self.record_failure(&segment, &mut history, source, event)
-                        .await?
-                }
-            }
-        }
-        context.order_seed.fetch_add(1, Ordering::Relaxed);
-        Err(RepairError::AttemptsExhausted)
-    }
-
-    /// Waits until a retry may succeed: a helper is back, the map has changed, or a backoff that
-    /// grows with `attempt_count` has passed.
-    pub async fn wait_before_retry(&self, attempt_count: u32) {
-        let mut recoveries = self.0.suspects.subscribe_recoveries();
-        let mut maps = self.0.nodes.get_view().subscribe_map();
-        // A helper may have come back between the failure and this call.
-        let is_recovery_recent = recoveries
-            .borrow()
-            .is_some_and(|at| at.elapsed() < MAX_RETRY_DELAY / 4);
-        let retry_index = if is_recovery_recent { 0 } else { attempt_count };
-        let backoff = sleep(RETRY_BACKOFF.compute_delay(retry_index, &mut rand::rng()));
-        let event = async {
-            tokio::select! {
-                _ = recoveries.changed() => {}
-                _ = maps.changed() => {}
-            }
-        };
-        tokio::select! {
-            () = backoff => {}
-            // The minimum delay keeps a flapping helper from causing a busy loop.
-            _ = async { tokio::join!(event, sleep(MIN_RETRY_DELAY)) } => {}
+            self.scheduler
+                .handle_event(RepairEvent::ClusterChanged(cluster), now);
         }
     }
 
-    /// Returns the next source, and whether the segment is urgent.
-    fn select_source(
-        &self,
-        map: &ClusterMap,
-        segment: &LiveSegment,
-        slot: Slot,
-        history: &AttemptHistory,
-    ) -> Result<(Source, bool), RepairError> {
-        self.0.query_selection(map, segment, slot, |selection| {
-            let source = selection.select_source(history);
-            Ok((source.ok_or(RepairError::NoHelpers)?, selection.is_urgent()))
-        })
-    }
-
-    fn record_success(
-        &self,
-        history: &AttemptHistory,
-        source: Source,
-        priority: Priority,
-        size: u64,
-    ) {
-        let RepairContext {
-            metrics,
-            admission,
-            suspects,
-            ..
-        } = &*self.0;
-        metrics.count_attempt(match source {
-            Source::PreviousOwner(_) => "copied",
-            Source::Chain(_) => "restored",
-        });
-        metrics.restored_bytes.inc_by(size);
-        if priority == Priority::Background {
-            admission.record_background_bytes(size);
-        }
-        for node in history.list_implicated_nodes(source) {
-            suspects.avoid_node(node, MISMATCH_AVOIDANCE);
-        }
-    }
-
-    /// Returns the errors that another source would not avoid.
-    async fn record_failure(
-        &self,
-        segment: &LiveSegment,
-        history: &mut AttemptHistory,
-        source: Source,
-        event: BatchEvent,
-    ) -> Result<(), RepairError> {
-        let RepairContext {
-            metrics, suspects, ..
-        } = &*self.0;
-        let fault = match event {
-            BatchEvent::Aborted(BatchError::Source(fault))
-            | BatchEvent::ItemFinished {
-                outcome: ItemOutcome::Failed(fault),
-                ..
-            } => fault,
-            BatchEvent::Aborted(error) => return Err(error.into()),
-            BatchEvent::ItemFinished { .. } => {
-                let segment = segment.descriptor.id;
-                tracing::warn!(%segment, ?source, "discarded a repair with the wrong digest");
-                metrics.count_attempt("digest_mismatch");
-                history.mismatches.push(source);
-                return Ok(());
+    fn run_action(&mut self, action: RepairAction) {
+        let context = &self.context;
+        match action {
+            RepairAction::StartBatch(plan) => {
+                let (id, priority, control) =
+                    (plan.id, plan.class.into(), Arc::<BatchControl>::default());
+                let task =
+                    run_batch_task(context.clone(), self.host.clone(), plan, control.clone());
+                self.batches
+                    .insert(id, (control, context.spawn_task(priority, task)));
+                context.metrics.batches.inc();
             }
-        };
-        let node = fault.node;
-        match fault.fault {
-            HelperFault::Unreachable => {
-                metrics.count_attempt("unreachable");
-                suspects.mark_unreachable(node);
-                if fault.is_reported {
-                    self.0.order_seed.fetch_add(1, Ordering::Relaxed);
+            RepairAction::AbortBatch {
+                batch,
+                retried_count,
+            } => {
+                self.batches.remove(&batch);
+                context.metrics.count_attempts("slow", retried_count);
+            }
+            RepairAction::LiftRateLimit(batch) => {
+                if let Some((control, _)) = self.batches.get(&batch) {
+                    control.lift_rate_limit();
                 }
             }
-            HelperFault::Busy => {
-                metrics.count_attempt("busy");
-                suspects.avoid_node(node, BUSY_AVOIDANCE);
-                sleep(BUSY_DELAY * history.attempt_count).await;
+            RepairAction::ProbeNode(node) => {
+                tracing::info!(%node, "repair helper is unreachable");
+                let task =
+                    context.spawn_task(Priority::Foreground, probe_node(context.clone(), node));
+                self.probes.insert(node, task);
             }
-            HelperFault::NoProjection => {
-                metrics.count_attempt("no_projection");
-                history.exclude_node(source, fault);
-            }
-            HelperFault::Refused => {
-                metrics.count_attempt("refused");
-                suspects.avoid_node(node, REFUSAL_AVOIDANCE);
-                history.exclude_node(source, fault);
+            RepairAction::ReportOutcome(segment, outcome) => {
+                self.host.record_outcome(segment, outcome)
             }
         }
-        Ok(())
+    }
+}
+
+/// Returns when `node` answers. A node with a full disk answers with a failure and can help.
+async fn probe_node(context: Arc<RepairContext>, node: NodeId) {
+    let Ok(slot) = context.nodes.get_view().get_certified_slot(node.operator) else {
+        return;
+    };
+    let options = StreamOptions {
+        silence_timeout: context.config.silence_timeout,
+        ..StreamOptions::default()
+    };
+    loop {
+        let probe = context
+            .nodes
+            .call_node(node, slot, &NodeRequest::Probe, options);
+        if let Ok(DiskIncarnation(_)) | Err(NodeError::Failed(_)) = probe.await {
+            return context.send_event(RepairEvent::NodeAnswered(node));
+        }
+        sleep(PROBE_INTERVAL).await;
     }
 }

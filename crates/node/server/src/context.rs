@@ -5,6 +5,7 @@ use crate::checkpoint::Checkpointer;
 use crate::error::MaintenanceError;
 use crate::metrics::NodeMetrics;
 use crate::planner::Planner;
+use crate::reconciler::PendingRepair;
 use crate::release::ReleaseFence;
 use crate::safety_record::SafetyRecord;
 use crate::uncommitted::UncommittedSegments;
@@ -24,8 +25,6 @@ use tokio_util::task::AbortOnDropHandle;
 /// Limit on the entries of one catalog query.
 pub const QUERY_BATCH_SIZE: usize = 512;
 
-pub type TaskHandle = AbortOnDropHandle<()>;
-
 pub struct NodeContext {
     pub id: NodeId,
     pub config: NodeConfig,
@@ -42,7 +41,7 @@ pub struct NodeContext {
     pub safety_record: SafetyRecord,
     pub release_fence: ReleaseFence,
     /// Change it only through `update_planner`.
-    pub planner: Mutex<Planner<TaskHandle>>,
+    pub planner: Mutex<Planner<PendingRepair>>,
     pub wakeups: Wakeups,
     /// Whether a write probe is overdue.
     pub is_disk_stalled: AtomicBool,
@@ -60,7 +59,7 @@ pub struct Wakeups {
 
 impl NodeContext {
     /// Applies `update`, and wakes the tasks that the change concerns.
-    pub fn update_planner<T>(&self, update: impl FnOnce(&mut Planner<TaskHandle>) -> T) -> T {
+    pub fn update_planner<T>(&self, update: impl FnOnce(&mut Planner<PendingRepair>) -> T) -> T {
         let mut planner = self.planner.lock();
         let result = update(&mut planner);
         let signals = planner.take_signals();

@@ -1,24 +1,29 @@
 //! The I/O of reconciliation: follows the map and the index, and runs the planner's repairs.
 
 use crate::collector::delete_confirmed_dead;
-use crate::context::{NodeContext, TaskHandle};
+use crate::context::NodeContext;
 use crate::error::MaintenanceError;
 use crate::planner::{Listing, ListingScope, Planner, RepairFailure};
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
-use coravel_repair::RepairError;
-use coravel_runtime::Priority;
+use coravel_repair::scheduler::RepairOutcome;
+use coravel_repair::{RepairHandle, RepairHost};
+use coravel_runtime::{Backoff, Priority};
 use coravel_store::{Presence, ProjectionStore, StoreError};
 use coravel_types::{ClusterMap, CommitIndex, SegmentId, Slot};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Follows a failed step, and a page whose segments had to be deferred.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Follows a page whose segments had to be deferred.
+const DEFERRAL_DELAY: Duration = Duration::from_secs(1);
+/// Between passes over the deferred segments.
+const PASS_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(10));
 const VERDICT_INTERVAL: Duration = Duration::from_secs(1);
 /// Failures within this time share one query.
 const VERDICT_BATCH_DELAY: Duration = Duration::from_millis(20);
@@ -33,6 +38,7 @@ const ABSENCE_CHECK_DELAY: Duration = Duration::from_secs(2);
 pub async fn run_reconciler(context: &Arc<NodeContext>) -> StoreError {
     tokio::select! {
         error = follow_map(context) => error,
+        never = context.repairer.run_repairs(context.clone()) => match never {},
         never = follow_index(context) => match never {},
         never = cancel_obsolete_repairs(context) => match never {},
         never = handle_damage(context) => match never {},
@@ -86,7 +92,7 @@ async fn follow_index(context: &Arc<NodeContext>) -> Infallible {
     let mut is_failing = false;
     loop {
         if context.planner.lock().is_deferring() {
-            sleep(RETRY_DELAY).await;
+            sleep(DEFERRAL_DELAY).await;
         }
         let is_poll_due = Instant::now() >= next_poll;
         let scope = match is_poll_due {
@@ -209,47 +215,51 @@ pub fn add_damaged_segment(context: &Arc<NodeContext>, segment: LiveSegment) {
     });
 }
 
-fn start_repair(context: &Arc<NodeContext>, segment: LiveSegment) -> TaskHandle {
-    context.spawn_task(
-        Priority::Foreground,
-        repair_segment(context.clone(), segment),
-    )
+/// Dropping it cancels the repair.
+pub struct PendingRepair {
+    _repair: RepairHandle,
+    _upload_watch: Option<AbortOnDropHandle<()>>,
 }
 
-/// Retries until the segment is stored, or the planner drops this task's handle.
-async fn repair_segment(context: Arc<NodeContext>, segment: LiveSegment) {
-    let id = segment.descriptor.id;
-    drop(timeout(UPLOAD_TIMEOUT, context.uploads.wait_for_upload(id)).await);
-    let mut attempt_count = 0u32;
-    while let Err(error) = restore_if_missing(&context, segment).await {
-        tracing::debug!(segment = %id, %error, attempt_count, "a repair failed");
-        let failure = match error {
-            RepairError::NoHelpers => RepairFailure::Unrecoverable,
-            _ => RepairFailure::Other,
-        };
-        context.update_planner(|planner| planner.record_failure(id, failure));
-        context.repairer.wait_before_retry(attempt_count).await;
-        attempt_count = attempt_count.saturating_add(1);
+fn start_repair(context: &NodeContext, segment: LiveSegment) -> PendingRepair {
+    let (id, repairer) = (segment.descriptor.id, &context.repairer);
+    let upload = context.uploads.watch_upload(id);
+    let delay = upload.as_ref().map_or(Duration::ZERO, |_| UPLOAD_TIMEOUT);
+    PendingRepair {
+        _repair: repairer.start_repair(segment, delay),
+        _upload_watch: upload.map(|upload| {
+            let repairer = repairer.clone();
+            context.spawn_task(Priority::Foreground, async move {
+                upload.await;
+                repairer.end_delay(id);
+            })
+        }),
     }
-    context.update_planner(|planner| planner.remove_pending(id));
 }
 
-async fn restore_if_missing(
-    context: &NodeContext,
-    segment: LiveSegment,
-) -> Result<(), RepairError> {
-    let slot = context.view.get_certified_slot(context.id.operator)?;
-    context
-        .release_fence
-        .wait_for_deletion(segment.descriptor.id.group)
-        .await;
-    match find_missing(&context.store, slot, vec![segment])
-        .await
-        .map_err(coravel_chain::BatchError::Store)?
-        .is_empty()
-    {
-        true => Ok(()),
-        false => context.repairer.restore_projection(segment).await,
+impl RepairHost for NodeContext {
+    async fn find_missing(
+        &self,
+        slot: Slot,
+        segments: Vec<LiveSegment>,
+        priority: Priority,
+    ) -> Result<Vec<LiveSegment>, StoreError> {
+        if let Some(first) = segments.first() {
+            self.release_fence
+                .wait_for_deletion(first.descriptor.id.group)
+                .await;
+        }
+        find_missing(self.get_store(priority), slot, segments).await
+    }
+
+    fn record_outcome(&self, segment: SegmentId, outcome: RepairOutcome) {
+        self.update_planner(|planner| match outcome {
+            RepairOutcome::Stored => planner.remove_pending(segment),
+            RepairOutcome::Unrecoverable => {
+                planner.record_failure(segment, RepairFailure::Unrecoverable)
+            }
+            RepairOutcome::Failed => planner.record_failure(segment, RepairFailure::Other),
+        });
     }
 }
 
@@ -358,8 +368,9 @@ async fn repair_covered_segments(
 async fn retry_deferred_segments(context: &NodeContext) -> Infallible {
     loop {
         context.wakeups.deferral.notified().await;
-        for pass_count in 2.. {
-            context.repairer.wait_before_retry(pass_count).await;
+        let mut pass_index = 0;
+        loop {
+            PASS_BACKOFF.wait_before_retry(&mut pass_index).await;
             if !context.update_planner(Planner::retry_deferred) {
                 break;
             }

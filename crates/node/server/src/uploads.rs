@@ -3,7 +3,7 @@
 use coravel_types::SegmentId;
 use parking_lot::Mutex;
 use std::collections::HashMap;
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
 /// Each token is cancelled when an upload of its segment ends.
 #[derive(Default)]
@@ -23,12 +23,10 @@ impl ActiveUploads {
         }
     }
 
-    /// Returns at once if no upload of `segment` is arriving.
-    pub async fn wait_for_upload(&self, segment: SegmentId) {
+    /// Returns a future that completes with the upload of `segment`, if one is arriving.
+    pub fn watch_upload(&self, segment: SegmentId) -> Option<WaitForCancellationFutureOwned> {
         let token = self.0.lock().get(&segment).cloned();
-        if let Some(token) = token {
-            token.cancelled().await;
-        }
+        token.map(CancellationToken::cancelled_owned)
     }
 }
 

@@ -1,4 +1,4 @@
-//! The rate of a rebuild: its floor on a machine without idle CPU time, and its ceiling.
+//! The rate of a rebuild: urgent segments on a machine without idle CPU time, and the limits.
 
 use crate::support::*;
 use anyhow::{Result, ensure};
@@ -44,15 +44,16 @@ fn start_busy_threads() -> Arc<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "long form: saturates two cores"]
-async fn rebuild_finishes_while_background_threads_are_starved() -> Result<()> {
+async fn segments_with_four_projections_are_restored_while_background_threads_are_starved()
+-> Result<()> {
     const OBJECT_COUNT: usize = 400;
-    const FLOOR: usize = 20_000_000;
     confine_current_thread()?;
-    let floor_setting = format!("node.repair.min_bytes_per_second={FLOOR}");
-    let mut cluster = TestCluster::start(&build_options().with_settings(&[&floor_setting])).await?;
+    let mut cluster = TestCluster::start(&build_options()).await?;
     preload_objects(&cluster, OBJECT_COUNT, OBJECT_SIZE).await?;
     let busy_threads = start_busy_threads();
     let targets = replace_with_ceiling(&mut cluster, 0).await?;
+    let stopped_helpers = cluster.list_node_names("op0")?;
+    cluster.kill_processes(&stopped_helpers)?;
     let started_at = Instant::now();
     for percent in [50, 90, 100] {
         let size = OBJECT_COUNT * OBJECT_SIZE / 4 * percent / 100;
@@ -61,19 +62,16 @@ async fn rebuild_finishes_while_background_threads_are_starved() -> Result<()> {
         })
         .await?;
         let rate = size as f64 / started_at.elapsed().as_secs_f64();
-        eprintln!(
-            "{percent}% restored at {:.1} MB/s, with a floor of {}",
-            rate / 1e6,
-            FLOOR / 1_000_000
-        );
+        eprintln!("{percent}% restored at {:.1} MB/s", rate / 1e6);
     }
     let prefixes = ["repair_attempts_total{outcome=\"unreachable\""];
     let [interrupted_count] = sum_metrics(&cluster, &targets, prefixes).await?;
     eprintln!(
-        "{interrupted_count} attempts blamed a live helper; load {}",
+        "{interrupted_count} attempts found a helper unreachable; load {}",
         read_load_average()
     );
     drop(busy_threads);
+    cluster.start_and_wait(&stopped_helpers).await?;
     cluster.wait_until_repaired().await?;
     cluster
         .verify_objects(&(0..OBJECT_COUNT).map(format_key).collect::<Vec<_>>())
@@ -93,5 +91,41 @@ async fn status_shows_progress_before_throttled_repairs_commit() -> Result<()> {
         repair.pending_bytes < repair.pending_count * OBJECT_SIZE as u64 / 4,
         "the received bytes are still pending in {repair:?}"
     );
+    cluster.finish()
+}
+
+/// Returns the bytes that the nodes of `operator` have sent as helpers.
+async fn read_helper_bytes(cluster: &TestCluster, operator: &str) -> Result<usize> {
+    let names = cluster.list_node_names(operator)?;
+    Ok(sum_metrics(cluster, &names, ["repair_helper_sent_bytes"]).await?[0])
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rebuild_omits_an_operator_that_has_capped_its_help() -> Result<()> {
+    const OBJECT_COUNT: usize = 100;
+    const PROJECTION_SIZE: usize = OBJECT_SIZE / 4;
+    let mut cluster = TestCluster::start(&build_options()).await?;
+    preload_objects(&cluster, OBJECT_COUNT, OBJECT_SIZE).await?;
+    let capped = cluster.list_node_names("op2")?;
+    cluster.stop_processes(&capped)?;
+    for name in &capped {
+        cluster.set_config_value(name, "node.repair.max_helper_bytes_per_second", 200_000)?;
+    }
+    cluster.start_and_wait(&capped).await?;
+    cluster.wait_until_repaired().await?;
+    let initial_bytes = read_helper_bytes(&cluster, "op2").await?;
+    let targets = replace_with_ceiling(&mut cluster, 0).await?;
+    let is_complete = |size| size >= OBJECT_COUNT * PROJECTION_SIZE;
+    wait_for_metric(&cluster, &targets, "repair_restored_bytes", is_complete).await?;
+    let sent_bytes = read_helper_bytes(&cluster, "op2").await? - initial_bytes;
+    // Without the cap it sends four fifths of the restored bytes.
+    ensure!(
+        sent_bytes < OBJECT_COUNT * PROJECTION_SIZE / 5,
+        "sent_bytes={sent_bytes}"
+    );
+    cluster.wait_until_repaired().await?;
+    cluster
+        .verify_objects(&(0..OBJECT_COUNT).map(format_key).collect::<Vec<_>>())
+        .await?;
     cluster.finish()
 }

@@ -3,8 +3,9 @@
 
 mod format1;
 
-use crate::context::{NodeContext, TaskHandle};
+use crate::context::NodeContext;
 use crate::planner::Planner;
+use crate::reconciler::PendingRepair;
 use crate::safety_record::SafetyFacts;
 use coravel_protocol::query::IndexCursor;
 use coravel_protocol::status::MAX_SEEN_INCARNATION_COUNT;
@@ -173,7 +174,7 @@ impl Checkpointer {
         }
     }
 
-    fn copy_watermarks(&self, planner: &Planner<TaskHandle>) {
+    fn copy_watermarks(&self, planner: &Planner<PendingRepair>) {
         let incarnation = planner.get_map_version().incarnation;
         let mut state = self.state.lock();
         state.clear_watermarks();

@@ -16,8 +16,11 @@ use group::{GroupState, get_index_before};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
 
-/// Groups in one listing while the node is behind. More would make each page too short.
-const MAX_CATCH_UP_GROUP_COUNT: usize = 128;
+/// While the node is behind, a listing names only as many groups as give each this many entries,
+/// so that a batch finds consecutive segments of one group.
+const CATCH_UP_DEPTH: u64 = coravel_chain::MAX_BATCH_ITEM_COUNT as u64;
+/// Applies to a group whose backlog is small or unknown.
+const MIN_CATCH_UP_DEPTH: u64 = 16;
 const MAX_REPORTED_SEGMENT_COUNT: usize = 32;
 
 /// At most `active_count + page_size + parked_count` segments are pending.
@@ -27,15 +30,19 @@ pub struct PlannerLimits {
     pub active_count: usize,
     pub parked_count: usize,
     pub page_size: usize,
+    /// Limit on the segments of one verdict round.
+    pub verdict_count: usize,
 }
 
 impl PlannerLimits {
     pub fn from_max_in_flight(max_in_flight: usize) -> Self {
-        let active_count = (2 * max_in_flight).max(256);
+        // 4,096 projections of 0.3 MB objects are 320 MB, more than the batches in flight hold.
+        let active_count = (2 * max_in_flight).max(4096);
         Self {
             active_count,
-            parked_count: active_count.max(1024),
-            page_size: crate::context::QUERY_BATCH_SIZE,
+            parked_count: active_count,
+            page_size: 2048,
+            verdict_count: (2 * max_in_flight).max(256),
         }
     }
 }
@@ -163,19 +170,31 @@ impl<Handle> Planner<Handle> {
             return None;
         }
         let has_new_group = self.groups.values().any(|group| !group.is_reconciled);
-        let lists_all = scope == ListingScope::AllGroups || has_new_group;
         let later_groups = (self.groups).range((Excluded(self.last_listed_group), Unbounded));
+        let mut free_count = self.limits.page_size as u64;
         let cursors: Vec<(GroupId, IndexCursor)> = later_groups
             .chain(self.groups.range(..=self.last_listed_group))
-            .filter(|(_, group)| lists_all || group.is_behind)
-            .take(if lists_all {
-                usize::MAX
-            } else {
-                MAX_CATCH_UP_GROUP_COUNT
+            .filter(|(_, group)| {
+                if !group.is_reconciled || !group.is_behind {
+                    return !group.is_reconciled || scope == ListingScope::AllGroups;
+                }
+                // The catalog divides a page equally between the groups that have entries.
+                let is_listed = free_count > 0 && !has_new_group;
+                let depth = group
+                    .unlisted
+                    .count
+                    .clamp(MIN_CATCH_UP_DEPTH, CATCH_UP_DEPTH);
+                free_count = free_count.saturating_sub(depth);
+                is_listed
             })
             .map(|(id, group)| (*id, group.cursor))
             .collect();
-        self.last_listed_group = cursors.last()?.0;
+        let is_behind = |id: &&GroupId| self.groups[id].is_behind;
+        let last_behind = cursors.iter().map(|(id, _)| id).rfind(is_behind);
+        self.last_listed_group = last_behind.copied().unwrap_or(self.last_listed_group);
+        if cursors.is_empty() {
+            return None;
+        }
         self.has_deferred_since_listing = false;
         Some(Listing {
             query: ListGroupChanges {
@@ -333,9 +352,9 @@ impl<Handle> Planner<Handle> {
         let segments: Vec<SegmentId> = (self.pending.range((start, Unbounded)))
             .filter(|(_, repair)| repair.admitted_in_round + 1 < self.verdict_round)
             .map(|(segment, _)| *segment)
-            .take(self.limits.active_count)
+            .take(self.limits.verdict_count)
             .collect();
-        let is_truncated = segments.len() == self.limits.active_count;
+        let is_truncated = segments.len() == self.limits.verdict_count;
         self.last_checked_segment = segments.last().copied().filter(|_| is_truncated);
         segments
     }

@@ -12,6 +12,7 @@ const LIMITS: PlannerLimits = PlannerLimits {
     active_count: 4,
     parked_count: 3,
     page_size: 5,
+    verdict_count: 4,
 };
 
 struct Simulation {

@@ -10,7 +10,7 @@ use crate::metrics::get_failure_label;
 use crate::scrub;
 use authorization::authorize_request;
 use coravel_chain::convert_store_error;
-use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest};
+use coravel_protocol::node::{ForegroundLoad, NodeFailure, NodeReply, NodeRequest};
 use coravel_runtime::Priority;
 use coravel_store::StoreError;
 use coravel_transport::{FairQuota, QuotaPermit, Stream, TransportError};
@@ -183,9 +183,7 @@ impl RequestServer {
                 send_reply(stream, ()).await
             }
             NodeRequest::Scrub => self.serve_scrub(stream).await,
-            NodeRequest::GetForegroundLoad => {
-                send_reply(stream, context.repairer.get_foreground_load()).await
-            }
+            NodeRequest::GetForegroundLoad => send_reply(stream, ForegroundLoad::Idle).await,
             NodeRequest::ComputeTerm(_) => unreachable!("serve_stream delegates ComputeTerm"),
         }
     }

@@ -5,11 +5,10 @@ use super::{IDLE_TIMEOUT, RequestError, send_reply};
 use crate::context::NodeContext;
 use coravel_chain::convert_store_error;
 use coravel_protocol::node::{MAX_DATA_MESSAGE_SIZE, NodeFailure};
-use coravel_runtime::Priority;
 use coravel_transport::{Stream, TransportError};
 use coravel_types::{Identity, ProjectionHeader};
 use std::ops::Range;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 pub async fn receive_projection(
     context: &NodeContext,
@@ -44,7 +43,6 @@ pub async fn send_projection(
 ) -> Result<(), RequestError> {
     let store = context.get_store(stream.get_priority());
     let mut batches = split_ranges(header, ranges)?;
-    let started_at = Instant::now();
     let reader = store.open_projection(header.segment).await?;
     // This also makes the stored slot equal to the slot that a calling node was checked against.
     if reader.get_header() != header {
@@ -55,11 +53,6 @@ pub async fn send_projection(
         Some(stripes) => Some(reader.read_blocks(stripes).await?),
         None => None,
     };
-    if matches!(stream.get_peer(), Identity::Gateway(_))
-        && stream.get_priority() == Priority::Foreground
-    {
-        context.repairer.record_read_latency(started_at.elapsed());
-    }
     send_reply(stream, reader.get_digests()).await?;
     while let Some(blocks) = next_blocks.take() {
         if matches!(stream.get_peer(), Identity::Node(_)) {

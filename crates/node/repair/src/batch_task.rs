@@ -1,0 +1,250 @@
+//! Runs one batch, and turns its results into the scheduler's events and into metrics.
+
+use crate::repairer::{RepairContext, RepairHost};
+use crate::scheduler::{AttemptFailure, BatchId, BatchPlan, RepairEvent, RepairMethod};
+use crate::stripe_repair::restore_by_stripes;
+use coravel_chain::{BatchError, BatchEvent, GaugeGuard, ItemOutcome, ReceiveCallback, Source};
+use coravel_protocol::node::HelperFault;
+use coravel_protocol::query::LiveSegment;
+use coravel_types::{BatchItem, SegmentId};
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use tokio_util::sync::CancellationToken;
+
+/// What the driver shares with a batch's task.
+#[derive(Default)]
+pub(crate) struct BatchControl {
+    received_bytes: AtomicU64,
+    rate_limit_lifted: CancellationToken,
+}
+
+impl BatchControl {
+    pub fn build_progress_event(&self, batch: BatchId) -> RepairEvent {
+        let received_bytes = self.received_bytes.load(Ordering::Relaxed);
+        RepairEvent::BatchProgressed {
+            batch,
+            received_bytes,
+        }
+    }
+
+    pub fn lift_rate_limit(&self) {
+        self.rate_limit_lifted.cancel();
+    }
+}
+
+/// The batch's part of the gauges.
+struct BatchGauges {
+    unfinished_count: usize,
+    in_flight: GaugeGuard,
+    /// `Some` from the first block on.
+    receiving: Option<GaugeGuard>,
+    uncommitted_size: u64,
+    uncommitted: GaugeGuard,
+}
+
+struct BatchTask {
+    context: Arc<RepairContext>,
+    plan: BatchPlan,
+    control: Arc<BatchControl>,
+    gauges: Mutex<BatchGauges>,
+}
+
+pub(crate) async fn run_batch_task(
+    context: Arc<RepairContext>,
+    host: Arc<impl RepairHost>,
+    plan: BatchPlan,
+    control: Arc<BatchControl>,
+) {
+    let (metrics, batch, count) = (&context.metrics, plan.id, plan.segments.len());
+    let gauges = Mutex::new(BatchGauges {
+        unfinished_count: count,
+        in_flight: GaugeGuard::new(&metrics.in_flight, count as i64),
+        receiving: None,
+        uncommitted_size: 0,
+        uncommitted: GaugeGuard::new(&metrics.uncommitted_bytes, 0),
+    });
+    let task = Arc::new(BatchTask {
+        context: context.clone(),
+        plan,
+        control,
+        gauges,
+    });
+    let failure = task.restore_segments(&*host).await.err().map(|error| {
+        tracing::debug!(%error, method = ?task.plan.method, "a batch failed");
+        match error {
+            BatchError::Source(fault) => AttemptFailure::Source(fault),
+            BatchError::RangesUnsupported => AttemptFailure::MissingStripe,
+            _ => AttemptFailure::Local,
+        }
+    });
+    match failure {
+        Some(failure) => metrics.count_attempts(
+            get_outcome_label(failure),
+            task.gauges.lock().unfinished_count,
+        ),
+        None if task.control.received_bytes.load(Ordering::Relaxed) == 0 => {}
+        None => context.send_event(task.control.build_progress_event(batch)),
+    }
+    context.send_event(RepairEvent::BatchFinished { batch, failure });
+}
+
+fn get_outcome_label(failure: AttemptFailure) -> &'static str {
+    match failure {
+        AttemptFailure::Source(fault) => match fault.fault {
+            HelperFault::Unreachable => "unreachable",
+            HelperFault::Busy => "busy",
+            HelperFault::NoProjection => "no_projection",
+            HelperFault::Refused => "refused",
+        },
+        AttemptFailure::MissingStripe => "no_projection",
+        AttemptFailure::DigestMismatch => "digest_mismatch",
+        AttemptFailure::Local => "local_error",
+    }
+}
+
+impl BatchTask {
+    async fn restore_segments(self: &Arc<Self>, host: &impl RepairHost) -> Result<(), BatchError> {
+        let BatchPlan {
+            method,
+            segments,
+            slot,
+            class,
+            ..
+        } = &self.plan;
+        // An upload may have arrived since the segment was listed.
+        let missing = host
+            .find_missing(*slot, segments.clone(), (*class).into())
+            .await?;
+        if missing.len() < segments.len() {
+            let missing: BTreeSet<_> = missing.iter().map(|it| it.descriptor.id).collect();
+            let ids = segments.iter().map(|it| it.descriptor.id);
+            ids.filter(|id| !missing.contains(id))
+                .for_each(|id| self.finish_item(id, 0, Ok(())));
+        }
+        let Some(first) = missing.first() else {
+            return Ok(());
+        };
+        match method {
+            RepairMethod::WholeProjections(source) => {
+                let items = missing
+                    .iter()
+                    .map(|it| BatchItem::from_segment(it.descriptor));
+                let chain = &self.context.chain;
+                let mut events =
+                    pin!(chain.run_batch(*source, items.collect(), *class, self.build_callback()));
+                while let Some(event) = events.next().await {
+                    match event {
+                        BatchEvent::ItemFinished { index, outcome } => {
+                            self.record_outcome(&missing[index], Some(outcome))
+                        }
+                        BatchEvent::Aborted(error) => return Err(error),
+                    }
+                }
+            }
+            RepairMethod::Stripes(sources) => {
+                let repair = restore_by_stripes(
+                    &self.context,
+                    first.descriptor,
+                    *slot,
+                    sources,
+                    *class,
+                    || self.build_callback(),
+                );
+                self.record_outcome(first, repair.await?);
+            }
+        }
+        Ok(())
+    }
+
+    /// `outcome` is `None` if a repair by stripes found no source for one of them.
+    fn record_outcome(&self, segment: &LiveSegment, outcome: Option<ItemOutcome>) {
+        let (metrics, id, method) = (
+            &self.context.metrics,
+            segment.descriptor.id,
+            &self.plan.method,
+        );
+        let size = segment
+            .descriptor
+            .geometry
+            .get_projection_size(self.plan.slot) as u64;
+        let result = match outcome {
+            Some(ItemOutcome::Stored) => Ok(()),
+            Some(ItemOutcome::Failed(fault)) => Err(AttemptFailure::Source(fault)),
+            Some(ItemOutcome::DigestMismatch) => {
+                tracing::warn!(segment = %id, ?method, "discarded a repair with the wrong digest");
+                Err(AttemptFailure::DigestMismatch)
+            }
+            Some(ItemOutcome::Received(_)) => unreachable!("the item was a whole projection"),
+            None => Err(AttemptFailure::MissingStripe),
+        };
+        let label = match (result, method) {
+            (Err(failure), _) => get_outcome_label(failure),
+            (Ok(()), RepairMethod::WholeProjections(Source::PreviousOwner(_))) => "copied",
+            (Ok(()), _) => "restored",
+        };
+        let stored_size = if result.is_ok() { size } else { 0 };
+        metrics.count_attempts(label, 1);
+        metrics.restored_bytes.inc_by(stored_size);
+        self.finish_item(id, stored_size, result);
+    }
+
+    fn finish_item(
+        &self,
+        segment: SegmentId,
+        stored_size: u64,
+        result: Result<(), AttemptFailure>,
+    ) {
+        let mut gauges = self.gauges.lock();
+        gauges.unfinished_count -= 1;
+        gauges.in_flight.add_amount(-1);
+        if let Some(receiving) = &mut gauges.receiving {
+            receiving.add_amount(-1);
+        }
+        let committed_size = stored_size.min(gauges.uncommitted_size);
+        gauges.uncommitted_size -= committed_size;
+        gauges.uncommitted.add_amount(-(committed_size as i64));
+        let batch = self.plan.id;
+        self.context.send_event(RepairEvent::ItemFinished {
+            batch,
+            segment,
+            result,
+        });
+    }
+
+    fn build_callback(self: &Arc<Self>) -> ReceiveCallback {
+        let task = self.clone();
+        Box::new(move |size| {
+            task.record_received_bytes(size);
+            if !task.plan.is_rate_limited {
+                return std::future::ready(()).boxed();
+            }
+            let task = task.clone();
+            Box::pin(async move {
+                if let Some(limiter) = &task.context.rate_limiter {
+                    let lifted = &task.control.rate_limit_lifted;
+                    lifted
+                        .run_until_cancelled(limiter.acquire_bytes(size))
+                        .await;
+                }
+            })
+        })
+    }
+
+    fn record_received_bytes(&self, size: u64) {
+        let (metrics, mut gauges) = (&self.context.metrics, self.gauges.lock());
+        let count = gauges.unfinished_count as i64;
+        gauges
+            .receiving
+            .get_or_insert_with(|| GaugeGuard::new(&metrics.receiving, count));
+        gauges.uncommitted_size += size;
+        gauges.uncommitted.add_amount(size as i64);
+        metrics.received_bytes.inc_by(size);
+        self.control
+            .received_bytes
+            .fetch_add(size, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,81 @@
+//! The batches in flight, and the capacity that they use.
+
+use super::BatchId;
+use coravel_chain::Source;
+use coravel_types::{SLOT_COUNT, SegmentId, Slot, WorkClass};
+use std::collections::{BTreeMap, BTreeSet};
+use tokio::time::Instant;
+
+pub(super) struct Batch {
+    /// `None` in a repair by stripes.
+    pub source: Option<Source>,
+    pub omitted_slot: Option<Slot>,
+    /// The segments that have neither finished nor been cancelled.
+    pub segments: BTreeSet<SegmentId>,
+    pub class: WorkClass,
+    /// The memory that the batch may use.
+    pub size: u64,
+    pub is_rate_limited: bool,
+    /// False if a rate limit has applied, or the batch has no single source.
+    pub measures_speed: bool,
+    pub started_at: Instant,
+    /// The time and the received bytes of the last speed sample.
+    pub last_sample: (Instant, u64),
+}
+
+/// The totals of the batches of one class.
+#[derive(Clone, Copy, Default)]
+pub(super) struct ClassUsage {
+    pub batch_count: usize,
+    pub size: u64,
+}
+
+#[derive(Default)]
+pub(super) struct BatchTable {
+    batches: BTreeMap<BatchId, Batch>,
+    last_id: BatchId,
+    usages: [ClassUsage; WorkClass::ALL.len()],
+    omission_counts: [u32; SLOT_COUNT],
+}
+
+impl BatchTable {
+    pub fn add_batch(&mut self, batch: Batch) -> BatchId {
+        let usage = &mut self.usages[batch.class as usize];
+        usage.batch_count += 1;
+        usage.size += batch.size;
+        if let Some(slot) = batch.omitted_slot {
+            self.omission_counts[slot.to_index()] += 1;
+        }
+        self.last_id.0 += 1;
+        self.batches.insert(self.last_id, batch);
+        self.last_id
+    }
+
+    pub fn remove_batch(&mut self, id: BatchId) -> Option<Batch> {
+        let batch = self.batches.remove(&id)?;
+        let usage = &mut self.usages[batch.class as usize];
+        usage.batch_count -= 1;
+        usage.size -= batch.size;
+        if let Some(slot) = batch.omitted_slot {
+            self.omission_counts[slot.to_index()] -= 1;
+        }
+        Some(batch)
+    }
+
+    pub fn get_batch(&self, id: BatchId) -> Option<&Batch> {
+        self.batches.get(&id)
+    }
+
+    pub fn get_batch_mut(&mut self, id: BatchId) -> Option<&mut Batch> {
+        self.batches.get_mut(&id)
+    }
+
+    pub fn get_usage(&self, class: WorkClass) -> ClassUsage {
+        self.usages[class as usize]
+    }
+
+    /// Returns the number of chains that omit each slot.
+    pub fn get_omission_counts(&self) -> [u32; SLOT_COUNT] {
+        self.omission_counts
+    }
+}

@@ -1,0 +1,242 @@
+//! Reacts to the progress, the results and the failures of batches.
+
+use super::formation::MAX_READ_BATCH_COUNT;
+use super::queue::SegmentState;
+use super::selection::MAX_SPEED_GUIDED_ATTEMPT_COUNT;
+use super::{AttemptFailure, BatchId, PROGRESS_INTERVAL, RepairAction, RepairOutcome, Scheduler};
+use coravel_chain::{AttributedFault, Source};
+use coravel_peers::TransferSample;
+use coravel_protocol::node::HelperFault;
+use coravel_runtime::Backoff;
+use coravel_types::{SegmentId, WorkClass};
+use rand::seq::SliceRandom;
+use rand::{SeedableRng, rngs::SmallRng};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Covers the five helper subsets and a failure of each helper.
+const MAX_ATTEMPT_COUNT: u32 = 16;
+const BUSY_AVOIDANCE: Duration = Duration::from_millis(100);
+const REFUSAL_AVOIDANCE: Duration = Duration::from_secs(10);
+const MISMATCH_AVOIDANCE: Duration = Duration::from_secs(60);
+const BUSY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(160));
+/// Also keeps a flapping helper from causing a busy loop.
+const MIN_PARKING_DELAY: Duration = Duration::from_millis(200);
+const PARKING_BACKOFF: Backoff = Backoff::new(MIN_PARKING_DELAY, Duration::from_secs(10));
+/// A batch moves to another source if its remainder would take this many times as long as a restart.
+const RESTART_GAIN: f64 = 2.0;
+const STARVATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Scheduler {
+    pub(super) fn record_progress(&mut self, id: BatchId, received_bytes: u64, now: Instant) {
+        let Some(batch) = self.batches.get_batch_mut(id) else {
+            return;
+        };
+        let (sampled_at, sampled_bytes) =
+            std::mem::replace(&mut batch.last_sample, (now, received_bytes));
+        let sample = TransferSample {
+            size: received_bytes.saturating_sub(sampled_bytes),
+            duration: now - sampled_at,
+        };
+        let source = batch.source.filter(|_| batch.measures_speed);
+        for &node in source.iter().flat_map(Source::list_nodes) {
+            self.peers.record_transfer(node, sample, now);
+        }
+        let mut rng = SmallRng::from_rng(&mut self.rng);
+        if self.is_restart_faster(id, &mut rng, now) == Some(true)
+            || self.needs_promotion(id, now) == Some(true)
+        {
+            let retried_count = self.retry_batch(id, now);
+            self.actions.push_back(RepairAction::AbortBatch {
+                batch: id,
+                retried_count,
+            });
+        }
+    }
+
+    /// Returns `Some(true)` only if the batch has a slow node that an equally good source omits.
+    fn is_restart_faster(&self, id: BatchId, rng: &mut SmallRng, now: Instant) -> Option<bool> {
+        let batch = self.batches.get_batch(id).filter(|it| it.measures_speed)?;
+        let (source, elapsed) = (batch.source?, now - batch.started_at);
+        let first = self.queue.get_segment(*batch.segments.first()?)?;
+        let (segment, history) = (&first.segment, &first.history);
+        if elapsed < PROGRESS_INTERVAL
+            || history.attempt_count + 1 >= MAX_SPEED_GUIDED_ATTEMPT_COUNT
+        {
+            return None;
+        }
+        let sources = self.list_group_sources(segment.descriptor.id.group, now);
+        let choice = sources.select_source(segment, history, self.build_preferences(now), rng)?;
+        if !source.list_nodes().contains(&choice.slow_node?) {
+            return None;
+        }
+        let received_bytes = batch.last_sample.1;
+        let speed = received_bytes as f64 / elapsed.as_secs_f64();
+        let remaining_seconds = batch.size.saturating_sub(received_bytes) as f64 / speed;
+        let restart_seconds = batch.size as f64 / sources.estimate_speed(choice.source)?;
+        Some(remaining_seconds > RESTART_GAIN * restart_seconds)
+    }
+
+    /// Returns `Some(true)` if the batch is urgent and starved, and a restart would run as a read.
+    fn needs_promotion(&self, id: BatchId, now: Instant) -> Option<bool> {
+        let batch = self
+            .batches
+            .get_batch(id)
+            .filter(|it| it.source.is_some())?;
+        let segment = &self.queue.get_segment(*batch.segments.first()?)?.segment;
+        let group = segment.descriptor.id.group;
+        Some(
+            batch.class == WorkClass::Repair
+                && now >= batch.started_at + STARVATION_TIMEOUT
+                && batch.last_sample.1 < batch.size / 2
+                && self.batches.get_usage(WorkClass::Read).batch_count < MAX_READ_BATCH_COUNT
+                && !matches!(self.queue.find_next_group(group), Some((_, true)))
+                && self.list_group_sources(group, now).is_urgent(segment),
+        )
+    }
+
+    pub(super) fn finish_item(
+        &mut self,
+        id: BatchId,
+        segment: SegmentId,
+        result: Result<(), AttemptFailure>,
+        now: Instant,
+    ) {
+        let Some(batch) = self.batches.get_batch_mut(id) else {
+            return;
+        };
+        if !batch.segments.remove(&segment) {
+            return;
+        }
+        let source = batch.source;
+        let Err(failure) = result else {
+            if let Some((entry, source)) = self.queue.remove_segment(segment).zip(source) {
+                for node in entry.history.list_implicated_nodes(source) {
+                    self.peers.avoid_node(node, now + MISMATCH_AVOIDANCE);
+                }
+            }
+            return self
+                .actions
+                .push_back(RepairAction::ReportOutcome(segment, RepairOutcome::Stored));
+        };
+        // The bytes of this item will not arrive, which is not slowness.
+        batch.measures_speed = false;
+        self.record_peer_failure(failure, now);
+        self.fail_segment(segment, source, failure, now);
+    }
+
+    pub(super) fn finish_batch(
+        &mut self,
+        id: BatchId,
+        failure: Option<AttemptFailure>,
+        now: Instant,
+    ) {
+        let Some(batch) = self.batches.get_batch(id) else {
+            return;
+        };
+        let first = batch
+            .segments
+            .first()
+            .and_then(|&it| self.queue.get_segment(it));
+        let attempt_count = first.map_or(0, |entry| entry.history.attempt_count);
+        // A segment without a result has not been stored.
+        let failure = failure.unwrap_or(AttemptFailure::Local);
+        self.record_peer_failure(failure, now);
+        if let AttemptFailure::Source(AttributedFault {
+            fault: HelperFault::Busy,
+            ..
+        }) = failure
+        {
+            let delay = BUSY_BACKOFF.compute_delay(attempt_count, &mut self.rng);
+            self.delayed_batches.insert((now + delay, id));
+        } else if let Some(batch) = self.batches.remove_batch(id) {
+            for segment in batch.segments {
+                self.fail_segment(segment, batch.source, failure, now);
+            }
+        }
+    }
+
+    /// Ends a batch that shows nothing about its segments. Returns their number.
+    pub(super) fn retry_batch(&mut self, id: BatchId, now: Instant) -> usize {
+        let segments = self.batches.remove_batch(id).map(|batch| batch.segments);
+        let segments = segments.unwrap_or_default();
+        for &segment in &segments {
+            self.retry_segment(segment, now);
+        }
+        segments.len()
+    }
+
+    /// Records what `failure` suggests for other segments.
+    fn record_peer_failure(&mut self, failure: AttemptFailure, now: Instant) {
+        let AttemptFailure::Source(AttributedFault {
+            node,
+            fault,
+            is_reported,
+        }) = failure
+        else {
+            return;
+        };
+        match fault {
+            HelperFault::Unreachable if self.peers.mark_unreachable(node, now) => {
+                self.actions.push_back(RepairAction::ProbeNode(node));
+                self.is_urgency_stale = true;
+                // The fault may be in the link between two healthy helpers.
+                if is_reported {
+                    self.slot_order.shuffle(&mut self.rng);
+                }
+            }
+            HelperFault::Busy => self.peers.avoid_node(node, now + BUSY_AVOIDANCE),
+            HelperFault::Refused => self.peers.avoid_node(node, now + REFUSAL_AVOIDANCE),
+            HelperFault::Unreachable | HelperFault::NoProjection => {}
+        }
+    }
+
+    fn fail_segment(
+        &mut self,
+        id: SegmentId,
+        source: Option<Source>,
+        failure: AttemptFailure,
+        now: Instant,
+    ) {
+        let Some(entry) = self.queue.get_segment_mut(id) else {
+            return;
+        };
+        match (failure, source) {
+            (AttemptFailure::Source(fault), Some(source)) => {
+                entry.history.record_fault(source, fault)
+            }
+            (AttemptFailure::DigestMismatch, Some(source)) => entry.history.record_mismatch(source),
+            (AttemptFailure::Local, _) => return self.park_segment(id, RepairOutcome::Failed, now),
+            // A repair by stripes is the last resort.
+            _ => return self.park_segment(id, RepairOutcome::Unrecoverable, now),
+        }
+        self.retry_segment(id, now);
+    }
+
+    fn retry_segment(&mut self, id: SegmentId, now: Instant) {
+        let Some(entry) = self.queue.get_segment_mut(id) else {
+            return;
+        };
+        entry.history.attempt_count += 1;
+        if entry.history.attempt_count < MAX_ATTEMPT_COUNT {
+            self.make_ready(id, now);
+        } else {
+            self.park_segment(id, RepairOutcome::Failed, now);
+        }
+    }
+
+    /// The segment holds no capacity until a helper returns, the map changes or a backoff passes.
+    pub(super) fn park_segment(&mut self, id: SegmentId, outcome: RepairOutcome, now: Instant) {
+        let Some(entry) = self.queue.get_segment_mut(id) else {
+            return;
+        };
+        let due_at = now + PARKING_BACKOFF.compute_delay(entry.failure_count, &mut self.rng);
+        entry.failure_count = entry.failure_count.saturating_add(1);
+        entry.history = Default::default();
+        let earliest = now + MIN_PARKING_DELAY;
+        self.queue
+            .set_state(id, SegmentState::Waiting { due_at, earliest });
+        self.actions
+            .push_back(RepairAction::ReportOutcome(id, outcome));
+    }
+}

@@ -1,0 +1,107 @@
+//! The scheduler's inputs and outputs.
+
+use coravel_chain::{AttributedFault, Source};
+use coravel_protocol::query::LiveSegment;
+use coravel_protocol::status::ClusterHints;
+use coravel_types::{ClusterMap, GroupId, NodeId, SegmentId, Slot, WorkClass};
+use std::sync::Arc;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BatchId(pub u64);
+
+/// What the target knows of the cluster.
+#[derive(Clone, Debug)]
+pub struct ClusterState {
+    pub map: Arc<ClusterMap>,
+    pub hints: Arc<ClusterHints>,
+    pub target: NodeId,
+    /// The target's certified slot.
+    pub slot: Slot,
+}
+
+/// An event about a batch or a segment that the scheduler has dropped is ignored.
+#[derive(Debug)]
+pub enum RepairEvent {
+    ClusterChanged(ClusterState),
+    /// The repair starts after `delay`, or at `DelayEnded` if that is earlier.
+    SegmentAdded {
+        segment: LiveSegment,
+        delay: Duration,
+    },
+    DelayEnded(SegmentId),
+    SegmentCancelled(SegmentId),
+    /// `node`, which the map no longer lists as a source, claims to have projections of `group`.
+    SourceOffered {
+        group: GroupId,
+        node: NodeId,
+    },
+    /// Expected for each running batch every `PROGRESS_INTERVAL`, and before a successful end.
+    BatchProgressed {
+        batch: BatchId,
+        received_bytes: u64,
+    },
+    ItemFinished {
+        batch: BatchId,
+        segment: SegmentId,
+        result: Result<(), AttemptFailure>,
+    },
+    /// `failure` applies to the segments that had no `ItemFinished`.
+    BatchFinished {
+        batch: BatchId,
+        failure: Option<AttemptFailure>,
+    },
+    NodeAnswered(NodeId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttemptFailure {
+    Source(AttributedFault),
+    DigestMismatch,
+    /// In a repair by stripes, no source had one of them.
+    MissingStripe,
+    /// The target's own disk or map is at fault, so another source would fail too.
+    Local,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum RepairAction {
+    StartBatch(BatchPlan),
+    /// `retried_count` segments of the batch restart, from a faster source or as reads. Any others were cancelled.
+    AbortBatch {
+        batch: BatchId,
+        retried_count: usize,
+    },
+    /// Exempts a running batch from `max_bytes_per_second`.
+    LiftRateLimit(BatchId),
+    /// Asks for a `NodeAnswered` as soon as the node answers.
+    ProbeNode(NodeId),
+    ReportOutcome(SegmentId, RepairOutcome),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BatchPlan {
+    pub id: BatchId,
+    pub method: RepairMethod,
+    /// Of one group, in commit order.
+    pub segments: Vec<LiveSegment>,
+    pub slot: Slot,
+    pub class: WorkClass,
+    pub is_rate_limited: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RepairMethod {
+    WholeProjections(Source),
+    /// For one segment: each stripe comes from the first of these sources that has it intact.
+    Stripes(Vec<Source>),
+}
+
+/// After a failure the scheduler retries the segment until it is stored or cancelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepairOutcome {
+    Stored,
+    /// The segment does not have four usable helpers at present.
+    Unrecoverable,
+    Failed,
+}

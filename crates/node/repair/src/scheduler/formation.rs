@@ -1,0 +1,163 @@
+//! Forms the next batch from the ready segments.
+
+use super::batches::Batch;
+use super::queue::{QueuedSegment, SegmentState};
+use super::{BatchPlan, RepairAction, RepairMethod, RepairOutcome, Scheduler};
+use coravel_chain::{MAX_BATCH_ITEM_COUNT, Source};
+use coravel_protocol::query::LiveSegment;
+use coravel_types::{FeatureLevel, GroupId, Slot, WorkClass};
+use rand::{SeedableRng, rngs::SmallRng};
+use tokio::time::Instant;
+
+/// Batches of urgent segments that run as reads, beside `max_in_flight`. The others run as repairs,
+/// so that the loss of a second operator does not put a whole rebuild ahead of uploads.
+pub(super) const MAX_READ_BATCH_COUNT: usize = 4;
+/// Long enough for a spinning disk. The chain permits twice as much, which halves the number of
+/// chains in the buffer budget and so leaves helpers idle (journal/repair-scheduling.md).
+const MAX_SCHEDULED_SIZE: u64 = 8 << 20;
+
+/// The segments and the method of a batch that has not started.
+struct BatchContents {
+    method: RepairMethod,
+    omitted_slot: Option<Slot>,
+    segments: Vec<LiveSegment>,
+    size: u64,
+}
+
+impl Scheduler {
+    /// Queues an action unless no segment is ready or no capacity is free.
+    pub(super) fn start_next_batch(&mut self, now: Instant) {
+        let Some((group, is_urgent)) = self.queue.find_next_group(self.last_group) else {
+            return;
+        };
+        let Some(first) = self.queue.list_ready(group, is_urgent).next() else {
+            unreachable!("group {group} is in the rotation without a ready segment");
+        };
+        let Some((class, max_size)) = self.find_capacity(first.size, is_urgent) else {
+            return;
+        };
+        let first_id = first.segment.descriptor.id;
+        let mut rng = SmallRng::from_rng(&mut self.rng);
+        let Some(contents) = self.select_contents(group, is_urgent, max_size, &mut rng, now) else {
+            return self.park_segment(first_id, RepairOutcome::Unrecoverable, now);
+        };
+        let BatchContents {
+            method,
+            omitted_slot,
+            segments,
+            size,
+        } = contents;
+        let source = match method {
+            RepairMethod::WholeProjections(source) => Some(source),
+            RepairMethod::Stripes(_) => None,
+        };
+        // Copies leave capacity for one chain, which shows whether the previous owner is slow.
+        let is_copy = matches!(source, Some(Source::PreviousOwner(_)));
+        if is_copy && class == WorkClass::Repair && !self.has_capacity(2, max_size.max(size)) {
+            return;
+        }
+        let is_rate_limited = !is_urgent && self.config.max_bytes_per_second > 0;
+        let segment_ids = segments.iter().map(|segment| segment.descriptor.id);
+        let id = self.batches.add_batch(Batch {
+            source,
+            omitted_slot,
+            segments: segment_ids.clone().collect(),
+            class,
+            size,
+            is_rate_limited,
+            measures_speed: source.is_some() && !is_rate_limited,
+            started_at: now,
+            last_sample: (now, 0),
+        });
+        for segment in segment_ids {
+            self.queue.set_state(segment, SegmentState::InBatch(id));
+        }
+        self.last_group = group;
+        self.actions.push_back(RepairAction::StartBatch(BatchPlan {
+            id,
+            method,
+            segments,
+            slot: self.cluster.slot,
+            class,
+            is_rate_limited,
+        }));
+    }
+
+    fn has_batches(&self) -> bool {
+        let level = self.cluster.map.membership.feature_level;
+        level >= FeatureLevel::BATCHED_REPAIR
+    }
+
+    /// Returns the class and the size limit of a batch whose first projection has `first_size`.
+    fn find_capacity(&self, first_size: u64, is_urgent: bool) -> Option<(WorkClass, u64)> {
+        let max_count = u64::from(self.config.max_in_flight.get());
+        // Batches shrink with the remaining work, so that all of them end at about the same time.
+        let max_size = if self.has_batches() {
+            MAX_SCHEDULED_SIZE.min(self.queue.get_active_bytes() / max_count)
+        } else {
+            0
+        };
+        if is_urgent && self.batches.get_usage(WorkClass::Read).batch_count < MAX_READ_BATCH_COUNT {
+            return Some((WorkClass::Read, max_size));
+        }
+        let max_size = max_size.min(self.config.max_buffer_bytes);
+        // A batch waits for its full size. Filling each remainder would fragment the budget.
+        self.has_capacity(1, max_size.max(first_size))
+            .then_some((WorkClass::Repair, max_size))
+    }
+
+    /// Returns whether `count` more batches of `size` bytes fit. The first always does.
+    fn has_capacity(&self, count: usize, size: u64) -> bool {
+        let usage = self.batches.get_usage(WorkClass::Repair);
+        usage.batch_count == 0
+            || (usage.batch_count + count <= self.config.max_in_flight.get() as usize
+                && usage.size + count as u64 * size <= self.config.max_buffer_bytes)
+    }
+
+    /// Returns `None` if the group's first ready segment has no source.
+    fn select_contents(
+        &self,
+        group: GroupId,
+        is_urgent: bool,
+        max_size: u64,
+        rng: &mut SmallRng,
+        now: Instant,
+    ) -> Option<BatchContents> {
+        let sources = self.list_group_sources(group, now);
+        let mut ready = self.queue.list_ready(group, is_urgent);
+        let QueuedSegment {
+            segment,
+            history,
+            size,
+            ..
+        } = ready.next()?;
+        let (mut segments, mut size) = (vec![*segment], *size);
+        let Some(choice) =
+            sources.select_source(segment, history, self.build_preferences(now), rng)
+        else {
+            return (history.has_missing_blocks && self.has_batches()).then(|| BatchContents {
+                method: RepairMethod::Stripes(sources.list_stripe_sources(rng)),
+                omitted_slot: None,
+                segments,
+                // The stripes are copied into the record.
+                size: 2 * size,
+            });
+        };
+        for entry in ready.take(MAX_BATCH_ITEM_COUNT - 1) {
+            if size + entry.size > max_size {
+                break;
+            }
+            let rank = sources.rank_source(choice.source, &entry.segment, &entry.history);
+            if rank.is_some_and(|rank| rank <= choice.rank) {
+                segments.push(entry.segment);
+                size += entry.size;
+            }
+        }
+        Some(BatchContents {
+            method: RepairMethod::WholeProjections(choice.source),
+            omitted_slot: choice.omitted_slot,
+            segments,
+            size,
+        })
+    }
+}

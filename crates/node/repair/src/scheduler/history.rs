@@ -1,0 +1,66 @@
+//! What the attempts for one segment have shown since it was added or last parked.
+
+use coravel_chain::{AttributedFault, Source};
+use coravel_protocol::node::HelperFault;
+use coravel_types::NodeId;
+
+#[derive(Default)]
+pub(super) struct AttemptHistory {
+    pub attempt_count: u32,
+    /// Whether a node lacked a block, so that it may still have the others.
+    pub has_missing_blocks: bool,
+    /// Nodes that cannot serve this segment.
+    excluded_nodes: Vec<NodeId>,
+    /// Sources whose result had the wrong digest.
+    mismatches: Vec<Source>,
+    /// Chains in which a helper reported that an earlier one cannot serve this segment.
+    reported_failures: Vec<(Source, NodeId)>,
+}
+
+impl AttemptHistory {
+    /// On another helper's report alone, only the chain is ruled out: excluding the named node
+    /// would put a Byzantine reporter in every other chain.
+    pub fn record_fault(&mut self, source: Source, fault: AttributedFault) {
+        self.has_missing_blocks |= fault.fault == HelperFault::NoProjection;
+        if matches!(fault.fault, HelperFault::Unreachable | HelperFault::Busy) {
+            return;
+        }
+        if fault.is_reported {
+            self.reported_failures.push((source, fault.node));
+        } else {
+            self.excluded_nodes.push(fault.node);
+        }
+    }
+
+    pub fn record_mismatch(&mut self, source: Source) {
+        self.mismatches.push(source);
+    }
+
+    pub fn is_node_excluded(&self, node: NodeId) -> bool {
+        self.excluded_nodes.contains(&node)
+    }
+
+    pub fn is_node_reported(&self, node: NodeId) -> bool {
+        self.reported_failures.iter().any(|(_, it)| *it == node)
+    }
+
+    /// Returns whether the nodes of `source` have failed together, in any order.
+    pub fn has_failed(&self, source: Source) -> bool {
+        let failed_chains = self.reported_failures.iter().map(|(chain, _)| chain);
+        self.mismatches.iter().chain(failed_chains).any(|failure| {
+            let mut nodes = source.list_nodes().iter();
+            nodes.all(|node| failure.list_nodes().contains(node))
+        })
+    }
+
+    /// Returns the nodes that took part in every mismatch and not in `success`.
+    pub fn list_implicated_nodes(&self, success: Source) -> Vec<NodeId> {
+        let first = self.mismatches.first().map_or(&[][..], Source::list_nodes);
+        let is_implicated = |node: &&NodeId| {
+            let mut mismatches = self.mismatches.iter();
+            !success.list_nodes().contains(node)
+                && mismatches.all(|mismatch| mismatch.list_nodes().contains(node))
+        };
+        first.iter().filter(is_implicated).copied().collect()
+    }
+}

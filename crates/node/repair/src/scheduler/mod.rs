@@ -1,0 +1,247 @@
+//! Decides which segments form a batch, where its bytes come from, and when to retry.
+//!
+//! The scheduler performs no I/O and reads no clock. Its caller passes each event to
+//! `handle_event`, carries out `poll_action` until it returns `None`, and polls again at
+//! `get_next_wakeup`. It sets no rate: the disk, the CPU and the link serve other work first.
+
+mod batches;
+mod completion;
+mod events;
+mod formation;
+mod history;
+mod queue;
+mod selection;
+#[cfg(test)]
+mod tests;
+
+pub use events::*;
+
+use crate::RepairConfig;
+use batches::BatchTable;
+use coravel_peers::PeerTable;
+use coravel_protocol::query::LiveSegment;
+use coravel_types::{GroupId, NodeId, SLOT_COUNT, SegmentId, Slot};
+use queue::{SegmentQueue, SegmentState};
+use rand::{SeedableRng, rngs::SmallRng};
+use selection::{GroupSources, Preferences};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// How often the caller reports the progress of each running batch.
+pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
+/// Work that ends sooner only copies, without measuring whether chains would be faster.
+const CHAIN_MEASUREMENT_DELAY: Duration = Duration::from_millis(500);
+
+pub struct Scheduler {
+    config: RepairConfig,
+    cluster: ClusterState,
+    peers: PeerTable,
+    queue: SegmentQueue,
+    batches: BatchTable,
+    /// Batches that a busy helper refused. They keep their capacity until they are due, which
+    /// slows the target down in place of sending the whole queue to that helper.
+    delayed_batches: BTreeSet<(Instant, BatchId)>,
+    actions: VecDeque<RepairAction>,
+    offered_sources: BTreeMap<GroupId, NodeId>,
+    slot_order: [Slot; SLOT_COUNT],
+    last_group: GroupId,
+    /// When the queue was last empty.
+    active_since: Option<Instant>,
+    /// Whether a change of reachability or of the hints may have changed any segment's urgency.
+    is_urgency_stale: bool,
+    rng: SmallRng,
+}
+
+impl Scheduler {
+    /// Equal arguments and events give equal actions.
+    pub fn new(config: RepairConfig, cluster: ClusterState, seed: u64) -> Self {
+        Self {
+            config,
+            cluster,
+            peers: PeerTable::default(),
+            queue: SegmentQueue::default(),
+            batches: BatchTable::default(),
+            delayed_batches: BTreeSet::new(),
+            actions: VecDeque::new(),
+            offered_sources: BTreeMap::new(),
+            slot_order: Slot::ALL,
+            last_group: GroupId(0),
+            active_since: None,
+            is_urgency_stale: false,
+            rng: SmallRng::seed_from_u64(seed),
+        }
+    }
+
+    pub fn get_cluster(&self) -> &ClusterState {
+        &self.cluster
+    }
+
+    pub fn get_peers(&self) -> &PeerTable {
+        &self.peers
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.queue.is_empty()
+    }
+
+    pub fn handle_event(&mut self, event: RepairEvent, now: Instant) {
+        match event {
+            RepairEvent::ClusterChanged(cluster) => {
+                if !Arc::ptr_eq(&cluster.map, &self.cluster.map) {
+                    self.queue.shorten_waits();
+                }
+                self.cluster = cluster;
+                self.is_urgency_stale = true;
+            }
+            RepairEvent::SegmentAdded { segment, delay } => self.add_segment(segment, delay, now),
+            RepairEvent::DelayEnded(id) => {
+                let state = self.queue.get_segment(id).map(|entry| entry.get_state());
+                if matches!(state, Some(SegmentState::Waiting { .. })) {
+                    self.make_ready(id, now);
+                }
+            }
+            RepairEvent::SegmentCancelled(id) => self.cancel_segment(id),
+            RepairEvent::SourceOffered { group, node } => {
+                if self.offered_sources.insert(group, node) != Some(node) {
+                    self.queue.shorten_waits();
+                }
+            }
+            RepairEvent::BatchProgressed {
+                batch,
+                received_bytes,
+            } => self.record_progress(batch, received_bytes, now),
+            RepairEvent::ItemFinished {
+                batch,
+                segment,
+                result,
+            } => self.finish_item(batch, segment, result, now),
+            RepairEvent::BatchFinished { batch, failure } => self.finish_batch(batch, failure, now),
+            RepairEvent::NodeAnswered(node) => {
+                self.peers.mark_reachable(node);
+                self.queue.shorten_waits();
+                self.is_urgency_stale = true;
+            }
+        }
+    }
+
+    pub fn poll_action(&mut self, now: Instant) -> Option<RepairAction> {
+        while let Some(&(_, batch)) = self.delayed_batches.first().filter(|it| it.0 <= now) {
+            self.delayed_batches.pop_first();
+            self.retry_batch(batch, now);
+        }
+        while let Some((_, id)) = self.queue.get_first_waiting().filter(|it| it.0 <= now) {
+            self.make_ready(id, now);
+        }
+        if std::mem::take(&mut self.is_urgency_stale) {
+            self.update_urgency(now);
+        }
+        if self.actions.is_empty() {
+            self.start_next_batch(now);
+        }
+        self.actions.pop_front()
+    }
+
+    /// Returns when `poll_action` may have an action without any further event.
+    pub fn get_next_wakeup(&self) -> Option<Instant> {
+        let batch_due_at = self.delayed_batches.first().map(|it| it.0);
+        let segment_due_at = self.queue.get_first_waiting().map(|it| it.0);
+        batch_due_at.into_iter().chain(segment_due_at).min()
+    }
+
+    fn add_segment(&mut self, segment: LiveSegment, delay: Duration, now: Instant) {
+        let descriptor = segment.descriptor;
+        self.cancel_segment(descriptor.id);
+        if self.queue.is_empty() {
+            self.active_since = Some(now);
+        }
+        let size = descriptor.geometry.get_projection_size(self.cluster.slot) as u64;
+        let state = if delay.is_zero() {
+            self.build_ready_state(&segment, now)
+        } else {
+            let due_at = now + delay;
+            SegmentState::Waiting {
+                due_at,
+                earliest: due_at,
+            }
+        };
+        self.queue.add_segment(segment, size, state);
+    }
+
+    /// A batch continues while it has another segment.
+    fn cancel_segment(&mut self, id: SegmentId) {
+        let state = self.queue.remove_segment(id).map(|entry| entry.get_state());
+        if let Some(SegmentState::InBatch(batch)) = state
+            && let Some(running) = self.batches.get_batch_mut(batch)
+            && running.segments.remove(&id)
+            && running.segments.is_empty()
+        {
+            self.batches.remove_batch(batch);
+            self.actions.push_back(RepairAction::AbortBatch {
+                batch,
+                retried_count: 0,
+            });
+        }
+    }
+
+    fn list_group_sources(&self, group: GroupId, now: Instant) -> GroupSources<'_> {
+        let offered_source = self.offered_sources.get(&group).copied();
+        GroupSources::new(&self.cluster, &self.peers, group, offered_source, now)
+    }
+
+    fn build_preferences(&self, now: Instant) -> Preferences {
+        let omission_counts = self.batches.get_omission_counts();
+        Preferences {
+            omission_counts,
+            slot_order: self.slot_order,
+            measures_chains: omission_counts == [0; SLOT_COUNT]
+                && self
+                    .active_since
+                    .is_some_and(|it| now >= it + CHAIN_MEASUREMENT_DELAY),
+        }
+    }
+
+    fn build_ready_state(&self, segment: &LiveSegment, now: Instant) -> SegmentState {
+        let sources = self.list_group_sources(segment.descriptor.id.group, now);
+        let is_urgent = sources.is_urgent(segment);
+        SegmentState::Ready { is_urgent }
+    }
+
+    fn make_ready(&mut self, id: SegmentId, now: Instant) {
+        if let Some(entry) = self.queue.get_segment(id) {
+            let state = self.build_ready_state(&entry.segment, now);
+            self.queue.set_state(id, state);
+        }
+    }
+
+    /// Reorders the ready segments, and lifts the rate limit of batches with an urgent segment.
+    fn update_urgency(&mut self, now: Instant) {
+        let mut sources_by_group = BTreeMap::new();
+        let (mut reordered, mut urgent_batches) = (Vec::new(), BTreeSet::new());
+        for entry in self.queue.list_segments() {
+            let id = entry.segment.descriptor.id;
+            let sources = sources_by_group.entry(id.group);
+            let sources = sources.or_insert_with(|| self.list_group_sources(id.group, now));
+            let is_urgent = sources.is_urgent(&entry.segment);
+            match entry.get_state() {
+                SegmentState::Ready {
+                    is_urgent: previous,
+                } if previous != is_urgent => {
+                    reordered.push((id, SegmentState::Ready { is_urgent }));
+                }
+                SegmentState::InBatch(batch) if is_urgent => drop(urgent_batches.insert(batch)),
+                _ => {}
+            }
+        }
+        for (id, state) in reordered {
+            self.queue.set_state(id, state);
+        }
+        for id in urgent_batches {
+            let batch = self.batches.get_batch_mut(id);
+            if batch.is_some_and(|batch| std::mem::take(&mut batch.is_rate_limited)) {
+                self.actions.push_back(RepairAction::LiftRateLimit(id));
+            }
+        }
+    }
+}

@@ -1,0 +1,305 @@
+//! Chooses the source of a batch.
+
+use super::ClusterState;
+use super::history::AttemptHistory;
+use coravel_chain::{HELPER_COUNT, Source};
+use coravel_peers::{PeerTable, Reachability};
+use coravel_protocol::query::LiveSegment;
+use coravel_types::{GroupId, Identity, NodeId, ROW_COUNT, SLOT_COUNT, Slot};
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tokio::time::Instant;
+
+/// A party below this share of the others' speed is slow.
+const SLOW_SPEED_RATIO: f64 = 0.7;
+/// Later attempts ignore speed and vary the order. Otherwise every attempt could include a helper
+/// that falsely reports others, or a broken link between two healthy ones.
+pub(super) const MAX_SPEED_GUIDED_ATTEMPT_COUNT: u32 = 2;
+const MAX_STRIPE_SOURCE_COUNT: usize = 24;
+
+/// The target's rating of a node, best first. A source is as good as its worst node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Rank {
+    Healthy,
+    OperatorSuspect,
+    /// The catalog does not know that the node holds the projection.
+    Unconfirmed,
+    /// Recently busy, refusing, or implicated in a digest mismatch.
+    Avoided,
+    /// Down according to the catalog, which may be wrong or late.
+    ReportedDown,
+    /// Cannot serve this segment according to another helper, which may be Byzantine.
+    ReportedFailed,
+}
+
+#[derive(Clone, Copy)]
+struct Candidate {
+    node: NodeId,
+    slot: Slot,
+    rank: Rank,
+}
+
+/// What the running batches contribute to a choice.
+#[derive(Clone, Copy)]
+pub(super) struct Preferences {
+    /// The number of running chains that omit each slot. Balancing it spreads the load, and
+    /// measures every subset: only a slow helper is in every slow chain.
+    pub omission_counts: [u32; SLOT_COUNT],
+    /// Chains share one order of slots, and so their connections.
+    pub slot_order: [Slot; SLOT_COUNT],
+    /// Whether to run a chain in place of a copy, if the speed of chains is unknown.
+    pub measures_chains: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct SourceChoice {
+    pub source: Source,
+    pub rank: Rank,
+    pub omitted_slot: Option<Slot>,
+    /// The node that this source replaces because of its measured speed.
+    pub slow_node: Option<NodeId>,
+}
+
+/// The nodes that can serve one placement group at one moment.
+pub(super) struct GroupSources<'a> {
+    cluster: &'a ClusterState,
+    peers: &'a PeerTable,
+    now: Instant,
+    /// In slot order, each slot's owner first.
+    candidates: Vec<Candidate>,
+}
+
+impl<'a> GroupSources<'a> {
+    /// `offered_source` is a released node that claims to have projections of `group`.
+    pub fn new(
+        cluster: &'a ClusterState,
+        peers: &'a PeerTable,
+        group: GroupId,
+        offered_source: Option<NodeId>,
+        now: Instant,
+    ) -> Self {
+        let listed = Slot::ALL.into_iter().flat_map(|slot| {
+            let nodes = cluster.map.list_sources(group, slot);
+            nodes.map(move |node| (node, slot, Rank::Healthy))
+        });
+        let offer = offered_source.map(|node| (node, cluster.slot, Rank::Unconfirmed));
+        let candidates = listed.chain(offer).filter_map(|(node, slot, best_rank)| {
+            if node == cluster.target || cluster.map.is_revoked(Identity::Node(node)) {
+                return None;
+            }
+            let rank = match peers.get_reachability(node, now) {
+                Reachability::Unreachable => return None,
+                _ if cluster.hints.down_nodes.contains(&node) => Rank::ReportedDown,
+                Reachability::Avoided => Rank::Avoided,
+                Reachability::OperatorSuspect => Rank::OperatorSuspect,
+                Reachability::Reachable => Rank::Healthy,
+            };
+            let rank = rank.max(best_rank);
+            Some(Candidate { node, slot, rank })
+        });
+        Self {
+            cluster,
+            peers,
+            now,
+            candidates: candidates.collect(),
+        }
+    }
+
+    fn is_confirmed(&self, segment: &LiveSegment, slot: Slot) -> bool {
+        slot == self.cluster.slot
+            || segment.acknowledged_slots.contains(slot)
+            || self.cluster.hints.slot_watermarks[slot.to_index()] >= segment.committed_at
+    }
+
+    /// Returns whether `segment` is known to have no more than four reachable projections.
+    pub fn is_urgent(&self, segment: &LiveSegment) -> bool {
+        let is_reachable = |slot: &Slot| {
+            let mut candidates = self.candidates.iter();
+            self.is_confirmed(segment, *slot)
+                && candidates.any(|it| it.slot == *slot && it.rank < Rank::ReportedDown)
+        };
+        Slot::ALL.into_iter().filter(is_reachable).count() <= ROW_COUNT
+    }
+
+    /// Yields the candidates that `history` does not exclude, ranked for `segment`.
+    fn rank_candidates(
+        &self,
+        segment: &LiveSegment,
+        history: &AttemptHistory,
+    ) -> impl Iterator<Item = Candidate> {
+        let usable = self
+            .candidates
+            .iter()
+            .filter(|it| !history.is_node_excluded(it.node));
+        usable.map(|&candidate| {
+            let rank = if history.is_node_reported(candidate.node) {
+                Rank::ReportedFailed
+            } else if self.is_confirmed(segment, candidate.slot) {
+                candidate.rank
+            } else {
+                candidate.rank.max(Rank::Unconfirmed)
+            };
+            Candidate { rank, ..candidate }
+        })
+    }
+
+    /// Returns `None` if `source` cannot serve `segment`.
+    pub fn rank_source(
+        &self,
+        source: Source,
+        segment: &LiveSegment,
+        history: &AttemptHistory,
+    ) -> Option<Rank> {
+        if history.has_failed(source) {
+            return None;
+        }
+        source
+            .list_nodes()
+            .iter()
+            .try_fold(Rank::Healthy, |rank, &node| {
+                let candidate = self
+                    .rank_candidates(segment, history)
+                    .find(|it| it.node == node);
+                Some(rank.max(candidate?.rank))
+            })
+    }
+
+    /// Returns the bytes per second of the slowest node of `source`, if each has an estimate.
+    pub fn estimate_speed(&self, source: Source) -> Option<f64> {
+        source
+            .list_nodes()
+            .iter()
+            .try_fold(f64::INFINITY, |speed, &node| {
+                Some(speed.min(self.peers.estimate_speed(node, self.now)?))
+            })
+    }
+
+    /// Returns the best source that `history` does not rule out. A copy costs a quarter of a
+    /// chain's traffic, so it wins a tie unless it is slow.
+    pub fn select_source(
+        &self,
+        segment: &LiveSegment,
+        history: &AttemptHistory,
+        preferences: Preferences,
+        rng: &mut impl Rng,
+    ) -> Option<SourceChoice> {
+        let copy = (self.rank_candidates(segment, history))
+            .filter(|it| it.slot == self.cluster.slot)
+            .filter(|it| !history.has_failed(Source::PreviousOwner(it.node)))
+            .min_by_key(|it| it.rank);
+        let chain = self.select_chain(segment, history, preferences, rng);
+        let Some(copy) = copy else {
+            return chain;
+        };
+        if let Some(chain) = chain.filter(|chain| chain.rank <= copy.rank) {
+            let copy_speed = self.peers.estimate_speed(copy.node, self.now);
+            match (copy_speed, self.estimate_speed(chain.source)) {
+                (Some(copy_speed), Some(speed)) if copy_speed < SLOW_SPEED_RATIO * speed => {
+                    let slow_node = Some(copy.node);
+                    return Some(SourceChoice { slow_node, ..chain });
+                }
+                (Some(_), None) if preferences.measures_chains => return Some(chain),
+                _ if chain.rank < copy.rank => return Some(chain),
+                _ => {}
+            }
+        }
+        Some(SourceChoice {
+            source: Source::PreviousOwner(copy.node),
+            rank: copy.rank,
+            omitted_slot: None,
+            slow_node: None,
+        })
+    }
+
+    fn select_chain(
+        &self,
+        segment: &LiveSegment,
+        history: &AttemptHistory,
+        mut preferences: Preferences,
+        rng: &mut impl Rng,
+    ) -> Option<SourceChoice> {
+        let is_guided = history.attempt_count < MAX_SPEED_GUIDED_ATTEMPT_COUNT;
+        if !is_guided {
+            preferences.slot_order.shuffle(rng);
+            preferences.omission_counts.fill(0);
+        }
+        let slots = preferences.slot_order.into_iter();
+        let slots = slots.filter(|&slot| slot != self.cluster.slot);
+        let helpers: Vec<Candidate> = (slots.clone())
+            .filter_map(|slot| {
+                let candidates = self.rank_candidates(segment, history);
+                candidates
+                    .filter(|it| it.slot == slot)
+                    .min_by_key(|it| it.rank)
+            })
+            .collect();
+        let slow_helper = self.find_slow_helper(&helpers).filter(|_| is_guided);
+        let choices = slots.filter_map(|omitted_slot| {
+            let chosen = helpers.iter().filter(|it| it.slot != omitted_slot);
+            let nodes: Vec<NodeId> = chosen.clone().map(|it| it.node).collect();
+            Some(SourceChoice {
+                source: Source::Chain(nodes.try_into().ok()?),
+                rank: chosen.map(|it| it.rank).max()?,
+                omitted_slot: Some(omitted_slot),
+                slow_node: slow_helper
+                    .filter(|it| it.slot == omitted_slot)
+                    .map(|it| it.node),
+            })
+        });
+        let choices = choices.filter(|choice| !history.has_failed(choice.source));
+        choices.min_by_key(|choice| {
+            let count = choice
+                .omitted_slot
+                .map(|it| preferences.omission_counts[it.to_index()]);
+            (
+                choice.rank,
+                choice.slow_node.is_none(),
+                count,
+                rng.random::<u32>(),
+            )
+        })
+    }
+
+    /// Returns the helper that is, or whose operator is, furthest below the median. A chain's speed
+    /// counts for each of its helpers, so no peer's report is needed.
+    fn find_slow_helper(&self, helpers: &[Candidate]) -> Option<Candidate> {
+        let find_slowest = |get_speed: &dyn Fn(NodeId) -> Option<f64>| {
+            let speeds = helpers
+                .iter()
+                .filter_map(|it| Some((get_speed(it.node)?, *it)));
+            let mut speeds: Vec<_> = speeds.collect();
+            speeds.sort_by(|left, right| left.0.total_cmp(&right.0));
+            let (&(lowest, helper), &(median, _)) = (speeds.first()?, &speeds[speeds.len() / 2]);
+            (lowest < SLOW_SPEED_RATIO * median).then(|| (lowest / median, helper))
+        };
+        let operator = find_slowest(&|node| self.peers.get_operator_speed(node.operator, self.now));
+        let node = find_slowest(&|node| self.peers.get_node_speed(node, self.now));
+        let slowest = operator
+            .into_iter()
+            .chain(node)
+            .min_by(|left, right| left.0.total_cmp(&right.0));
+        slowest.map(|(_, helper)| helper)
+    }
+
+    /// Returns the copies, and then the chains in random order, so that a helper that sends wrong
+    /// bytes is in time left out of the stripes that do not need it.
+    pub fn list_stripe_sources(&self, rng: &mut impl Rng) -> Vec<Source> {
+        let list_nodes = |slot| {
+            let candidates = self.candidates.iter().filter(move |it| it.slot == slot);
+            candidates.map(|it| it.node)
+        };
+        let mut chains: Vec<Vec<NodeId>> = vec![Vec::new()];
+        for slot in Slot::ALL.into_iter().filter(|&it| it != self.cluster.slot) {
+            let extend_chain = |chain: &Vec<NodeId>, node| [&chain[..], &[node]].concat();
+            let extended: Vec<_> = (chains.iter())
+                .filter(|chain| chain.len() < HELPER_COUNT)
+                .flat_map(|chain| list_nodes(slot).map(|node| extend_chain(chain, node)))
+                .collect();
+            chains.extend(extended);
+        }
+        chains.shuffle(rng);
+        let chains = (chains.into_iter()).filter_map(|it| it.try_into().ok().map(Source::Chain));
+        let copies = list_nodes(self.cluster.slot).map(Source::PreviousOwner);
+        copies.chain(chains).take(MAX_STRIPE_SOURCE_COUNT).collect()
+    }
+}

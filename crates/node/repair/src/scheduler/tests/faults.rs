@@ -1,0 +1,132 @@
+//! Dead, busy and Byzantine helpers, and damaged projections.
+
+use super::*;
+use coravel_protocol::node::HelperFault;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+
+#[test]
+fn segments_without_four_helpers_hold_nothing_and_resume_with_the_helper() {
+    let mut model = build_model(0);
+    model.set_behavior(&[list_nodes(0), list_nodes(1)].concat(), Behavior::Paused);
+    model.add_segments(300, LARGE_SIZE, GROUP_COUNT);
+    model.run_for(30.0);
+    assert_eq!(model.count_running_segments(), 0);
+    assert!(
+        model
+            .pending
+            .values()
+            .all(|it| *it == Some(RepairOutcome::Unrecoverable))
+    );
+    model.set_behavior(&list_nodes(0), Behavior::Serving(HELPER_SPEED));
+    model.run_for(0.3);
+    assert!(model.received_bytes > 0.0);
+    model.run_to_completion();
+}
+
+#[test]
+fn helper_that_is_reported_down_is_a_last_resort() {
+    for is_needed in [false, true] {
+        let mut model = build_model(0);
+        model.edit_cluster(|_, hints| hints.down_nodes.extend(list_nodes(0)));
+        if is_needed {
+            model.set_behavior(&list_nodes(1), Behavior::Dead);
+        }
+        model.add_segments(100, SMALL_SIZE, GROUP_COUNT);
+        model.run_to_completion();
+        let mut nodes = model.plans.iter().flat_map(list_source_nodes);
+        assert_eq!(nodes.any(|node| node.operator.0 == 0), is_needed);
+    }
+}
+
+#[test]
+fn busy_helpers_slow_the_requests_down() {
+    let mut model = build_model(0);
+    model.set_behavior(&[list_nodes(0), list_nodes(1)].concat(), Behavior::Busy);
+    model.add_segments(1000, LARGE_SIZE, GROUP_COUNT);
+    model.run_for(1.0);
+    assert!(model.plans.len() < 400, "batch_count={}", model.plans.len());
+    model.behaviors.clear();
+    model.run_to_completion();
+}
+
+#[test]
+fn byzantine_helper_cannot_block_repairs_even_if_the_spare_is_slow() {
+    use HelperFault::*;
+    let reports = [NoProjection, Refused, Unreachable, Busy].map(Behavior::ReportsFalsely);
+    for behavior in reports.into_iter().chain([Behavior::SendsWrongBytes]) {
+        for seed in SEEDS {
+            let mut model = build_model(seed);
+            model.set_behavior(&list_nodes(3), behavior);
+            model.set_behavior(&list_nodes(1), Behavior::Serving(HELPER_SPEED / 5.0));
+            model.add_segments(100, LARGE_SIZE, GROUP_COUNT);
+            let seconds = model.run_to_completion();
+            // The slow operator alone needs 15 s.
+            assert!(seconds < 120.0, "{behavior:?}, seed={seed}: {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn helper_that_sends_wrong_bytes_is_avoided_after_a_success_without_it() {
+    let mut model = build_model(0);
+    model.set_behavior(&list_nodes(3), Behavior::SendsWrongBytes);
+    model.add_segments(1200, LARGE_SIZE, GROUP_COUNT);
+    model.run_to_completion();
+    assert!(
+        model.received_bytes < 1.2 * model.restored_bytes,
+        "{}",
+        model.received_bytes / model.restored_bytes
+    );
+}
+
+#[test]
+fn irreparable_segment_stops_no_batch_and_disjoint_damage_is_repaired_by_stripes() {
+    let mut model = build_model(0);
+    let segments = model.add_segments(2000, SMALL_SIZE, 1);
+    let (irreparable, repairable) = (segments[0], segments[5]);
+    for slot_index in 0..3 {
+        let node = model.get_helper(irreparable, slot_index);
+        model.damage.insert((irreparable, node), [1].into());
+        model.damage.insert((repairable, node), [slot_index].into());
+    }
+    model.run_for(10.0);
+    assert_eq!(
+        Vec::from_iter(model.pending),
+        [(irreparable, Some(RepairOutcome::Unrecoverable))]
+    );
+    let items = model.plans.iter().flat_map(|plan| &plan.segments);
+    let intact_items = items.filter(|it| ![irreparable, repairable].contains(&it.descriptor.id));
+    assert_eq!(intact_items.count(), 1998);
+}
+
+#[test]
+fn every_segment_is_stored_after_random_faults_end() {
+    for seed in 0..20 {
+        let (mut model, mut rng) = (build_model(seed), SmallRng::seed_from_u64(seed));
+        for _ in 0..30 {
+            let data_size = [LARGE_SIZE, SMALL_SIZE][rng.random_range(0..2)];
+            let segments = model.add_segments(20, data_size, GROUP_COUNT);
+            let behaviors = [
+                Behavior::Serving(HELPER_SPEED),
+                Behavior::Serving(HELPER_SPEED / 50.0),
+                Behavior::Paused,
+                Behavior::Dead,
+                Behavior::Busy,
+                Behavior::SendsWrongBytes,
+                Behavior::ReportsFalsely(HelperFault::Unreachable),
+            ];
+            let node = get_node(
+                rng.random_range(0..5),
+                rng.random_range(0..NODES_PER_OPERATOR),
+            );
+            model.set_behavior(&[node], behaviors[rng.random_range(0..behaviors.len())]);
+            model.run_for(rng.random_range(0.01..0.5));
+            model.send_event(RepairEvent::SegmentCancelled(segments[0]));
+            model.run_for(0.01);
+            model.pending.remove(&segments[0]);
+        }
+        model.behaviors.clear();
+        model.run_to_completion();
+        assert!(model.scheduler.is_idle(), "seed={seed}");
+    }
+}

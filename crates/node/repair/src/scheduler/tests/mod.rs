@@ -1,0 +1,163 @@
+//! Seeded tests against a model of slow, paused, dead and Byzantine helpers.
+
+mod faults;
+mod model;
+mod speed;
+
+use crate::RepairConfig;
+use crate::scheduler::*;
+use coravel_chain::Source;
+use coravel_types::{FeatureLevel, GroupId, Slot, WorkClass};
+use model::*;
+use std::time::Duration;
+
+const LARGE_SIZE: usize = 15_000_000;
+const SMALL_SIZE: usize = 300_000;
+const SEEDS: std::ops::Range<u64> = 0..5;
+
+fn build_model(seed: u64) -> Model {
+    Model::new(RepairConfig::default(), seed)
+}
+
+fn add_previous_owner(model: &mut Model) {
+    model.edit_cluster(|map, _| {
+        let groups = (0..GROUP_COUNT).map(|group| (GroupId(group as _), Slot::ALL[5]));
+        map.previous_owners
+            .extend(groups.map(|key| (key, vec![PREVIOUS_OWNER])));
+    });
+}
+
+fn list_source_nodes(plan: &BatchPlan) -> &[coravel_types::NodeId] {
+    match &plan.method {
+        RepairMethod::WholeProjections(source) => source.list_nodes(),
+        RepairMethod::Stripes(_) => &[],
+    }
+}
+
+#[test]
+fn batches_are_long_at_first_and_shrink_at_the_end() {
+    let mut model = build_model(0);
+    model.add_segments(6000, SMALL_SIZE, 8);
+    model.run_to_completion();
+    let counts: Vec<_> = model.plans.iter().map(|plan| plan.segments.len()).collect();
+    assert!(
+        counts[0] > 100 && counts[counts.len() - 8..].iter().all(|&count| count < 64),
+        "{counts:?}"
+    );
+    assert!(model.scheduler.is_idle() && model.scheduler.get_next_wakeup().is_none());
+}
+
+#[test]
+fn below_the_feature_level_each_batch_is_one_whole_projection() {
+    let mut model = build_model(0);
+    model.edit_cluster(|map, _| map.membership.feature_level = FeatureLevel::default());
+    let damaged = model.add_segments(500, SMALL_SIZE, 2)[0];
+    for slot_index in 0..2 {
+        let node = model.get_helper(damaged, slot_index);
+        model.damage.insert((damaged, node), [slot_index].into());
+    }
+    model.run_for(10.0);
+    assert_eq!(Vec::from_iter(model.pending.keys()), [&damaged]);
+    let is_single =
+        |plan: &BatchPlan| plan.segments.len() == 1 && list_source_nodes(plan).len() == 4;
+    assert!(model.plans.iter().all(is_single));
+}
+
+#[test]
+fn equal_seeds_give_equal_batches() {
+    let list_plans = |seed| {
+        let mut model = build_model(seed);
+        model.set_behavior(&[get_node(0, 0)], Behavior::Paused);
+        model.add_segments(200, LARGE_SIZE, GROUP_COUNT);
+        model.run_to_completion();
+        model.plans
+    };
+    assert!(list_plans(1) == list_plans(1) && list_plans(1) != list_plans(2));
+}
+
+#[test]
+fn delayed_segment_starts_when_its_delay_ends_or_expires() {
+    for ends_delay in [false, true] {
+        let mut model = build_model(0);
+        let id = model.add_segments(1, SMALL_SIZE, 1)[0];
+        model.run_to_completion();
+        let (segment, delay) = (model.plans[0].segments[0], Duration::from_secs(5));
+        model.pending.insert(id, None);
+        model.send_event(RepairEvent::SegmentAdded { segment, delay });
+        model.edit_cluster(|_, _| {});
+        model.run_for(1.0);
+        if ends_delay {
+            model.send_event(RepairEvent::DelayEnded(id));
+        }
+        assert_eq!(
+            model.run_to_completion() as u64,
+            if ends_delay { 0 } else { 4 }
+        );
+    }
+}
+
+#[test]
+fn batch_is_aborted_when_its_last_segment_is_cancelled() {
+    let config = RepairConfig {
+        max_in_flight: 1.try_into().unwrap(),
+        ..RepairConfig::default()
+    };
+    let mut model = Model::new(config, 0);
+    for segment in model.add_segments(4, LARGE_SIZE / 2, 1) {
+        model.run_for(0.01);
+        assert_eq!(model.count_running_segments(), 4);
+        model.send_event(RepairEvent::SegmentCancelled(segment));
+    }
+    model.run_for(0.01);
+    assert!(model.count_running_segments() == 0 && model.scheduler.is_idle());
+}
+
+#[test]
+fn segments_with_four_projections_go_first_as_reads_and_without_the_rate_limit() {
+    let config = RepairConfig {
+        max_bytes_per_second: 1,
+        ..RepairConfig::default()
+    };
+    let mut model = Model::new(config, 0);
+    let segments = model.add_segments(300, LARGE_SIZE, GROUP_COUNT);
+    model.run_for(1.0);
+    assert!(
+        model
+            .list_running_plans()
+            .all(|it| it.is_rate_limited && it.class == WorkClass::Repair)
+    );
+    let (down_node, plan_count) = (get_node(0, 0), model.plans.len());
+    model.edit_cluster(|_, hints| hints.down_nodes.extend([down_node]));
+    model.run_for(20.0);
+    for segment in segments {
+        let is_urgent = model.get_helper(segment, 0) == down_node;
+        assert_eq!(model.pending.contains_key(&segment), !is_urgent);
+    }
+    assert_eq!(model.plans[plan_count].class, WorkClass::Read);
+}
+
+#[test]
+fn saturated_cluster_restores_only_the_segments_with_four_projections() {
+    let mut model = build_model(0);
+    model.is_saturated = true;
+    model.add_segments(100, LARGE_SIZE, GROUP_COUNT);
+    model.run_for(10.0);
+    assert_eq!((model.pending.len(), model.received_bytes), (100, 0.0));
+    model.edit_cluster(|_, hints| hints.down_nodes.extend(list_nodes(0)));
+    assert!(model.run_to_completion() < 30.0);
+}
+
+#[test]
+fn offered_source_serves_a_segment_without_four_helpers() {
+    let mut model = build_model(0);
+    model.set_behavior(&[list_nodes(0), list_nodes(1)].concat(), Behavior::Dead);
+    let group = model.add_segments(1, SMALL_SIZE, 1)[0].group;
+    model.run_for(30.0);
+    model.send_event(RepairEvent::SourceOffered {
+        group,
+        node: PREVIOUS_OWNER,
+    });
+    assert!(model.run_to_completion() < 0.5);
+    let copy = RepairMethod::WholeProjections(Source::PreviousOwner(PREVIOUS_OWNER));
+    assert_eq!(model.plans.last().unwrap().method, copy);
+}

@@ -1,0 +1,478 @@
+//! One target's scheduler with a fluid model of its helpers, in simulated time.
+//!
+//! Operator `n` has slot `n`, and the target has slot 5. Batches share each node's capacity
+//! max-min fairly. The model checks the scheduler's limits at every step.
+
+use crate::RepairConfig;
+use crate::scheduler::*;
+use coravel_chain::{AttributedFault, MAX_BATCH_ITEM_COUNT, MAX_BATCH_SIZE, Source};
+use coravel_protocol::node::HelperFault;
+use coravel_protocol::query::LiveSegment;
+use coravel_types::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::Instant;
+
+pub const TARGET: NodeId = get_node(5, 0);
+pub const PREVIOUS_OWNER: NodeId = get_node(9, 0);
+pub const NODES_PER_OPERATOR: u32 = 4;
+pub const GROUP_COUNT: u32 = 32;
+/// Bytes per second. Other targets take the rest of each helper's link.
+pub const TARGET_SPEED: f64 = 125e6;
+pub const HELPER_SPEED: f64 = TARGET_SPEED / NODES_PER_OPERATOR as f64;
+const STEP: Duration = Duration::from_millis(10);
+const SETUP_DELAY: Duration = Duration::from_millis(30);
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub const fn get_node(operator: u32, index: u32) -> NodeId {
+    let operator = OperatorId(operator);
+    NodeId { operator, index }
+}
+
+pub fn list_nodes(operator: u32) -> Vec<NodeId> {
+    (0..NODES_PER_OPERATOR)
+        .map(|index| get_node(operator, index))
+        .collect()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Behavior {
+    /// Bytes per second.
+    Serving(f64),
+    Paused,
+    /// Refuses connections.
+    Dead,
+    Busy,
+    SendsWrongBytes,
+    /// Reports this fault of its predecessor, and sends wrong bytes if it has none.
+    ReportsFalsely(HelperFault),
+}
+
+struct RunningBatch {
+    plan: BatchPlan,
+    source: Source,
+    size: f64,
+    received_bytes: f64,
+    started_at: Instant,
+    last_data_at: Instant,
+}
+
+pub struct Model {
+    pub scheduler: Scheduler,
+    pub now: Instant,
+    pub behaviors: BTreeMap<NodeId, Behavior>,
+    /// The stripes that a node lacks, by segment.
+    pub damage: BTreeMap<(SegmentId, NodeId), BTreeSet<usize>>,
+    /// The segments that are not stored, with their last outcome.
+    pub pending: BTreeMap<SegmentId, Option<RepairOutcome>>,
+    /// Whether reads and uploads leave nothing to class Repair.
+    pub is_saturated: bool,
+    pub plans: Vec<BatchPlan>,
+    pub restored_bytes: f64,
+    pub received_bytes: f64,
+    config: RepairConfig,
+    running: BTreeMap<BatchId, RunningBatch>,
+    probed_nodes: BTreeSet<NodeId>,
+    next_tick: Instant,
+    segment_count: u32,
+}
+
+impl Model {
+    pub fn new(config: RepairConfig, seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut assign_slot = |slot: usize| Assignment {
+            owner: match slot {
+                5 => TARGET,
+                _ => get_node(slot as u32, rng.random_range(0..NODES_PER_OPERATOR)),
+            },
+            epoch: CommitIndex(1),
+        };
+        let mut map = ClusterMap {
+            groups: (0..GROUP_COUNT)
+                .map(|_| std::array::from_fn(&mut assign_slot))
+                .collect(),
+            ..ClusterMap::default()
+        };
+        map.membership.feature_level = FeatureLevel::BATCHED_REPAIR;
+        let cluster = ClusterState {
+            map: Arc::new(map),
+            hints: Arc::default(),
+            target: TARGET,
+            slot: Slot::ALL[5],
+        };
+        let now = Instant::now();
+        Self {
+            scheduler: Scheduler::new(config.clone(), cluster, seed),
+            now,
+            behaviors: BTreeMap::new(),
+            damage: BTreeMap::new(),
+            pending: BTreeMap::new(),
+            is_saturated: false,
+            plans: Vec::new(),
+            restored_bytes: 0.0,
+            received_bytes: 0.0,
+            config,
+            running: BTreeMap::new(),
+            probed_nodes: BTreeSet::new(),
+            next_tick: now,
+            segment_count: 0,
+        }
+    }
+
+    pub fn send_event(&mut self, event: RepairEvent) {
+        self.scheduler.handle_event(event, self.now);
+    }
+
+    pub fn edit_cluster(
+        &mut self,
+        edit: impl FnOnce(&mut ClusterMap, &mut coravel_protocol::status::ClusterHints),
+    ) {
+        let mut cluster = self.scheduler.get_cluster().clone();
+        edit(
+            Arc::make_mut(&mut cluster.map),
+            Arc::make_mut(&mut cluster.hints),
+        );
+        self.send_event(RepairEvent::ClusterChanged(cluster));
+    }
+
+    pub fn get_helper(&self, segment: SegmentId, slot_index: usize) -> NodeId {
+        self.scheduler.get_cluster().map.groups[segment.group.0 as usize][slot_index].owner
+    }
+
+    pub fn set_behavior(&mut self, nodes: &[NodeId], behavior: Behavior) {
+        self.behaviors
+            .extend(nodes.iter().map(|&node| (node, behavior)));
+    }
+
+    /// Adds `count` segments of `data_size` bytes, spread over the first `group_count` groups.
+    pub fn add_segments(
+        &mut self,
+        count: u32,
+        data_size: usize,
+        group_count: u32,
+    ) -> Vec<SegmentId> {
+        let geometry = Geometry::from_sizes(256 << 10, data_size, 100).unwrap();
+        let add_segment = |_| {
+            self.segment_count += 1;
+            let mut bytes = [0; SegmentId::SIZE];
+            bytes[SegmentId::SIZE - 4..].copy_from_slice(&self.segment_count.to_le_bytes());
+            let group = GroupId((self.segment_count % group_count) as _);
+            let id = SegmentId {
+                group,
+                ..SegmentId::from_bytes(bytes)
+            };
+            let segment = LiveSegment {
+                descriptor: SegmentDescriptor {
+                    id,
+                    geometry,
+                    digest_root: Digest([0; 32]),
+                },
+                committed_at: CommitIndex(self.segment_count.into()),
+                acknowledged_slots: Slot::ALL.into_iter().collect(),
+            };
+            self.pending.insert(id, None);
+            self.send_event(RepairEvent::SegmentAdded {
+                segment,
+                delay: Duration::ZERO,
+            });
+            id
+        };
+        (0..count).map(add_segment).collect()
+    }
+
+    pub fn count_running_segments(&self) -> usize {
+        self.running
+            .values()
+            .map(|batch| batch.plan.segments.len())
+            .sum()
+    }
+
+    pub fn list_running_plans(&self) -> impl Iterator<Item = &BatchPlan> {
+        self.running.values().map(|batch| &batch.plan)
+    }
+
+    pub fn run_for(&mut self, seconds: f64) {
+        let end = self.now + Duration::from_secs_f64(seconds);
+        while self.now < end {
+            self.run_step();
+        }
+    }
+
+    /// Returns the simulated seconds until every segment is stored, which must be under 10 minutes.
+    pub fn run_to_completion(&mut self) -> f64 {
+        let start = self.now;
+        while !self.pending.is_empty() {
+            assert!(
+                (self.now - start).as_secs() < 600,
+                "{} segments remain",
+                self.pending.len()
+            );
+            self.run_step();
+        }
+        (self.now - start).as_secs_f64()
+    }
+
+    fn get_behavior(&self, node: NodeId) -> Behavior {
+        let speed = if node.operator.0 < 5 {
+            HELPER_SPEED
+        } else {
+            TARGET_SPEED
+        };
+        self.behaviors
+            .get(&node)
+            .copied()
+            .unwrap_or(Behavior::Serving(speed))
+    }
+
+    fn run_step(&mut self) {
+        while let Some(action) = self.scheduler.poll_action(self.now) {
+            self.run_action(action);
+        }
+        self.check_limits();
+        self.now += STEP;
+        self.transfer_bytes();
+        let is_tick = self.now >= self.next_tick;
+        for id in Vec::from_iter(self.running.keys().copied()) {
+            self.advance_batch(id, is_tick);
+        }
+        if is_tick {
+            self.next_tick = self.now + PROGRESS_INTERVAL;
+        }
+        for node in self.probed_nodes.clone() {
+            if !matches!(self.get_behavior(node), Behavior::Paused | Behavior::Dead) {
+                self.probed_nodes.remove(&node);
+                self.send_event(RepairEvent::NodeAnswered(node));
+            }
+        }
+    }
+
+    fn run_action(&mut self, action: RepairAction) {
+        match action {
+            RepairAction::StartBatch(plan) => self.start_batch(plan),
+            RepairAction::AbortBatch { batch, .. } => drop(self.running.remove(&batch)),
+            RepairAction::LiftRateLimit(batch) => {
+                if let Some(batch) = self.running.get_mut(&batch) {
+                    batch.plan.is_rate_limited = false;
+                }
+            }
+            RepairAction::ProbeNode(node) => drop(self.probed_nodes.insert(node)),
+            RepairAction::ReportOutcome(segment, RepairOutcome::Stored) => {
+                assert!(
+                    self.pending.remove(&segment).is_some(),
+                    "{segment} is not pending"
+                );
+            }
+            RepairAction::ReportOutcome(segment, outcome) => {
+                self.pending.insert(segment, Some(outcome));
+            }
+        }
+    }
+
+    fn start_batch(&mut self, plan: BatchPlan) {
+        let first = plan.segments[0].descriptor;
+        let size: f64 = plan.segments.iter().map(get_size).sum();
+        assert!(plan.segments.len() <= MAX_BATCH_ITEM_COUNT);
+        assert!(plan.segments.len() == 1 || size <= MAX_BATCH_SIZE as f64);
+        assert!(
+            plan.segments
+                .is_sorted_by_key(|segment| segment.committed_at)
+        );
+        assert!(
+            plan.segments
+                .iter()
+                .all(|it| it.descriptor.id.group == first.id.group)
+        );
+        self.plans.push(plan.clone());
+        match &plan.method {
+            &RepairMethod::WholeProjections(source) => {
+                let batch = RunningBatch {
+                    plan,
+                    source,
+                    size,
+                    received_bytes: 0.0,
+                    started_at: self.now,
+                    last_data_at: self.now,
+                };
+                self.running.insert(batch.plan.id, batch);
+            }
+            RepairMethod::Stripes(sources) => {
+                let has_stripe = |node: &NodeId, stripe| {
+                    let damage = self.damage.get(&(first.id, *node));
+                    !damage.is_some_and(|stripes| stripes.contains(&stripe))
+                };
+                let is_complete = (0..first.geometry.get_stripe_count()).all(|stripe| {
+                    sources
+                        .iter()
+                        .any(|source| source.list_nodes().iter().all(|it| has_stripe(it, stripe)))
+                });
+                let (batch, segment) = (plan.id, first.id);
+                let result = if is_complete {
+                    Ok(())
+                } else {
+                    Err(AttemptFailure::MissingStripe)
+                };
+                self.send_event(RepairEvent::ItemFinished {
+                    batch,
+                    segment,
+                    result,
+                });
+                self.send_event(RepairEvent::BatchFinished {
+                    batch,
+                    failure: None,
+                });
+            }
+        }
+    }
+
+    fn check_limits(&self) {
+        let repairs = self
+            .running
+            .values()
+            .filter(|it| it.plan.class == WorkClass::Repair);
+        let (count, size) = (
+            repairs.clone().count(),
+            repairs.map(|it| it.size).sum::<f64>(),
+        );
+        assert!(
+            count <= self.config.max_in_flight.get() as usize,
+            "count={count}"
+        );
+        assert!(
+            count == 1 || size <= self.config.max_buffer_bytes as f64,
+            "size={size}"
+        );
+        assert!(
+            self.running.len() - count <= 4,
+            "{} batches run as reads",
+            self.running.len() - count
+        );
+    }
+
+    /// A rate-limited batch receives nothing.
+    fn transfer_bytes(&mut self) {
+        let mut capacities = BTreeMap::new();
+        let mut flows = Vec::new();
+        for (&id, batch) in &self.running {
+            let nodes = [batch.source.list_nodes(), &[TARGET]].concat();
+            for &node in &nodes {
+                capacities.insert(
+                    node,
+                    match self.get_behavior(node) {
+                        Behavior::Serving(speed) => speed,
+                        Behavior::Paused | Behavior::Dead | Behavior::Busy => 0.0,
+                        _ => HELPER_SPEED,
+                    },
+                );
+            }
+            let is_starved = self.is_saturated && batch.plan.class == WorkClass::Repair;
+            if self.now >= batch.started_at + SETUP_DELAY
+                && !is_starved
+                && !batch.plan.is_rate_limited
+            {
+                flows.push((id, nodes));
+            }
+        }
+        while !flows.is_empty() {
+            let mut flow_counts = BTreeMap::<NodeId, f64>::new();
+            for node in flows.iter().flat_map(|(_, nodes)| nodes) {
+                *flow_counts.entry(*node).or_default() += 1.0;
+            }
+            let shares = flow_counts
+                .iter()
+                .map(|(node, count)| (capacities[node] / count, *node));
+            let (speed, bottleneck) = shares
+                .min_by(|left, right| left.0.total_cmp(&right.0))
+                .unwrap();
+            for (id, nodes) in flows.extract_if(.., |(_, nodes)| nodes.contains(&bottleneck)) {
+                nodes
+                    .iter()
+                    .for_each(|node| *capacities.get_mut(node).unwrap() -= speed);
+                let batch = self.running.get_mut(&id).unwrap();
+                let size = (speed * STEP.as_secs_f64()).min(batch.size - batch.received_bytes);
+                batch.received_bytes += size;
+                self.received_bytes += size;
+            }
+        }
+    }
+
+    fn advance_batch(&mut self, id: BatchId, is_tick: bool) {
+        let mut batch = self.running.remove(&id).unwrap();
+        let nodes = batch.source.list_nodes();
+        let attribute_fault = |position: usize, fault| {
+            AttemptFailure::Source(AttributedFault {
+                node: nodes[position],
+                fault,
+                is_reported: position + 1 < nodes.len(),
+            })
+        };
+        let behaviors: Vec<_> = nodes.iter().map(|&node| self.get_behavior(node)).collect();
+        if !behaviors.contains(&Behavior::Paused) {
+            batch.last_data_at = self.now;
+        }
+        let is_silent = self.now >= batch.last_data_at + SILENCE_TIMEOUT;
+        let failure = behaviors
+            .iter()
+            .enumerate()
+            .rev()
+            .find_map(|(position, behavior)| match *behavior {
+                Behavior::Dead => Some(attribute_fault(position, HelperFault::Unreachable)),
+                Behavior::Paused if is_silent => {
+                    Some(attribute_fault(position, HelperFault::Unreachable))
+                }
+                Behavior::Busy => Some(attribute_fault(position, HelperFault::Busy)),
+                Behavior::ReportsFalsely(fault) if position > 0 => {
+                    Some(attribute_fault(position - 1, fault))
+                }
+                _ => None,
+            });
+        if failure.is_some() {
+            return self.send_event(RepairEvent::BatchFinished { batch: id, failure });
+        }
+        let received_bytes = batch.received_bytes as u64;
+        let progress = RepairEvent::BatchProgressed {
+            batch: id,
+            received_bytes,
+        };
+        if batch.received_bytes + 0.5 < batch.size {
+            self.running.insert(id, batch);
+            if is_tick {
+                self.send_event(progress);
+            }
+            return;
+        }
+        let is_wrong = behaviors
+            .iter()
+            .any(|it| !matches!(it, Behavior::Serving(_) | Behavior::Paused));
+        for item in &batch.plan.segments {
+            let segment = item.descriptor.id;
+            let result = match nodes
+                .iter()
+                .rposition(|&node| self.damage.contains_key(&(segment, node)))
+            {
+                Some(position) => Err(attribute_fault(position, HelperFault::NoProjection)),
+                None if is_wrong => Err(AttemptFailure::DigestMismatch),
+                None => Ok(()),
+            };
+            self.restored_bytes += result.map_or(0.0, |()| get_size(item));
+            self.send_event(RepairEvent::ItemFinished {
+                batch: id,
+                segment,
+                result,
+            });
+        }
+        self.send_event(progress);
+        self.send_event(RepairEvent::BatchFinished {
+            batch: id,
+            failure: None,
+        });
+    }
+}
+
+fn get_size(segment: &LiveSegment) -> f64 {
+    segment
+        .descriptor
+        .geometry
+        .get_projection_size(Slot::ALL[5]) as f64
+}

@@ -1,0 +1,110 @@
+//! The rebuild rate with slow and paused helpers. Times are simulated.
+
+use super::*;
+use coravel_types::NodeId;
+
+/// Returns the seconds to restore 4.5 GB.
+fn time_rebuild(seed: u64, data_size: usize, nodes: &[NodeId], behavior: Behavior) -> f64 {
+    let mut model = build_model(seed);
+    if nodes == [PREVIOUS_OWNER] {
+        add_previous_owner(&mut model);
+    }
+    model.set_behavior(nodes, behavior);
+    model.add_segments((18_000_000_000 / data_size) as u32, data_size, GROUP_COUNT);
+    model.run_to_completion()
+}
+
+#[test]
+fn party_at_a_fifth_of_the_speed_costs_at_most_a_tenth_more_than_a_stopped_one() {
+    for (nodes, speed) in [
+        (list_nodes(2), HELPER_SPEED),
+        (vec![get_node(2, 1)], HELPER_SPEED),
+        (vec![PREVIOUS_OWNER], TARGET_SPEED),
+    ] {
+        for (seed, data_size) in SEEDS
+            .map(|seed| (seed, LARGE_SIZE))
+            .chain([(0, 4 * SMALL_SIZE)])
+        {
+            let [slow, stopped] = [Behavior::Serving(speed / 5.0), Behavior::Dead]
+                .map(|behavior| time_rebuild(seed, data_size, &nodes, behavior));
+            assert!(
+                stopped >= 0.9 * slow,
+                "{nodes:?}, seed={seed}: {slow} s against {stopped} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn healthy_operators_share_the_load_and_few_bytes_are_wasted() {
+    for seed in SEEDS {
+        let mut model = build_model(seed);
+        model.add_segments(2400, LARGE_SIZE, GROUP_COUNT);
+        model.run_to_completion();
+        assert!(
+            model.received_bytes < 1.01 * model.restored_bytes,
+            "seed={seed}"
+        );
+        let nodes = model.plans.iter().flat_map(list_source_nodes);
+        for operator in 0..5 {
+            let count = nodes
+                .clone()
+                .filter(|node| node.operator.0 == operator)
+                .count();
+            let share = count as f64 / model.plans.len() as f64;
+            assert!(
+                (0.6..0.95).contains(&share),
+                "seed={seed} operator={operator} share={share}"
+            );
+        }
+    }
+}
+
+#[test]
+fn fast_previous_owner_serves_nearly_every_batch() {
+    let mut model = build_model(0);
+    add_previous_owner(&mut model);
+    model.add_segments(2400, LARGE_SIZE, GROUP_COUNT);
+    model.run_to_completion();
+    let chains = model
+        .plans
+        .iter()
+        .filter(|plan| list_source_nodes(plan).len() > 1);
+    let chained_count: usize = chains.map(|plan| plan.segments.len()).sum();
+    assert!(chained_count < 2400 / 50, "chained_count={chained_count}");
+}
+
+#[test]
+fn operator_that_recovers_its_speed_is_used_again() {
+    let mut model = build_model(0);
+    model.set_behavior(&list_nodes(2), Behavior::Serving(HELPER_SPEED / 5.0));
+    model.add_segments(2400, LARGE_SIZE, GROUP_COUNT);
+    model.run_for(10.0);
+    model.behaviors.clear();
+    model.run_for(35.0);
+    let mut nodes = model.list_running_plans().flat_map(list_source_nodes);
+    assert!(nodes.any(|node| node.operator.0 == 2));
+}
+
+#[test]
+fn rate_recovers_within_three_seconds_of_a_pause() {
+    for (nodes, seed) in [list_nodes(2), vec![get_node(2, 1)]]
+        .iter()
+        .flat_map(|it| SEEDS.map(move |seed| (it, seed)))
+    {
+        let [paused, stopped] = [Behavior::Paused, Behavior::Dead].map(|behavior| {
+            let mut model = build_model(seed);
+            model.add_segments(2400, LARGE_SIZE, GROUP_COUNT);
+            model.run_for(5.0);
+            model.set_behavior(nodes, behavior);
+            model.run_for(3.0);
+            let initial_bytes = model.received_bytes;
+            model.run_for(3.0);
+            model.received_bytes - initial_bytes
+        });
+        assert!(
+            paused >= 0.9 * stopped,
+            "{nodes:?}, seed={seed}: {paused} against {stopped} bytes"
+        );
+    }
+}

@@ -1,0 +1,73 @@
+//! Restores a projection stripe by stripe, when no four whole projections are intact.
+
+use crate::repairer::RepairContext;
+use coravel_chain::{
+    BatchError, BatchEvent, ItemOutcome, MAX_BATCH_ITEM_COUNT, MAX_BATCH_SIZE, ReceiveCallback,
+    Source,
+};
+use coravel_types::{BatchItem, SegmentDescriptor, Slot, WorkClass};
+use futures::StreamExt;
+use std::collections::BTreeSet;
+use std::pin::pin;
+
+/// Takes each stripe from the first of `sources` that has it, and commits the projection. Returns
+/// `None` if no source has some stripe.
+pub(crate) async fn restore_by_stripes(
+    context: &RepairContext,
+    segment: SegmentDescriptor,
+    slot: Slot,
+    sources: &[Source],
+    class: WorkClass,
+    build_callback: impl Fn() -> ReceiveCallback,
+) -> Result<Option<ItemOutcome>, BatchError> {
+    let geometry = segment.geometry;
+    let stripe_count = geometry.get_stripe_count();
+    let block_sizes = (0..stripe_count).map(|stripe| geometry.get_block_size(slot, stripe));
+    let chunk_size = MAX_BATCH_SIZE as usize / block_sizes.max().unwrap_or(1);
+    let later_stripes: Vec<u16> = (1..stripe_count as u16).collect();
+    // The small first stripe goes alone: most segments that get here lack whole projections.
+    let chunks =
+        std::iter::once(&[0][..]).chain(later_stripes.chunks(chunk_size.min(MAX_BATCH_ITEM_COUNT)));
+    let mut ranges = Vec::new();
+    for chunk in chunks {
+        let mut missing: BTreeSet<u16> = chunk.iter().copied().collect();
+        for &source in sources {
+            if missing.is_empty() {
+                break;
+            }
+            let stripes = Vec::from_iter(missing.iter().copied());
+            let items = stripes.iter().map(|&stripe| BatchItem {
+                segment,
+                stripes: stripe..stripe + 1,
+            });
+            let mut events = pin!(context.chain.run_batch(
+                source,
+                items.collect(),
+                class,
+                build_callback()
+            ));
+            while let Some(event) = events.next().await {
+                match event {
+                    BatchEvent::ItemFinished {
+                        index,
+                        outcome: ItemOutcome::Received(range),
+                    } => {
+                        missing.remove(&stripes[index]);
+                        ranges.push(range);
+                    }
+                    BatchEvent::ItemFinished { .. }
+                    | BatchEvent::Aborted(BatchError::Source(_)) => {}
+                    BatchEvent::Aborted(error) => return Err(error),
+                }
+            }
+        }
+        if !missing.is_empty() {
+            return Ok(None);
+        }
+    }
+    context
+        .chain
+        .commit_ranges(segment, ranges, class)
+        .await
+        .map(Some)
+}
