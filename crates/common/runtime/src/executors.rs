@@ -1,9 +1,14 @@
-//! The threads of each priority.
+//! The threads of each CPU class.
 
+use crate::CpuClass;
+use crate::simulator::BoxFuture;
 use coravel_types::WorkClass;
 use serde::{Deserialize, Serialize};
+use std::cell::Cell;
+use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
@@ -27,9 +32,14 @@ impl From<WorkClass> for Priority {
     }
 }
 
-/// Runs tasks by priority. The threads stop when the last clone is dropped.
+thread_local! {
+    /// While a movable task is polled: the class of this thread, and the class that it asks for.
+    static MOVABLE_TASK_CLASSES: Cell<Option<(CpuClass, CpuClass)>> = const { Cell::new(None) };
+}
+
+/// Runs tasks by CPU class. The threads stop when the last clone is dropped.
 #[derive(Clone, Debug)]
-pub struct Executors(Arc<[Executor; 2]>);
+pub struct Executors(Arc<[Executor; 3]>);
 
 #[derive(Debug)]
 struct Executor {
@@ -40,51 +50,112 @@ struct Executor {
 }
 
 impl Executors {
+    /// Reads and uploads each get `foreground_thread_count` threads.
     pub fn new(foreground_thread_count: usize, background_thread_count: usize) -> io::Result<Self> {
         Ok(Self(Arc::new([
-            Executor::start(Priority::Foreground, foreground_thread_count)?,
-            Executor::start(Priority::Background, background_thread_count)?,
+            Executor::start(CpuClass::Read, foreground_thread_count)?,
+            Executor::start(CpuClass::Upload, foreground_thread_count)?,
+            Executor::start(CpuClass::Background, background_thread_count)?,
         ])))
     }
 
-    /// Runs both priorities on the caller's runtime. Panics outside a runtime.
+    /// Runs every class on the caller's runtime. Panics outside a runtime.
     pub fn from_current_runtime() -> Self {
-        Self(Arc::new([(); 2].map(|()| Executor {
+        Self(Arc::new(CpuClass::ALL.map(|_| Executor {
             runtime: None,
             handle: Handle::current(),
             thread_count: 1,
         })))
     }
 
-    pub fn spawn<F>(&self, priority: Priority, future: F) -> JoinHandle<F::Output>
+    pub fn spawn<F>(&self, class: impl Into<CpuClass>, future: F) -> JoinHandle<F::Output>
     where
         F: Future<Output: Send + 'static> + Send + 'static,
     {
-        self.get_handle(priority).spawn(future)
+        self.get_handle(class).spawn(future)
     }
 
-    pub fn get_handle(&self, priority: Priority) -> &Handle {
-        &self.0[priority as usize].handle
+    /// Starts a task in the read class that may call [`switch_cpu_class`].
+    pub fn spawn_movable(&self, future: impl Future<Output = ()> + Send + 'static) {
+        if self.has_own_threads() {
+            let handles = Arc::new(CpuClass::ALL.map(|class| self.get_handle(class).clone()));
+            continue_movable_task(handles, CpuClass::Read, Box::pin(future));
+        } else {
+            self.spawn(CpuClass::Read, future);
+        }
+    }
+
+    pub fn get_handle(&self, class: impl Into<CpuClass>) -> &Handle {
+        &self.0[class.into() as usize].handle
     }
 
     /// Returns 1 if the runtime is the caller's.
-    pub fn get_thread_count(&self, priority: Priority) -> usize {
-        self.0[priority as usize].thread_count
+    pub fn get_thread_count(&self, class: impl Into<CpuClass>) -> usize {
+        self.0[class.into() as usize].thread_count
     }
 
-    /// Returns false if both priorities run on the caller's runtime.
+    /// Returns false if every class runs on the caller's runtime.
     pub fn has_own_threads(&self) -> bool {
-        self.0[Priority::Background as usize].runtime.is_some()
+        self.0[CpuClass::Background as usize].runtime.is_some()
     }
 }
 
+/// Moves the whole calling task to the threads of `class`, where its new tasks then start too.
+/// Does nothing unless `Executors::spawn_movable` started the task.
+pub async fn switch_cpu_class(class: CpuClass) {
+    poll_fn(|context| match MOVABLE_TASK_CLASSES.get() {
+        Some((current_class, _)) if current_class != class => {
+            MOVABLE_TASK_CLASSES.set(Some((current_class, class)));
+            // A combinator with a waker per child polls this future again only after a wakeup.
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+        _ => Poll::Ready(()),
+    })
+    .await;
+}
+
+fn continue_movable_task(handles: Arc<[Handle; 3]>, class: CpuClass, mut future: BoxFuture<()>) {
+    /// Also clears the thread's state if the task panics.
+    struct PollGuard;
+    impl Drop for PollGuard {
+        fn drop(&mut self) {
+            MOVABLE_TASK_CLASSES.set(None);
+        }
+    }
+    handles[class as usize].clone().spawn(async move {
+        let next_class = poll_fn(|context| {
+            let _guard = PollGuard;
+            MOVABLE_TASK_CLASSES.set(Some((class, class)));
+            match (future.as_mut().poll(context), MOVABLE_TASK_CLASSES.get()) {
+                (Poll::Ready(()), _) => Poll::Ready(None),
+                (_, Some((_, next_class))) if next_class != class => Poll::Ready(Some(next_class)),
+                _ => Poll::Pending,
+            }
+        });
+        if let Some(next_class) = next_class.await {
+            continue_movable_task(handles, next_class, future);
+        }
+    });
+}
+
 impl Executor {
-    fn start(priority: Priority, thread_count: usize) -> io::Result<Self> {
+    fn start(class: CpuClass, thread_count: usize) -> io::Result<Self> {
+        let name = match class {
+            CpuClass::Read => "foreground",
+            CpuClass::Upload => "upload",
+            CpuClass::Background => "background",
+        };
         if thread_count == 0 {
-            let message = format!("the {priority:?} thread count must be at least 1, got 0");
+            let message = format!("the {name} thread count must be at least 1, got 0");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let runtime = build_runtime(priority, thread_count)?;
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .thread_name(name)
+            .on_thread_start(move || class.lower_current_thread())
+            .enable_all()
+            .build()?;
         Ok(Self {
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
@@ -102,28 +173,37 @@ impl Drop for Executor {
     }
 }
 
-fn build_runtime(priority: Priority, worker_count: usize) -> io::Result<Runtime> {
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(worker_count).enable_all();
-    match priority {
-        Priority::Foreground => builder.thread_name("foreground"),
-        Priority::Background => builder
-            .thread_name("background")
-            .on_thread_start(lower_thread_priority),
-    };
-    builder.build()
-}
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-/// Gives the calling thread the `SCHED_IDLE` policy. Unlike a thread with a high nice value, it is
-/// preempted at once by a thread that wakes, and its core counts as idle (journal/performance.md).
-/// The scheduler applies this only among the threads of one cgroup or autogroup.
-#[allow(unsafe_code)]
-fn lower_thread_priority() {
-    const CALLING_THREAD: libc::pid_t = 0;
-    let parameters = libc::sched_param { sched_priority: 0 };
-    // SAFETY: the call only reads `parameters`, which outlives it.
-    if unsafe { libc::sched_setscheduler(CALLING_THREAD, libc::SCHED_IDLE, &parameters) } != 0 {
-        let error = io::Error::last_os_error();
-        tracing::warn!(%error, "cannot set a background thread's policy to SCHED_IDLE");
+    /// Returns the calling thread's scheduling policy and nice value.
+    fn read_scheduling() -> (i32, i32) {
+        let text = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        let fields: Vec<_> = text.rsplit_once(") ").unwrap().1.split(' ').collect();
+        (fields[38].parse().unwrap(), fields[16].parse().unwrap())
+    }
+
+    #[tokio::test]
+    async fn movable_task_and_its_children_run_in_the_class_that_it_selects() {
+        let executors = Executors::new(1, 1).unwrap();
+        let (policy, nice) = read_scheduling();
+        let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+        executors.spawn_movable(async move {
+            for class in [CpuClass::Upload, CpuClass::Background, CpuClass::Read] {
+                switch_cpu_class(class).await;
+                let child = tokio::spawn(async {
+                    switch_cpu_class(CpuClass::Background).await;
+                    read_scheduling()
+                });
+                sender
+                    .send([read_scheduling(), child.await.unwrap()])
+                    .unwrap();
+            }
+        });
+        let upload = (libc::SCHED_BATCH, (nice + 10).min(19));
+        for expected in [upload, (libc::SCHED_IDLE, nice), (policy, nice)] {
+            assert_eq!(receiver.recv().await, Some([expected; 2]));
+        }
     }
 }
