@@ -1,5 +1,6 @@
 //! What the real and the simulated disk implement: blocking operations, and where they run.
 
+use crate::scheduler::SchedulerStatus;
 use bytes::Bytes;
 use coravel_types::WorkClass;
 use std::io;
@@ -74,6 +75,15 @@ pub(crate) enum Request {
     Metadata,
 }
 
+impl Request {
+    pub fn get_transfer(self) -> Option<Transfer> {
+        match self {
+            Self::Read(transfer) | Self::Write(transfer) => Some(transfer),
+            Self::Flush | Self::Metadata => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Transfer {
     pub inode: u64,
@@ -81,9 +91,23 @@ pub(crate) struct Transfer {
     pub size: u64,
 }
 
-pub(crate) type Job = Box<dyn FnOnce() + Send>;
+/// A sequence of requests, between which the scheduler may serve others.
+pub(crate) struct Job {
+    pub request: Request,
+    /// Performs `request`, and returns the next one.
+    pub step: Box<dyn FnMut(Request) -> Option<Request> + Send>,
+}
+
+impl Job {
+    /// Returns the job if it has another step. Blocks.
+    pub fn run_step(mut self) -> Option<Self> {
+        self.request = (self.step)(self.request)?;
+        Some(self)
+    }
+}
 
 pub(crate) trait Dispatcher: Send + Sync {
-    /// Runs `job`, which performs `request`, now or later.
-    fn submit_job(&self, class: WorkClass, request: Request, job: Job);
+    /// Runs every step of `job`, now or later.
+    fn submit_job(&self, class: WorkClass, job: Job);
+    fn get_status(&self) -> SchedulerStatus;
 }

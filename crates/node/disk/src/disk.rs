@@ -1,11 +1,13 @@
 //! Directories and names.
 
-use crate::backend::{Dispatcher, FileSystem, Request};
-use crate::real::{Access, BlockingPool, RealFileSystem};
+use crate::backend::{Dispatcher, FileSystem, Job, Request};
+use crate::metrics::{DiskMetrics, RequestCounters};
+use crate::real::{Access, RealFileSystem, ThreadPool};
 use crate::{DirectoryEntry, DiskFile, Metadata, Space, simulated};
 use coravel_runtime::Buffer;
 use coravel_types::WorkClass;
 use std::io::{self, ErrorKind};
+use std::ops::ControlFlow;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use tokio::sync::oneshot;
@@ -15,11 +17,13 @@ use tokio::sync::oneshot;
 pub struct Disk {
     file_system: Arc<dyn FileSystem>,
     dispatcher: Arc<dyn Dispatcher>,
+    counters: Arc<RequestCounters>,
 }
 
 impl Disk {
     /// Creates `root` durably if it is absent, and locks it until this disk and all its files are
-    /// dropped. Fails with `ErrorKind::WouldBlock` if it is locked. Blocks.
+    /// dropped. Fails with `ErrorKind::WouldBlock` if it is locked. Blocks. The disk's threads
+    /// cannot have a higher CPU class than the caller.
     ///
     /// Opens the simulated disk instead if the calling thread has mounted one at `root`.
     pub fn open(root: &Path) -> io::Result<Self> {
@@ -36,13 +40,24 @@ impl Disk {
 
     fn open_real(root: &Path, access: Access) -> io::Result<Self> {
         let file_system = RealFileSystem::open(root, access)?;
-        Ok(Self::new(Arc::new(file_system), Arc::new(BlockingPool)))
+        Ok(Self::new(
+            Arc::new(file_system),
+            Arc::new(ThreadPool::start()?),
+        ))
     }
 
     pub(crate) fn new(file_system: Arc<dyn FileSystem>, dispatcher: Arc<dyn Dispatcher>) -> Self {
         Self {
             file_system,
             dispatcher,
+            counters: Arc::default(),
+        }
+    }
+
+    pub fn get_metrics(&self) -> DiskMetrics {
+        DiskMetrics {
+            counters: self.counters.clone(),
+            dispatcher: Arc::downgrade(&self.dispatcher),
         }
     }
 
@@ -196,12 +211,52 @@ impl Disk {
         request: Request,
         operation: impl FnOnce() -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
+        let mut operation = Some(operation);
+        self.run_requests(class, request, move |_| {
+            let operation = operation.take().expect("the job has one step");
+            operation().map(ControlFlow::Break)
+        })
+        .await
+    }
+
+    /// Calls `step` with `first_request` and then with each request that it returns.
+    pub(crate) async fn run_requests<T: Send + 'static>(
+        &self,
+        class: WorkClass,
+        first_request: Request,
+        step: impl FnMut(Request) -> io::Result<ControlFlow<T, Request>> + Send + 'static,
+    ) -> io::Result<T> {
         let (sender, receiver) = oneshot::channel();
-        let job = Box::new(move || drop(sender.send(operation())));
-        self.dispatcher.submit_job(class, request, job);
-        receiver
-            .await
-            .map_err(|_| io::Error::other(format!("disk request {request:?} was aborted")))?
+        let (counters, mut state) = (self.counters.clone(), Some((step, sender)));
+        let step = Box::new(move |request| {
+            let (mut step, sender) = state.take()?;
+            if matches!(request, Request::Read(_)) && sender.is_closed() {
+                return None;
+            }
+            counters.record_request(class, request);
+            let result = match step(request) {
+                Ok(ControlFlow::Continue(next_request)) => {
+                    state = Some((step, sender));
+                    return Some(next_request);
+                }
+                Ok(ControlFlow::Break(value)) => Ok(value),
+                Err(error) => Err(error),
+            };
+            // The caller may rely on the file being closed once it has dropped its own handle.
+            drop(step);
+            let _ = sender.send(result);
+            None
+        });
+        self.dispatcher.submit_job(
+            class,
+            Job {
+                request: first_request,
+                step,
+            },
+        );
+        let describe_abort =
+            |_| io::Error::other(format!("disk request {first_request:?} was aborted"));
+        receiver.await.map_err(describe_abort)?
     }
 }
 

@@ -1,12 +1,13 @@
 //! The contents of a file.
 
 use crate::backend::{FileHandle, Request, Transfer};
+use crate::scheduler::get_max_request_size;
 use crate::{BLOCK_SIZE, Disk, Metadata};
 use bytes::Bytes;
 use coravel_runtime::Buffer;
 use coravel_types::WorkClass;
 use std::io::{self, ErrorKind};
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 /// The kernel's offsets are signed.
@@ -32,16 +33,33 @@ impl DiskFile {
             return Ok(Buffer::allocate(0));
         }
         let offset = range.start - range.start % BLOCK_SIZE;
-        let size = range.end.next_multiple_of(BLOCK_SIZE) - offset;
-        let request = Request::Read(self.describe_transfer(offset, size));
-        let mut buffer = Buffer::allocate_page_aligned(size as usize);
-        self.run_on_handle(class, request, move |handle| {
-            let read_size = handle.read_blocks(offset, &mut buffer)?;
-            buffer.truncate(read_size.min((range.end - offset) as usize));
+        let end = range.end.next_multiple_of(BLOCK_SIZE);
+        let mut buffer = Buffer::allocate_page_aligned((end - offset) as usize);
+        let (handle, mut position) = (self.handle.clone(), offset);
+        let plan_request = move |handle: &dyn FileHandle, position| {
+            Request::Read(plan_transfer(handle, class, position..end))
+        };
+        let first_request = plan_request(&*handle, position);
+        let read_part = move |request: Request| {
+            let part_size = request
+                .get_transfer()
+                .map_or(0, |transfer| transfer.size as usize);
+            let part = &mut buffer[(position - offset) as usize..][..part_size];
+            let read_size = handle.read_blocks(position, part)?;
+            position += read_size as u64;
+            if read_size == part_size && position < end {
+                return Ok(ControlFlow::Continue(plan_request(&*handle, position)));
+            }
+            buffer.truncate((position.min(range.end) - offset) as usize);
             buffer.remove_prefix((range.start - offset) as usize);
-            Ok(buffer)
-        })
-        .await
+            Ok(ControlFlow::Break(std::mem::replace(
+                &mut buffer,
+                Buffer::allocate(0),
+            )))
+        };
+        self.disk
+            .run_requests(class, first_request, read_part)
+            .await
     }
 
     /// Writes the concatenation of `parts` at `offset`. The offset and the total size must be
@@ -62,11 +80,24 @@ impl DiskFile {
         if !parts.iter().all(|part| is_block_aligned(part)) {
             parts = vec![copy_to_blocks(&parts)];
         }
-        let request = Request::Write(self.describe_transfer(offset, size as u64));
-        self.run_on_handle(class, request, move |handle| {
-            handle.write_blocks(offset, &parts)
-        })
-        .await
+        let (handle, mut range) = (self.handle.clone(), offset..offset + size as u64);
+        let first_request = Request::Write(plan_transfer(&*handle, class, range.clone()));
+        let write_part = move |request: Request| {
+            let part_size = request.get_transfer().map_or(0, |transfer| transfer.size);
+            handle.write_blocks(range.start, &take_prefix(&mut parts, part_size as usize))?;
+            range.start += part_size;
+            if range.is_empty() {
+                return Ok(ControlFlow::Break(()));
+            }
+            Ok(ControlFlow::Continue(Request::Write(plan_transfer(
+                &*handle,
+                class,
+                range.clone(),
+            ))))
+        };
+        self.disk
+            .run_requests(class, first_request, write_part)
+            .await
     }
 
     /// Replaces the contents of the file, not atomically. `contents` may have any size.
@@ -135,15 +166,6 @@ impl DiskFile {
         .await
     }
 
-    fn describe_transfer(&self, offset: u64, size: u64) -> Transfer {
-        let inode = self.handle.get_inode();
-        Transfer {
-            inode,
-            offset,
-            size,
-        }
-    }
-
     async fn run_on_handle<T: Send + 'static>(
         &self,
         class: WorkClass,
@@ -155,6 +177,30 @@ impl DiskFile {
             .run_request(class, request, move || operation(&*handle))
             .await
     }
+}
+
+/// Returns the first request of a transfer of `range`.
+fn plan_transfer(handle: &dyn FileHandle, class: WorkClass, range: Range<u64>) -> Transfer {
+    Transfer {
+        inode: handle.get_inode(),
+        offset: range.start,
+        size: (range.end - range.start).min(get_max_request_size(class)),
+    }
+}
+
+/// Removes and returns the first `size` bytes of `parts`.
+fn take_prefix(parts: &mut Vec<Bytes>, mut size: usize) -> Vec<Bytes> {
+    let mut prefix = Vec::new();
+    for part in parts.iter_mut() {
+        if size == 0 {
+            break;
+        }
+        let part_size = part.len().min(size);
+        prefix.push(part.split_to(part_size));
+        size -= part_size;
+    }
+    parts.retain(|part| !part.is_empty());
+    prefix
 }
 
 fn check_range(range: &Range<u64>, alignment: u64) -> io::Result<()> {

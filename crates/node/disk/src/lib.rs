@@ -10,12 +10,15 @@
 mod backend;
 mod disk;
 mod file;
+mod metrics;
 mod real;
+mod scheduler;
 mod simulated;
 
 pub use backend::{DirectoryEntry, Metadata, Space};
 pub use disk::Disk;
 pub use file::DiskFile;
+pub use metrics::DiskMetrics;
 pub use simulated::{
     DeviceCounters, DeviceTiming, Fault, Mount, SimulatedDisk, SimulatedDiskConfig,
 };

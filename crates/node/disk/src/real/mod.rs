@@ -1,11 +1,14 @@
 //! A directory of the operating system.
 
-use crate::backend::{Dispatcher, FileHandle, FileSystem, Job, Request};
+mod threads;
+
+pub(crate) use threads::ThreadPool;
+
+use crate::backend::{FileHandle, FileSystem};
 use crate::file::copy_to_blocks;
 use crate::{BLOCK_SIZE, DirectoryEntry, Metadata, Space};
 use bytes::Bytes;
-use coravel_types::WorkClass;
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, fstatvfs, seek};
+use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, fcntl_setfl, fstatvfs, seek};
 use rustix::io::{Errno, pread, pwritev, retry_on_intr};
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind, IoSlice};
@@ -18,14 +21,6 @@ use std::sync::Arc;
 const UNLIMITED_BYTES: u64 = u64::MAX >> 16;
 /// The unit of `st_blocks`.
 const STAT_BLOCK_SIZE: u64 = 512;
-
-pub(crate) struct BlockingPool;
-
-impl Dispatcher for BlockingPool {
-    fn submit_job(&self, _: WorkClass, _: Request, job: Job) {
-        tokio::task::spawn_blocking(job);
-    }
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
@@ -73,6 +68,11 @@ impl RealFileSystem {
         let metadata = file.metadata()?;
         if metadata.is_dir() {
             return Err(Errno::ISDIR.into());
+        }
+        match fcntl_setfl(&file, OFlags::DIRECT) {
+            // A file system without direct I/O gets the same requests through the page cache.
+            Ok(()) | Err(Errno::INVAL) => {}
+            Err(error) => return Err(error.into()),
         }
         Ok(Arc::new(RealFile {
             file,

@@ -1,6 +1,7 @@
 //! The time that a simulated device takes, and its counters.
 
 use crate::backend::{Dispatcher, Job, Request};
+use crate::scheduler::{Scheduler, SchedulerStatus, Ticket};
 use coravel_runtime::simulator::{BoxFuture, get_simulator};
 use coravel_types::WorkClass;
 use parking_lot::Mutex;
@@ -66,7 +67,10 @@ impl Device {
     }
 
     pub fn create_dispatcher(self: &Arc<Self>) -> Arc<dyn Dispatcher> {
-        self.clone()
+        Arc::new(Arc::new(SimulatedDispatcher {
+            device: self.clone(),
+            scheduler: Mutex::default(),
+        }))
     }
 
     pub fn set_timing(&self, timing: Option<DeviceTiming>) {
@@ -120,16 +124,52 @@ impl DeviceState {
     }
 }
 
-impl Dispatcher for Device {
-    fn submit_job(&self, _: WorkClass, request: Request, job: Job) {
-        let Some(completion_time) = self.0.lock().enqueue_request(request) else {
-            return job();
-        };
-        let sleep = create_sleep(completion_time);
-        tokio::spawn(async move {
-            sleep.await;
-            job();
-        });
+/// The scheduler of one process.
+struct SimulatedDispatcher {
+    device: Arc<Device>,
+    scheduler: Mutex<Scheduler>,
+}
+
+impl Dispatcher for Arc<SimulatedDispatcher> {
+    fn submit_job(&self, class: WorkClass, job: Job) {
+        if self.device.get_timing().is_some() {
+            self.scheduler.lock().push_job(class, job);
+            return self.start_jobs();
+        }
+        let mut remainder = Some(job);
+        while let Some(job) = remainder {
+            self.device.0.lock().enqueue_request(job.request);
+            remainder = job.run_step();
+        }
+    }
+
+    fn get_status(&self) -> SchedulerStatus {
+        self.scheduler.lock().get_status(Instant::now().into_std())
+    }
+}
+
+impl SimulatedDispatcher {
+    fn start_jobs(self: &Arc<Self>) {
+        let mut scheduler = self.scheduler.lock();
+        while let Some((ticket, job)) = scheduler.pop_job(Instant::now().into_std()) {
+            tokio::spawn(self.clone().run_step(ticket, job));
+        }
+    }
+
+    async fn run_step(self: Arc<Self>, ticket: Ticket, job: Job) {
+        if let Some(start_time) = ticket.start_time {
+            create_sleep(start_time.into()).await;
+        }
+        let start_time = Instant::now();
+        let completion_time = self.device.0.lock().enqueue_request(job.request);
+        if let Some(completion_time) = completion_time {
+            create_sleep(completion_time).await;
+        }
+        let (remainder, now) = (job.run_step(), Instant::now());
+        self.scheduler
+            .lock()
+            .complete_request(ticket, now - start_time, remainder, now.into_std());
+        self.start_jobs();
     }
 }
 

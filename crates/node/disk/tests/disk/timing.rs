@@ -41,3 +41,63 @@ async fn requests_cost_seeks_transfer_time_and_iops() {
     };
     assert_eq!(device.get_counters(), expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn background_transfers_run_one_after_another_and_yield_to_a_read_after_1_mib() {
+    const SIZE: u64 = 16 << 20;
+    let device = create_device(0);
+    let disk = device.open_disk();
+    let file = disk.create_file(CLASS, "file").await.unwrap();
+    file.set_size(CLASS, 4 * SIZE).await.unwrap();
+    device.set_timing(Some(DeviceTiming::SPINNING_DISK));
+    let batches =
+        [0, 2, 1].map(|index| file.read_range(WorkClass::Repair, index * SIZE..(index + 1) * SIZE));
+    let read = async {
+        tokio::time::sleep(Duration::from_millis(30)).await;
+        let start = Instant::now();
+        file.read_range(WorkClass::Read, 3 * SIZE..3 * SIZE + 1)
+            .await
+            .unwrap();
+        start.elapsed()
+    };
+    let (results, latency) = tokio::join!(futures::future::try_join_all(batches), read);
+    assert!(
+        results
+            .unwrap()
+            .iter()
+            .all(|batch| batch.len() as u64 == SIZE)
+    );
+    assert!(latency <= Duration::from_millis(6 + 9), "{latency:?}");
+    let counters = device.get_counters();
+    assert_eq!((counters.read_count, counters.seek_count), (49, 5));
+
+    let mut registry = prometheus_client::registry::Registry::default();
+    registry.register_collector(Box::new(disk.get_metrics()));
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
+    for expected in [
+        r#"coravel_disk_requests_total{class="repair",operation="read"} 48"#,
+        r#"coravel_disk_requests_total{class="upload",operation="metadata"} 2"#,
+        r#"coravel_disk_bytes_total{class="read",operation="read"} 4096"#,
+        "coravel_disk_background_depth 1.0",
+    ] {
+        assert!(
+            text.lines().any(|line| line == expected),
+            "{expected} is not in {text}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_read_stops_after_its_current_request() {
+    let device = create_device(0);
+    let file = device.open_disk().create_file(CLASS, "file").await.unwrap();
+    file.set_size(CLASS, 16 << 20).await.unwrap();
+    device.set_timing(Some(DeviceTiming::SPINNING_DISK));
+    let read = file.read_range(WorkClass::Repair, 0..16 << 20);
+    tokio::time::timeout(Duration::from_millis(1), read)
+        .await
+        .unwrap_err();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(device.get_counters().read_count, 1);
+}

@@ -1,0 +1,209 @@
+//! The threads that perform a real disk's system calls.
+//!
+//! A thread that finishes a step asks the scheduler for the next itself, so a job of any number of
+//! steps costs two wakeups, and a busy disk one per job.
+
+use crate::backend::{Dispatcher, Job};
+use crate::scheduler::{Scheduler, SchedulerStatus, Ticket};
+use coravel_runtime::CpuClass;
+use coravel_types::WorkClass;
+use parking_lot::{Mutex, MutexGuard};
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Submitted jobs run to their end, also after the pool is dropped.
+pub(crate) struct ThreadPool(Arc<Mutex<PoolState>>);
+
+#[derive(Default)]
+struct PoolState {
+    scheduler: Scheduler,
+    /// By `CpuClass`.
+    groups: [ThreadGroup; 3],
+    is_closed: bool,
+}
+
+/// A thread inherits its creator's CPU class and cannot rise, so each group starts its own threads,
+/// and always has one that is not running a job. The scheduler's limits bound their number.
+#[derive(Default)]
+struct ThreadGroup {
+    ready_jobs: VecDeque<(Ticket, Job)>,
+    /// The last one has the warmest cache.
+    parked_threads: Vec<Thread>,
+    /// Threads that are not running a job, parked or not.
+    available_count: usize,
+}
+
+impl ThreadPool {
+    pub fn start() -> io::Result<Self> {
+        let pool = Self(Arc::default());
+        for cpu_class in CpuClass::ALL {
+            start_thread(&pool.0, cpu_class)?;
+        }
+        Ok(pool)
+    }
+}
+
+impl Dispatcher for ThreadPool {
+    fn submit_job(&self, class: WorkClass, job: Job) {
+        let mut state = self.0.lock();
+        state.scheduler.push_job(class, job);
+        let threads = state.assign_jobs(None);
+        drop(state);
+        threads.iter().for_each(Thread::unpark);
+    }
+
+    fn get_status(&self) -> SchedulerStatus {
+        self.0.lock().scheduler.get_status(Instant::now())
+    }
+}
+
+impl Drop for ThreadPool {
+    fn drop(&mut self) {
+        let mut state = self.0.lock();
+        state.is_closed = true;
+        state
+            .groups
+            .iter()
+            .flat_map(|group| &group.parked_threads)
+            .for_each(Thread::unpark);
+    }
+}
+
+impl PoolState {
+    /// Moves every job that may start to its group. Returns the threads to unpark after unlocking.
+    /// A caller of `caller_class` takes one job itself.
+    fn assign_jobs(&mut self, mut caller_class: Option<CpuClass>) -> Vec<Thread> {
+        let mut threads = Vec::new();
+        while let Some((ticket, job)) = self.scheduler.pop_job(Instant::now()) {
+            let cpu_class = match (ticket.class.into(), job.request.get_transfer()) {
+                // These hold the file system's journal, so their thread must not starve.
+                (CpuClass::Background, None) => CpuClass::Upload,
+                (cpu_class, _) => cpu_class,
+            };
+            let group = &mut self.groups[cpu_class as usize];
+            group.ready_jobs.push_back((ticket, job));
+            if caller_class.take_if(|class| *class == cpu_class).is_none() {
+                threads.extend(group.parked_threads.pop());
+            }
+        }
+        threads
+    }
+}
+
+fn start_thread(pool: &Arc<Mutex<PoolState>>, cpu_class: CpuClass) -> io::Result<()> {
+    let name = match cpu_class {
+        CpuClass::Read => "disk-read",
+        CpuClass::Upload => "disk-upload",
+        CpuClass::Background => "disk-background",
+    };
+    pool.lock().groups[cpu_class as usize].available_count += 1;
+    let thread_pool = pool.clone();
+    let result = thread::Builder::new()
+        .name(name.to_owned())
+        .spawn(move || run_thread(&thread_pool, cpu_class));
+    result
+        .map(drop)
+        .inspect_err(|_| pool.lock().groups[cpu_class as usize].available_count -= 1)
+}
+
+fn run_thread(pool: &Arc<Mutex<PoolState>>, cpu_class: CpuClass) {
+    cpu_class.lower_current_thread();
+    if cpu_class == CpuClass::Background {
+        set_lowest_best_effort_io_priority();
+    }
+    let mut state = pool.lock();
+    let mut woken_threads = Vec::new();
+    while let Some((ticket, job)) = wait_for_job(&mut state, cpu_class, &mut woken_threads) {
+        let needs_spare_thread = state.groups[cpu_class as usize].available_count == 0;
+        drop(state);
+        woken_threads.iter().for_each(Thread::unpark);
+        if needs_spare_thread && let Err(error) = start_thread(pool, cpu_class) {
+            tracing::warn!(?cpu_class, %error, "cannot start another disk thread");
+        }
+        if let Some(start_time) = ticket.start_time {
+            thread::sleep(start_time.saturating_duration_since(Instant::now()));
+        }
+        let (start_time, start_sleep_count) = (Instant::now(), get_sleep_count());
+        let remainder = job.run_step();
+        let elapsed = start_time.elapsed();
+        // A thread that never slept spent its time on the CPU or waiting for it, not on the device.
+        let device_time = if get_sleep_count() == start_sleep_count {
+            Duration::ZERO
+        } else {
+            elapsed
+        };
+        state = pool.lock();
+        state.groups[cpu_class as usize].available_count += 1;
+        state
+            .scheduler
+            .complete_request(ticket, device_time, remainder, Instant::now());
+        woken_threads = state.assign_jobs(Some(cpu_class));
+    }
+}
+
+/// Makes the calling thread unavailable, and returns its next job or `None` if it should exit.
+/// Unparks `woken_threads` before it parks.
+fn wait_for_job(
+    state: &mut MutexGuard<PoolState>,
+    cpu_class: CpuClass,
+    woken_threads: &mut Vec<Thread>,
+) -> Option<(Ticket, Job)> {
+    let idle_since = Instant::now();
+    loop {
+        // After the pool is closed, the remaining jobs of other groups may still release some.
+        let is_finished = state.is_closed && state.scheduler.is_queue_empty();
+        let group = &mut state.groups[cpu_class as usize];
+        let is_surplus = group.available_count > 1 && idle_since.elapsed() >= IDLE_TIMEOUT;
+        if !group.ready_jobs.is_empty() || (woken_threads.is_empty() && (is_finished || is_surplus))
+        {
+            group.available_count -= 1;
+            return group.ready_jobs.pop_front();
+        }
+        let current = thread::current();
+        group.parked_threads.push(current.clone());
+        MutexGuard::unlocked(state, || {
+            woken_threads.drain(..).for_each(|thread| thread.unpark());
+            thread::park_timeout(IDLE_TIMEOUT);
+        });
+        let group = &mut state.groups[cpu_class as usize];
+        group
+            .parked_threads
+            .retain(|thread| thread.id() != current.id());
+    }
+}
+
+/// Returns the calling thread's number of voluntary context switches.
+#[allow(unsafe_code)]
+fn get_sleep_count() -> libc::c_long {
+    // SAFETY: `rusage` consists of integers, and getrusage writes only to it.
+    unsafe {
+        let mut usage: libc::rusage = std::mem::zeroed();
+        libc::getrusage(libc::RUSAGE_THREAD, &raw mut usage);
+        usage.ru_nvcsw
+    }
+}
+
+/// `SCHED_IDLE` otherwise implies the idle I/O class, in which the kernel can starve a request.
+#[allow(unsafe_code)]
+fn set_lowest_best_effort_io_priority() {
+    const IOPRIO_WHO_PROCESS: libc::c_long = 1;
+    const CALLING_THREAD: libc::c_long = 0;
+    const LOWEST_BEST_EFFORT: libc::c_long = (2 << 13) | 7;
+    // SAFETY: ioprio_set takes three integers and accesses no memory of the process.
+    let result = unsafe {
+        libc::syscall(
+            libc::SYS_ioprio_set,
+            IOPRIO_WHO_PROCESS,
+            CALLING_THREAD,
+            LOWEST_BEST_EFFORT,
+        )
+    };
+    if result != 0 {
+        tracing::debug!(error = %io::Error::last_os_error(), "ioprio_set failed");
+    }
+}

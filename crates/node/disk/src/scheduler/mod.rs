@@ -1,0 +1,210 @@
+//! Decides which request the device gets next. It performs no I/O and reads no clock.
+//!
+//! A device serves its own queue in any order, so requests of a lower class wait here instead. The
+//! numbers behind each rule are in journal/disk-scheduler.md.
+
+mod pacer;
+#[cfg(test)]
+mod tests;
+
+use crate::backend::{Job, Request};
+use coravel_types::WorkClass;
+use pacer::Pacer;
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// A request costs one unit for each started MiB, and at least one.
+const COST_UNIT_SIZE: u64 = 1 << 20;
+/// The device time of the background requests that a read may find ahead of it.
+const BACKGROUND_TIME_BUDGET: Duration = Duration::from_millis(6);
+const MAX_DEPTH: usize = 8;
+/// By class: the most requests at the device.
+const MAX_RUNNING_COUNTS: [usize; 4] = [32, 8, MAX_DEPTH, 2];
+/// By class: a waiting request starts once higher classes have started this many times its cost.
+const SHARE_DIVISORS: [u64; 4] = [0, 4, 32, 32];
+/// A request has stalled if it took this much longer than twice the work that the device had.
+const STALL_MARGIN: Duration = Duration::from_millis(30);
+
+/// Returns the size of the requests into which a transfer of `class` is split.
+pub(crate) fn get_max_request_size(class: WorkClass) -> u64 {
+    match class {
+        WorkClass::Read => u64::MAX,
+        WorkClass::Upload => 8 * COST_UNIT_SIZE,
+        WorkClass::Repair | WorkClass::Maintenance => COST_UNIT_SIZE,
+    }
+}
+
+/// A request that has left the queue. It must be passed to `complete_request`.
+pub(crate) struct Ticket {
+    pub class: WorkClass,
+    /// The request must not reach the device earlier.
+    pub start_time: Option<Instant>,
+    request: Request,
+    /// `Scheduler::completed_cost` when it left the queue.
+    completed_cost: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct SchedulerStatus {
+    pub queued_counts: [usize; 4],
+    pub depth: usize,
+    pub paced_requests_per_second: Option<f64>,
+}
+
+#[derive(Default)]
+struct ClassQueue {
+    jobs: VecDeque<Job>,
+    running_count: usize,
+    /// The cost that higher classes have started while this one was waiting.
+    overtaken_cost: u64,
+}
+
+pub(crate) struct Scheduler {
+    queues: [ClassQueue; 4],
+    started_cost: u64,
+    completed_cost: u64,
+    /// An estimate of the median device time of one unit of cost.
+    unit_time: Duration,
+    pacer: Pacer,
+}
+
+impl Default for Scheduler {
+    fn default() -> Self {
+        Self {
+            queues: Default::default(),
+            started_cost: 0,
+            completed_cost: 0,
+            unit_time: BACKGROUND_TIME_BUDGET,
+            pacer: Pacer::default(),
+        }
+    }
+}
+
+impl Scheduler {
+    /// Flushes and metadata operations precede the transfers of their class, because they finish
+    /// commits that other requests wait for.
+    pub fn push_job(&mut self, class: WorkClass, job: Job) {
+        let jobs = &mut self.queues[class as usize].jobs;
+        let index = match job.request.get_transfer() {
+            Some(_) => jobs.len(),
+            None => jobs
+                .iter()
+                .take_while(|job| job.request.get_transfer().is_none())
+                .count(),
+        };
+        jobs.insert(index, job);
+    }
+
+    /// Returns the next job that may run one step. Call it after every other method until it
+    /// returns `None`.
+    pub fn pop_job(&mut self, now: Instant) -> Option<(Ticket, Job)> {
+        let find_class = |is_eligible: fn(&Self, WorkClass) -> bool| {
+            WorkClass::ALL.into_iter().find(|class| {
+                let queue = &self.queues[*class as usize];
+                !queue.jobs.is_empty()
+                    && queue.running_count < MAX_RUNNING_COUNTS[*class as usize]
+                    && is_eligible(self, *class)
+            })
+        };
+        let class = find_class(Self::is_share_due).or_else(|| find_class(Self::has_free_depth))?;
+        let queue = &mut self.queues[class as usize];
+        let job = queue.jobs.pop_front()?;
+        queue.running_count += 1;
+        queue.overtaken_cost = 0;
+        let cost = get_cost(job.request);
+        self.started_cost += cost;
+        for lower_queue in &mut self.queues[class as usize + 1..] {
+            if !lower_queue.jobs.is_empty() {
+                lower_queue.overtaken_cost += cost;
+            }
+        }
+        let start_time = match (class, job.request) {
+            (_, Request::Metadata) | (WorkClass::Upload, _) => None,
+            (WorkClass::Read, _) => {
+                self.pacer.record_read(now);
+                None
+            }
+            (WorkClass::Repair | WorkClass::Maintenance, _) => self.pacer.reserve_start_time(now),
+        };
+        let ticket = Ticket {
+            class,
+            start_time,
+            request: job.request,
+            completed_cost: self.completed_cost,
+        };
+        Some((ticket, job))
+    }
+
+    /// `device_time` is how long the request waited for the device. `remainder` is the job if it has
+    /// more steps; it stays first in its class, so that one transfer ends before the next starts.
+    pub fn complete_request(
+        &mut self,
+        ticket: Ticket,
+        device_time: Duration,
+        remainder: Option<Job>,
+        now: Instant,
+    ) {
+        let queue = &mut self.queues[ticket.class as usize];
+        queue.running_count -= 1;
+        if let Some(job) = remainder {
+            queue.jobs.push_front(job);
+        }
+        let cost = get_cost(ticket.request);
+        self.completed_cost += cost;
+        if ticket.request.get_transfer().is_none() {
+            return;
+        }
+        let concurrent_cost = self.started_cost - ticket.completed_cost;
+        if device_time > self.unit_time.mul_f64(2.0 * concurrent_cost as f64) + STALL_MARGIN {
+            self.pacer.record_stall(ticket.class, device_time, now);
+        }
+        // Equal steps up and down settle where half of the samples are on each side.
+        let is_slower = device_time.div_f64(cost as f64) > self.unit_time;
+        let unit_time = self
+            .unit_time
+            .mul_f64(if is_slower { 9.0 / 8.0 } else { 8.0 / 9.0 });
+        self.unit_time = unit_time.max(Duration::from_micros(100));
+    }
+
+    pub fn is_queue_empty(&self) -> bool {
+        self.queues.iter().all(|queue| queue.jobs.is_empty())
+    }
+
+    pub fn get_status(&self, now: Instant) -> SchedulerStatus {
+        SchedulerStatus {
+            queued_counts: self.queues.each_ref().map(|queue| queue.jobs.len()),
+            depth: self.get_depth(),
+            paced_requests_per_second: self.pacer.get_rate_limit(now),
+        }
+    }
+
+    /// Returns the number of running requests at which a lower class waits: 1 on a spinning disk,
+    /// where a second request only adds seeks.
+    fn get_depth(&self) -> usize {
+        (BACKGROUND_TIME_BUDGET.div_duration_f64(self.unit_time) as usize).clamp(1, MAX_DEPTH)
+    }
+
+    fn is_share_due(&self, class: WorkClass) -> bool {
+        let queue = &self.queues[class as usize];
+        let required_cost = SHARE_DIVISORS[class as usize] * get_cost(queue.jobs[0].request);
+        class != WorkClass::Read && queue.overtaken_cost >= required_cost
+    }
+
+    fn has_free_depth(&self, class: WorkClass) -> bool {
+        let competing_queues = match class {
+            WorkClass::Read | WorkClass::Upload => &self.queues[..class as usize],
+            WorkClass::Repair | WorkClass::Maintenance => &self.queues[..],
+        };
+        competing_queues
+            .iter()
+            .map(|queue| queue.running_count)
+            .sum::<usize>()
+            < self.get_depth()
+    }
+}
+
+fn get_cost(request: Request) -> u64 {
+    request
+        .get_transfer()
+        .map_or(1, |transfer| transfer.size.div_ceil(COST_UNIT_SIZE))
+}
