@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::JoinHandle;
 
@@ -75,14 +75,30 @@ impl Executors {
         self.get_handle(class).spawn(future)
     }
 
-    /// Starts a task in the read class that may call [`switch_cpu_class`].
-    pub fn spawn_movable(&self, future: impl Future<Output = ()> + Send + 'static) {
+    /// Starts a task that may call [`switch_cpu_class`].
+    pub fn spawn_movable(
+        &self,
+        class: impl Into<CpuClass>,
+        future: impl Future<Output = ()> + Send + 'static,
+    ) {
         if self.has_own_threads() {
-            let handles = Arc::new(CpuClass::ALL.map(|class| self.get_handle(class).clone()));
-            continue_movable_task(handles, CpuClass::Read, Box::pin(future));
+            self.continue_movable_task(class.into(), Box::pin(future));
         } else {
-            self.spawn(CpuClass::Read, future);
+            self.spawn(class, future);
         }
+    }
+
+    fn continue_movable_task(&self, class: CpuClass, mut future: BoxFuture<()>) {
+        let executors = Arc::downgrade(&self.0);
+        self.spawn(class, async move {
+            let next_class =
+                poll_fn(|context| poll_movable_task(&mut future, class, context)).await;
+            if let Some(next_class) = next_class
+                && let Some(executors) = executors.upgrade()
+            {
+                Self(executors).continue_movable_task(next_class, future);
+            }
+        });
     }
 
     pub fn get_handle(&self, class: impl Into<CpuClass>) -> &Handle {
@@ -115,7 +131,12 @@ pub async fn switch_cpu_class(class: CpuClass) {
     .await;
 }
 
-fn continue_movable_task(handles: Arc<[Handle; 3]>, class: CpuClass, mut future: BoxFuture<()>) {
+/// Is ready with the class that `future` asks for, or with `None` when it has ended.
+fn poll_movable_task(
+    future: &mut BoxFuture<()>,
+    class: CpuClass,
+    context: &mut Context,
+) -> Poll<Option<CpuClass>> {
     /// Also clears the thread's state if the task panics.
     struct PollGuard;
     impl Drop for PollGuard {
@@ -123,20 +144,13 @@ fn continue_movable_task(handles: Arc<[Handle; 3]>, class: CpuClass, mut future:
             MOVABLE_TASK_CLASSES.set(None);
         }
     }
-    handles[class as usize].clone().spawn(async move {
-        let next_class = poll_fn(|context| {
-            let _guard = PollGuard;
-            MOVABLE_TASK_CLASSES.set(Some((class, class)));
-            match (future.as_mut().poll(context), MOVABLE_TASK_CLASSES.get()) {
-                (Poll::Ready(()), _) => Poll::Ready(None),
-                (_, Some((_, next_class))) if next_class != class => Poll::Ready(Some(next_class)),
-                _ => Poll::Pending,
-            }
-        });
-        if let Some(next_class) = next_class.await {
-            continue_movable_task(handles, next_class, future);
-        }
-    });
+    let _guard = PollGuard;
+    MOVABLE_TASK_CLASSES.set(Some((class, class)));
+    match (future.as_mut().poll(context), MOVABLE_TASK_CLASSES.get()) {
+        (Poll::Ready(()), _) => Poll::Ready(None),
+        (_, Some((_, next_class))) if next_class != class => Poll::Ready(Some(next_class)),
+        _ => Poll::Pending,
+    }
 }
 
 impl Executor {
@@ -189,7 +203,7 @@ mod tests {
         let executors = Executors::new(1, 1).unwrap();
         let (policy, nice) = read_scheduling();
         let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
-        executors.spawn_movable(async move {
+        executors.spawn_movable(CpuClass::Read, async move {
             for class in [CpuClass::Upload, CpuClass::Background, CpuClass::Read] {
                 switch_cpu_class(class).await;
                 let child = tokio::spawn(async {

@@ -80,10 +80,7 @@ impl Dialer {
     ) -> Result<Stream, TransportError> {
         let pool = self.get_pool(peer, address, options.class.into());
         let connection_index = pool.opened_stream_count.fetch_add(1, Ordering::Relaxed)
-            % self
-                .context
-                .executors
-                .get_thread_count(options.class.into());
+            % self.context.executors.get_thread_count(options.class);
         if let Some(stream) = pool.try_open_stream(&self.context, connection_index, options) {
             return Ok(stream);
         }
