@@ -5,7 +5,6 @@ use coravel_admin::{ConfigFile, Role};
 use coravel_runtime::{Executors, Priority};
 use coravel_service::{CredentialsReloader, ProcessRecorder, ServiceContext, TerminationSignals};
 use coravel_service::{initialize_logging, serve_monitoring};
-use coravel_types::FeatureRange;
 use serde::de::DeserializeOwned;
 use std::error::Error;
 use std::path::Path;
@@ -30,10 +29,6 @@ where
     let (service, config) = ConfigFile::read(config_path)?.parse_process::<C>(role)?;
     let describe_file = || config_path.display().to_string();
     initialize_logging(&service.log).with_context(describe_file)?;
-    if let Some(level) = service.max_feature_level {
-        (FeatureRange::limit_supported(level))
-            .with_context(|| format!("{}: max_feature_level = {level}", describe_file()))?;
-    }
     let executors = Executors::new(
         service.runtime.foreground_thread_count.get(),
         service.runtime.background_thread_count.get(),

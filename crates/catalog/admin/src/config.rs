@@ -5,7 +5,7 @@ use coravel_pki::{Credentials, PkiError, Subject};
 use coravel_runtime::Executors;
 use coravel_service::{LogConfig, ServiceContext};
 use coravel_transport::Endpoint;
-use coravel_types::{CatalogHostId, FeatureLevel, HostAndPort, Identity};
+use coravel_types::{CatalogHostId, HostAndPort, Identity};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -50,8 +50,6 @@ pub struct ServiceConfig {
     pub catalog_addresses: CatalogAddresses,
     /// Serves metrics and health checks. `None` disables both.
     pub metrics_address: Option<SocketAddr>,
-    /// Makes the process act as an older release, so that an upgrade can be rehearsed and tested.
-    pub max_feature_level: Option<FeatureLevel>,
     #[serde(default)]
     pub log: LogConfig,
     #[serde(default)]

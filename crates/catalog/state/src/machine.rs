@@ -85,7 +85,7 @@ impl View {
             groups: GroupSummaries::load(&tables)?,
             unix_ms: tables.get(TIME_ROW.0, &Key::from_integer(TIME_ROW.1))?,
         };
-        FeatureRange::get_supported().check_level(state.map.membership.feature_level)?;
+        FeatureRange::SUPPORTED.check_level(state.map.membership.feature_level)?;
         let (table, key) = STATE_HASH_ROW;
         Ok(Self {
             state_hash: tables.get_required(table, &Key::from_integer(key))?,

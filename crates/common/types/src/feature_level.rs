@@ -3,7 +3,6 @@
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use std::sync::OnceLock;
 
 /// The cluster map holds the level in force. Only `coravel upgrade finalize` raises it.
 #[derive(
@@ -19,11 +18,6 @@ impl FeatureLevel {
     pub const HEALTH_REPORTS: Self = Self(2);
     /// The level of release 0.3: repair in batches and by stripe ranges, and its other additions.
     pub const BATCHED_REPAIR: Self = Self(3);
-
-    const RELEASE_RANGE: FeatureRange = FeatureRange {
-        min: Self::INITIAL,
-        max: Self::BATCHED_REPAIR,
-    };
 }
 
 impl Default for FeatureLevel {
@@ -48,25 +42,12 @@ pub struct FeatureRange {
     pub max: FeatureLevel,
 }
 
-static SUPPORTED_RANGE: OnceLock<FeatureRange> = OnceLock::new();
-
 impl FeatureRange {
-    /// Returns the levels that this process supports.
-    pub fn get_supported() -> Self {
-        *SUPPORTED_RANGE.get_or_init(|| FeatureLevel::RELEASE_RANGE)
-    }
-
-    /// Makes this process act as a release whose highest level is `max`. It must precede the first
-    /// `get_supported`.
-    pub fn limit_supported(max: FeatureLevel) -> Result<(), UnsupportedLevel> {
-        FeatureLevel::RELEASE_RANGE.check_level(max)?;
-        let range = Self {
-            max,
-            ..FeatureLevel::RELEASE_RANGE
-        };
-        assert_eq!(*SUPPORTED_RANGE.get_or_init(|| range), range);
-        Ok(())
-    }
+    /// The levels that this release supports.
+    pub const SUPPORTED: Self = Self {
+        min: FeatureLevel::INITIAL,
+        max: FeatureLevel::BATCHED_REPAIR,
+    };
 
     pub fn contains_level(self, level: FeatureLevel) -> bool {
         (self.min..=self.max).contains(&level)
@@ -109,7 +90,7 @@ impl Software {
     pub fn get_own() -> Self {
         Self {
             release: RELEASE.to_owned(),
-            feature_levels: FeatureRange::get_supported(),
+            feature_levels: FeatureRange::SUPPORTED,
         }
     }
 

@@ -24,7 +24,7 @@ impl UpgradeCommand {
         let administrator = admin.create_administrator()?;
         let catalog = administrator.get_catalog();
         let old_level = catalog.run_query(GetProcess {}).await?.feature_level;
-        let min_level = FeatureRange::get_supported().max;
+        let min_level = FeatureRange::SUPPORTED.max;
         match (catalog.run_command(Command::FinalizeUpgrade { min_level })).await {
             Err(CatalogError::Refused(refusal @ Refusal::OutdatedProcesses { .. })) => bail!(
                 "{refusal}\nUpgrade and start them. If one is gone for good, use `coravel revoke` \

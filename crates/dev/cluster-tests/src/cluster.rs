@@ -1,18 +1,17 @@
 //! The fixture: a development cluster with a bucket, optional proxies and kept logs.
 
 use crate::disk::copy_directory;
-use crate::{Network, WAIT_TIMEOUT, retry_until_ok, wait_until};
-use anyhow::{Context, Result, anyhow, ensure};
+use crate::{Network, Release, WAIT_TIMEOUT, retry_until_ok, wait_until};
+use anyhow::{Context, Result, ensure};
 use coravel_admin::ConfigFile;
-use coravel_devcluster::{ClusterOptions, DevCluster, ProcessDescription, Role};
+use coravel_devcluster::{DevCluster, ProcessDescription, Role};
 use coravel_protocol::status::ClusterStatus;
 use coravel_s3_client::S3Client;
 use coravel_types::Identity;
-use std::num::NonZeroU16;
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{env, fs, thread};
+use std::{fs, thread};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -35,6 +34,8 @@ pub struct TestOptions {
     pub has_proxies: bool,
     /// `KEY=VALUE`, as for `dev up --set`. A later one overrides an earlier one.
     pub settings: Vec<String>,
+    /// Creates the cluster, and runs its processes.
+    pub release: Release,
 }
 
 impl Default for TestOptions {
@@ -44,6 +45,7 @@ impl Default for TestOptions {
             nodes_per_operator: 1,
             gateway_count: 1,
             has_proxies: false,
+            release: Release::Current,
             settings: vec![
                 format!("gateway.client.stripe_data_size={STRIPE_SIZE}"),
                 format!("gateway.client.segment_size={SEGMENT_SIZE}"),
@@ -74,6 +76,10 @@ impl TestOptions {
             gateway_count,
             ..self
         }
+    }
+
+    pub fn with_release(self, release: Release) -> Self {
+        Self { release, ..self }
     }
 
     pub fn with_proxies(self) -> Self {
@@ -117,14 +123,10 @@ impl TestCluster {
         let mut directory = TempDir::with_prefix("coravel-test-")?;
         directory.disable_cleanup(true);
         eprintln!("cluster directory: {}", directory.path().display());
-        let settings = options.settings.iter().map(|it| it.parse());
-        let cluster_options = ClusterOptions {
-            nodes_per_operator: NonZeroU16::new(options.nodes_per_operator),
-            gateway_count: NonZeroU16::new(options.gateway_count),
-            overrides: (settings.collect::<Result<_, String>>()).map_err(anyhow::Error::msg)?,
-            ..ClusterOptions::new(find_binary()?)
-        };
-        let processes = DevCluster::start(directory.path(), &cluster_options).await?;
+        let processes = options
+            .release
+            .start_cluster(directory.path(), options)
+            .await?;
         let mut cluster = Self {
             s3: processes.create_s3_clients(BUCKET)?,
             processes,
@@ -273,7 +275,7 @@ impl TestCluster {
 
     /// Runs `coravel ARGUMENTS`. Returns its standard output, or an error with all its output.
     pub async fn run_command(&self, arguments: &[&str]) -> Result<String> {
-        let mut command = Command::new(find_binary()?);
+        let mut command = Command::new(Release::Current.find_binary()?);
         command.args(arguments).kill_on_drop(true);
         command.env("CORAVEL_ADMIN_CONFIG", &self.get_description().admin_config);
         let output = (timeout(WAIT_TIMEOUT, command.output()).await)
@@ -363,22 +365,6 @@ async fn acquire_cluster_permit() -> Result<OwnedSemaphorePermit> {
         ))
     });
     Ok(PERMITS.clone().acquire_owned().await?)
-}
-
-/// Returns `CORAVEL_BINARY`, or else `coravel` in the target directory of this executable.
-fn find_binary() -> Result<PathBuf> {
-    if let Some(path) = env::var_os("CORAVEL_BINARY") {
-        return Ok(path.into());
-    }
-    let executable = env::current_exe()?;
-    let mut candidates = executable
-        .ancestors()
-        .skip(1)
-        .take(2)
-        .map(|it| it.join("coravel"));
-    candidates.find(|it| it.is_file()).ok_or_else(|| {
-        anyhow!("no coravel beside {executable:?}: run `cargo build` or set CORAVEL_BINARY")
-    })
 }
 
 fn are_threads_stopped(task_directory: &Path) -> Result<bool> {

@@ -11,10 +11,12 @@ pub mod history;
 pub mod nemesis;
 mod network;
 mod objects;
+mod release;
 mod waiting;
 
 pub use cluster::{BUCKET, SEGMENT_SIZE, STRIPE_SIZE, TestCluster, TestOptions};
 pub use content::generate_content;
 pub use network::{BlockedTraffic, Network};
 pub use objects::Objects;
+pub use release::Release;
 pub use waiting::{WAIT_TIMEOUT, retry_until_ok, wait_until};

@@ -119,6 +119,22 @@ impl DevCluster {
         self.spawn_processes(names)
     }
 
+    /// Makes `names` run `binary` from their next start, and so processes that are added later.
+    pub fn set_binary(
+        &mut self,
+        names: &[impl AsRef<str>],
+        binary: &Path,
+    ) -> Result<(), DevClusterError> {
+        let _lock = self.lock_description()?;
+        self.description.settings.binary = canonicalize_path(binary)?;
+        for process in &mut self.description.processes {
+            if names.iter().any(|name| name.as_ref() == process.name) {
+                process.command[0] = self.description.settings.binary.display().to_string();
+            }
+        }
+        self.description.save()
+    }
+
     /// Kills the process and starts it again. Does not wait for readiness.
     pub fn restart_process(&mut self, name: &str) -> Result<(), DevClusterError> {
         self.kill_processes(&[name])?;

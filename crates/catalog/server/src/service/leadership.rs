@@ -113,7 +113,7 @@ async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
     if !replica.is_started() {
         let commands = vec![
             InternalCommand::StartIncarnation(CatalogIncarnation(rand::random_range(1..=u64::MAX))),
-            InternalCommand::RaiseFeatureLevel(FeatureRange::get_supported().max),
+            InternalCommand::RaiseFeatureLevel(FeatureRange::SUPPORTED.max),
             InternalCommand::SetCatalogAddresses(replica.configured_addresses.clone()),
         ];
         let clock = CatalogClock::resume_from(&replica.state);

@@ -18,7 +18,7 @@ const MAX_PROCESSES_PER_PARTY: usize = 4096;
 impl Batch<'_> {
     /// A replica that does not support `level` stops, because the others may apply the command.
     pub(super) fn require_feature_level(&self, level: FeatureLevel) -> RequestResult<()> {
-        let range = FeatureRange::get_supported();
+        let range = FeatureRange::SUPPORTED;
         if level > range.max {
             range.check_level(level).map_err(StateError::from)?;
         }
@@ -102,7 +102,7 @@ impl Batch<'_> {
 
     pub(super) fn raise_feature_level(&mut self, level: FeatureLevel) -> RequestResult<()> {
         let level = level.max(self.state.map.membership.feature_level);
-        (FeatureRange::get_supported().check_level(level)).map_err(StateError::from)?;
+        (FeatureRange::SUPPORTED.check_level(level)).map_err(StateError::from)?;
         self.update_map(|map| {
             map.membership.feature_level = level;
             Ok(())

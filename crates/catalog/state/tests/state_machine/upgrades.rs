@@ -84,7 +84,7 @@ fn replicas_set_the_target_of_an_outdated_command_and_nodes_do_not() {
 #[test]
 fn replica_stops_before_a_level_that_it_does_not_support() {
     let harness = Harness::with_size(1, 6);
-    let level = FeatureRange::get_supported().max.0 + 1;
+    let level = FeatureRange::SUPPORTED.max.0 + 1;
     register_nodes(&harness, level);
     let position = harness.machine.get_position();
     let command = LogCommand::Client {

@@ -1,48 +1,23 @@
-//! Upgrades from feature level 1 to 2. `max_feature_level = 1` makes a process the older release:
-//! it neither sends nor applies anything of level 2.
+//! Upgrades from the previous release, whose real binary these tests run.
 
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
 use coravel_cluster_tests::history::{Recorder, Workload, WorkloadOptions, check_history};
-use coravel_cluster_tests::{TestCluster, TestOptions, wait_until};
+use coravel_cluster_tests::{Release, TestCluster, TestOptions, wait_until};
 use coravel_devcluster::Role;
 use coravel_protocol::catalog::CatalogReply;
 use coravel_protocol::command::Command;
 use coravel_protocol::node::NodeReply;
-use coravel_protocol::process::ProcessHealth;
 use coravel_rpc::CatalogClient;
 use coravel_runtime::Executors;
-use coravel_types::FeatureLevel;
+use coravel_types::{CatalogIncarnation, FeatureLevel};
 use std::sync::Arc;
-use std::time::Instant;
 
 const FINALIZE: [&str; 2] = ["upgrade", "finalize"];
 
 async fn start_old_cluster() -> Result<TestCluster> {
     let options = TestOptions::default().with_gateways(2);
-    TestCluster::start(&options.with_settings(&["max_feature_level=1"])).await
-}
-
-/// Restarts one process at a time, and waits until it has caught up.
-async fn install_release(
-    cluster: &mut TestCluster,
-    names: &[impl AsRef<str>],
-    max_level: u32,
-) -> Result<()> {
-    for name in names.iter().map(AsRef::as_ref) {
-        cluster.stop_processes(&[name])?;
-        cluster.set_config_value(name, "max_feature_level", max_level)?;
-        cluster.start_and_wait(&[name]).await?;
-        let ready_at = Instant::now();
-        if cluster.get_process(name)?.role == Role::Node {
-            let condition = "the writes that the node missed";
-            let waiting = cluster.wait_for(condition, |status| {
-                status.redundancy_lag_seconds + 0.25 < ready_at.elapsed().as_secs_f64()
-            });
-            waiting.await?;
-        }
-    }
-    Ok(())
+    TestCluster::start(&options.with_release(Release::Previous)).await
 }
 
 /// Checks that `upgrade finalize` fails and names exactly the processes `expected`.
@@ -68,48 +43,52 @@ fn connect_as_gateway(cluster: &TestCluster) -> Result<CatalogClient> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn cluster_upgrades_rolls_back_and_finalizes_under_load() -> Result<()> {
+async fn cluster_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Result<()> {
     let mut cluster = start_old_cluster().await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
     let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
     let workload = Workload::start(recorder.clone(), &WorkloadOptions::new(1));
     let [replicas, nodes, gateways] = Role::ALL.map(|role| cluster.list_names(role));
 
-    install_release(&mut cluster, &nodes[..3], 2).await?;
-    install_release(&mut cluster, &replicas, 2).await?;
-    install_release(&mut cluster, &nodes[3..], 2).await?;
+    cluster
+        .install_release(&nodes[..3], Release::Current)
+        .await?;
+    cluster.install_release(&replicas, Release::Current).await?;
+    cluster
+        .install_release(&nodes[3..], Release::Current)
+        .await?;
     check_blockers(&cluster, &gateways).await?;
     let events = recorder.list_events();
     let failure = events.iter().find(|event| event.is_unavailable());
     ensure!(failure.is_none(), "a request failed: {failure:?}");
     // The workload has no load balancer, so the requests to a stopped gateway fail.
-    install_release(&mut cluster, &gateways, 2).await?;
+    cluster.install_release(&gateways, Release::Current).await?;
 
-    // Every process supports level 2, and none may use it.
-    let report = Command::ReportHealth(ProcessHealth {
-        certificate_expiry_unix_seconds: u64::MAX,
-        problems: Vec::new(),
-    });
-    let error = (connect_as_gateway(&cluster)?.run_command(report).await).unwrap_err();
-    assert!(
-        error.to_string().contains("needs feature level 2"),
-        "{error}"
-    );
+    // Every process supports level 3, and none may use it.
+    let command = Command::AcceptLoss(CatalogIncarnation(1));
+    let result = cluster
+        .get_administrator()
+        .get_catalog()
+        .run_command(command)
+        .await;
+    let error = result.unwrap_err().to_string();
+    assert!(error.contains("needs feature level 3"), "{error}");
     let summary = cluster.wait_for("a status", |_| true).await?.processes;
     let levels = [summary.feature_level, summary.available_feature_level];
-    assert_eq!(
-        (levels, summary.health_report_count),
-        ([1, 2].map(FeatureLevel), 0)
-    );
+    assert_eq!(levels, [2, 3].map(FeatureLevel));
     let text = cluster.run_command(&["status"]).await?;
     assert!(
-        text.contains("`coravel upgrade finalize` turns on level 2"),
+        text.contains("`coravel upgrade finalize` turns on level 3"),
         "{text}"
     );
 
-    // The emptied replica applies the whole log, and would stop at an entry of level 2.
-    let rolled_back = ["catalog1", "catalog3", "op2-node0", "gateway1"];
-    install_release(&mut cluster, &rolled_back, 1).await?;
+    // A node goes back only by a refill. The emptied replica applies the whole log, and would stop
+    // at an entry of level 3.
+    let rolled_back = ["op2-node0", "catalog1", "catalog3", "gateway1"];
+    cluster.wipe_processes(&rolled_back[..1])?;
+    cluster
+        .install_release(&rolled_back, Release::Previous)
+        .await?;
     cluster.wipe_processes(&["catalog3"])?;
     cluster.start_and_wait(&["catalog3"]).await?;
     check_blockers(&cluster, &rolled_back).await?;
@@ -117,17 +96,15 @@ async fn cluster_upgrades_rolls_back_and_finalizes_under_load() -> Result<()> {
     let counts = (releases.iter()).map(|it| [it.replica_count, it.node_count, it.gateway_count]);
     assert_eq!(Vec::from_iter(counts), [[2, 1, 1], [3, 5, 1]]);
 
-    install_release(&mut cluster, &rolled_back, 2).await?;
-    for expected in ["from 1 to 2", "level 2 is already on"] {
+    cluster
+        .install_release(&rolled_back, Release::Current)
+        .await?;
+    for expected in ["from 2 to 3", "level 3 is already on"] {
         let text = cluster.run_command(&FINALIZE).await?;
         assert!(text.contains(expected), "{text}");
     }
-    let process_count = cluster.get_description().processes.len() as u32;
-    let condition = "a health report of every process";
-    (cluster.wait_for(condition, |it| {
-        it.processes.health_report_count == process_count
-    }))
-    .await?;
+    cluster.wipe_processes(&cluster.list_node_names("op1")?)?;
+    cluster.replace_operator("op1", "op6").await?;
 
     workload.stop_clients().await;
     let keys = workload.read_all_keys().await?;
@@ -144,14 +121,14 @@ async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() 
     let old_names = ["catalog4", "op5-node0", "gateway1"];
     cluster.kill_processes(&old_names)?;
     let new_names: Vec<_> = (names.iter().filter(|it| !old_names.contains(&it.as_str()))).collect();
-    for name in &new_names {
-        cluster.set_config_value(name, "max_feature_level", 2)?;
-    }
+    cluster.set_binary(&new_names, &Release::Current.find_binary()?)?;
     cluster.stop_processes(&new_names)?;
     cluster.start_and_wait(&new_names).await?;
     check_blockers(&cluster, &old_names).await?;
 
-    install_release(&mut cluster, &old_names[..2], 2).await?;
+    cluster
+        .install_release(&old_names[..2], Release::Current)
+        .await?;
     check_blockers(&cluster, &old_names[2..]).await?;
     let identity = cluster.get_process("gateway1")?.identity.to_string();
     let (role, name) = identity
@@ -164,7 +141,7 @@ async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() 
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("from 1 to 2")
+            .contains("from 2 to 3")
     );
     cluster.finish()
 }
@@ -181,20 +158,20 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
     );
     let names = ["catalog2", "op1-node0", "gateway0"];
     cluster.stop_processes(&names)?;
-    for name in names {
-        cluster.set_config_value(name, "max_feature_level", 1)?;
-    }
+    // The previous release would refuse the node's disk format before it learns the level.
+    cluster.wipe_processes(&["op1-node0"])?;
+    cluster.set_binary(&names, &Release::Previous.find_binary()?)?;
     cluster.start_processes(&names)?;
     wait_until("the exits", async || Ok(!cluster.is_any_running(&names)?)).await?;
     for name in names {
         let log = cluster.read_log(name)?;
         let last_line = log.lines().last().unwrap_or_default();
         ensure!(
-            last_line.contains("feature level 3 is required") && last_line.contains("1 to 1"),
+            last_line.contains("feature level 3 is required") && last_line.contains("1 to 2"),
             "{name}: {last_line}"
         );
     }
-    install_release(&mut cluster, &names, 3).await?;
+    cluster.install_release(&names, Release::Current).await?;
     finish_with_objects(cluster, &objects).await
 }
 

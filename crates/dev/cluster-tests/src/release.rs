@@ -1,0 +1,109 @@
+//! The binaries of this release and of the previous one.
+
+use crate::{TestCluster, TestOptions};
+use anyhow::{Context, Result, ensure};
+use coravel_devcluster::{ClusterOptions, DevCluster, Role};
+use std::env;
+use std::num::NonZeroU16;
+use std::path::{Path, PathBuf};
+use std::time::Instant;
+use tokio::process::Command;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Release {
+    Current,
+    Previous,
+}
+
+impl Release {
+    /// Returns the path in the release's environment variable, or else its default in the target
+    /// directory of this executable.
+    pub fn find_binary(self) -> Result<PathBuf> {
+        let (variable, path, command) = match self {
+            Self::Current => ("CORAVEL_BINARY", "coravel", "cargo build"),
+            Self::Previous => (
+                "CORAVEL_PREVIOUS_BINARY",
+                "tools/previous-release/coravel",
+                "scripts/build-previous-release",
+            ),
+        };
+        if let Some(path) = env::var_os(variable) {
+            return Ok(path.into());
+        }
+        let executable = env::current_exe()?;
+        let mut candidates = executable
+            .ancestors()
+            .skip(1)
+            .take(3)
+            .map(|it| it.join(path));
+        candidates.find(|it| it.is_file()).with_context(|| {
+            format!("no {path} near {executable:?}: run `{command}` or set {variable}")
+        })
+    }
+
+    pub(crate) async fn start_cluster(
+        self,
+        directory: &Path,
+        options: &TestOptions,
+    ) -> Result<DevCluster> {
+        if self == Self::Previous {
+            return start_previous_release(directory, options).await;
+        }
+        let settings = options.settings.iter().map(|it| it.parse());
+        let cluster_options = ClusterOptions {
+            nodes_per_operator: NonZeroU16::new(options.nodes_per_operator),
+            gateway_count: NonZeroU16::new(options.gateway_count),
+            overrides: (settings.collect::<Result<_, String>>()).map_err(anyhow::Error::msg)?,
+            ..ClusterOptions::new(self.find_binary()?)
+        };
+        Ok(DevCluster::start(directory, &cluster_options).await?)
+    }
+}
+
+/// The previous release writes every file itself. Its processes are then restarted as children, so
+/// that they end with the test.
+async fn start_previous_release(directory: &Path, options: &TestOptions) -> Result<DevCluster> {
+    let output = Command::new(Release::Previous.find_binary()?)
+        .args(["dev", "up", "--detach", "--dir"])
+        .arg(directory)
+        .arg(format!(
+            "--nodes-per-operator={}",
+            options.nodes_per_operator
+        ))
+        .arg(format!("--gateways={}", options.gateway_count))
+        .args(options.settings.iter().map(|it| format!("--set={it}")))
+        .output()
+        .await?;
+    let message = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "dev up failed: {message}");
+    let mut cluster = DevCluster::open(directory)?;
+    cluster.stop_cluster()?;
+    let processes = cluster.get_description().processes.iter();
+    let names: Vec<_> = processes.map(|it| it.name.clone()).collect();
+    cluster.start_processes(&names)?;
+    cluster.wait_until_ready(&names).await?;
+    Ok(cluster)
+}
+
+impl TestCluster {
+    /// Restarts one process at a time with `release`, and waits until it has caught up.
+    pub async fn install_release(
+        &mut self,
+        names: &[impl AsRef<str>],
+        release: Release,
+    ) -> Result<()> {
+        for name in names.iter().map(AsRef::as_ref) {
+            self.stop_processes(&[name])?;
+            self.set_binary(&[name], &release.find_binary()?)?;
+            self.start_and_wait(&[name]).await?;
+            let ready_at = Instant::now();
+            if self.get_process(name)?.role == Role::Node {
+                let waiting = self.wait_for("the writes that the node missed", |status| {
+                    status.redundancy_lag_seconds + 0.25 < ready_at.elapsed().as_secs_f64()
+                });
+                waiting.await?;
+            }
+        }
+        Ok(())
+    }
+}
