@@ -110,7 +110,7 @@ the socket's buffer waits in the proxy, and arrives fresh after the pause. A hea
 connection's bytes are dated at its start until the gateway has waited 100 ms on the empty socket.
 
 Through HAProxy 2.6 in HTTP mode, 12 of 12 kinds of mutation undid the newer write before, and none does now. The cost
-is a 503 for a write that overlaps another of its key and takes over 100 ms from its last byte. Without retries, over
+was at first a 503 for a write that overlaps another of its key and takes over 100 ms from its last byte. Without retries, over
 6 s each (loopback, tmpfs, a development build, a busy machine):
 
 | Writers | Size | Keys | 503 |
@@ -119,6 +119,12 @@ is a 503 for a write that overlaps another of its key and takes over 100 ms from
 | 16 | 1 kB | 1 | 0 of 872 |
 | 8 | 300 kB | 4 | 0 of 634 |
 | 8 | 8 MiB | 1 | 17 of 97 |
+
+That cost was too high. On a busy machine the history workload got this 503 in five of six runs of a healthy cluster: any
+write that spent 100 ms on its disks and met another was refused. Most of those cases are not in doubt. If a query began
+after the last byte was read and returned within the tolerance, every write beyond its position was acknowledged after
+that byte, so the delayed write may be ordered before it and succeed. The history now records when each query began. The
+503 remains for a gateway or a catalog that stalls during those 100 ms.
 
 A copy's last byte is that of its header. So a copy no longer supersedes a write that commits while it runs: that test
 described the fault.

@@ -122,8 +122,7 @@ def test_request_that_waited_for_a_paused_gateway_undoes_no_newer_write(cluster,
     assert outcome == REFUSAL
 
 
-@pytest.mark.parametrize("kind", KINDS)
-def test_request_that_was_paused_before_its_commit_undoes_no_newer_write(cluster, abandoned, proxy, kind):
+def overtake_before_commit(cluster, abandoned, proxy, kind):
     """Paused nodes hold the request after its position was read, until the gateway is paused too."""
     gateway = cluster.get_gateway(1)
     with cluster.pause_processes(cluster.list_processes(role="node")[:2]) as resume_nodes:
@@ -133,8 +132,25 @@ def test_request_that_was_paused_before_its_commit_undoes_no_newer_write(cluster
             resume_nodes()
             time.sleep(CLIENT_TIMEOUT_S)
             abandoned.write_newer_value(kind)
-    get_outcome(response)
+    outcome = get_outcome(response)
     abandoned.check_newer_value(kind)
+    return outcome
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_request_that_was_paused_before_its_commit_undoes_no_newer_write(cluster, abandoned, proxy, kind):
+    overtake_before_commit(cluster, abandoned, proxy, kind)
+
+
+def test_request_whose_position_followed_its_last_byte_is_not_refused(cluster, abandoned, proxy):
+    """A busy machine can delay that position, so one success for each method suffices."""
+    for kinds in [["put", "deleted-put", "part"], ["delete", "delete-objects", "delete-tags"]]:
+        outcomes = []
+        for kind in kinds:
+            # A connection that directly follows the gateway's last pause is dated at its start.
+            time.sleep(CLIENT_TIMEOUT_S)
+            outcomes.append(overtake_before_commit(cluster, abandoned, proxy, kind))
+        assert set(outcomes) != {REFUSAL}, kinds
 
 
 def test_delayed_requests_take_effect_without_a_newer_write(cluster, s3, bucket, abandoned, proxy):

@@ -1,7 +1,7 @@
 //! Commits mutations at most once, and keeps an unknown outcome apart from a refusal (I11).
 
 use crate::lease::Lease;
-use crate::ordering::{MutationOrdering, MutationStart};
+use crate::ordering::MutationOrdering;
 use crate::requester::check_requester;
 use crate::{Client, Result};
 use coravel_protocol::command::{CatalogPosition, Command, Mutation, Operation, Refusal};
@@ -9,6 +9,7 @@ use coravel_protocol::query::PositionResponse;
 use coravel_rpc::CatalogError;
 use coravel_types::{ClusterMap, CommitIndex, MapVersion};
 use std::sync::Arc;
+use tokio::time::Instant;
 
 /// Each attempt includes the catalog client's own failover and retries.
 const MAX_ATTEMPT_COUNT: u32 = 2;
@@ -35,23 +36,26 @@ impl Client {
 
     /// Commits an operation on a bucket or a setting.
     pub(crate) async fn run_mutation(&self, operation: Operation) -> Result<()> {
+        let request_read_at = Instant::now();
         let start = self.read_start().await?;
-        self.commit_under_any_lease(start, operation).await
+        let ordering = MutationOrdering::new(self, start, request_read_at)?;
+        self.commit_under_any_lease(ordering, operation).await
     }
 
     /// Commits an operation on objects that stores no segment, if five operators answer (I10).
     pub(crate) async fn run_object_mutation(&self, operation: Operation) -> Result<()> {
+        let request_read_at = Instant::now();
         let (start, ()) =
             tokio::try_join!(self.read_start(), self.0.monitor.confirm_operator_quorum())?;
-        self.commit_under_any_lease(start, operation).await
+        let ordering = MutationOrdering::new(self, start, request_read_at)?;
+        self.commit_under_any_lease(ordering, operation).await
     }
 
     async fn commit_under_any_lease(
         &self,
-        start: MutationStart,
+        mut ordering: MutationOrdering,
         operation: Operation,
     ) -> Result<()> {
-        let mut ordering = MutationOrdering::new(self, start)?;
         let mut has_replaced_lease = false;
         loop {
             let lease = self.0.leases.acquire_lease().await?;
@@ -98,10 +102,11 @@ impl Client {
             if result.is_ok() {
                 // The commit follows both positions. The key's next write may need to know that.
                 let index = ordering.start.index.max(ordering.get_position().index);
-                self.0.positions.record_position(CatalogPosition {
+                let position = CatalogPosition {
                     index: CommitIndex(index.0 + 1),
                     ..ordering.start
-                });
+                };
+                self.0.positions.record_position(position, None);
             }
             outcome = if attempt_index == 0 {
                 result

@@ -4,10 +4,11 @@
 //! mutation supersedes only what precedes a position that was known by its deadline, which is
 //! `ORDERING_TOLERANCE` after that arrival.
 
+use crate::positions::KnownPosition;
 use crate::requester::get_arrival_time;
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, MutationOrder, Refusal};
-use coravel_types::{CommitIndex, FeatureLevel};
+use coravel_types::FeatureLevel;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -27,6 +28,8 @@ pub(crate) struct MutationOrdering {
     pub start: CatalogPosition,
     pub order: MutationOrder,
     deadline: Option<Instant>,
+    /// The last byte of the request had arrived by this time.
+    request_read_at: Instant,
     /// Whether the attempt's position comes from the history, so that no later one is allowed.
     is_backdated: bool,
 }
@@ -41,16 +44,18 @@ impl Client {
 }
 
 impl MutationOrdering {
-    /// Must be called on the requester's task, after the last byte of the request has been read.
-    pub fn new(client: &Client, start: MutationStart) -> Result<Self> {
+    /// Must be called on the requester's task. The last byte of the request was read before
+    /// `request_read_at`.
+    pub fn new(client: &Client, start: MutationStart, request_read_at: Instant) -> Result<Self> {
         let mut ordering = Self {
             start: start.position,
             order: MutationOrder::StartOrConflict,
             deadline: get_arrival_time().map(|time| time + ORDERING_TOLERANCE),
+            request_read_at,
             is_backdated: false,
         };
         if let Some(deadline) = ordering.find_missed_deadline(start.received_at) {
-            let index = ordering.find_index(client, deadline)?;
+            let index = ordering.find_position(client, deadline)?.position.index;
             if index < start.position.index {
                 ordering.is_backdated = true;
                 if supports_backdating(client) {
@@ -93,7 +98,14 @@ impl MutationOrdering {
             self.order = MutationOrder::Index(current.position.index);
             return Ok(());
         };
-        let index = self.find_index(client, deadline)?;
+        let known = self.find_position(client, deadline)?;
+        let index = known.position.index;
+        // A write that overtakes this position was acknowledged after the last byte arrived, so the
+        // mutation may precede it.
+        if known.queried_at >= Some(self.request_read_at) {
+            self.order = MutationOrder::Index(index);
+            return Ok(());
+        }
         if index <= self.start.index || !supports_backdating(client) {
             return Err(ClientError::OrderUnknown);
         }
@@ -105,9 +117,9 @@ impl MutationOrdering {
         self.deadline.filter(|&deadline| deadline < time)
     }
 
-    fn find_index(&self, client: &Client, deadline: Instant) -> Result<CommitIndex> {
+    fn find_position(&self, client: &Client, deadline: Instant) -> Result<KnownPosition> {
         match client.0.positions.find_position(deadline) {
-            Some(position) if position.incarnation == self.start.incarnation => Ok(position.index),
+            Some(known) if known.position.incarnation == self.start.incarnation => Ok(known),
             _ => Err(ClientError::OrderUnknown),
         }
     }

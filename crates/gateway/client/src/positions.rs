@@ -13,10 +13,18 @@ const RESOLUTION: Duration = Duration::from_millis(5);
 const MAX_ENTRY_COUNT: usize = 8192;
 const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
 
+#[derive(Clone, Copy)]
+pub(crate) struct KnownPosition {
+    pub position: CatalogPosition,
+    known_at: Instant,
+    /// The position follows every commit that was acknowledged before this time.
+    pub queried_at: Option<Instant>,
+}
+
 #[derive(Default)]
 pub(crate) struct PositionHistory {
     /// Ascending in time and in index, and of one incarnation.
-    entries: Mutex<VecDeque<(Instant, CatalogPosition)>>,
+    entries: Mutex<VecDeque<KnownPosition>>,
     last_query_at: Mutex<Option<Instant>>,
 }
 
@@ -26,9 +34,10 @@ impl PositionHistory {
         &self,
         catalog: &CatalogClient,
     ) -> Result<PositionResponse, CatalogError> {
-        *self.last_query_at.lock() = Some(Instant::now());
+        let queried_at = Some(Instant::now());
+        *self.last_query_at.lock() = queried_at;
         let response = catalog.run_query(GetPosition {}).await?;
-        self.record_position(response.position);
+        self.record_position(response.position, queried_at);
         Ok(response)
     }
 
@@ -44,28 +53,36 @@ impl PositionHistory {
         }
     }
 
-    /// Records that the catalog has reached `position`.
-    pub fn record_position(&self, position: CatalogPosition) {
+    /// Records that the catalog has reached `position`. `queried_at` is the start of the query
+    /// that returned it, if one did.
+    pub fn record_position(&self, position: CatalogPosition, queried_at: Option<Instant>) {
         let mut entries = self.entries.lock();
-        let now = Instant::now();
+        let known_at = Instant::now();
+        let mut entry = KnownPosition {
+            position,
+            known_at,
+            queried_at,
+        };
         match entries.back() {
-            Some((_, last)) if last.incarnation != position.incarnation => entries.clear(),
-            Some((_, last)) if last.index >= position.index => return,
-            _ => {}
+            Some(last) if last.position.incarnation == position.incarnation => {
+                entry.position.index = position.index.max(last.position.index);
+                entry.queried_at = queried_at.max(last.queried_at);
+            }
+            _ => entries.clear(),
         }
-        if entries.len() >= 2 && now - entries[entries.len() - 2].0 < RESOLUTION {
+        if entries.len() >= 2 && known_at - entries[entries.len() - 2].known_at < RESOLUTION {
             entries.pop_back();
         } else if entries.len() == MAX_ENTRY_COUNT {
             entries.pop_front();
         }
-        entries.push_back((now, position));
+        entries.push_back(entry);
     }
 
     /// Returns the latest position that the catalog is known to have reached by `time`.
-    pub fn find_position(&self, time: Instant) -> Option<CatalogPosition> {
+    pub fn find_position(&self, time: Instant) -> Option<KnownPosition> {
         let entries = self.entries.lock();
-        let known_count = entries.partition_point(|(known_at, _)| *known_at <= time);
-        Some(entries[known_count.checked_sub(1)?].1)
+        let known_count = entries.partition_point(|entry| entry.known_at <= time);
+        Some(entries[known_count.checked_sub(1)?])
     }
 }
 
@@ -82,13 +99,16 @@ mod tests {
             index: CommitIndex(index),
         };
         for index in 0..60_000 {
-            history.record_position(build_position(1, index));
-            history.record_position(build_position(1, index / 2));
+            history.record_position(build_position(1, index), None);
+            history.record_position(build_position(1, index / 2), None);
             tokio::time::advance(Duration::from_millis(1)).await;
         }
         assert!(history.entries.lock().len() <= MAX_ENTRY_COUNT);
-        let find_position =
-            |time_ms| history.find_position(started_at + Duration::from_millis(time_ms));
+        let find_position = |time_ms| {
+            history
+                .find_position(started_at + Duration::from_millis(time_ms))
+                .map(|it| it.position)
+        };
         assert_eq!(find_position(0), None);
         for time_ms in 40_000..60_000 {
             let index = find_position(time_ms).unwrap().index.0;
@@ -97,7 +117,7 @@ mod tests {
                 "{index} at {time_ms} ms"
             );
         }
-        history.record_position(build_position(2, 7));
+        history.record_position(build_position(2, 7), None);
         assert_eq!(find_position(59_999), None);
         assert_eq!(find_position(60_000), Some(build_position(2, 7)));
     }
