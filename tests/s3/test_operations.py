@@ -16,7 +16,7 @@ from samples import check_object, generate_bytes, list_keys
 
 @pytest.fixture(scope="module")
 def cluster():
-    limits = {"header_timeout": "2s", "body_timeout": "2s", "max_request_count": 4, "max_connection_count": 32}
+    limits = {"header_timeout": "2s", "body_timeout": "2s", "max_connection_count": 32}
     settings = [text for key, value in limits.items() for text in ("--set", f"gateway.limits.{key}={value}")]
     with start_cluster("--gateways", 2, *settings) as started:
         yield started
@@ -50,13 +50,8 @@ def test_slow_clients_are_disconnected(cluster, s3, raw, bucket):
     assert list_keys(cluster.create_client(), bucket) == ["large"]
 
 
-def test_excess_requests_and_connections_are_refused(cluster, raw, bucket):
+def test_excess_connections_are_refused(cluster, raw, bucket):
     with contextlib.ExitStack() as stack:
-        uploads = [stack.enter_context(start_put(raw, f"/{bucket}/{index}", 1)) for index in range(4)]
-        assert raw.send_signed("GET", f"/{bucket}").outcome == (503, "SlowDown")
-        for connection in uploads:
-            connection.sendall(b"1")
-            assert read_response(connection).status == 200
         for _ in range(40):
             stack.enter_context(raw.open_connection())
         wait_until(lambda: cluster.get_metric("coravel_s3_refused_connections_total") > 0, "refused connection")

@@ -66,7 +66,7 @@ async fn every_object_mutation_is_refused_at_four_operators_and_accepted_at_five
 
 #[tokio::test(flavor = "multi_thread")]
 async fn dropped_short_and_long_bodies_commit_nothing() {
-    let fixture = Fixture::start(1, |config| config.write_memory_bytes = 1 << 20).await;
+    let fixture = Fixture::start(1, |config| config.memory_bytes = 16 << 20).await;
     let (name, content) = (build_name("key"), generate_content(2 * SEGMENT_SIZE, 2));
     drop(fixture.start_object("key", &content).await.unwrap());
     for declared_size in [content.len() - 1, content.len() + 1] {
@@ -80,9 +80,12 @@ async fn dropped_short_and_long_bodies_commit_nothing() {
         assert!(commit_object(writer).await.is_err());
     }
     assert_absent(&fixture, "key").await;
-    // Each write reserves the whole budget, so these pass only if every reservation is returned.
-    let writes = (0..4).map(|_| fixture.put_object("key", &content));
-    futures::future::try_join_all(writes).await.unwrap();
+    // These exhaust the memory unless every abandoned write returns its reservation.
+    for _ in 0..20 {
+        let metadata = Default::default();
+        let start = fixture.client.start_put(&name, 1 << 30, &metadata);
+        drop(start.await.unwrap());
+    }
 }
 
 /// No timeout ends the paused transfer, so the write finishes only if it never waits for it.

@@ -1,9 +1,9 @@
 //! The client's shared state and its lifecycle.
 
+use crate::admission::Admission;
 use crate::audit::{Auditor, SUSPICION_QUEUE_SIZE, Suspicion};
 use crate::health::NodeMonitor;
 use crate::lease::LeaseManager;
-use crate::memory::MemoryBudget;
 use crate::metrics::ClientMetrics;
 use crate::objects::{ManifestCache, create_manifest_cache};
 use crate::positions::PositionHistory;
@@ -40,10 +40,7 @@ pub(crate) struct ClientState {
     pub manifests: ManifestCache,
     pub hedge_policy: HedgePolicy,
     pub metrics: Arc<ClientMetrics>,
-    /// Reads and writes have separate budgets, so that a copy, which needs both, cannot deadlock.
-    pub read_memory: MemoryBudget,
-    pub write_memory: MemoryBudget,
-    pub straggler_memory: MemoryBudget,
+    pub admission: Arc<Admission>,
     /// Sixth transfers that outlive their write.
     pub stragglers: TaskTracker,
     pub suspicions: mpsc::Sender<Suspicion>,
@@ -91,12 +88,7 @@ impl Client {
             manifests: create_manifest_cache(config.manifest_cache_bytes),
             hedge_policy: HedgePolicy::new(config.hedge.clone()),
             metrics,
-            read_memory: MemoryBudget::new(config.read_memory_bytes, config.memory_timeout),
-            write_memory: MemoryBudget::new(config.write_memory_bytes, config.memory_timeout),
-            straggler_memory: MemoryBudget::new(
-                config.write_memory_bytes / 4,
-                config.memory_timeout,
-            ),
+            admission: Arc::new(Admission::new(config.memory_bytes)),
             stragglers: TaskTracker::new(),
             suspicions,
             keyring: ArcSwap::from_pointee(keyring),

@@ -18,16 +18,17 @@ pub struct ClientConfig {
     pub segment_size: usize,
     /// Object bytes per stripe; a multiple of 256.
     pub stripe_data_size: usize,
-    /// Ignored, so that a file of release 0.2.0 still loads.
+    /// The `removed_` fields are ignored, so that a file of release 0.2.0 still loads.
     #[serde(rename = "placement", skip_serializing)]
     pub removed_placement: IgnoredAny,
-    /// Bounds the buffers of all reads. A read that does not fit waits for `memory_timeout`.
-    pub read_memory_bytes: usize,
-    /// Bounds the buffers of all writes. A quarter more is allowed for sixth projections that are
-    /// still in transit after their acknowledgement.
-    pub write_memory_bytes: usize,
-    #[serde(with = "humantime_serde")]
-    pub memory_timeout: Duration,
+    #[serde(rename = "read_memory_bytes", skip_serializing)]
+    pub removed_read_memory_bytes: IgnoredAny,
+    #[serde(rename = "write_memory_bytes", skip_serializing)]
+    pub removed_write_memory_bytes: IgnoredAny,
+    #[serde(rename = "memory_timeout", skip_serializing)]
+    pub removed_memory_timeout: IgnoredAny,
+    /// Bounds the buffers of all reads and writes.
+    pub memory_bytes: usize,
     pub manifest_cache_bytes: usize,
     /// The receive window per source on a link with no delay. It grows with the round trip.
     pub min_read_window_bytes: usize,
@@ -73,9 +74,10 @@ impl Default for ClientConfig {
             segment_size: 16 * MIB,
             stripe_data_size: 256 * KIB,
             removed_placement: IgnoredAny,
-            read_memory_bytes: 2048 * MIB,
-            write_memory_bytes: 2048 * MIB,
-            memory_timeout: Duration::from_secs(10),
+            removed_read_memory_bytes: IgnoredAny,
+            removed_write_memory_bytes: IgnoredAny,
+            removed_memory_timeout: IgnoredAny,
+            memory_bytes: 6144 * MIB,
             manifest_cache_bytes: 64 * MIB,
             min_read_window_bytes: MIB,
             max_read_window_bytes: 4 * MIB,
@@ -121,12 +123,7 @@ impl ClientConfig {
         }
         let segment_sizes = stripe_size..=stripe_size * MAX_DATA_STRIPE_COUNT;
         check_range("segment_size", self.segment_size, segment_sizes)?;
-        for (key, size) in [
-            ("read_memory_bytes", self.read_memory_bytes),
-            ("write_memory_bytes", self.write_memory_bytes),
-        ] {
-            check_range(key, size, MIB..=MIB * MIB)?;
-        }
+        check_range("memory_bytes", self.memory_bytes, 16 * MIB..=MIB * MIB)?;
         let max_window = self.max_read_window_bytes;
         check_range("max_read_window_bytes", max_window, KIB..=256 * MIB)?;
         check_range(
@@ -136,7 +133,6 @@ impl ClientConfig {
         )?;
         let durations = Duration::from_millis(1)..=Duration::from_secs(30 * 86_400);
         for (key, duration) in [
-            ("memory_timeout", self.memory_timeout),
             ("silence_timeout", self.silence_timeout),
             ("stall_timeout", self.stall_timeout),
             ("hedge.max_delay", self.hedge.max_delay),

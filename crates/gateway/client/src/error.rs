@@ -4,7 +4,6 @@ use coravel_protocol::command::Refusal;
 use coravel_rpc::CatalogError;
 use coravel_segment::{SealError, SegmentError};
 use coravel_types::{InvalidGeometry, SegmentId, WRITE_QUORUM};
-use std::time::Duration;
 
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
 
@@ -54,8 +53,8 @@ pub enum ClientError {
     Unreadable { segment: SegmentId, reason: String },
     #[error("the catalog is unavailable: {reason}")]
     CatalogUnavailable { reason: String },
-    #[error("{size} bytes of the memory budget did not become free within {timeout:?}")]
-    MemoryExhausted { size: usize, timeout: Duration },
+    #[error("the gateway is overloaded: {0}")]
+    Overloaded(#[from] coravel_admission::Overloaded),
     #[error("the transfer has already failed")]
     AlreadyFailed,
     #[error("the requester disconnected before the commit")]
@@ -82,7 +81,7 @@ impl ClientError {
             | Self::NoWriteQuorum { .. }
             | Self::Unreadable { .. }
             | Self::CatalogUnavailable { .. }
-            | Self::MemoryExhausted { .. }
+            | Self::Overloaded(_)
             | Self::RequesterDisconnected
             | Self::OrderUnknown
             | Self::AlreadyFailed => ErrorKind::Unavailable,

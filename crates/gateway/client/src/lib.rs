@@ -4,6 +4,7 @@
 //! any four. The S3 gateway is a thin layer over it. `docs/client.md` describes its behaviour
 //! under faults and its configuration.
 
+mod admission;
 mod audit;
 mod buckets;
 mod client;
@@ -12,7 +13,6 @@ mod error;
 mod health;
 mod inspection;
 mod lease;
-mod memory;
 mod metrics;
 mod multipart;
 mod mutation;
@@ -25,9 +25,11 @@ mod requester;
 mod test_support;
 mod write;
 
+pub use admission::{Direction, RequestPermit};
 pub use buckets::SettingDocument;
 pub use client::Client;
 pub use config::{AuditConfig, ClientConfig, HedgeConfig};
+pub use coravel_admission::Reservation;
 pub use coravel_protocol::command::{ObjectName, Precondition, Refusal, SettingName};
 pub use coravel_protocol::query::{BucketEntry, ListPage, ListRange};
 pub use coravel_segment::{

@@ -11,6 +11,9 @@ pub trait Requester: Send + Sync {
     /// Returns when the latest byte of the request arrived, or an earlier time if this process
     /// may have delayed that byte.
     fn get_arrival_time(&self) -> Instant;
+
+    /// Records that the request has waited in a queue since `queued_at`, with its body unread.
+    fn record_queue_delay(&self, _queued_at: Instant) {}
 }
 
 tokio::task_local! {
@@ -32,6 +35,10 @@ pub(crate) fn check_requester() -> Result<()> {
         Ok(false) => Err(ClientError::RequesterDisconnected),
         Ok(true) | Err(_) => Ok(()),
     }
+}
+
+pub(crate) fn record_queue_delay(queued_at: Instant) {
+    let _ = REQUESTER.try_with(|requester| requester.record_queue_delay(queued_at));
 }
 
 /// Must be called on the task that started the mutation. Returns `None` without a requester.

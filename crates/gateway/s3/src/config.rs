@@ -2,6 +2,7 @@
 
 use crate::GatewayError;
 use coravel_client::ClientConfig;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -51,8 +52,9 @@ pub struct TlsConfig {
 pub struct LimitsConfig {
     /// Further connections are closed as soon as they are accepted.
     pub max_connection_count: NonZeroUsize,
-    /// Further concurrent requests get 503 `SlowDown`.
-    pub max_request_count: NonZeroUsize,
+    /// Ignored, so that a file of release 0.2.0 still loads.
+    #[serde(rename = "max_request_count", skip_serializing)]
+    pub removed_max_request_count: IgnoredAny,
     /// Limit on a TLS handshake, and on the wait for a connection's next complete request header.
     #[serde(with = "humantime_serde")]
     pub header_timeout: Duration,
@@ -70,7 +72,7 @@ impl Default for LimitsConfig {
     fn default() -> Self {
         Self {
             max_connection_count: const { NonZeroUsize::new(8192).unwrap() },
-            max_request_count: const { NonZeroUsize::new(4096).unwrap() },
+            removed_max_request_count: IgnoredAny,
             header_timeout: Duration::from_secs(75),
             body_timeout: Duration::from_secs(60),
             min_bytes_per_second: const { NonZeroUsize::new(4096).unwrap() },
@@ -136,8 +138,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn removed_placement_setting_is_ignored() {
-        let config = serde_json::from_str(r#"{"placement": "per_object"}"#);
+    fn removed_settings_are_ignored() {
+        assert!(serde_json::from_str::<LimitsConfig>(r#"{"max_request_count": 4}"#).is_ok());
+        let config = serde_json::from_str(
+            r#"{"placement": "per_object", "memory_timeout": "10s",
+                "read_memory_bytes": 1048576, "write_memory_bytes": 1048576}"#,
+        );
         assert_eq!(config.ok(), Some(ClientConfig::default()));
     }
 

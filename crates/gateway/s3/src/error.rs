@@ -69,7 +69,7 @@ pub(crate) fn convert_client_error(error: ClientError) -> S3Error {
     let code = match (&error, error.get_kind()) {
         (ClientError::Refused(Refusal::Conflict), _) => return create_conflict_error(),
         (ClientError::Refused(refusal), _) => get_refusal_code(refusal),
-        (ClientError::MemoryExhausted { .. }, _) => S3ErrorCode::SlowDown,
+        (ClientError::Overloaded(_), _) => S3ErrorCode::SlowDown,
         (_, ErrorKind::Refused | ErrorKind::InvalidInput) => S3ErrorCode::InvalidRequest,
         (_, ErrorKind::Unavailable) => S3ErrorCode::ServiceUnavailable,
         (_, ErrorKind::OutcomeUnknown | ErrorKind::Internal) => {

@@ -123,7 +123,10 @@ fn build_s3_service(
         region: config.region.clone(),
     });
     builder.set_auth(access_keys.clone());
-    builder.set_access(AccessPolicy(access_keys.clone()));
+    builder.set_access(AccessPolicy {
+        keys: access_keys.clone(),
+        client: client.clone(),
+    });
     builder.set_host(HostParser::new(&config.virtual_host_domains));
     Ok(builder.build())
 }

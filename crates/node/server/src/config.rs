@@ -3,6 +3,7 @@
 use coravel_repair::RepairConfig;
 use coravel_store::StoreConfig;
 use coravel_types::HostAndPort;
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroU64};
@@ -27,12 +28,14 @@ pub struct NodeConfig {
     /// Limit on the threads of each priority that wait for the disk.
     #[serde(default = "get_default_max_io_threads")]
     pub max_io_threads: NonZeroU32,
-    /// Reads of each priority beyond this number are answered with "busy".
-    #[serde(default = "get_default_max_concurrency")]
-    pub max_concurrent_reads: NonZeroU32,
-    /// Uploads beyond this number are answered with "busy".
-    #[serde(default = "get_default_max_concurrency")]
-    pub max_concurrent_uploads: NonZeroU32,
+    /// The `removed_` fields are ignored, so that a file of release 0.2.0 still loads.
+    #[serde(default, rename = "max_concurrent_reads", skip_serializing)]
+    pub removed_max_concurrent_reads: IgnoredAny,
+    #[serde(default, rename = "max_concurrent_uploads", skip_serializing)]
+    pub removed_max_concurrent_uploads: IgnoredAny,
+    /// Bounds the buffers of uploads, and separately those of each priority's reads.
+    #[serde(default = "get_default_transfer_memory_bytes")]
+    pub transfer_memory_bytes: usize,
     /// How often the node lists its disk to find uploads that were never committed.
     #[serde(default = "get_default_sweep_interval", with = "humantime_serde")]
     pub sweep_interval: Duration,
@@ -57,8 +60,9 @@ impl NodeConfig {
             capacity_bytes: None,
             reserve_bytes: get_default_reserve_bytes(),
             max_io_threads: get_default_max_io_threads(),
-            max_concurrent_reads: get_default_max_concurrency(),
-            max_concurrent_uploads: get_default_max_concurrency(),
+            removed_max_concurrent_reads: IgnoredAny,
+            removed_max_concurrent_uploads: IgnoredAny,
+            transfer_memory_bytes: get_default_transfer_memory_bytes(),
             sweep_interval: get_default_sweep_interval(),
             scrub_interval: get_default_scrub_interval(),
             scrub_bytes_per_second: get_default_scrub_rate(),
@@ -75,8 +79,8 @@ fn get_default_max_io_threads() -> NonZeroU32 {
     const { NonZeroU32::new(StoreConfig::DEFAULT_MAX_IO_THREAD_COUNT as u32).unwrap() }
 }
 
-fn get_default_max_concurrency() -> NonZeroU32 {
-    const { NonZeroU32::new(1024).unwrap() }
+fn get_default_transfer_memory_bytes() -> usize {
+    1 << 30
 }
 
 fn get_default_sweep_interval() -> Duration {

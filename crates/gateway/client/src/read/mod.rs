@@ -10,7 +10,7 @@ mod subset_decoder;
 pub(crate) use hedge::HedgePolicy;
 pub(crate) use projection_stream::ProjectionStream;
 
-use crate::memory::Reservation;
+use crate::admission::{Direction, TransferPermit};
 use crate::{Client, ClientConfig, ClientError, Result};
 use bytes::Bytes;
 use coravel_types::{ManifestSegment, ROW_COUNT};
@@ -31,10 +31,6 @@ const MAX_OPEN_SEGMENT_COUNT: usize = 6;
 /// Windows reserved per read: the lookahead, one more segment, and two hedges.
 const RESERVED_WINDOW_COUNT: usize = LOOKAHEAD_WINDOW_COUNT + ROW_COUNT + 2;
 
-/// Reads that start while half of the budget is reserved get smaller windows, so that many slow
-/// consumers make other reads slower instead of making them fail.
-const PRESSURE_WINDOW_DIVISOR: usize = 8;
-
 /// Yields a byte range of one version of an object. Every byte is authenticated, and a read that
 /// cannot finish ends with an error.
 pub struct ObjectReader {
@@ -44,7 +40,7 @@ pub struct ObjectReader {
     cursor: SegmentCursor,
     open_segments: VecDeque<OpenSegment>,
     window_size: usize,
-    reservation: Option<Reservation>,
+    permit: Option<TransferPermit>,
     has_failed: bool,
 }
 
@@ -106,6 +102,7 @@ impl ObjectReader {
         let round_trip = client.0.monitor.get_table().lock().estimate_round_trip();
         Ok(Self {
             window_size: compute_window_size(&client.0.config, round_trip),
+            permit: Some(TransferPermit::new(&client, Direction::Read)),
             client,
             segments,
             cursor: SegmentCursor {
@@ -113,14 +110,13 @@ impl ObjectReader {
                 bytes: range,
             },
             open_segments: VecDeque::new(),
-            reservation: None,
             has_failed: false,
         })
     }
 
     /// For a write that reads its own segment back, within the write's reservation.
     pub(crate) fn without_reservation(mut self) -> Self {
-        self.reservation = self.client.0.read_memory.try_reserve_bytes(0);
+        self.permit = None;
         self
     }
 
@@ -133,7 +129,7 @@ impl ObjectReader {
         self.has_failed = result.is_err();
         if self.has_failed || (self.open_segments.is_empty() && self.cursor.bytes.is_empty()) {
             self.open_segments.clear();
-            self.reservation = None;
+            self.permit = None;
         }
         result
     }
@@ -145,16 +141,16 @@ impl ObjectReader {
     }
 
     async fn read_next_stripe(&mut self) -> Result<Option<Bytes>> {
-        if self.reservation.is_none() && !self.cursor.bytes.is_empty() {
-            if self.client.0.read_memory.is_half_reserved() {
-                self.window_size = self.window_size.div_ceil(PRESSURE_WINDOW_DIVISOR);
+        if let Some(permit) = &mut self.permit
+            && self.open_segments.is_empty()
+        {
+            let range_size = self.cursor.bytes.end - self.cursor.bytes.start;
+            permit.wait_for_start(range_size).await?;
+            let size = (range_size as usize).min(RESERVED_WINDOW_COUNT * self.window_size);
+            let granted_size = permit.resize_window(size);
+            if granted_size < size {
+                self.window_size = granted_size.div_ceil(RESERVED_WINDOW_COUNT);
             }
-            let range_size = (self.cursor.bytes.end - self.cursor.bytes.start) as usize;
-            let size = range_size
-                .saturating_mul(2)
-                .min(RESERVED_WINDOW_COUNT * self.window_size);
-            let size = size + 2 * self.client.0.config.stripe_data_size;
-            self.reservation = Some(self.client.0.read_memory.reserve_bytes(size).await?);
         }
         self.prefetch_segments().await;
         let Some(segment) = self.open_segments.front_mut() else {
@@ -166,6 +162,9 @@ impl ObjectReader {
         segment.bytes.start += size;
         if segment.bytes.is_empty() {
             self.open_segments.pop_front();
+        }
+        if let Some(permit) = &mut self.permit {
+            permit.record_progress(size);
         }
         self.client.0.metrics.read_bytes.inc_by(size as u64);
         Ok(Some(plaintext.slice(offset..offset + size)))

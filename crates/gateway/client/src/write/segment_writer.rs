@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 /// The most bytes in one data message, unless a single block is larger. With the default stripe
 /// size it holds four data blocks, the key block and a record block (journal/writes.md).
-pub(super) const MAX_BATCH_SIZE: usize = 272 << 10;
+const MAX_BATCH_SIZE: usize = 272 << 10;
 const MAX_ATTEMPT_COUNT: u32 = 4;
 
 /// A segment that is durable on five or six nodes.
@@ -34,6 +34,8 @@ pub(super) struct SegmentWriter {
     written_size: usize,
     /// The plaintext of each stripe after the key stripe, kept for another attempt.
     stripes: Vec<PlaintextBuffer>,
+    /// The leading `stripes` that have been emptied, which rules out another attempt.
+    discarded_count: usize,
     attempt: Attempt,
     attempt_count: u32,
 }
@@ -61,6 +63,7 @@ impl SegmentWriter {
             data_size,
             written_size: 0,
             stripes,
+            discarded_count: 0,
             attempt,
             attempt_count: 1,
         })
@@ -68,6 +71,23 @@ impl SegmentWriter {
 
     pub fn get_remaining_size(&self) -> usize {
         self.data_size - self.written_size
+    }
+
+    /// Returns the size of the retained plaintext, and of the batches that the slowest node lacks.
+    pub fn get_buffered_size(&self) -> usize {
+        let stripe_count = self.stripes.len() - self.discarded_count;
+        (stripe_count * self.geometry.get_stripe_data_size()).min(self.data_size)
+            + self.attempt.transfers.get_max_backlog_count() * MAX_BATCH_SIZE
+    }
+
+    /// Frees the plaintext that has been encoded. A loss of the quorum then fails the segment.
+    pub fn discard_sent_stripes(&mut self) {
+        let sent_count = self.attempt.encoder.get_next_stripe().saturating_sub(1);
+        for stripe in &mut self.stripes[self.discarded_count..sent_count] {
+            *stripe = PlaintextBuffer::allocate(0);
+            self.attempt_count = MAX_ATTEMPT_COUNT;
+        }
+        self.discarded_count = sent_count;
     }
 
     /// `bytes` must not be longer than the remaining size.
@@ -89,6 +109,9 @@ impl SegmentWriter {
             free_bytes[..head.len()].copy_from_slice(head);
             self.written_size += head.len();
             bytes = tail;
+            if self.discarded_count > 0 {
+                self.discard_sent_stripes();
+            }
             while is_stripe_complete
                 && let Err(error) = self.attempt.send_batches(&self.stripes).await
             {

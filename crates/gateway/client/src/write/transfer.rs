@@ -2,6 +2,7 @@
 
 use crate::health::{NodeMonitor, Observation, SlotNode, TransferError, limit_transfer};
 use crate::{Client, ClientError, Result};
+use coravel_admission::Tenant;
 use coravel_protocol::command::Acknowledgement;
 use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_rpc::receive_reply;
@@ -70,7 +71,7 @@ fn decide_quorum(states: &[TransferState], min_sent_count: usize) -> Option<bool
 
 struct Transfer {
     target: SlotNode,
-    /// Holds at most the segment's projection, which the write has reserved.
+    /// Holds at most the segment's projection.
     queue: mpsc::UnboundedSender<Message>,
     task: AbortOnDropHandle<()>,
 }
@@ -140,6 +141,16 @@ impl TransferSet {
             .await
     }
 
+    /// Returns the number of unsent batches of the slowest transfer.
+    pub fn get_max_backlog_count(&self) -> usize {
+        let states = self.progress.0.borrow();
+        let backlog_counts = states.iter().map(|state| match state {
+            TransferState::Sending { sent_count } => self.batch_count.saturating_sub(*sent_count),
+            _ => 0,
+        });
+        backlog_counts.max().unwrap_or(0)
+    }
+
     /// Returns when five projections are durable. The sixth transfer continues.
     pub async fn finish(mut self, digests: ProjectionDigests) -> Result<TransferProgress> {
         for transfer in &self.transfers {
@@ -203,8 +214,8 @@ impl TransferSet {
         }
     }
 
-    /// Moves an unfinished transfer out of the write's reservation into the straggler budget, or
-    /// cancels it if that budget is spent. The node's reconciliation then restores the projection.
+    /// Charges an unfinished transfer to the borrowed memory, or cancels it if that is exhausted.
+    /// The node's reconciliation then restores the projection.
     fn detach_last_transfer(self) {
         let (state, progress) = (&self.client.0, self.progress);
         let unfinished =
@@ -222,10 +233,9 @@ impl TransferSet {
         let lingering = unfinished.and_then(|(sent_count, transfer)| {
             let projection_size = self.geometry.get_projection_size(transfer.target.slot);
             let unsent_size = projection_size * (self.batch_count - sent_count) / self.batch_count;
-            Some((
-                transfer.task,
-                state.straggler_memory.try_reserve_bytes(unsent_size)?,
-            ))
+            let pool = &state.admission.memory.borrowed;
+            let reservation = pool.try_reserve(&Tenant::Internal, unsent_size).ok()?;
+            Some((transfer.task, reservation))
         });
         let incomplete_transfers = state.metrics.incomplete_transfers.clone();
         state.stragglers.spawn(async move {

@@ -1,16 +1,16 @@
 //! Cuts one version of an object or of a part into segments.
 
-use super::segment_writer::{MAX_BATCH_SIZE, SegmentWriter, StoredSegment};
+use super::segment_writer::{SegmentWriter, StoredSegment};
 use super::uncommitted_version::{ConfirmedSegment, UncommittedVersion};
+use crate::admission::{Direction, TransferPermit};
 use crate::lease::Lease;
-use crate::memory::Reservation;
 use crate::ordering::{MutationOrdering, MutationStart};
 use crate::requester::check_requester;
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, ObjectName};
 use coravel_runtime::read_wall_clock_ms;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole};
-use coravel_types::{MAX_SEGMENTS_PER_OBJECT, SLOT_COUNT, VersionId};
+use coravel_types::{MAX_SEGMENTS_PER_OBJECT, VersionId};
 use std::sync::Arc;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -20,6 +20,7 @@ pub(crate) struct VersionWriter {
     current: SegmentWriter,
     /// The previous segment, while its nodes make it durable.
     finishing: Option<AbortOnDropHandle<Result<StoredSegment>>>,
+    permit: TransferPermit,
     written_size: u64,
     /// Also set while a write is in progress, so that a cancelled write cannot be committed.
     has_failed: bool,
@@ -34,7 +35,6 @@ pub(super) struct VersionSegments {
     pub stored: Vec<StoredSegment>,
     body_size: u64,
     pub is_committed: bool,
-    _reservation: Reservation,
     /// Supplies a position from the time of the last byte, which is known only in retrospect.
     _position_sampler: AbortOnDropHandle<()>,
 }
@@ -45,15 +45,6 @@ impl Drop for VersionSegments {
             self.lease.record_abandoned_write();
         }
     }
-}
-
-/// Returns the peak memory of a write: the plaintext of two segments, a sixth projection of each
-/// that lags, and the batches in transit to the others.
-fn estimate_memory(body_size: u64, segment_size: usize, record_size: usize) -> usize {
-    let plaintext_size = body_size.min(2 * segment_size as u64) as usize + record_size + 8192;
-    plaintext_size
-        + plaintext_size / 4
-        + (plaintext_size * 3 / 2).min(4 * SLOT_COUNT * MAX_BATCH_SIZE)
 }
 
 async fn join_task<T>(task: AbortOnDropHandle<Result<T>>) -> Result<T> {
@@ -102,10 +93,11 @@ impl VersionWriter {
             start_index: Default::default(),
             attributes,
         };
-        let memory_size = estimate_memory(body_size, segment_size, template.compute_max_size());
+        let position_sampler = spawn_position_sampler(client);
+        let mut permit = TransferPermit::new(client, Direction::Write);
+        permit.wait_for_start(body_size).await?;
         let version = VersionSegments {
-            _position_sampler: spawn_position_sampler(client),
-            _reservation: client.0.write_memory.reserve_bytes(memory_size).await?,
+            _position_sampler: position_sampler,
             lease: client.0.leases.acquire_lease().await?,
             client: client.clone(),
             template,
@@ -124,6 +116,7 @@ impl VersionWriter {
             start,
             current,
             finishing: None,
+            permit,
             written_size: 0,
             has_failed: false,
         })
@@ -145,12 +138,25 @@ impl VersionWriter {
             self.current.write_bytes(head).await?;
             self.written_size += head.len() as u64;
             bytes = tail;
+            self.charge_buffers(head.len());
             if self.current.get_remaining_size() == 0 && self.written_size < expected {
                 self.start_next_segment().await?;
             }
         }
         self.has_failed = false;
         Ok(())
+    }
+
+    /// A write whose buffers exceed its share continues without the plaintext for another attempt.
+    fn charge_buffers(&mut self, received_size: usize) {
+        let mut size = self.current.get_buffered_size();
+        if (self.finishing.as_ref()).is_some_and(|task| !task.is_finished()) {
+            size += self.version.client.0.config.segment_size;
+        }
+        self.permit.record_progress(received_size);
+        if self.permit.resize_window(size) < size {
+            self.current.discard_sent_stripes();
+        }
     }
 
     async fn start_next_segment(&mut self) -> Result<()> {

@@ -16,7 +16,7 @@ use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// An older copy may lack a revocation, so a request must wait for a fresh one.
@@ -37,6 +37,8 @@ struct Shared {
     snapshot: ArcSwap<Snapshot>,
     /// Limits the catalog's load to one query, however many requests have unknown keys.
     refresh_lock: Mutex<()>,
+    /// The snapshot's `read_at`, for the tasks that wait for a newer one.
+    read_at: watch::Sender<Option<Instant>>,
     /// Of the last periodic refresh.
     refresh_error: ArcSwap<Option<String>>,
     has_checked_keyring: AtomicBool,
@@ -65,6 +67,7 @@ impl AccessKeyCache {
             record,
             snapshot: ArcSwap::default(),
             refresh_lock: Mutex::default(),
+            read_at: watch::Sender::default(),
             refresh_error: ArcSwap::default(),
             has_checked_keyring: AtomicBool::default(),
         }))
@@ -79,9 +82,20 @@ impl AccessKeyCache {
 
     /// Returns once the copy reflects every change that was acknowledged before this call.
     async fn refresh_keys(&self) -> Result<(), GatewayError> {
-        let requested_at = Instant::now();
-        let _guard = self.0.refresh_lock.lock().await;
-        if self.0.snapshot.load().read_at > Some(requested_at) {
+        self.refresh_keys_since(Instant::now()).await
+    }
+
+    /// Returns once the copy reflects every change that was acknowledged before `time`.
+    async fn refresh_keys_since(&self, time: Instant) -> Result<(), GatewayError> {
+        // One query releases all of its waiters at once. If each took the lock in turn, a busy
+        // runtime would keep the periodic refresh behind them until the copy expired again.
+        let mut updates = self.0.read_at.subscribe();
+        let _guard = tokio::select! {
+            biased;
+            _ = updates.wait_for(|read_at| *read_at > Some(time)) => return Ok(()),
+            guard = self.0.refresh_lock.lock() => guard,
+        };
+        if self.0.snapshot.load().read_at > Some(time) {
             return Ok(());
         }
         let read_at = Some(Instant::now());
@@ -98,6 +112,7 @@ impl AccessKeyCache {
             keys,
         });
         let previous = self.0.snapshot.swap(snapshot.clone());
+        self.0.read_at.send_replace(read_at);
         if snapshot.lacks_every_secret() && !previous.lacks_every_secret() {
             tracing::warn!("{SEALED_SECRET_MESSAGE}");
         }
@@ -225,7 +240,10 @@ impl AccessKeyCache {
 impl S3Auth for AccessKeyCache {
     async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
         if !self.has_fresh_key(id) {
-            tokio::time::timeout(REFRESH_TIMEOUT, self.refresh_keys())
+            // An unknown key may have been created just now.
+            let is_known = self.0.snapshot.load().keys.contains_key(id);
+            let time = Instant::now() - if is_known { MAX_AGE } else { Duration::ZERO };
+            tokio::time::timeout(REFRESH_TIMEOUT, self.refresh_keys_since(time))
                 .await
                 .map_err(|_| {
                     let cause = describe_expiry(self.0.client.get_endpoint());

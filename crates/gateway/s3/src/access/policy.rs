@@ -5,6 +5,7 @@
 
 use super::{AccessKey, AccessKeyCache, Right, is_signature_parameter};
 use crate::http::{Query, RequestState, get_header_text, is_header_parameter, parse_http_date};
+use coravel_client::Client;
 use hyper::HeaderMap;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::S3Auth;
@@ -280,19 +281,22 @@ impl OperationRule {
     }
 }
 
-pub(crate) struct AccessPolicy(pub AccessKeyCache);
+pub(crate) struct AccessPolicy {
+    pub keys: AccessKeyCache,
+    pub client: Client,
+}
 
 impl AccessPolicy {
     async fn authenticate_caller(&self, state: &RequestState) -> S3Result<Caller> {
         let signature = state.head.signature.as_ref();
         let signature =
             signature.ok_or_else(|| s3_error!(AccessDenied, "the request is not signed"))?;
-        let secret = self.0.get_secret_key(&signature.access_key_id).await?;
+        let secret = self.keys.get_secret_key(&signature.access_key_id).await?;
         if let Some(verifier) = signature.verify_signature(secret.expose())? {
             state.start_decoding(verifier);
         }
         state.update_record(|record| record.is_authenticated = true);
-        Ok(Caller(self.0.get_cached_key(&signature.access_key_id)?))
+        Ok(Caller(self.keys.get_cached_key(&signature.access_key_id)?))
     }
 }
 
@@ -316,6 +320,7 @@ impl S3Access for AccessPolicy {
         }
         rule.check_parameters(&state.head.query)?;
         rule.check_headers(&state.head.headers)?;
+        state.wait_for_admission(&self.client, &caller.0.id).await?;
         if !matches!(rule.name, "PutObject" | "UploadPart") {
             // The checksum headers of CompleteMultipartUpload describe the object.
             let has_body_checksum = rule.name != "CompleteMultipartUpload";

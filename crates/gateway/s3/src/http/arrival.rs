@@ -125,6 +125,14 @@ impl ArrivalClock {
         self.arrived_at = self.stalled_at.unwrap_or(now);
     }
 
+    /// Records that the socket has not been read since `queued_at`, because of admission.
+    pub fn record_queue_delay(&mut self, queued_at: Instant) {
+        self.waiting_since = None;
+        if queued_at.elapsed() > ORDERING_TOLERANCE / 2 {
+            self.stalled_at.get_or_insert(queued_at);
+        }
+    }
+
     /// A client sends its next request after the response, so no earlier stall has delayed that.
     pub fn record_response(&mut self) {
         (self.last_read_at, self.stalled_at) = (Instant::now(), None);
@@ -187,6 +195,18 @@ mod tests {
         for _ in 0..2 {
             assert_eq!(read_after_wait(&mut clock, Duration::ZERO).await, SECOND);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bytes_that_follow_a_queue_delay_are_dated_at_its_start() {
+        let (mut clock, queued_at) = (start_clock(), Instant::now());
+        clock.record_empty_socket();
+        sleep(MAX_READ_GAP / 2).await;
+        clock.record_queue_delay(queued_at);
+        read_after_wait(&mut clock, Duration::ZERO).await;
+        assert_eq!(clock.get_arrival_time(), queued_at);
+        let age = read_after_wait(&mut clock, ORDERING_TOLERANCE).await;
+        assert_eq!(age, Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

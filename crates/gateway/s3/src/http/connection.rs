@@ -2,7 +2,7 @@
 
 use super::RequestHandler;
 use super::arrival::{ArrivalClock, StallMonitor};
-use super::rate_guard::{GuardedSocket, RateGuard};
+use super::rate_guard::{CurrentPermit, GuardedSocket, RateGuard};
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayError, LimitsConfig};
 use arc_swap::ArcSwap;
@@ -61,6 +61,7 @@ pub(crate) fn bind_listener(listen_address: SocketAddr) -> Result<TcpListener, G
 struct HttpRequester {
     descriptor: RawFd,
     arrival: Mutex<ArrivalClock>,
+    permit: CurrentPermit,
 }
 
 impl Requester for HttpRequester {
@@ -82,6 +83,10 @@ impl Requester for HttpRequester {
 
     fn get_arrival_time(&self) -> Instant {
         self.arrival.lock().get_arrival_time()
+    }
+
+    fn record_queue_delay(&self, queued_at: Instant) {
+        self.arrival.lock().record_queue_delay(queued_at);
     }
 }
 
@@ -175,10 +180,11 @@ impl HttpServer {
         let requester = Arc::new(HttpRequester {
             descriptor: socket.as_raw_fd(),
             arrival: Mutex::new(arrival),
+            permit: CurrentPermit::default(),
         });
         let guarded = GuardedSocket {
             socket: &mut socket,
-            guard: RateGuard::new(&self.limits),
+            guard: RateGuard::new(&self.limits, requester.permit.clone()),
             arrival: &requester.arrival,
         };
         let needs_linger = match &self.tls_config {
@@ -218,7 +224,9 @@ impl HttpServer {
     ) -> io::Result<bool> {
         let has_unread_body = AtomicBool::new(false);
         let service = service_fn(|request| async {
-            let handling = self.handler.handle_request(request, address);
+            let handling = self
+                .handler
+                .handle_request(request, address, &requester.permit);
             let mut response = run_for_requester(requester.clone(), handling).await;
             requester.arrival.lock().record_response();
             if response.headers().contains_key(CONNECTION) {

@@ -2,15 +2,16 @@
 
 use super::documents::{add_request_id, escape_control_characters, find_error_code, unquote_etag};
 use super::headers::{check_headers, copy_header_parameters, parse_framing, parse_query};
-use super::rate_guard::RateGuard;
+use super::rate_guard::{CurrentPermit, RateGuard};
 use super::request_state::{BodySource, RequestBody, RequestHead, ResponseBody};
 use super::s3s_request::remove_withheld_fields;
 use super::{HostParser, RequestState, get_header_text};
 use crate::access::SignatureClaim;
 use crate::audit::{AuditLog, AuditRecord};
+use crate::error::IntoS3Result;
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayConfig, LimitsConfig, cors};
-use coravel_client::Client;
+use coravel_client::{Client, Direction};
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::http::request::Parts;
@@ -19,12 +20,10 @@ use parking_lot::Mutex;
 use s3s::service::S3Service;
 use s3s::{HttpResponse, S3Error, S3Result, s3_error};
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 use time::OffsetDateTime;
-use tokio::sync::Semaphore;
 
-const DOCUMENT_BUDGET_BYTES: usize = 128 << 20;
 /// Bounds the audit record of an unauthenticated request.
 const MAX_CLAIM_SIZE: usize = 128;
 const MAX_COPY_SOURCE_SIZE: usize = 4096;
@@ -37,8 +36,6 @@ pub(crate) struct RequestHandler {
     audit_log: AuditLog,
     metrics: Arc<GatewayMetrics>,
     limits: LimitsConfig,
-    request_permits: Arc<Semaphore>,
-    document_budget: Arc<Semaphore>,
 }
 
 impl RequestHandler {
@@ -49,11 +46,6 @@ impl RequestHandler {
         audit_log: AuditLog,
         metrics: &Arc<GatewayMetrics>,
     ) -> Self {
-        let permit_count = config
-            .limits
-            .max_request_count
-            .get()
-            .min(Semaphore::MAX_PERMITS);
         Self {
             s3_service,
             client,
@@ -61,8 +53,6 @@ impl RequestHandler {
             audit_log,
             metrics: metrics.clone(),
             limits: config.limits.clone(),
-            request_permits: Arc::new(Semaphore::new(permit_count)),
-            document_budget: Arc::new(Semaphore::new(DOCUMENT_BUDGET_BYTES)),
         }
     }
 
@@ -71,16 +61,21 @@ impl RequestHandler {
         &self,
         request: Request<Incoming>,
         client_address: SocketAddr,
+        current_permit: &CurrentPermit,
     ) -> Response<ResponseBody> {
         let (mut parts, body) = request.into_parts();
         // hyper sends no 100 Continue for an empty body, and botocore then misreads the next
         // response on the connection.
         let omits_continue = parts.headers.contains_key(EXPECT) && body.is_end_stream();
-        let (state, admission) = self.admit_request(&mut parts, body, client_address);
+        let (state, admission) =
+            self.admit_request(&mut parts, body, client_address, current_permit);
         let result = match admission {
             Ok(()) => self.route_request(parts, &state).await,
             Err(error) => Err(error),
         };
+        if let Some(permit) = state.permit.get() {
+            permit.finish_processing();
+        }
         let mut response = result.unwrap_or_else(create_error_response);
         if omits_continue || !state.body.lock().is_finished() {
             response
@@ -105,6 +100,7 @@ impl RequestHandler {
         parts: &mut Parts,
         body: Incoming,
         client_address: SocketAddr,
+        current_permit: &CurrentPermit,
     ) -> (Arc<RequestState>, S3Result) {
         let now = OffsetDateTime::now_utc();
         let method = truncate_text(parts.method.as_str(), MAX_CLAIM_SIZE);
@@ -120,6 +116,7 @@ impl RequestHandler {
         let copy_source = get_header_text(&parts.headers, "x-amz-copy-source");
         record.copy_source = copy_source.map(|text| truncate_text(text, MAX_COPY_SOURCE_SIZE));
 
+        let guard = RateGuard::new(&self.limits, current_permit.clone());
         self.metrics.active_requests.inc();
         let state = Arc::new(RequestState {
             head,
@@ -127,9 +124,13 @@ impl RequestHandler {
             started_at: Instant::now(),
             record: Mutex::new(record),
             audit_permit: self.audit_log.reserve_record(),
-            request_permit: self.request_permits.clone().try_acquire_owned().ok(),
-            document_budget: self.document_budget.clone(),
-            body: Mutex::new(BodySource::new(body, RateGuard::new(&self.limits))),
+            direction: match parts.method {
+                Method::GET | Method::HEAD => Direction::Read,
+                _ => Direction::Write,
+            },
+            permit: OnceLock::new(),
+            current_permit: current_permit.clone(),
+            body: Mutex::new(BodySource::new(body, guard)),
         });
         let result = self.check_permits(&state).and(result);
         (state, result)
@@ -171,14 +172,14 @@ impl RequestHandler {
                 "the audit log cannot be written"
             ));
         }
-        if state.request_permit.is_none() {
-            let limit = self.limits.max_request_count;
-            return Err(s3_error!(
-                SlowDown,
-                "{limit} requests are already in flight"
-            ));
-        }
-        Ok(())
+        // A refusal at this point costs neither routing nor the signature's verification.
+        let Some(signature) = &state.head.signature else {
+            return Ok(());
+        };
+        let access_key = &signature.access_key_id;
+        self.client
+            .check_admission(access_key, state.direction)
+            .into_s3()
     }
 
     async fn route_request(

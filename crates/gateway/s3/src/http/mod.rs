@@ -10,6 +10,7 @@ mod host;
 mod rate_guard;
 mod request_state;
 mod s3s_request;
+mod wait_sampler;
 
 pub(crate) use connection::{HttpServer, bind_listener};
 pub(crate) use handler::RequestHandler;

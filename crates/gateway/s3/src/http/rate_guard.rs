@@ -1,39 +1,60 @@
 //! A lower bound on the rate at which a client sends or receives.
 
 use super::arrival::ArrivalClock;
+use super::wait_sampler::WaitSampler;
 use crate::LimitsConfig;
+use coravel_client::RequestPermit;
 use parking_lot::Mutex;
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 
+/// The permit of a connection's latest admitted request.
+pub(super) type CurrentPermit = Arc<Mutex<Option<RequestPermit>>>;
+
 /// A budget of waiting time that each transferred byte replenishes. Only waits for the client
-/// consume it, so a slow cluster never counts against the client.
+/// consume it, so a slow cluster never counts against the client. Also tells admission whether the
+/// client limits the request's speed.
 pub(super) struct RateGuard {
     budget: Duration,
     max_budget: Duration,
     min_bytes_per_second: f64,
     is_waiting: bool,
     timer: Option<Pin<Box<Sleep>>>,
+    sampler: WaitSampler,
+    permit: CurrentPermit,
 }
 
 impl RateGuard {
-    pub fn new(limits: &LimitsConfig) -> Self {
+    pub fn new(limits: &LimitsConfig, permit: CurrentPermit) -> Self {
         Self {
             budget: limits.body_timeout,
             max_budget: limits.body_timeout,
             min_bytes_per_second: limits.min_bytes_per_second.get() as f64,
             is_waiting: false,
             timer: None,
+            sampler: WaitSampler::default(),
+            permit,
+        }
+    }
+
+    fn report_conclusion(&self, is_client_bound: Option<bool>) {
+        if let Some(is_bound) = is_client_bound
+            && let Some(permit) = &*self.permit.lock()
+        {
+            permit.set_requester_bound(is_bound);
         }
     }
 
     /// Call while the transfer is pending. Ready when the budget is exhausted.
     pub fn poll_expiry(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let conclusion = self.sampler.poll_sample(context);
+        self.report_conclusion(conclusion);
         let timer = self
             .timer
             .get_or_insert_with(|| Box::pin(tokio::time::sleep(self.budget)));
@@ -44,6 +65,8 @@ impl RateGuard {
     }
 
     pub fn record_progress(&mut self, byte_count: usize) {
+        let conclusion = self.sampler.record_progress();
+        self.report_conclusion(conclusion);
         if let (true, Some(timer)) = (std::mem::take(&mut self.is_waiting), &self.timer) {
             self.budget = timer.deadline().saturating_duration_since(Instant::now());
         }

@@ -3,12 +3,14 @@
 use super::Query;
 use super::chunk_decoder::{ChunkDecoder, Framing};
 use super::documents::prepare_request_document;
-use super::rate_guard::RateGuard;
+use super::rate_guard::{CurrentPermit, RateGuard};
 use crate::access::{ChunkVerifier, SignedRequest};
 use crate::audit::{AuditPermit, AuditRecord};
 use crate::checksum::verify_document;
+use crate::error::IntoS3Result;
 use crate::metrics::GatewayMetrics;
 use bytes::Bytes;
+use coravel_client::{Client, Direction, RequestPermit, Reservation};
 use http_body::{Body, Frame, SizeHint};
 use hyper::HeaderMap;
 use hyper::body::Incoming;
@@ -18,13 +20,14 @@ use s3s::{S3Error, S3Result, StdError, s3_error};
 use std::future::poll_fn;
 use std::io;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Fits a CompleteMultipartUpload of 10,000 parts with checksums.
 const MAX_DOCUMENT_SIZE: u64 = 4 << 20;
+/// The memory of a document, its copies and its parsed form, as a multiple of its size.
+const DOCUMENT_MEMORY_FACTOR: usize = 6;
 
 /// What the gateway parses from a request's header before s3s routes it.
 #[derive(Default)]
@@ -44,9 +47,10 @@ pub(crate) struct RequestState {
     pub(super) started_at: Instant,
     pub(super) record: Mutex<AuditRecord>,
     pub(super) audit_permit: Option<AuditPermit>,
-    pub(super) request_permit: Option<OwnedSemaphorePermit>,
-    /// One permit per byte of XML that all requests together may buffer.
-    pub(super) document_budget: Arc<Semaphore>,
+    pub(super) direction: Direction,
+    /// Set once the request is authorized and admitted.
+    pub(super) permit: OnceLock<RequestPermit>,
+    pub(super) current_permit: CurrentPermit,
     pub(super) body: Mutex<BodySource>,
 }
 
@@ -58,7 +62,7 @@ pub(super) struct BodySource {
     is_finished: bool,
     received_bytes: u64,
     document: Option<Bytes>,
-    document_permit: Option<OwnedSemaphorePermit>,
+    document_memory: Option<Reservation>,
     /// s3s hides the cause of a body error in private types.
     failure: Option<S3Error>,
 }
@@ -73,7 +77,7 @@ impl BodySource {
             guard,
             received_bytes: 0,
             document: None,
-            document_permit: None,
+            document_memory: None,
             failure: None,
         }
     }
@@ -127,6 +131,19 @@ impl RequestState {
         update(&mut self.record.lock());
     }
 
+    /// Waits in the queue of `access_key`, which must be authenticated.
+    pub async fn wait_for_admission(&self, client: &Client, access_key: &str) -> S3Result {
+        let permit = client.admit_request(access_key, self.direction).await;
+        let permit = permit.into_s3()?;
+        *self.current_permit.lock() = Some(self.permit.get_or_init(|| permit).clone());
+        Ok(())
+    }
+
+    pub fn get_permit(&self) -> S3Result<&RequestPermit> {
+        let permit = self.permit.get();
+        permit.ok_or_else(|| s3_error!(InternalError, "the request has not been admitted"))
+    }
+
     /// Call once the signature is verified, before the body is read.
     pub fn start_decoding(&self, verifier: ChunkVerifier) {
         let decoder = self
@@ -165,20 +182,20 @@ impl RequestState {
                 ));
             }
         };
-        let permit = self
-            .document_budget
-            .clone()
-            .try_acquire_many_owned(size as u32);
-        let permit = permit.map_err(|_| s3_error!(SlowDown, "too many large XML requests"))?;
+        let permit = self.get_permit()?;
+        let memory = permit
+            .reserve_memory(size as usize * DOCUMENT_MEMORY_FACTOR)
+            .into_s3()?;
         let mut document = Vec::with_capacity(size as usize);
         while let Some(chunk) = poll_fn(|context| self.body.lock().poll_chunk(context)).await? {
             document.extend_from_slice(&chunk);
         }
+        permit.admit_document(document.len()).await.into_s3()?;
         verify_document(&self.head.headers, has_checksum, &document)?;
         let document = prepare_request_document(&document)?;
         let mut body = self.body.lock();
         body.document = Some(document.into());
-        body.document_permit = Some(permit);
+        body.document_memory = Some(memory);
         Ok(())
     }
 }

@@ -38,7 +38,7 @@ macro_rules! dispatch_operations {
             $(async fn $name(&self, mut request: S3Request<$input>) -> Reply<$output> {
                 let state = RequestState::from_extensions(&request.extensions)?;
                 request.headers.clone_from(&state.head.headers);
-                $module::$name(self, request).await
+                state.get_permit()?.run_in_scope($module::$name(self, request)).await
             })*
         }
     };

@@ -1,5 +1,6 @@
 //! Serves each `NodeRequest`.
 
+mod admission;
 mod authorization;
 mod presence;
 mod transfer;
@@ -8,6 +9,7 @@ use crate::context::NodeContext;
 use crate::error::MaintenanceError;
 use crate::metrics::get_failure_label;
 use crate::scrub;
+use admission::{TransferPermit, TransferQueue};
 use authorization::authorize_request;
 use coravel_chain::convert_store_error;
 use coravel_protocol::node::{ForegroundLoad, NodeFailure, NodeReply, NodeRequest};
@@ -61,9 +63,9 @@ impl From<MaintenanceError> for RequestError {
 
 pub struct RequestServer {
     context: Arc<NodeContext>,
-    foreground_reads: FairQuota,
-    background_reads: FairQuota,
-    uploads: FairQuota,
+    foreground_reads: TransferQueue,
+    background_reads: TransferQueue,
+    uploads: TransferQueue,
     large_windows: FairQuota,
     checks: FairQuota,
     scrubs: FairQuota,
@@ -73,11 +75,11 @@ pub struct RequestServer {
 
 impl RequestServer {
     pub fn new(context: Arc<NodeContext>) -> Self {
-        let read_count = context.config.max_concurrent_reads.get() as usize;
+        let memory_bytes = context.config.transfer_memory_bytes;
         Self {
-            foreground_reads: FairQuota::new(read_count),
-            background_reads: FairQuota::new(read_count),
-            uploads: FairQuota::new(context.config.max_concurrent_uploads.get() as usize),
+            foreground_reads: TransferQueue::new(memory_bytes),
+            background_reads: TransferQueue::new(memory_bytes),
+            uploads: TransferQueue::new(memory_bytes),
             large_windows: FairQuota::new(MAX_LARGE_WINDOW_UPLOADS),
             checks: FairQuota::new(MAX_CONCURRENT_CHECKS),
             scrubs: FairQuota::new(MAX_CONCURRENT_SCRUBS),
@@ -146,26 +148,28 @@ impl RequestServer {
                 DiskHealth::Failed => Err(report_unavailable("the disk has failed").into()),
             },
             NodeRequest::PutProjection { header, .. } => {
-                let _guards = (
-                    acquire_permit(&self.uploads, caller)?,
-                    self.transfers.token(),
-                );
+                let _token = self.transfers.token();
+                let permit = self.uploads.admit_transfer(caller).await?;
                 let large_window = self.large_windows.try_acquire(caller, 1);
                 if large_window.is_some() {
                     stream.set_receive_window(LARGE_UPLOAD_WINDOW);
                 }
-                transfer::receive_projection(context, stream, header).await
+                transfer::receive_projection(context, stream, header, permit).await
             }
             NodeRequest::ReadProjection {
                 header, stripes, ..
             } => {
-                let _guards = (self.acquire_read_permit(stream)?, self.transfers.token());
-                transfer::send_projection(context, stream, header, &stripes).await
+                let _token = self.transfers.token();
+                let permit = self.admit_read(caller, stream.get_priority()).await?;
+                transfer::send_projection(context, stream, header, &stripes, permit).await
             }
             NodeRequest::StatProjections { segments } => {
-                let _guards = (self.acquire_read_permit(stream)?, self.transfers.token());
+                let _token = self.transfers.token();
+                let permit = self.admit_read(caller, stream.get_priority()).await?;
                 let reply = presence::stat_projections(context, stream.get_priority(), &segments);
-                send_reply(stream, reply.await?).await
+                let reply = reply.await?;
+                drop(permit);
+                send_reply(stream, reply).await
             }
             NodeRequest::ConfirmProjections { group, headers, .. } => {
                 let Identity::Node(node) = caller else {
@@ -188,12 +192,16 @@ impl RequestServer {
         }
     }
 
-    fn acquire_read_permit(&self, stream: &Stream) -> Result<QuotaPermit, NodeFailure> {
-        let quota = match stream.get_priority() {
+    async fn admit_read(
+        &self,
+        caller: Identity,
+        priority: Priority,
+    ) -> Result<TransferPermit, NodeFailure> {
+        let queue = match priority {
             Priority::Foreground => &self.foreground_reads,
             Priority::Background => &self.background_reads,
         };
-        acquire_permit(quota, stream.get_peer())
+        queue.admit_transfer(caller).await
     }
 
     /// The scrub continues if the caller goes away.

@@ -1,5 +1,6 @@
 //! Uploads and reads of projections.
 
+use super::admission::TransferPermit;
 use super::authorization::deny_request;
 use super::{IDLE_TIMEOUT, RequestError, send_reply};
 use crate::context::NodeContext;
@@ -14,6 +15,7 @@ pub async fn receive_projection(
     context: &NodeContext,
     stream: &mut Stream,
     header: ProjectionHeader,
+    mut permit: TransferPermit,
 ) -> Result<(), RequestError> {
     let peer = stream.get_peer();
     let _upload = context.uploads.track_upload(header.segment);
@@ -23,6 +25,7 @@ pub async fn receive_projection(
         .await;
     let store = context.get_store(stream.get_priority());
     let mut writer = store.create_projection(header).await?;
+    permit.set_caller_bound(true);
     while !writer.is_complete() {
         let blocks = timeout(IDLE_TIMEOUT, stream.receive_bytes()).await??;
         let blocks = blocks.ok_or(TransportError::StreamClosed { peer })?;
@@ -30,8 +33,10 @@ pub async fn receive_projection(
         writer.append_blocks(blocks).await?;
     }
     let digests = timeout(IDLE_TIMEOUT, stream.receive_message()).await??;
+    permit.set_caller_bound(false);
     writer.commit_if_absent(digests).await?;
     context.uncommitted.add_segment(peer, header.segment);
+    drop(permit);
     send_reply(stream, context.store.get_disk_incarnation()).await
 }
 
@@ -40,6 +45,7 @@ pub async fn send_projection(
     stream: &mut Stream,
     header: ProjectionHeader,
     ranges: &[Range<u16>],
+    mut permit: TransferPermit,
 ) -> Result<(), RequestError> {
     let store = context.get_store(stream.get_priority());
     let mut batches = split_ranges(header, ranges)?;
@@ -53,6 +59,7 @@ pub async fn send_projection(
         Some(stripes) => Some(reader.read_blocks(stripes).await?),
         None => None,
     };
+    permit.set_caller_bound(true);
     send_reply(stream, reader.get_digests()).await?;
     while let Some(blocks) = next_blocks.take() {
         if matches!(stream.get_peer(), Identity::Node(_)) {

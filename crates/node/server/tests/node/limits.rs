@@ -4,7 +4,6 @@ use crate::cluster::*;
 use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest};
 use coravel_transport::{Endpoint, Stream, StreamOptions};
 use coravel_types::*;
-use std::num::NonZeroU32;
 
 /// Sends `count` requests on one connection, and returns once the node has started on all of them.
 async fn send_requests(
@@ -55,9 +54,8 @@ async fn reads_that_name_a_future_map_take_no_read_permit() {
 #[tokio::test]
 async fn one_hospital_gets_most_upload_permits_and_leaves_some_to_another() {
     let cluster = Cluster::start();
-    let limit = NonZeroU32::new(32).unwrap();
     let node = cluster
-        .start_node(0, |config| config.max_concurrent_uploads = limit)
+        .start_node(0, |config| config.transfer_memory_bytes = 15 << 20)
         .await;
     let mut projection = Projection::generate(1, SLOT);
     let request = NodeRequest::PutProjection {
@@ -75,4 +73,23 @@ async fn one_hospital_gets_most_upload_permits_and_leaves_some_to_another() {
     projection.header.segment.hospital = hospital;
     let gateway = Identity::Gateway(GatewayId { hospital, index: 0 });
     node.put_projection(gateway, &projection).await.unwrap();
+}
+
+#[tokio::test]
+async fn idle_uploads_leave_the_queue_to_others() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let (endpoint, mut streams) = (cluster.create_endpoint(GATEWAY), Vec::new());
+    let mut header = Projection::generate(1, SLOT).header;
+    for counter in 1000..1300 {
+        header.segment.counter = counter;
+        let map_version = cluster.get_map_version();
+        let request = NodeRequest::PutProjection {
+            header,
+            map_version,
+        };
+        streams.push(send_requests(&node, &endpoint, &request, 1).await);
+    }
+    node.assert_stored(&node.store_segment(2).await).await;
+    assert!(!node.get_metrics_text().contains("busy"));
 }

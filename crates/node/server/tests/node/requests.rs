@@ -6,7 +6,6 @@ use coravel_protocol::node::*;
 use coravel_transport::StreamOptions;
 use coravel_types::DiskHealth;
 use coravel_types::*;
-use std::num::NonZeroU32;
 use tokio::task::JoinSet;
 
 const OTHER_GATEWAY: Identity = Identity::Gateway(GatewayId {
@@ -127,7 +126,7 @@ async fn only_the_hospital_and_the_owner_in_the_same_slot_read() {
 async fn upload_beyond_the_limit_is_busy_and_an_abandoned_one_stores_nothing() {
     let cluster = Cluster::start();
     let node = cluster
-        .start_node(0, |config| config.max_concurrent_uploads = NonZeroU32::MIN)
+        .start_node(0, |config| config.transfer_memory_bytes = 1 << 20)
         .await;
     let projection = Projection::generate(1, SLOT);
     let mut first = node.start_upload(GATEWAY, &projection).await;

@@ -1,0 +1,299 @@
+//! Bounds the work in progress, and refuses a tenant's requests by the age of its queue.
+
+use crate::{Overloaded, Tenant};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A tenant within this fraction of the capacity does not wait for others' requests to finish,
+/// until the total reaches twice the capacity.
+const LIGHT_TENANT_DIVISOR: usize = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct QueueLimits {
+    /// The total weight of the requests that run at once.
+    pub capacity: usize,
+    /// A request is refused if its tenant's oldest waiting request is older than this.
+    pub max_age: Duration,
+    /// A tenant with fewer waiting requests is never refused. A client with a fixed number of
+    /// threads has a queue that is old but does not grow.
+    pub min_waiting_count: usize,
+}
+
+/// Starts the oldest request of the tenant with the least running weight. Clones share the queue.
+#[derive(Clone)]
+pub struct FairQueue(Arc<Mutex<QueueState>>);
+
+struct QueueState {
+    limits: QueueLimits,
+    running_weight: usize,
+    next_id: u64,
+    /// Only the tenants that have running weight or waiters.
+    tenants: BTreeMap<Tenant, TenantState>,
+}
+
+#[derive(Default)]
+struct TenantState {
+    running_weight: usize,
+    waiters: BTreeMap<u64, Waiter>,
+}
+
+struct Waiter {
+    weight: usize,
+    queued_at: Instant,
+    waker: Option<Waker>,
+}
+
+/// A request that waits or runs. Dropping it removes the request from the queue.
+pub struct QueuePermit {
+    queue: FairQueue,
+    tenant: Tenant,
+    id: u64,
+    weight: usize,
+    is_suspended: bool,
+}
+
+impl QueueState {
+    fn check_age(&self, tenant: &Tenant, now: Instant) -> Result<(), Overloaded> {
+        if let Some(TenantState { waiters, .. }) = self.tenants.get(tenant)
+            && waiters.len() >= self.limits.min_waiting_count
+            && let Some((_, oldest)) = waiters.first_key_value()
+            && now - oldest.queued_at > self.limits.max_age
+        {
+            let age = now - oldest.queued_at;
+            return Err(Overloaded::QueueAge { age });
+        }
+        Ok(())
+    }
+
+    fn start_waiters(&mut self) {
+        let capacity = self.limits.capacity;
+        loop {
+            let candidates = self.tenants.values_mut().filter_map(|tenant| {
+                let (&id, waiter) = tenant.waiters.first_key_value()?;
+                Some((id, waiter.weight, tenant))
+            });
+            let next = candidates.min_by_key(|(id, _, tenant)| (tenant.running_weight, *id));
+            let Some((id, weight, tenant)) = next else {
+                return;
+            };
+            let is_light = tenant.running_weight + weight <= capacity / LIGHT_TENANT_DIVISOR;
+            let limit = if is_light { 2 * capacity } else { capacity };
+            if self.running_weight + weight > limit {
+                return;
+            }
+            self.running_weight += weight;
+            tenant.running_weight += weight;
+            if let Some(waker) = tenant.waiters.remove(&id).and_then(|waiter| waiter.waker) {
+                waker.wake();
+            }
+        }
+    }
+}
+
+impl FairQueue {
+    pub fn new(limits: QueueLimits) -> Self {
+        Self(Arc::new(Mutex::new(QueueState {
+            limits,
+            running_weight: 0,
+            next_id: 0,
+            tenants: BTreeMap::new(),
+        })))
+    }
+
+    /// Returns the error that `try_admit` would return.
+    pub fn check_age(&self, tenant: &Tenant, now: Instant) -> Result<(), Overloaded> {
+        self.0.lock().check_age(tenant, now)
+    }
+
+    /// Queues a request, which may run once `QueuePermit::wait_for_start` returns. `weight` is
+    /// clamped to `1..=capacity`. `Tenant::Internal` is never refused.
+    pub fn try_admit(
+        &self,
+        tenant: &Tenant,
+        weight: usize,
+        now: Instant,
+    ) -> Result<QueuePermit, Overloaded> {
+        let mut state = self.0.lock();
+        if *tenant != Tenant::Internal {
+            state.check_age(tenant, now)?;
+        }
+        let (id, weight) = (state.next_id, weight.clamp(1, state.limits.capacity));
+        state.next_id += 1;
+        let waiter = Waiter {
+            weight,
+            queued_at: now,
+            waker: None,
+        };
+        let tenant_state = state.tenants.entry(tenant.clone()).or_default();
+        tenant_state.waiters.insert(id, waiter);
+        state.start_waiters();
+        Ok(QueuePermit {
+            queue: self.clone(),
+            tenant: tenant.clone(),
+            id,
+            weight,
+            is_suspended: false,
+        })
+    }
+}
+
+impl QueuePermit {
+    pub fn has_started(&self) -> bool {
+        self.poll_start(None).is_ready()
+    }
+
+    /// Cancel-safe. The caller must set a timeout.
+    pub async fn wait_for_start(&self) {
+        poll_fn(|context| self.poll_start(Some(context.waker()))).await;
+    }
+
+    fn poll_start(&self, waker: Option<&Waker>) -> Poll<()> {
+        let mut state = self.queue.0.lock();
+        let tenant = state.tenants.get_mut(&self.tenant);
+        let Some(waiter) = tenant.and_then(|tenant| tenant.waiters.get_mut(&self.id)) else {
+            return Poll::Ready(());
+        };
+        if let Some(waker) = waker {
+            waiter.waker = Some(waker.clone());
+        }
+        Poll::Pending
+    }
+
+    /// A suspended request, such as one that waits for its client, has no weight. Resuming never
+    /// waits: it delays the requests that have not started. Call only after the start.
+    pub fn set_suspended(&mut self, is_suspended: bool) {
+        if std::mem::replace(&mut self.is_suspended, is_suspended) == is_suspended {
+            return;
+        }
+        let state = &mut *self.queue.0.lock();
+        let tenant = state.tenants.entry(self.tenant.clone()).or_default();
+        if !is_suspended {
+            tenant.running_weight += self.weight;
+            state.running_weight += self.weight;
+            return;
+        }
+        if tenant.waiters.remove(&self.id).is_none() {
+            tenant.running_weight -= self.weight;
+            state.running_weight -= self.weight;
+        }
+        if tenant.running_weight == 0 && tenant.waiters.is_empty() {
+            state.tenants.remove(&self.tenant);
+        }
+        state.start_waiters();
+    }
+}
+
+impl Drop for QueuePermit {
+    fn drop(&mut self) {
+        self.set_suspended(true);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::build_tenant;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    const LIMITS: QueueLimits = QueueLimits {
+        capacity: 16,
+        max_age: Duration::from_millis(250),
+        min_waiting_count: 4,
+    };
+
+    fn admit_requests(
+        queue: &FairQueue,
+        tenant_index: usize,
+        count: usize,
+        now: Instant,
+    ) -> Vec<QueuePermit> {
+        let admit_request = |_| {
+            queue
+                .try_admit(&build_tenant(tenant_index), 1, now)
+                .unwrap()
+        };
+        (0..count).map(admit_request).collect()
+    }
+
+    fn count_started(permits: &[QueuePermit]) -> usize {
+        permits.iter().filter(|permit| permit.has_started()).count()
+    }
+
+    #[test]
+    fn only_the_tenant_with_an_old_and_long_queue_is_refused() {
+        let (queue, start) = (FairQueue::new(LIMITS), Instant::now());
+        let (tenant, later) = (build_tenant(0), start + 2 * LIMITS.max_age);
+        let mut permits = admit_requests(&queue, 0, 19, start);
+        assert_eq!(count_started(&permits), 16);
+        permits.extend(admit_requests(&queue, 0, 1, later));
+        assert_eq!(queue.check_age(&tenant, start + LIMITS.max_age), Ok(()));
+        let age = later - start;
+        let refusal = queue.try_admit(&tenant, 1, later).err();
+        assert_eq!(refusal, Some(Overloaded::QueueAge { age }));
+        assert_eq!(count_started(&admit_requests(&queue, 1, 3, later)), 2);
+        permits.remove(0);
+        assert_eq!(queue.check_age(&tenant, later), Ok(()));
+    }
+
+    #[test]
+    fn free_capacity_goes_to_the_tenant_that_runs_least() {
+        let (queue, now) = (FairQueue::new(LIMITS), Instant::now());
+        let mut first = admit_requests(&queue, 0, 100, now);
+        let second = admit_requests(&queue, 1, 100, now);
+        first.drain(..40);
+        assert_eq!((count_started(&first), count_started(&second)), (8, 8));
+        assert_eq!(count_started(&first[..8]), 8);
+    }
+
+    #[test]
+    fn suspended_requests_leave_their_capacity_to_others() {
+        let (queue, now) = (FairQueue::new(LIMITS), Instant::now());
+        let mut permits = admit_requests(&queue, 0, 20, now);
+        for is_suspended in [true, false] {
+            for permit in &mut permits[..2] {
+                permit.set_suspended(is_suspended);
+            }
+            assert_eq!(count_started(&permits), 18);
+        }
+        permits.drain(..2);
+        assert_eq!(count_started(&permits), 16);
+    }
+
+    #[tokio::test]
+    async fn release_wakes_the_next_waiter() {
+        let (queue, now) = (FairQueue::new(LIMITS), Instant::now());
+        let running = queue.try_admit(&Tenant::Internal, usize::MAX, now).unwrap();
+        let waiting = queue.try_admit(&Tenant::Internal, 1, now).unwrap();
+        let task = tokio::spawn(async move { waiting.wait_for_start().await });
+        tokio::task::yield_now().await;
+        assert!(!task.is_finished());
+        drop(running);
+        task.await.unwrap();
+    }
+
+    #[test]
+    fn random_arrivals_and_cancellations_keep_the_bound_and_leak_nothing() {
+        let (queue, now) = (FairQueue::new(LIMITS), Instant::now());
+        let (mut random, mut permits) = (StdRng::seed_from_u64(1), Vec::new());
+        for _ in 0..20_000 {
+            if permits.len() < random.random_range(1..80) {
+                let tenant = build_tenant(random.random_range(0..20));
+                permits.extend(queue.try_admit(&tenant, random.random_range(1..4), now));
+            } else {
+                permits.swap_remove(random.random_range(0..permits.len()));
+            }
+            let started = permits.iter().filter(|permit| permit.has_started());
+            let weight: usize = started.map(|permit| permit.weight).sum();
+            assert!(weight <= 2 * LIMITS.capacity);
+            assert!(weight + 3 > LIMITS.capacity || count_started(&permits) == permits.len());
+        }
+        permits.clear();
+        let state = queue.0.lock();
+        assert_eq!((state.running_weight, state.tenants.len()), (0, 0));
+    }
+}

@@ -1,0 +1,129 @@
+//! Gives each transfer memory in proportion to its speed.
+
+use crate::{MemoryPool, Overloaded, Reservation, Tenant};
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// A transfer may buffer what it moves in this time.
+const BUFFERED_DURATION: Duration = Duration::from_millis(500);
+/// One part in this many of the memory is for borrowing.
+const BORROWED_DIVISOR: usize = 3;
+
+/// The memory of all transfers.
+#[derive(Clone)]
+pub struct TransferMemory {
+    /// Each transfer's minimum, and what its speed justifies. A lone tenant gets four fifths.
+    pub required: MemoryPool,
+    /// Buffers that a transfer can do without, such as read-ahead before its speed is known.
+    /// A lone tenant gets half.
+    pub borrowed: MemoryPool,
+}
+
+/// The memory of one transfer. Dropping it releases the memory.
+pub struct BufferWindow {
+    min_size: usize,
+    required: Reservation,
+    borrowed: Reservation,
+    /// The last grant, less the progress since: what the transfer may still hold.
+    outstanding_size: usize,
+    /// Transferred bytes, decayed exponentially over `BUFFERED_DURATION`.
+    recent_size: f64,
+    updated_at: Instant,
+}
+
+impl TransferMemory {
+    pub fn new(capacity: usize) -> Self {
+        let borrowed_capacity = capacity / BORROWED_DIVISOR;
+        Self {
+            required: MemoryPool::new(capacity - borrowed_capacity, 4),
+            borrowed: MemoryPool::new(borrowed_capacity, 1),
+        }
+    }
+
+    /// The window always has `min_size`, so a transfer never waits for memory once it has started.
+    pub fn open_window(
+        &self,
+        tenant: &Tenant,
+        min_size: usize,
+        now: Instant,
+    ) -> Result<BufferWindow, Overloaded> {
+        Ok(BufferWindow {
+            min_size,
+            required: self.required.try_reserve(tenant, min_size)?,
+            borrowed: self.borrowed.create_empty_reservation(tenant),
+            outstanding_size: 0,
+            recent_size: 0.0,
+            updated_at: now,
+        })
+    }
+}
+
+impl BufferWindow {
+    pub fn record_progress(&mut self, byte_count: usize, now: Instant) {
+        let age = (now - self.updated_at).div_duration_f64(BUFFERED_DURATION);
+        self.recent_size = self.recent_size * (-age).exp() + byte_count as f64;
+        self.outstanding_size = self.outstanding_size.saturating_sub(byte_count);
+        self.updated_at = now;
+    }
+
+    /// Returns how much of `expected_size` the transfer may buffer. An earlier grant stays charged
+    /// until progress has consumed it.
+    pub fn resize(&mut self, expected_size: usize, may_borrow: bool, now: Instant) -> usize {
+        self.record_progress(0, now);
+        let justified_size = expected_size.min(self.min_size + self.recent_size as usize);
+        let required_size = self.required.resize(self.min_size, justified_size);
+        let held_size = self.outstanding_size.min(expected_size);
+        let max_size = if may_borrow { expected_size } else { 0 };
+        let borrowed_size = self.borrowed.resize(
+            held_size.saturating_sub(required_size),
+            max_size.saturating_sub(required_size),
+        );
+        self.outstanding_size = expected_size.min(required_size + borrowed_size);
+        self.outstanding_size
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::build_tenant;
+
+    const MIB: usize = 1 << 20;
+
+    /// Returns the last grant of a transfer that moves `rate` MiB a second for 40 s.
+    fn run_transfer(window: &mut BufferWindow, rate: u32, start: Instant) -> usize {
+        let mut granted_size = 0;
+        for index in 1..=40 * rate {
+            let now = start + Duration::from_secs(1) * index / rate;
+            window.record_progress(MIB, now);
+            granted_size = window.resize(32 * MIB, false, now);
+        }
+        granted_size
+    }
+
+    #[test]
+    fn window_follows_the_speed() {
+        let (memory, start) = (TransferMemory::new(300 * MIB), Instant::now());
+        for (rate, expected_mib) in [(1, 2), (20, 11), (200, 32)] {
+            let mut window = memory.open_window(&build_tenant(0), MIB, start).unwrap();
+            assert_eq!(window.resize(32 * MIB, true, start), 32 * MIB);
+            assert_eq!(run_transfer(&mut window, rate, start) / MIB, expected_mib);
+            assert_eq!(memory.required.get_total_usage() / MIB, expected_mib);
+            assert_eq!(memory.borrowed.get_total_usage(), 0);
+        }
+    }
+
+    #[test]
+    fn stalled_transfers_keep_their_charge_and_leave_memory_to_other_tenants() {
+        let (memory, now) = (TransferMemory::new(600 * MIB), Instant::now());
+        let open_window = |index| {
+            let mut window = memory.open_window(&build_tenant(index), MIB, now).ok()?;
+            window.resize(32 * MIB, true, now);
+            Some((window.resize(32 * MIB, false, now) / MIB, window))
+        };
+        let stalled = Vec::from_iter(std::iter::from_fn(|| open_window(0)));
+        let sizes = Vec::from_iter(stalled.iter().map(|(size, _)| *size));
+        assert_eq!((sizes.len(), &sizes[..5]), (320, &[32, 32, 32, 8, 1][..]));
+        assert_eq!(open_window(1).unwrap().0, 32);
+    }
+}

@@ -1,0 +1,259 @@
+//! The queues and memory that the client's requests share, by tenant (I17, journal/admission.md).
+//!
+//! A request waits in one queue before any work. A large transfer waits in a second one before its
+//! first byte. While a request waits mostly for its requester, it has no weight in either.
+
+use crate::requester::record_queue_delay;
+use crate::{Client, Result};
+use coravel_admission::{
+    BufferWindow, FairQueue, Overloaded, QueueLimits, QueuePermit, Reservation, Tenant,
+    TransferMemory,
+};
+use parking_lot::Mutex;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each request weighs 1.
+const REQUEST_LIMITS: QueueLimits = QueueLimits {
+    capacity: 256,
+    max_age: Duration::from_millis(50),
+    min_waiting_count: 256,
+};
+/// A transfer weighs its size, up to `MAX_TRANSFER_WEIGHT`.
+const TRANSFER_LIMITS: QueueLimits = QueueLimits {
+    capacity: 32 * MAX_TRANSFER_WEIGHT,
+    max_age: Duration::from_millis(100),
+    min_waiting_count: 16,
+};
+const MAX_TRANSFER_WEIGHT: usize = 16 * MIB;
+/// The request queue bounds smaller transfers, so they never wait behind large ones.
+const MIN_QUEUED_TRANSFER_SIZE: usize = MIB;
+/// A document weighs its size. Parsing one occupies a thread.
+const DOCUMENT_LIMITS: QueueLimits = QueueLimits {
+    capacity: 4 * MIB,
+    ..TRANSFER_LIMITS
+};
+const MIN_QUEUED_DOCUMENT_SIZE: usize = 64 * KIB;
+
+/// Reads and writes have separate queues, so that an excess of one does not refuse the other.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Read,
+    Write,
+}
+
+pub(crate) struct Admission {
+    requests: [FairQueue; 2],
+    transfers: [FairQueue; 2],
+    documents: FairQueue,
+    pub memory: TransferMemory,
+}
+
+impl Admission {
+    pub fn new(memory_bytes: usize) -> Self {
+        Self {
+            requests: [REQUEST_LIMITS; 2].map(FairQueue::new),
+            transfers: [TRANSFER_LIMITS; 2].map(FairQueue::new),
+            documents: FairQueue::new(DOCUMENT_LIMITS),
+            memory: TransferMemory::new(memory_bytes),
+        }
+    }
+}
+
+/// The queues in which one request can run at the same time.
+#[derive(Clone, Copy)]
+enum Stage {
+    Request,
+    Document,
+    ReadTransfer,
+    WriteTransfer,
+}
+
+/// An admitted request. Clones share it.
+#[derive(Clone)]
+pub struct RequestPermit {
+    admission: Arc<Admission>,
+    tenant: Tenant,
+    state: Arc<Mutex<PermitState>>,
+}
+
+#[derive(Default)]
+struct PermitState {
+    stages: [Option<QueuePermit>; 4],
+    is_requester_bound: bool,
+}
+
+tokio::task_local! {
+    static PERMIT: RequestPermit;
+}
+
+impl Client {
+    /// Returns the refusal that `admit_request` would return. It charges nothing, so `access_key`
+    /// need not be authenticated.
+    pub fn check_admission(&self, access_key: &str, direction: Direction) -> Result<()> {
+        let (tenant, now) = (Tenant::AccessKey(access_key.into()), Instant::now());
+        Ok(self.0.admission.requests[direction as usize].check_age(&tenant, now)?)
+    }
+
+    /// Waits until a request of the authenticated `access_key` may start.
+    pub async fn admit_request(
+        &self,
+        access_key: &str,
+        direction: Direction,
+    ) -> Result<RequestPermit> {
+        let permit = RequestPermit::new(self, Tenant::AccessKey(access_key.into()));
+        let queue = &self.0.admission.requests[direction as usize];
+        permit.enter_stage(Stage::Request, queue, 1).await?;
+        Ok(permit)
+    }
+}
+
+impl RequestPermit {
+    fn new(client: &Client, tenant: Tenant) -> Self {
+        Self {
+            admission: client.0.admission.clone(),
+            tenant,
+            state: Arc::default(),
+        }
+    }
+
+    /// Runs `future`, whose readers and writers are charged to this request. Other readers and
+    /// writers belong to `Tenant::Internal`.
+    pub fn run_in_scope<F: Future>(&self, future: F) -> impl Future<Output = F::Output> + use<F> {
+        PERMIT.scope(self.clone(), future)
+    }
+
+    /// Sets whether the requester, not this process or the cluster, limits the request's speed.
+    pub fn set_requester_bound(&self, is_bound: bool) {
+        let mut state = self.state.lock();
+        state.is_requester_bound = is_bound;
+        for permit in state.stages.iter_mut().flatten() {
+            permit.set_suspended(is_bound);
+        }
+    }
+
+    /// Call when the response is ready. A reader in its body keeps its own weight.
+    pub fn finish_processing(&self) {
+        self.leave_stage(Stage::Request);
+        self.leave_stage(Stage::Document);
+    }
+
+    pub fn reserve_memory(&self, size: usize) -> Result<Reservation> {
+        let pool = &self.admission.memory.required;
+        Ok(pool.try_reserve(&self.tenant, size)?)
+    }
+
+    /// Waits until a request body of `size` bytes, which has been received, may be parsed.
+    pub async fn admit_document(&self, size: usize) -> Result<()> {
+        self.set_requester_bound(false);
+        if size < MIN_QUEUED_DOCUMENT_SIZE {
+            return Ok(());
+        }
+        self.enter_stage(Stage::Document, &self.admission.documents, size)
+            .await
+    }
+
+    async fn enter_stage(&self, stage: Stage, queue: &FairQueue, weight: usize) -> Result<()> {
+        let queued_at = Instant::now();
+        let mut permit = queue.try_admit(&self.tenant, weight, queued_at)?;
+        if !permit.has_started() {
+            let result = timeout(QUEUE_TIMEOUT, permit.wait_for_start()).await;
+            record_queue_delay(queued_at);
+            result.map_err(|_| Overloaded::QueueTimeout {
+                timeout: QUEUE_TIMEOUT,
+            })?;
+        }
+        let mut state = self.state.lock();
+        permit.set_suspended(state.is_requester_bound);
+        state.stages[stage as usize] = Some(permit);
+        Ok(())
+    }
+
+    fn leave_stage(&self, stage: Stage) {
+        self.state.lock().stages[stage as usize] = None;
+    }
+}
+
+/// The queue weight and the memory of one reader or writer. Dropping it releases both.
+pub(crate) struct TransferPermit {
+    request: RequestPermit,
+    direction: Direction,
+    /// `None` until `wait_for_start` succeeds.
+    window: Option<BufferWindow>,
+}
+
+impl TransferPermit {
+    /// Must be called within the request's `run_in_scope`.
+    pub fn new(client: &Client, direction: Direction) -> Self {
+        let request = PERMIT.try_with(RequestPermit::clone);
+        Self {
+            request: request.unwrap_or_else(|_| RequestPermit::new(client, Tenant::Internal)),
+            direction,
+            window: None,
+        }
+    }
+
+    /// The window that the transfer has at any speed: two stripes of a read, or the plaintext of a
+    /// write's next batch.
+    fn get_min_window_size(&self) -> usize {
+        match self.direction {
+            Direction::Read => 512 * KIB,
+            Direction::Write => 1280 * KIB,
+        }
+    }
+
+    fn get_stage(&self) -> Stage {
+        match self.direction {
+            Direction::Read => Stage::ReadTransfer,
+            Direction::Write => Stage::WriteTransfer,
+        }
+    }
+
+    /// Waits until a transfer of `size` object bytes may start. Later calls return at once.
+    pub async fn wait_for_start(&mut self, size: u64) -> Result<()> {
+        if self.window.is_some() {
+            return Ok(());
+        }
+        let (request, size) = (&self.request, size.min(MAX_TRANSFER_WEIGHT as u64) as usize);
+        let min_size = self.get_min_window_size().min(2 * size + 16 * KIB);
+        let memory = &request.admission.memory;
+        let window = memory.open_window(&request.tenant, min_size, Instant::now())?;
+        if size >= MIN_QUEUED_TRANSFER_SIZE {
+            let queue = &request.admission.transfers[self.direction as usize];
+            request.enter_stage(self.get_stage(), queue, size).await?;
+        }
+        self.window = Some(window);
+        Ok(())
+    }
+
+    /// Returns how much of `expected_size` the transfer may buffer. Never waits.
+    pub fn resize_window(&mut self, expected_size: usize) -> usize {
+        let min_size = expected_size.min(self.get_min_window_size());
+        let Some(window) = &mut self.window else {
+            return min_size;
+        };
+        // Read-ahead gains a slow requester nothing. A write's buffers allow a retry at any speed.
+        let may_borrow =
+            self.direction == Direction::Write || !self.request.state.lock().is_requester_bound;
+        (window.resize(expected_size, may_borrow, Instant::now())).max(min_size)
+    }
+
+    /// Records object bytes that were returned to the requester, or received from it.
+    pub fn record_progress(&mut self, byte_count: usize) {
+        if let Some(window) = &mut self.window {
+            window.record_progress(byte_count, Instant::now());
+        }
+    }
+}
+
+impl Drop for TransferPermit {
+    fn drop(&mut self) {
+        if self.window.is_some() {
+            self.request.leave_stage(self.get_stage());
+        }
+    }
+}
