@@ -3,8 +3,8 @@
 //! A *data message* holds one or more whole, consecutive blocks and nothing else.
 
 use coravel_types::{
-    CommitIndex, DiskIncarnation, GroupId, Identity, MapVersion, NodeId, ProjectionHeader,
-    SegmentDescriptor, SegmentId,
+    BatchItem, CommitIndex, DiskIncarnation, GroupId, Identity, MapVersion, NodeId,
+    ProjectionDigests, ProjectionHeader, SegmentDescriptor, SegmentId,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -90,13 +90,20 @@ pub enum NodeRequest {
         #[n(3)]
         map_version: MapVersion,
     },
+    /// From `FeatureLevel::BATCHED_REPAIR`. The next party of the chain, or, for a copy, the group's
+    /// current owner in this node's slot. Reply: `()`, followed by data messages that hold the
+    /// items' blocks in order and may span items. An empty message announces a `BatchNotice`.
+    #[n(9)]
+    RepairBatch(#[n(0)] Box<BatchRequest>),
 }
 
 impl NodeRequest {
     /// Returns the size limit on each message that the node sends in return.
     pub fn get_max_reply_size(&self) -> usize {
         match self {
-            Self::ReadProjection { .. } | Self::ComputeTerm(_) => MAX_DATA_MESSAGE_SIZE,
+            Self::ReadProjection { .. } | Self::ComputeTerm(_) | Self::RepairBatch(_) => {
+                MAX_DATA_MESSAGE_SIZE
+            }
             Self::StatProjections { segments } => MAX_SMALL_REPLY_SIZE + segments.len(),
             Self::ConfirmProjections { headers, .. } => MAX_SMALL_REPLY_SIZE + headers.len(),
             _ => MAX_SMALL_REPLY_SIZE,
@@ -212,6 +219,69 @@ pub struct TermRequest {
     /// The receive window of every link, in bytes.
     #[n(2)]
     pub window_size: u32,
+}
+
+/// One attempt to restore ranges of the projections of one placement group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct BatchRequest {
+    #[n(0)]
+    pub items: Vec<BatchItem>,
+    #[n(1)]
+    pub method: RepairMethod,
+    /// The target's map, which a helper waits for before it checks the request.
+    #[n(2)]
+    pub map_version: MapVersion,
+    /// The largest useful receive window of every link, in bytes.
+    #[n(3)]
+    pub window_size: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(flat)]
+pub enum RepairMethod {
+    /// Raw blocks, within one slot.
+    #[n(0)]
+    Copy,
+    /// Masked partial sums. An item's bytes are a substring of those of the `RepairPlan` with its
+    /// segment and these fields, whatever its range and the other items.
+    #[n(1)]
+    Chain {
+        #[n(0)]
+        parties: [NodeId; 5],
+        #[cbor(n(1), with = "minicbor::bytes")]
+        nonce: [u8; 32],
+    },
+}
+
+impl From<TermRequest> for BatchRequest {
+    fn from(request: TermRequest) -> Self {
+        let RepairPlan {
+            segment,
+            parties,
+            nonce,
+        } = request.plan;
+        Self {
+            items: vec![BatchItem::from_segment(segment)],
+            method: RepairMethod::Chain { parties, nonce },
+            map_version: request.map_version,
+            window_size: request.window_size,
+        }
+    }
+}
+
+/// What the callee of `RepairBatch` sends between data messages.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[cbor(flat)]
+pub enum BatchNotice {
+    /// One value for each item that starts in the next data message. Only the target receives it.
+    #[n(0)]
+    Digests(#[n(0)] Vec<ProjectionDigests>),
+    /// The first incomplete item has failed, and the data continues with the next item.
+    #[n(1)]
+    ItemFailed(#[n(0)] NodeFailure),
+    /// No data follows.
+    #[n(2)]
+    BatchFailed(#[n(0)] NodeFailure),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -2,6 +2,7 @@
 
 use crate::SegmentDescriptor;
 use minicbor::{Decode, Encode};
+use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
 /// The disk, the CPU and the link serve a lesser class first.
@@ -33,7 +34,7 @@ impl WorkClass {
 }
 
 /// Consecutive stripes of one segment.
-#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct BatchItem {
     #[n(0)]
     pub segment: SegmentDescriptor,
@@ -46,6 +47,10 @@ impl BatchItem {
     pub fn from_segment(segment: SegmentDescriptor) -> Self {
         let stripes = 0..segment.geometry.get_stripe_count() as u16;
         Self { segment, stripes }
+    }
+
+    pub fn get_stripes(&self) -> Range<usize> {
+        self.stripes.start.into()..self.stripes.end.into()
     }
 
     pub fn is_whole_projection(&self) -> bool {

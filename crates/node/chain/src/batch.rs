@@ -62,10 +62,10 @@ pub enum BatchError {
     Source(AttributedFault),
     /// The target is at fault, so another source would fail too.
     #[error(transparent)]
-    Plan(PlanError),
+    Plan(#[from] PlanError),
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("the cluster's feature level has no repair of stripe ranges")]
+    #[error("the cluster's feature level has no repair of batches or stripe ranges")]
     RangesUnsupported,
 }
 

@@ -3,19 +3,20 @@
 use crate::batch::{BatchError, BatchEvent, ItemOutcome, ReceiveCallback, ReceivedRange, Source};
 use crate::config::ChainConfig;
 use crate::helper_permits::HelperPermits;
+use crate::layout::WireFormat;
 use crate::map_waiter::MapWaiter;
 use crate::mask::{MaskKeys, Masks};
 use crate::metrics::HelperMetrics;
 use crate::plan::{CertifiedPlan, PlanError};
 use crate::rate_limiter::RateLimiter;
 use crate::target::{Attempt, commit_ranges};
-use coravel_protocol::node::TermRequest;
+use coravel_protocol::node::{BatchRequest, TermRequest};
 use coravel_rpc::NodeClient;
 use coravel_service::MetricsRegistry;
 use coravel_store::ProjectionStore;
 use coravel_transport::Stream;
-use coravel_types::{BatchItem, Identity, NodeId, SegmentDescriptor, WorkClass};
-use futures::stream;
+use coravel_types::{BatchItem, Identity, NodeId, SegmentDescriptor, Slot, WorkClass};
+use futures::{StreamExt, stream};
 use std::sync::Arc;
 
 /// What the helper side and the target side share.
@@ -25,14 +26,20 @@ pub(crate) struct ChainContext {
     pub store: ProjectionStore,
     pub nodes: NodeClient,
     pub metrics: HelperMetrics,
-    /// Indexed by priority.
-    pub helper_permits: [HelperPermits; 2],
+    pub helper_permits: HelperPermits,
     pub map_waiter: MapWaiter,
     helper_rate_limiter: Option<RateLimiter>,
     mask_keys: MaskKeys,
 }
 
 impl ChainContext {
+    pub fn get_own_slot(&self) -> Result<Slot, PlanError> {
+        Ok(self
+            .nodes
+            .get_view()
+            .get_certified_slot(self.node.operator)?)
+    }
+
     pub fn derive_masks(&self, plan: &CertifiedPlan, position: usize) -> Result<Masks, PlanError> {
         let credentials = self.nodes.get_view().get_endpoint().get_credentials();
         self.mask_keys.derive_masks(&credentials, plan, position)
@@ -65,7 +72,7 @@ impl Chain {
             node,
             store,
             metrics: HelperMetrics::register_metrics(registry),
-            helper_permits: [config.max_helper_streams; 2].map(HelperPermits::new),
+            helper_permits: HelperPermits::new(config.max_helper_streams),
             map_waiter: MapWaiter::new(nodes.get_view().clone()),
             helper_rate_limiter: config.max_helper_bytes_per_second.map(RateLimiter::new),
             mask_keys: MaskKeys::default(),
@@ -84,7 +91,12 @@ impl Chain {
 
     /// Serves `NodeRequest::ComputeTerm`.
     pub async fn serve_term_request(&self, stream: Stream, request: TermRequest) {
-        crate::helper::serve_request(&self.0, stream, request).await;
+        crate::helper::serve_request(&self.0, stream, request.into(), WireFormat::Single).await;
+    }
+
+    /// Serves `NodeRequest::RepairBatch`.
+    pub async fn serve_batch_request(&self, stream: Stream, request: BatchRequest) {
+        crate::helper::serve_request(&self.0, stream, request, WireFormat::Batch).await;
     }
 
     /// Waits until `size` more bytes for another node fit under `max_helper_bytes_per_second`.
@@ -111,18 +123,7 @@ impl Chain {
             class,
             on_receive,
         };
-        let state = Some((attempt, items.into_iter().enumerate()));
-        stream::unfold(state, async |state| {
-            let (mut attempt, mut items) = state?;
-            let (index, item) = items.next()?;
-            Some(match attempt.restore_item(item).await {
-                Ok(outcome) => (
-                    BatchEvent::ItemFinished { index, outcome },
-                    Some((attempt, items)),
-                ),
-                Err(error) => (BatchEvent::Aborted(error), None),
-            })
-        })
+        stream::once(attempt.restore_items(items)).flat_map(stream::iter)
     }
 
     /// Stores the projection that `ranges` cover in any order, if it has the writer's digest.

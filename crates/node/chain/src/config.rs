@@ -5,7 +5,7 @@ use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct ChainConfig {
-    /// The receive window of each link of this target's chains.
+    /// The receive window of this target's links. Its helpers use it too, within their memory.
     pub window_size: u32,
     pub max_helper_streams: usize,
     pub max_helper_bytes_per_second: Option<NonZeroU64>,

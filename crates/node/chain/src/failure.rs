@@ -1,7 +1,14 @@
-//! What a peer learns about a failure of the store.
+//! What a peer learns about a failure of the store or of a check.
 
+use crate::plan::PlanError;
 use coravel_protocol::node::NodeFailure;
 use coravel_store::StoreError;
+
+pub(crate) fn refuse_plan(error: PlanError) -> NodeFailure {
+    NodeFailure::PermissionDenied {
+        reason: error.to_string(),
+    }
+}
 
 pub fn convert_store_error(error: StoreError) -> NodeFailure {
     match error {

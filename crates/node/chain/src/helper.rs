@@ -1,241 +1,319 @@
-//! A helper's part of the chain.
+//! Serves a batch, as a helper of a chain or as the previous owner of a copy.
 
 use crate::batch::AttributedFault;
 use crate::chain::ChainContext;
-use crate::failure::convert_store_error;
-use crate::link::{InboundLink, compute_message_size};
-use crate::mask::Masks;
+use crate::failure::refuse_plan;
+use crate::inbound::{DataMessage, InboundLink, Input, LinkOptions, Sender};
+use crate::layout::{BatchCursor, WireFormat, compute_batch_size, compute_message_size};
 use crate::metrics::GaugeGuard;
-use crate::plan::{CertifiedPlan, PlanError, TARGET_POSITION};
-use coravel_protocol::node::{HelperFault, NodeFailure, NodeReply, TermRequest};
-use coravel_reprojection::TermFilter;
+use crate::outbound::OutboundLink;
+use crate::own_blocks::{OwnBlocks, Role};
+use crate::plan::{CertifiedPlan, HELPER_COUNT, PlanError, authorize_copy, check_items};
+use coravel_protocol::node::{BatchRequest, HelperFault, NodeFailure, RepairMethod, RepairPlan};
 use coravel_runtime::Buffer;
-use coravel_store::ProjectionReader;
-use coravel_transport::{QuotaPermit, Stream, TransportError};
-use coravel_types::{NodeId, ProjectionDigests, ProjectionHeader};
-use std::ops::Range;
+use coravel_transport::{Stream, TransportError};
+use coravel_types::{ClusterMap, Identity, ProjectionDigests};
+use std::mem::take;
 use std::time::Duration;
 use tokio::time::timeout;
 
 /// Bounds the wait for a caller that is alive but grants no credit.
 const SEND_TIMEOUT: Duration = Duration::from_secs(300);
 
+/// Why a batch ended before its last item.
+enum ServeError {
+    Failed(NodeFailure),
+    CallerGone,
+}
+
+impl From<NodeFailure> for ServeError {
+    fn from(failure: NodeFailure) -> Self {
+        Self::Failed(failure)
+    }
+}
+
+impl From<AttributedFault> for ServeError {
+    fn from(fault: AttributedFault) -> Self {
+        Self::Failed(fault.into())
+    }
+}
+
 /// Serves one request, and drops the attempt as soon as its caller closes the stream.
 pub(crate) async fn serve_request(
     context: &ChainContext,
     mut stream: Stream,
-    request: TermRequest,
+    request: BatchRequest,
+    format: WireFormat,
 ) {
     stream.set_silence_timeout(context.config.silence_timeout);
-    let caller_gone = stream.wait_until_closed();
+    let (caller, caller_gone) = (stream.get_peer(), stream.wait_until_closed());
+    let options = LinkOptions {
+        format,
+        class: stream.get_class(),
+        window_size: request.window_size,
+    };
+    let mut output = OutboundLink::new(stream, format);
+    let serve = async {
+        if let Err(ServeError::Failed(failure)) =
+            send_batch(context, caller, &request, options, &mut output).await
+        {
+            report_failure(&mut output, request.method, failure).await;
+        }
+    };
     tokio::select! {
         biased;
         () = caller_gone => {}
-        result = send_partial_sum(context, &mut stream, request) => {
-            if let Err(error) = result {
-                tracing::debug!(%error, "the caller of a repair went away");
-            }
-        }
+        () = serve => {}
     }
 }
 
-async fn send_partial_sum(
-    context: &ChainContext,
-    stream: &mut Stream,
-    request: TermRequest,
-) -> Result<(), TransportError> {
-    let parties = request.plan.parties;
-    let (plan, position, _permit) = match admit_request(context, stream, &request).await {
-        Ok(admission) => admission,
-        Err(failure) => return stream.send_message(&NodeReply::<()>::Err(failure)).await,
-    };
-    let _in_flight = GaugeGuard::new(&context.metrics.streams, 1);
-    let mut sum = match PartialSum::start(context, stream, request, plan, position).await {
-        Ok(sum) => sum,
-        Err(failure) => return stream.send_message(&NodeReply::<()>::Err(failure)).await,
-    };
-    stream
-        .send_message(&NodeReply::<ProjectionDigests>::Ok(
-            sum.reader.get_digests(),
-        ))
-        .await?;
-    let failure = loop {
-        let blocks = match sum.compute_next_blocks().await {
-            Ok(Some(blocks)) => blocks,
-            Ok(None) => return Ok(()),
-            Err(failure) => break failure,
-        };
-        let send = async {
-            context.acquire_helper_bytes(blocks.len() as u64).await;
-            stream.send_bytes(&blocks).await
-        };
-        tokio::select! {
-            biased;
-            result = timeout(SEND_TIMEOUT, send) => match result {
-                Ok(result) => result?,
-                Err(_) => return Ok(()),
-            },
-            fault = sum.input.wait_until_failed() => break fault.into(),
-        }
-        context.metrics.sent_bytes.inc_by(blocks.len() as u64);
-    };
-    report_failure(stream, &parties, failure).await
-}
-
-fn refuse_plan(error: PlanError) -> NodeFailure {
-    NodeFailure::PermissionDenied {
-        reason: error.to_string(),
-    }
-}
-
-/// Checks the plan and the caller (I5), and only then takes a permit (I17). Returns this helper's
-/// position.
-async fn admit_request(
-    context: &ChainContext,
-    stream: &Stream,
-    request: &TermRequest,
-) -> Result<(CertifiedPlan, usize, QuotaPermit), NodeFailure> {
-    let (view, caller) = (context.nodes.get_view(), stream.get_peer());
-    let map = context
-        .map_waiter
-        .wait_for_map(caller, request.map_version)
-        .await?;
-    let plan = CertifiedPlan::certify_plan(request.plan, &map, |id| view.get_certified_node(id))
-        .map_err(refuse_plan)?;
-    let position = plan
-        .authorize_caller(context.node, caller)
-        .map_err(refuse_plan)?;
-    // Never waits for a permit: chains that wait for each other's helpers would deadlock.
-    let permit = context.helper_permits[stream.get_priority() as usize].try_acquire(caller, &plan);
-    Ok((plan, position, permit.ok_or(NodeFailure::Busy)?))
-}
-
-/// An unreachable helper is reported by aborting the stream with its position in the plan. A
-/// message would wait for credit, and then behind blocks that are of no use any more.
-async fn report_failure(
-    stream: &mut Stream,
-    parties: &[NodeId],
-    failure: NodeFailure,
-) -> Result<(), TransportError> {
+async fn report_failure(output: &mut OutboundLink, method: RepairMethod, failure: NodeFailure) {
     if let NodeFailure::Upstream {
         node,
         fault: HelperFault::Unreachable,
     } = failure
+        && output.has_replied()
+        && let RepairMethod::Chain { parties, .. } = method
         && let Some(position) = parties.iter().position(|party| *party == node)
     {
-        stream.abort_stream(position as u32);
-        return Ok(());
+        return output.report_unreachable_helper(position);
     }
-    stream.send_bytes(&[]).await?;
-    stream.send_message(&failure).await
+    // The caller may have closed the stream.
+    drop(timeout(SEND_TIMEOUT, output.fail_batch(failure)).await);
 }
 
-/// Where a helper's input comes from.
-enum Input {
-    /// The first helper starts from zeros, in batches of these stripes.
-    Zeros(Box<dyn Iterator<Item = Range<usize>> + Send>),
-    Predecessor(Box<InboundLink>),
+/// Checks the items, the parties and the caller (I5, I7).
+fn authorize_request(
+    context: &ChainContext,
+    map: &ClusterMap,
+    caller: Identity,
+    request: &BatchRequest,
+) -> Result<Role, PlanError> {
+    let group = check_items(&request.items)?;
+    let view = context.nodes.get_view();
+    let certify_node = |id| view.get_certified_node(id);
+    match request.method {
+        RepairMethod::Copy => {
+            let slot = context.get_own_slot()?;
+            authorize_copy(map, group, slot, caller, certify_node)?;
+            Ok(Role::PreviousOwner { slot })
+        }
+        RepairMethod::Chain { parties, nonce } => {
+            let plan = RepairPlan {
+                segment: request.items[0].segment,
+                parties,
+                nonce,
+            };
+            let plan = Box::new(CertifiedPlan::certify_plan(plan, map, certify_node)?);
+            let position = plan.authorize_caller(context.node, caller)?;
+            // An unusable public key concerns every item.
+            context.derive_masks(&plan, position)?;
+            Ok(Role::Helper { plan, position })
+        }
+    }
 }
 
-impl Input {
-    fn wait_until_failed(&self) -> impl Future<Output = AttributedFault> + Send {
-        let link = match self {
-            Self::Zeros(_) => None,
-            Self::Predecessor(link) => Some(link),
-        };
-        async move {
-            match link {
-                Some(link) => link.wait_until_failed().await,
-                None => std::future::pending().await,
+async fn send_batch(
+    context: &ChainContext,
+    caller: Identity,
+    request: &BatchRequest,
+    options: LinkOptions,
+    output: &mut OutboundLink,
+) -> Result<(), ServeError> {
+    let map = context
+        .map_waiter
+        .wait_for_map(caller, request.map_version)
+        .await?;
+    let role = authorize_request(context, &map, caller, request).map_err(refuse_plan)?;
+    drop(map);
+    let (items, target_slot) = (&request.items, role.get_target_slot());
+    let (omitted_slot, is_last) = match &role {
+        Role::Helper { plan, position } => {
+            (Some(plan.get_omitted_slot()), position + 1 == HELPER_COUNT)
+        }
+        Role::PreviousOwner { .. } => (None, true),
+    };
+    let batch_size = compute_batch_size(items, target_slot);
+    // Only an authorized request takes a permit (I17). It never waits for one: chains that wait
+    // for each other's helpers would deadlock.
+    let permit = context.helper_permits.try_acquire(
+        caller,
+        options.class.into(),
+        omitted_slot,
+        batch_size,
+        options.window_size,
+    );
+    let permit = permit.ok_or(NodeFailure::Busy)?;
+    let _in_flight = GaugeGuard::new(&context.metrics.streams, 1);
+    // The disk reads while the request travels to the first helper and its blocks come back.
+    let reader = context
+        .store
+        .read_batch(items, options.class, permit.read_ahead_size);
+    let source = match role {
+        Role::Helper { ref plan, position } if position > 0 => {
+            let options = LinkOptions {
+                window_size: permit.window_size,
+                ..options
+            };
+            let link = InboundLink::open_link(
+                context,
+                Sender::from_plan(plan, position),
+                request,
+                options,
+            );
+            InputSource::Predecessor(link.await?)
+        }
+        _ => InputSource::Local {
+            cursor: BatchCursor::new(items, target_slot),
+            message_size: compute_message_size(request.window_size),
+        },
+    };
+    let mut pipeline = Pipeline {
+        context,
+        source,
+        own_blocks: OwnBlocks::new(context, &role, items, reader),
+        output,
+        sends_digests: is_last || options.format == WireFormat::Single,
+        finished_count: 0,
+    };
+    pipeline.send_items(items.len()).await
+}
+
+enum InputSource<'a> {
+    /// The first helper and a previous owner form the messages, and overwrite their bytes.
+    Local {
+        cursor: BatchCursor<'a>,
+        message_size: usize,
+    },
+    Predecessor(InboundLink<'a>),
+}
+
+impl InputSource<'_> {
+    /// The input of the items before `first_item_index` is of no use any more.
+    async fn receive_input(&mut self, first_item_index: usize) -> Result<Input, AttributedFault> {
+        match self {
+            Self::Predecessor(link) => link.receive_input().await,
+            Self::Local {
+                cursor,
+                message_size,
+            } => {
+                cursor.skip_to_item(first_item_index);
+                let fragments = cursor.take_fragments(*message_size);
+                let blocks = Buffer::allocate(fragments.last().map_or(0, |last| last.bytes.end));
+                Ok(Input::Blocks(DataMessage {
+                    blocks,
+                    fragments,
+                    digests: Vec::new(),
+                }))
             }
         }
     }
-}
 
-struct PartialSum {
-    reader: ProjectionReader,
-    filter: TermFilter,
-    masks: Masks,
-    target_header: ProjectionHeader,
-    input: Input,
-}
-
-impl PartialSum {
-    /// Applies the remaining checks of I5 before anything is asked of the predecessor.
-    async fn start(
-        context: &ChainContext,
-        stream: &mut Stream,
-        request: TermRequest,
-        plan: CertifiedPlan,
-        position: usize,
-    ) -> Result<Self, NodeFailure> {
-        let store = context.store.with_priority(stream.get_priority());
-        let reader = store
-            .open_projection(request.plan.segment.id)
-            .await
-            .map_err(convert_store_error)?;
-        let filter = plan
-            .derive_filter(position, reader.get_header())
-            .map_err(refuse_plan)?;
-        let masks = context.derive_masks(&plan, position).map_err(refuse_plan)?;
-        let target_header = plan.get_header(TARGET_POSITION);
-        let input = if position == 0 {
-            let ProjectionHeader { geometry, slot, .. } = target_header;
-            let message_size = compute_message_size(request.window_size);
-            let stripes = 0..geometry.get_stripe_count();
-            Input::Zeros(Box::new(geometry.split_into_batches(
-                slot,
-                stripes,
-                message_size,
-            )))
-        } else {
-            let (nodes, config, priority) =
-                (&context.nodes, &context.config, stream.get_priority());
-            let link = InboundLink::request_term(nodes, config, &plan, position, request, priority);
-            Input::Predecessor(Box::new(link.await?.0))
+    /// Runs `send` unless the predecessor fails first. That failure may interrupt a notice, so it
+    /// is always one that aborts the stream.
+    async fn run_send(
+        &self,
+        send: impl Future<Output = Result<(), TransportError>>,
+    ) -> Result<(), ServeError> {
+        let wait_for_fault = async {
+            match self {
+                Self::Local { .. } => std::future::pending().await,
+                Self::Predecessor(link) => link.wait_until_failed().await,
+            }
         };
-        Ok(Self {
-            reader,
-            filter,
-            masks,
-            target_header,
-            input,
-        })
+        tokio::select! {
+            biased;
+            result = timeout(SEND_TIMEOUT, send) => match result {
+                Ok(Ok(())) => Ok(()),
+                Ok(Err(_)) | Err(_) => Err(ServeError::CallerGone),
+            },
+            fault = wait_for_fault => Err(AttributedFault { fault: HelperFault::Unreachable, ..fault }.into()),
+        }
+    }
+}
+
+/// Updates each input message in place and sends it on.
+struct Pipeline<'a> {
+    context: &'a ChainContext,
+    source: InputSource<'a>,
+    own_blocks: OwnBlocks<'a>,
+    output: &'a mut OutboundLink,
+    sends_digests: bool,
+    /// The items that are complete or have failed in the output.
+    finished_count: usize,
+}
+
+impl Pipeline<'_> {
+    async fn send_items(&mut self, item_count: usize) -> Result<(), ServeError> {
+        if let Err(failure) = self.own_blocks.open_item(0).await {
+            self.fail_item(failure).await?;
+        }
+        while self.finished_count < item_count {
+            match self.source.receive_input(self.finished_count).await? {
+                Input::Blocks(message) => self.process_message(message).await?,
+                Input::ItemFailed { item_index, .. } if item_index < self.finished_count => {}
+                Input::ItemFailed { fault, .. } => self.fail_item(fault.into()).await?,
+            }
+        }
+        Ok(())
     }
 
-    /// Returns the input's next blocks plus this helper's term and masks.
-    async fn compute_next_blocks(&mut self) -> Result<Option<Buffer>, NodeFailure> {
-        let ProjectionHeader {
-            geometry,
-            slot: target_slot,
+    /// Sends only the fragments that `own_blocks` has processed. Any other would disclose the
+    /// predecessor's output to the successor.
+    async fn process_message(&mut self, message: DataMessage) -> Result<(), ServeError> {
+        let DataMessage {
+            mut blocks,
+            fragments,
             ..
-        } = self.target_header;
-        let batch = match &mut self.input {
-            Input::Predecessor(link) => link.receive_blocks().await?,
-            Input::Zeros(batches) => batches.next().map(|stripes| {
-                let mut sum =
-                    Buffer::allocate(geometry.get_range_size(target_slot, stripes.clone()));
-                sum.fill(0);
-                (stripes, sum)
-            }),
-        };
-        let Some((stripes, mut sum)) = batch else {
-            return Ok(None);
-        };
-        let own_blocks = self
-            .reader
-            .read_blocks(stripes.clone())
-            .await
-            .map_err(convert_store_error)?;
-        let own_ranges = geometry.locate_blocks(self.reader.get_header().slot, stripes.clone());
-        for ((stripe, own), (_, output)) in
-            own_ranges.zip(geometry.locate_blocks(target_slot, stripes))
-        {
-            let output = &mut sum[output];
-            self.filter
-                .add_term(geometry.get_column_count(stripe), &own_blocks[own], output);
-            self.masks.apply_masks(output);
+        } = message;
+        let (mut processed, mut digests) = (0..0, Vec::new());
+        for fragment in fragments {
+            let result = if fragment.item_index < self.finished_count {
+                None
+            } else {
+                Some(
+                    self.own_blocks
+                        .process_fragment(&fragment, &mut blocks)
+                        .await,
+                )
+            };
+            if let Some(Ok(item_digests)) = result {
+                processed.end = fragment.bytes.end;
+                digests
+                    .extend((fragment.starts_item && self.sends_digests).then_some(item_digests));
+                self.finished_count += usize::from(fragment.ends_item);
+                continue;
+            }
+            self.send_blocks(&blocks[processed], take(&mut digests))
+                .await?;
+            processed = fragment.bytes.end..fragment.bytes.end;
+            if let Some(Err(failure)) = result {
+                self.fail_item(failure).await?;
+            }
         }
-        Ok(Some(sum))
+        self.send_blocks(&blocks[processed], digests).await
+    }
+
+    async fn send_blocks(
+        &mut self,
+        blocks: &[u8],
+        digests: Vec<ProjectionDigests>,
+    ) -> Result<(), ServeError> {
+        if blocks.is_empty() {
+            return Ok(());
+        }
+        let size = blocks.len() as u64;
+        let send = async {
+            self.context.acquire_helper_bytes(size).await;
+            self.output.send_blocks(blocks, digests).await
+        };
+        self.source.run_send(send).await?;
+        self.context.metrics.sent_bytes.inc_by(size);
+        Ok(())
+    }
+
+    async fn fail_item(&mut self, failure: NodeFailure) -> Result<(), ServeError> {
+        self.finished_count += 1;
+        self.source.run_send(self.output.fail_item(failure)).await
     }
 }

@@ -1,35 +1,110 @@
-//! Shares a helper's streams between operators (I17).
+//! Bounds a helper's streams and memory, and shares them between operators (I15, I17).
 //!
 //! A plan is not signed, so a party can name any target and have honest helpers call on its
 //! behalf. It cannot leave its own slot out of such a plan. So each omitted slot has a reserve.
 
-use crate::plan::{CertifiedPlan, PARTY_COUNT};
+use crate::plan::PARTY_COUNT;
+use coravel_protocol::node::MAX_DATA_MESSAGE_SIZE;
+use coravel_runtime::Priority;
 use coravel_transport::{FairQuota, QuotaPermit};
 use coravel_types::{Identity, SLOT_COUNT, Slot};
 
 /// Each of the five reserves that a helper can use has one part in this many.
 const RESERVE_DIVISOR: usize = 20;
+/// A stream needs one message each for its input, its own blocks and its output.
+const MIN_MESSAGE_COUNT: usize = 3;
+/// The memory for those messages, per priority.
+const MESSAGE_BUDGET: usize = 24 << 20;
+/// The memory for receive windows and read-ahead. Without any, a stream is only slower.
+const PREFETCH_BUDGET: usize = 48 << 20;
+/// A stream takes at most one part in this many of what is free in `PREFETCH_BUDGET`.
+const PREFETCH_DIVISOR: usize = 4;
+/// The receive window is at most one part in this many of a stream's prefetch memory.
+const WINDOW_DIVISOR: usize = 3;
 
-pub(crate) struct HelperPermits {
+struct ReservedQuota {
     shared: FairQuota,
     /// Indexed by the slot that a plan omits.
     reserves: [FairQuota; SLOT_COUNT],
 }
 
-impl HelperPermits {
-    pub fn new(stream_count: usize) -> Self {
-        let reserve = stream_count / RESERVE_DIVISOR;
+impl ReservedQuota {
+    fn new(capacity: usize) -> Self {
+        let reserve = capacity / RESERVE_DIVISOR;
         Self {
-            shared: FairQuota::new(stream_count - PARTY_COUNT * reserve),
+            shared: FairQuota::new(capacity - PARTY_COUNT * reserve),
             reserves: std::array::from_fn(|_| FairQuota::new(reserve)),
         }
     }
 
-    pub fn try_acquire(&self, caller: Identity, plan: &CertifiedPlan) -> Option<QuotaPermit> {
-        let is_omitted = |slot| (0..PARTY_COUNT).all(|index| plan.get_party(index).slot != slot);
-        self.shared.try_acquire(caller, 1).or_else(|| {
-            let omitted_index = Slot::ALL.into_iter().position(is_omitted)?;
-            self.reserves[omitted_index].try_acquire(caller, 1)
+    fn try_acquire(
+        &self,
+        caller: Identity,
+        omitted_slot: Option<Slot>,
+        amount: usize,
+    ) -> Option<QuotaPermit> {
+        let permit = self.shared.try_acquire(caller, amount);
+        permit.or_else(|| self.reserves[omitted_slot?.to_index()].try_acquire(caller, amount))
+    }
+}
+
+pub(crate) struct HelperPermits {
+    /// Indexed by priority.
+    streams: [ReservedQuota; 2],
+    /// Indexed by priority.
+    message_bytes: [ReservedQuota; 2],
+    prefetch_bytes: FairQuota,
+}
+
+/// The right to serve one batch, and the memory for it.
+pub(crate) struct HelperPermit {
+    pub window_size: u32,
+    pub read_ahead_size: usize,
+    _permits: [Option<QuotaPermit>; 3],
+}
+
+impl HelperPermits {
+    pub fn new(stream_count: usize) -> Self {
+        Self {
+            streams: [stream_count; 2].map(ReservedQuota::new),
+            message_bytes: [MESSAGE_BUDGET; 2].map(ReservedQuota::new),
+            prefetch_bytes: FairQuota::new(PREFETCH_BUDGET),
+        }
+    }
+
+    /// A copy has no `omitted_slot`.
+    pub fn try_acquire(
+        &self,
+        caller: Identity,
+        priority: Priority,
+        omitted_slot: Option<Slot>,
+        batch_size: usize,
+        max_window_size: u32,
+    ) -> Option<HelperPermit> {
+        let stream = self.streams[priority as usize].try_acquire(caller, omitted_slot, 1)?;
+        let message_bytes = MIN_MESSAGE_COUNT * batch_size.min(MAX_DATA_MESSAGE_SIZE);
+        let messages = self.message_bytes[priority as usize].try_acquire(
+            caller,
+            omitted_slot,
+            message_bytes,
+        )?;
+        let free_size = PREFETCH_BUDGET.saturating_sub(self.prefetch_bytes.get_total_usage());
+        let share = free_size / PREFETCH_DIVISOR;
+        let window_size = (share / WINDOW_DIVISOR)
+            .min(batch_size)
+            .min(max_window_size as usize);
+        let read_ahead_size = (share - window_size).min(batch_size);
+        let prefetch = self
+            .prefetch_bytes
+            .try_acquire(caller, window_size + read_ahead_size);
+        let (window_size, read_ahead_size) = match prefetch {
+            Some(_) => (window_size as u32, read_ahead_size),
+            None => (0, 0),
+        };
+        Some(HelperPermit {
+            window_size,
+            read_ahead_size,
+            _permits: [Some(stream), Some(messages), prefetch],
         })
     }
 }
@@ -40,24 +115,60 @@ mod tests {
     use crate::fixtures::get_node;
     use crate::plan::tests::certify_parties;
 
-    #[test]
-    fn plans_with_one_operator_leave_streams_to_the_plans_without_it() {
-        let permits = HelperPermits::new(512);
-        let try_acquire = |parties: [u32; PARTY_COUNT]| {
-            let plan = certify_parties(parties.map(get_node)).unwrap();
-            permits.try_acquire(Identity::Node(get_node(parties[1])), &plan)
-        };
-        // The helper has slot 0. Slot 4 is in every plan, and has each other slot call the helper.
+    fn try_acquire(
+        permits: &HelperPermits,
+        parties: [u32; PARTY_COUNT],
+        priority: Priority,
+        batch_size: usize,
+    ) -> Option<HelperPermit> {
+        let slot = certify_parties(parties.map(get_node))
+            .unwrap()
+            .get_omitted_slot();
+        let caller = Identity::Node(get_node(parties[1]));
+        permits.try_acquire(caller, priority, Some(slot), batch_size, u32::MAX)
+    }
+
+    /// The helper has slot 0. Slot 4 is in every plan, and has each other slot call the helper.
+    fn acquire_all(
+        permits: &HelperPermits,
+        priority: Priority,
+        batch_size: usize,
+    ) -> Vec<HelperPermit> {
         let plans = [
             [0, 1, 2, 4, 5],
             [0, 2, 3, 4, 5],
             [0, 3, 1, 4, 5],
             [0, 4, 1, 2, 5],
         ];
-        let held: Vec<_> = (plans.into_iter())
-            .flat_map(|parties| std::iter::from_fn(move || try_acquire(parties)))
-            .collect();
-        assert!(held.len() > 384, "count={}", held.len());
-        assert!(try_acquire([0, 1, 2, 3, 5]).is_some());
+        let acquire = |parties| {
+            std::iter::from_fn(move || try_acquire(permits, parties, priority, batch_size))
+        };
+        plans.into_iter().flat_map(acquire).collect()
+    }
+
+    #[test]
+    fn plans_with_one_operator_leave_streams_to_the_plans_without_it() {
+        for (batch_size, min_count) in [(4096, 384), (16 << 20, 20)] {
+            let permits = HelperPermits::new(512);
+            let held = acquire_all(&permits, Priority::Background, batch_size);
+            assert!(held.len() > min_count, "count={}", held.len());
+            assert!(
+                try_acquire(&permits, [0, 1, 2, 3, 5], Priority::Background, batch_size).is_some()
+            );
+        }
+    }
+
+    #[test]
+    fn granted_memory_stays_within_96_mib() {
+        let permits = HelperPermits::new(512);
+        let held = [Priority::Foreground, Priority::Background]
+            .map(|it| acquire_all(&permits, it, 16 << 20));
+        let get_size = |permit: &HelperPermit| {
+            MIN_MESSAGE_COUNT * MAX_DATA_MESSAGE_SIZE
+                + permit.window_size as usize
+                + permit.read_ahead_size
+        };
+        let size: usize = held.iter().flatten().map(get_size).sum();
+        assert!((64 << 20..=96 << 20).contains(&size), "size={size}");
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! The target of a repair picks four helpers and asks the last one, which asks its predecessor,
 //! and so on. Bytes stream back along the chain. Each helper adds its term and its masks, and the
-//! masks cancel at the target, which learns its own projection and nothing else.
+//! masks cancel at the target, which learns its own projection and nothing else. One chain
+//! carries a batch of segments, each with its own checks, masks, digest and outcome.
 //!
 //! Privacy depends on this crate alone. `coravel-repair` decides what to restore, when and from
 //! whom, and every party checks those decisions here.
@@ -15,11 +16,14 @@ mod failure;
 mod fixtures;
 mod helper;
 mod helper_permits;
+mod inbound;
 mod keystream;
-mod link;
+mod layout;
 mod map_waiter;
 mod mask;
 mod metrics;
+mod outbound;
+mod own_blocks;
 mod plan;
 mod rate_limiter;
 mod target;
@@ -32,7 +36,6 @@ pub use chain::Chain;
 pub use config::ChainConfig;
 pub use failure::convert_store_error;
 pub use map_waiter::MapWaiter;
-pub use mask::{MaskKeys, Masks};
 pub use metrics::GaugeGuard;
-pub use plan::{CertifiedPlan, HELPER_COUNT, PlanError};
+pub use plan::{HELPER_COUNT, PlanError};
 pub use rate_limiter::RateLimiter;

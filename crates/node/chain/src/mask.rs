@@ -17,7 +17,7 @@ const MAX_CACHED_SECRET_COUNT: usize = 8192;
 
 /// Derives one node's masks, and caches its X25519 shared secrets.
 #[derive(Default)]
-pub struct MaskKeys {
+pub(crate) struct MaskKeys {
     /// Keyed by the local and the peer's public key.
     shared_secrets: RwLock<HashMap<[MaskPublicKey; 2], [u8; 32]>>,
 }
@@ -36,7 +36,6 @@ impl MaskKeys {
             let pair = [position.min(peer_position), position.max(peer_position)];
             let label = encode_label(cluster, *plan.get_plan(), &parties, pair);
             let secret = self.compute_shared_secret(credentials, parties[peer_position])?;
-            // The key depends on the whole plan, so the counter can start at 0.
             Ok(Keystream::new(derive_mask_key(&secret, &label)))
         };
         let peer_positions = (0..PARTY_COUNT).filter(|peer| peer.abs_diff(position) > 1);
@@ -109,16 +108,19 @@ fn encode_label(
 }
 
 /// One party's AES-CTR keystreams for one plan. They run over the target projection's blocks.
-pub struct Masks(Vec<Keystream>);
+pub(crate) struct Masks(Vec<Keystream>);
 
 impl Masks {
-    /// XORs the next `bytes.len()` bytes of every keystream into `bytes`.
-    pub fn apply_masks(&mut self, bytes: &mut [u8]) {
+    /// XORs every keystream into `bytes`, which start at `offset` in the target's projection.
+    ///
+    /// A target may repeat its nonce. Each keystream byte therefore belongs to one byte of the
+    /// projection, whatever range is requested.
+    pub fn apply_masks(&self, offset: usize, bytes: &mut [u8]) {
         /// Stays in the L1 cache for all keystreams.
         const CHUNK_SIZE: usize = 16 << 10;
-        for chunk in bytes.chunks_mut(CHUNK_SIZE) {
-            for keystream in &mut self.0 {
-                keystream.apply_keystream(chunk);
+        for (index, chunk) in bytes.chunks_mut(CHUNK_SIZE).enumerate() {
+            for keystream in &self.0 {
+                keystream.apply_keystream(offset + index * CHUNK_SIZE, chunk);
             }
         }
     }
@@ -172,7 +174,7 @@ mod tests {
             for position in positions {
                 self.derive_masks(plan, position)
                     .unwrap()
-                    .apply_masks(&mut sum);
+                    .apply_masks(0, &mut sum);
             }
             sum
         }
@@ -206,10 +208,10 @@ mod tests {
             nonce: [9; 32],
         };
         let label = encode_label(ClusterId([3; 16]), plan, &parties, [1, 4]);
-        let mut mask = [0; 16];
-        Keystream::new(derive_mask_key(&[5; 32], &label)).apply_keystream(&mut mask);
+        let mut mask = [0; 64];
+        Keystream::new(derive_mask_key(&[5; 32], &label)).apply_keystream(0, &mut mask);
         assert_eq!(
-            u128::from_be_bytes(mask),
+            u128::from_be_bytes(*mask.first_chunk().unwrap()),
             0x2cab5cb38defe3512fac8211ba9a081a
         );
     }

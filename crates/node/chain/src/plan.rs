@@ -1,9 +1,14 @@
 //! The checks that every party applies to a plan (I5). No I/O.
 
+use crate::batch::MAX_BATCH_ITEM_COUNT;
 use coravel_protocol::node::RepairPlan;
 use coravel_reprojection::TermFilter;
 use coravel_rpc::{CertificationError, CertifiedNode};
-use coravel_types::{ClusterMap, GroupId, Identity, NodeId, ProjectionHeader, SlotSet};
+use coravel_types::{
+    BatchItem, ClusterMap, GroupId, Identity, NodeId, ProjectionHeader, SegmentDescriptor,
+    SegmentId, Slot, SlotSet,
+};
+use std::ops::Range;
 
 pub const HELPER_COUNT: usize = 4;
 /// The target's position in a plan. Helpers have the positions before it.
@@ -22,6 +27,21 @@ pub enum PlanError {
         "the plan's helper {helper} is neither the owner nor a previous owner of group {group}"
     )]
     HelperNotSource { helper: NodeId, group: GroupId },
+    #[error("a batch must have 1 to {MAX_BATCH_ITEM_COUNT} items, got {0}")]
+    ItemCount(usize),
+    #[error("segment {segment} is not in the batch's placement group {group}")]
+    WrongGroup { segment: SegmentId, group: GroupId },
+    #[error("stripes={stripes:?} is empty or outside 0..{stripe_count}")]
+    InvalidStripes {
+        stripes: Range<u16>,
+        stripe_count: usize,
+    },
+    #[error("{caller} is not the owner of group {group} in slot {slot}")]
+    CallerNotOwner {
+        caller: Identity,
+        group: GroupId,
+        slot: Slot,
+    },
     #[error("node {0} is not a helper of the plan")]
     NotHelper(NodeId),
     #[error("the caller is {caller}, not the helper's successor, node {successor}")]
@@ -40,10 +60,70 @@ pub enum PlanError {
     NoMaskSecret,
 }
 
+/// Returns the one placement group of `items`, if each is a nonempty range of its segment.
+pub(crate) fn check_items(items: &[BatchItem]) -> Result<GroupId, PlanError> {
+    if !(1..=MAX_BATCH_ITEM_COUNT).contains(&items.len()) {
+        return Err(PlanError::ItemCount(items.len()));
+    }
+    let group = items[0].segment.id.group;
+    for BatchItem { segment, stripes } in items {
+        check_group(segment.id, group)?;
+        let stripe_count = segment.geometry.get_stripe_count();
+        if stripes.is_empty() || usize::from(stripes.end) > stripe_count {
+            return Err(PlanError::InvalidStripes {
+                stripes: stripes.clone(),
+                stripe_count,
+            });
+        }
+    }
+    Ok(group)
+}
+
+fn check_group(segment: SegmentId, group: GroupId) -> Result<(), PlanError> {
+    if segment.group != group {
+        return Err(PlanError::WrongGroup { segment, group });
+    }
+    Ok(())
+}
+
+/// Permits a raw copy only to the current owner of `group` in `own_slot` (I7).
+pub(crate) fn authorize_copy(
+    map: &ClusterMap,
+    group: GroupId,
+    own_slot: Slot,
+    caller: Identity,
+    certify_node: impl Fn(NodeId) -> Result<CertifiedNode, CertificationError>,
+) -> Result<(), PlanError> {
+    match caller {
+        Identity::Node(node)
+            if map.get_owner(group, own_slot) == Some(node)
+                && certify_node(node)?.slot == own_slot =>
+        {
+            Ok(())
+        }
+        _ => Err(PlanError::CallerNotOwner {
+            caller,
+            group,
+            slot: own_slot,
+        }),
+    }
+}
+
+/// A false geometry would misalign the masks and the terms.
+pub(crate) fn check_header(
+    expected: ProjectionHeader,
+    stored: ProjectionHeader,
+) -> Result<(), PlanError> {
+    if stored != expected {
+        return Err(PlanError::WrongHeader { expected, stored });
+    }
+    Ok(())
+}
+
 /// A plan whose parties have five distinct certified slots, whose target owns the segment's
 /// placement group, and whose helpers own it or have not been released from it.
 #[derive(Clone, Debug)]
-pub struct CertifiedPlan {
+pub(crate) struct CertifiedPlan {
     plan: RepairPlan,
     parties: [CertifiedNode; PARTY_COUNT],
 }
@@ -82,6 +162,31 @@ impl CertifiedPlan {
         Ok(Self { plan, parties })
     }
 
+    /// Returns the plan for another segment of the same placement group.
+    pub fn with_segment(&self, segment: SegmentDescriptor) -> Result<Self, PlanError> {
+        check_group(segment.id, self.plan.segment.id.group)?;
+        Ok(Self {
+            plan: RepairPlan {
+                segment,
+                ..self.plan
+            },
+            parties: self.parties,
+        })
+    }
+
+    pub fn get_target_slot(&self) -> Slot {
+        self.parties[TARGET_POSITION].slot
+    }
+
+    /// Returns the one slot that has no party.
+    pub fn get_omitted_slot(&self) -> Slot {
+        let is_omitted = |slot: &Slot| self.parties.iter().all(|party| party.slot != *slot);
+        Slot::ALL
+            .into_iter()
+            .find(is_omitted)
+            .expect("a plan has five of six slots")
+    }
+
     pub fn get_plan(&self) -> &RepairPlan {
         &self.plan
     }
@@ -109,16 +214,13 @@ impl CertifiedPlan {
     }
 
     /// Returns the filter of the helper at `position`, if `stored` is the header that the plan
-    /// describes. A false geometry would misalign the masks and the terms.
+    /// describes.
     pub fn derive_filter(
         &self,
         position: usize,
         stored: ProjectionHeader,
     ) -> Result<TermFilter, PlanError> {
-        let expected = self.get_header(position);
-        if stored != expected {
-            return Err(PlanError::WrongHeader { expected, stored });
-        }
+        check_header(self.get_header(position), stored)?;
         let other_helpers =
             [1, 2, 3].map(|step| self.parties[(position + step) % HELPER_COUNT].slot);
         let filter = TermFilter::new(
@@ -134,7 +236,7 @@ impl CertifiedPlan {
 pub(crate) mod tests {
     use super::*;
     use crate::fixtures::{build_map, build_segment, get_node};
-    use coravel_types::{Geometry, MaskPublicKey, Slot};
+    use coravel_types::{Geometry, MaskPublicKey};
 
     pub fn certify_parties(parties: [NodeId; PARTY_COUNT]) -> Result<CertifiedPlan, PlanError> {
         let plan = RepairPlan {
@@ -191,6 +293,33 @@ pub(crate) mod tests {
             );
         }
         assert!(plan.authorize_caller(get_node(2), Identity::Admin).is_err());
+    }
+
+    #[test]
+    fn items_must_be_nonempty_ranges_of_one_group() {
+        let item = BatchItem::from_segment(build_segment());
+        let check_count = |count| check_items(&vec![item.clone(); count]).is_ok();
+        assert_eq!(
+            [0, 1, 256, 257].map(check_count),
+            [false, true, true, false]
+        );
+        let end = item.stripes.end;
+        for (start, end) in [(1, 1), (2, 1), (0, end + 1), (end, end + 1)] {
+            let invalid = BatchItem {
+                stripes: start..end,
+                ..item
+            };
+            let result = check_items(&[item.clone(), invalid]);
+            assert!(matches!(result, Err(PlanError::InvalidStripes { .. })));
+        }
+        let mut other = item.clone();
+        other.segment.id.group = GroupId(1);
+        let plan = certify_parties([0, 1, 2, 3, 5].map(get_node)).unwrap();
+        assert!(plan.with_segment(other.segment).is_err());
+        assert!(matches!(
+            check_items(&[item, other]),
+            Err(PlanError::WrongGroup { .. })
+        ));
     }
 
     #[test]

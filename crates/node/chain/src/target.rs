@@ -1,16 +1,18 @@
 //! One attempt by the target: receive, unmask, verify, and only then commit (I8).
 
 use crate::batch::{
-    AttributedFault, BatchError, ItemOutcome, ReceiveCallback, ReceivedRange, Source,
+    AttributedFault, BatchError, BatchEvent, ItemOutcome, ReceiveCallback, ReceivedRange, Source,
 };
 use crate::chain::ChainContext;
-use crate::link::{InboundLink, Sender, build_stream_options};
+use crate::inbound::{DataMessage, InboundLink, Input, LinkOptions, Sender};
+use crate::layout::{Fragment, WireFormat};
 use crate::mask::Masks;
-use crate::plan::{CertifiedPlan, HELPER_COUNT, PlanError, TARGET_POSITION};
-use coravel_protocol::node::{HelperFault, NodeRequest, RepairPlan, TermRequest};
-use coravel_store::StoreError;
+use crate::plan::{CertifiedPlan, PlanError, TARGET_POSITION, check_items};
+use coravel_protocol::node::{BatchRequest, HelperFault, RepairMethod, RepairPlan};
+use coravel_runtime::Buffer;
+use coravel_store::{RecordBuffer, StoreError, VerifiedRecord};
 use coravel_types::{
-    BatchItem, NodeId, ProjectionDigests, ProjectionVerifier, SegmentDescriptor, Slot, WorkClass,
+    BatchItem, FeatureLevel, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass,
 };
 use std::sync::Arc;
 
@@ -21,12 +23,19 @@ pub(crate) struct Attempt {
     pub on_receive: ReceiveCallback,
 }
 
-fn get_own_slot(context: &ChainContext) -> Result<Slot, BatchError> {
-    let slot = context
-        .nodes
-        .get_view()
-        .get_certified_slot(context.node.operator);
-    slot.map_err(|error| BatchError::Plan(error.into()))
+/// The items that have ended.
+#[derive(Default)]
+struct BatchResults {
+    events: Vec<BatchEvent>,
+    /// With the index of each record's item. They have no event before their commit.
+    records: Vec<(usize, VerifiedRecord)>,
+}
+
+impl BatchResults {
+    fn add_outcome(&mut self, index: usize, outcome: ItemOutcome) {
+        self.events
+            .push(BatchEvent::ItemFinished { index, outcome });
+    }
 }
 
 fn attribute_refusal(node: NodeId) -> BatchError {
@@ -38,135 +47,250 @@ fn attribute_refusal(node: NodeId) -> BatchError {
 }
 
 impl Attempt {
-    pub async fn restore_item(&mut self, item: BatchItem) -> Result<ItemOutcome, BatchError> {
-        let segment = item.segment;
-        if !item.is_whole_projection() {
-            return Err(BatchError::RangesUnsupported);
+    /// Commits the verified projections together, also if the link fails before the last item.
+    pub async fn restore_items(mut self, items: Vec<BatchItem>) -> Vec<BatchEvent> {
+        let (mut results, item_count) = (BatchResults::default(), items.len());
+        let mut error = self.receive_items(items, &mut results).await.err();
+        let (indexes, records): (Vec<_>, Vec<_>) = results.records.drain(..).unzip();
+        if let Some(group) = records.first().map(|it| it.get_header().segment.group) {
+            match self
+                .context
+                .store
+                .append_batch(group, records, self.class)
+                .await
+            {
+                Ok(()) => indexes
+                    .into_iter()
+                    .for_each(|index| results.add_outcome(index, ItemOutcome::Stored)),
+                Err(store_error) => error = Some(store_error.into()),
+            }
         }
+        let mut events = results.events;
+        if events.len() < item_count {
+            events.extend(error.map(|error| {
+                BatchEvent::Aborted(match error {
+                    BatchError::Plan(PlanError::MaskKey { peer, .. }) => attribute_refusal(peer),
+                    error => error,
+                })
+            }));
+        }
+        events
+    }
+
+    /// Returns the request, its format and, for a chain, the plan of its first item.
+    fn build_request(
+        &self,
+        items: Vec<BatchItem>,
+    ) -> Result<(BatchRequest, WireFormat, Option<CertifiedPlan>), BatchError> {
+        check_items(&items)?;
         let view = self.context.nodes.get_view();
+        let map = view.get_map();
+        let format = match &items[..] {
+            _ if map.membership.feature_level >= FeatureLevel::BATCHED_REPAIR => WireFormat::Batch,
+            [item] if item.is_whole_projection() => WireFormat::Single,
+            _ => return Err(BatchError::RangesUnsupported),
+        };
+        let certify_node = |id| view.get_certified_node(id);
         let mut nodes = self.source.list_nodes().iter();
-        if let Some(&node) = nodes.find(|&&node| view.get_certified_node(node).is_err()) {
+        if let Some(&node) = nodes.find(|&&node| certify_node(node).is_err()) {
             return Err(attribute_refusal(node));
         }
-        let slot = get_own_slot(&self.context)?;
-        let result = match self.source {
-            Source::PreviousOwner(node) => self.copy_projection(segment, slot, node).await,
-            Source::Chain(helpers) => self.run_chain(segment, slot, helpers).await,
-        };
-        match result {
-            Err(BatchError::Source(fault)) if fault.fault == HelperFault::NoProjection => {
-                Ok(ItemOutcome::Failed(fault))
+        let (method, plan) = match self.source {
+            Source::PreviousOwner(_) => (RepairMethod::Copy, None),
+            Source::Chain([first, second, third, fourth]) => {
+                let (parties, nonce) = (
+                    [first, second, third, fourth, self.context.node],
+                    rand::random(),
+                );
+                let plan = RepairPlan {
+                    segment: items[0].segment,
+                    parties,
+                    nonce,
+                };
+                let plan = CertifiedPlan::certify_plan(plan, &map, certify_node)?;
+                // An unusable public key concerns every item.
+                self.context.derive_masks(&plan, TARGET_POSITION)?;
+                (RepairMethod::Chain { parties, nonce }, Some(plan))
             }
-            Err(BatchError::Plan(PlanError::MaskKey { peer, .. })) => Err(attribute_refusal(peer)),
-            result => result,
-        }
-    }
-
-    async fn copy_projection(
-        &mut self,
-        segment: SegmentDescriptor,
-        slot: Slot,
-        node: NodeId,
-    ) -> Result<ItemOutcome, BatchError> {
-        let ChainContext { config, nodes, .. } = &*self.context;
-        let header = segment.to_header(slot);
-        let stripes = std::iter::once(0..header.geometry.get_stripe_count() as u16).collect();
-        let request = NodeRequest::ReadProjection {
-            header,
-            stripes,
-            map_version: nodes.get_view().get_map().version,
         };
-        let sender = Sender {
-            node,
-            slot,
-            earlier_helpers: Vec::new(),
-            header,
-            stall_timeout: config.stall_timeout,
-        };
-        let options = build_stream_options(config, self.class.into(), config.window_size);
-        let link = InboundLink::open_link(nodes, sender, &request, options).await;
-        self.store_projection(segment, slot, link.map_err(BatchError::Source)?, None)
-            .await
-    }
-
-    async fn run_chain(
-        &mut self,
-        segment: SegmentDescriptor,
-        slot: Slot,
-        helpers: [NodeId; HELPER_COUNT],
-    ) -> Result<ItemOutcome, BatchError> {
-        let ChainContext {
-            config,
-            nodes,
-            node,
-            ..
-        } = &*self.context;
-        let parties = std::array::from_fn(|position| *helpers.get(position).unwrap_or(node));
-        let map = nodes.get_view().get_map();
-        let request = TermRequest {
-            plan: RepairPlan {
-                segment,
-                parties,
-                nonce: rand::random(),
-            },
+        let request = BatchRequest {
+            items,
+            method,
             map_version: map.version,
-            window_size: config.window_size,
+            window_size: self.context.config.window_size,
         };
-        let certify_node = |id| nodes.get_view().get_certified_node(id);
-        let plan = CertifiedPlan::certify_plan(request.plan, &map, certify_node)
-            .map_err(BatchError::Plan)?;
-        drop(map);
-        let masks = self
-            .context
-            .derive_masks(&plan, TARGET_POSITION)
-            .map_err(BatchError::Plan)?;
-        let priority = self.class.into();
-        let link =
-            InboundLink::request_term(nodes, config, &plan, TARGET_POSITION, request, priority);
-        let link = link.await.map_err(BatchError::Source)?;
-        self.store_projection(segment, slot, link, Some(masks))
-            .await
+        Ok((request, format, plan))
     }
 
-    async fn store_projection(
+    async fn receive_items(
         &mut self,
-        segment: SegmentDescriptor,
-        slot: Slot,
-        (mut link, digests): (InboundLink, ProjectionDigests),
-        mut masks: Option<Masks>,
-    ) -> Result<ItemOutcome, BatchError> {
-        if !segment.has_digests(&digests) {
-            return Ok(ItemOutcome::Failed(
-                link.attribute_to_sender(HelperFault::NoProjection),
-            ));
-        }
-        let header = segment.to_header(slot);
-        let store = self.context.store.with_priority(self.class.into());
-        let mut writer = store.create_projection(header).await?;
-        let mut verifier = ProjectionVerifier::new(header);
-        while let Some((stripes, mut blocks)) =
-            link.receive_blocks().await.map_err(BatchError::Source)?
-        {
-            for (_, range) in header.geometry.locate_blocks(slot, stripes) {
-                if let Some(masks) = &mut masks {
-                    masks.apply_masks(&mut blocks[range.clone()]);
+        items: Vec<BatchItem>,
+        results: &mut BatchResults,
+    ) -> Result<(), BatchError> {
+        let (request, format, plan) = self.build_request(items)?;
+        let (context, plan) = (&*self.context, plan.as_ref());
+        let slot = context.get_own_slot()?;
+        let sender = match plan {
+            Some(plan) => Sender::from_plan(plan, TARGET_POSITION),
+            None => Sender::from_previous_owner(self.source.list_nodes()[0], slot),
+        };
+        let options = LinkOptions {
+            format,
+            class: self.class,
+            window_size: request.window_size,
+        };
+        let mut link = InboundLink::open_link(context, sender, &request, options)
+            .await
+            .map_err(BatchError::Source)?;
+        // `None` within an item that has failed.
+        let mut current = None;
+        while !link.is_complete() {
+            let DataMessage {
+                blocks,
+                fragments,
+                digests,
+            } = match link.receive_input().await.map_err(BatchError::Source)? {
+                Input::Blocks(message) => message,
+                Input::ItemFailed { item_index, fault } => {
+                    current = None;
+                    if item_index == results.events.len() + results.records.len() {
+                        results.add_outcome(item_index, ItemOutcome::Failed(fault));
+                    }
+                    continue;
                 }
-                verifier.add_block(&blocks[range]);
+            };
+            let mut digests = digests.into_iter();
+            for fragment in &fragments {
+                let (index, item) = (fragment.item_index, &request.items[fragment.item_index]);
+                if fragment.starts_item {
+                    let digests = digests.next().filter(|it| item.segment.has_digests(it));
+                    current = digests
+                        .map(|it| IncomingItem::new(context, plan, item, slot, it))
+                        .transpose()?;
+                    if current.is_none() {
+                        let fault = link.attribute_to_sender(HelperFault::NoProjection);
+                        results.add_outcome(index, ItemOutcome::Failed(fault));
+                    }
+                }
+                if let Some(incoming) = &mut current {
+                    incoming.add_fragment(fragment, &blocks)?;
+                }
+                if let Some(incoming) = current.take_if(|_| fragment.ends_item) {
+                    incoming.finish_item(index, results)?;
+                }
             }
             let size = blocks.len() as u64;
-            writer.append_blocks(blocks).await?;
+            drop(blocks);
             tokio::select! {
                 biased;
                 () = (self.on_receive)(size) => {}
                 fault = link.wait_until_failed() => return Err(BatchError::Source(fault)),
             }
         }
-        drop(link);
-        if !verifier.matches_descriptor(&segment, &digests) {
-            return Ok(ItemOutcome::DigestMismatch);
+        Ok(())
+    }
+}
+
+enum Destination {
+    Record(Box<RecordBuffer>),
+    Range(Buffer),
+}
+
+/// An item whose blocks are arriving.
+struct IncomingItem<'a> {
+    item: &'a BatchItem,
+    slot: Slot,
+    /// They match the segment's `digest_root`.
+    digests: ProjectionDigests,
+    /// A copy has none.
+    masks: Option<Masks>,
+    destination: Destination,
+}
+
+impl<'a> IncomingItem<'a> {
+    fn new(
+        context: &ChainContext,
+        plan: Option<&CertifiedPlan>,
+        item: &'a BatchItem,
+        slot: Slot,
+        digests: ProjectionDigests,
+    ) -> Result<Self, BatchError> {
+        let derive_masks = |plan: &CertifiedPlan| {
+            context.derive_masks(&plan.with_segment(item.segment)?, TARGET_POSITION)
+        };
+        let header = item.segment.to_header(slot);
+        let destination = if item.is_whole_projection() {
+            Destination::Record(Box::new(context.store.create_record(header)?))
+        } else {
+            Destination::Range(Buffer::allocate(
+                header.geometry.get_range_size(slot, item.get_stripes()),
+            ))
+        };
+        Ok(Self {
+            item,
+            slot,
+            digests,
+            masks: plan.map(derive_masks).transpose()?,
+            destination,
+        })
+    }
+
+    fn add_fragment(&mut self, fragment: &Fragment, message: &[u8]) -> Result<(), StoreError> {
+        let blocks = &message[fragment.bytes.clone()];
+        let get_offset = |stripe| {
+            self.item
+                .segment
+                .geometry
+                .get_block_offset(self.slot, stripe)
+        };
+        let remove_masks = |first_stripe, blocks: &mut [u8]| {
+            if let Some(masks) = &self.masks {
+                masks.apply_masks(get_offset(first_stripe), blocks);
+            }
+        };
+        match &mut self.destination {
+            Destination::Record(record) => record.append_blocks(blocks, remove_masks)?,
+            Destination::Range(range) => {
+                let start =
+                    get_offset(fragment.stripes.start) - get_offset(self.item.get_stripes().start);
+                let copy = &mut range[start..][..blocks.len()];
+                copy.copy_from_slice(blocks);
+                remove_masks(fragment.stripes.start, copy);
+            }
         }
-        writer.commit(digests).await?;
-        Ok(ItemOutcome::Stored)
+        Ok(())
+    }
+
+    fn finish_item(self, index: usize, results: &mut BatchResults) -> Result<(), StoreError> {
+        match self.destination {
+            Destination::Record(record) => {
+                match verify_record(*record, &self.item.segment, self.digests)? {
+                    Some(record) => results.records.push((index, record)),
+                    None => results.add_outcome(index, ItemOutcome::DigestMismatch),
+                }
+            }
+            Destination::Range(blocks) => {
+                let range = ReceivedRange {
+                    stripes: self.item.stripes.clone(),
+                    blocks,
+                    digests: Box::new(self.digests),
+                };
+                results.add_outcome(index, ItemOutcome::Received(range));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns `None` unless `record` has the writer's digest.
+fn verify_record(
+    record: RecordBuffer,
+    segment: &SegmentDescriptor,
+    digests: ProjectionDigests,
+) -> Result<Option<VerifiedRecord>, StoreError> {
+    match record.verify(segment, digests) {
+        Err(StoreError::Corrupt { .. }) => Ok(None),
+        result => result.map(Some),
     }
 }
 
@@ -176,7 +300,7 @@ pub(crate) async fn commit_ranges(
     mut ranges: Vec<ReceivedRange>,
     class: WorkClass,
 ) -> Result<ItemOutcome, BatchError> {
-    let header = segment.to_header(get_own_slot(context)?);
+    let header = segment.to_header(context.get_own_slot()?);
     let Some(digests) = ranges.first().map(|range| *range.digests) else {
         return Ok(ItemOutcome::DigestMismatch);
     };
@@ -185,9 +309,8 @@ pub(crate) async fn commit_ranges(
     for range in ranges {
         record.append_blocks(&range.blocks, |_, _| {})?;
     }
-    let record = match record.verify(&segment, digests) {
-        Err(StoreError::Corrupt { .. }) => return Ok(ItemOutcome::DigestMismatch),
-        result => result?,
+    let Some(record) = verify_record(record, &segment, digests)? else {
+        return Ok(ItemOutcome::DigestMismatch);
     };
     context
         .store

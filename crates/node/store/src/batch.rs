@@ -30,8 +30,13 @@ pub struct VerifiedRecord {
 }
 
 impl ProjectionStore {
-    /// Starts to read the stripes of `items`.
-    pub fn read_batch(&self, items: &[BatchItem], class: WorkClass) -> BatchReader {
+    /// Starts to read the stripes of `items`, at most `_read_ahead_size` bytes before their use.
+    pub fn read_batch(
+        &self,
+        items: &[BatchItem],
+        class: WorkClass,
+        _read_ahead_size: usize,
+    ) -> BatchReader {
         BatchReader {
             store: self.with_class(class),
             segments: items.iter().map(|item| item.segment.id).collect(),

@@ -69,14 +69,22 @@ pub fn compute_terms(
 pub struct Attempt {
     pub plan: RepairPlan,
     pub slots: [Slot; 5],
+    /// The items of the whole batch, and this attempt's index in them.
+    batch: (Vec<BatchItem>, usize),
+    /// The offset of `links` in the target's projection.
+    pub offset: usize,
     /// The bytes that each helper sent to its successor. Short if the attempt was aborted.
     pub links: [Vec<u8>; 4],
-    /// In the order of `PAIRS`.
+    /// For the whole projection, in the order of `PAIRS`.
     pub masks: Vec<Vec<u8>>,
 }
 
 impl Attempt {
-    fn new(fixture: &RelayedCluster, plan: RepairPlan) -> Result<Self> {
+    fn new(
+        fixture: &RelayedCluster,
+        plan: RepairPlan,
+        batch: (Vec<BatchItem>, usize),
+    ) -> Result<Self> {
         let (mut slots, mut credentials) = ([Slot::ALL[0]; 5], Vec::new());
         for (slot, party) in slots.iter_mut().zip(plan.parties) {
             *slot = fixture.view.get_certified_slot(party.operator)?;
@@ -86,6 +94,9 @@ impl Attempt {
         Ok(Self {
             plan,
             slots,
+            offset: (plan.segment.geometry)
+                .get_block_offset(slots[4], batch.0[batch.1].get_stripes().start),
+            batch,
             links: Default::default(),
             masks: masks.into_iter().collect::<Result<_>>()?,
         })
@@ -106,15 +117,26 @@ pub fn list_repaired_segments(
 ) -> Result<Vec<CapturedSegment>> {
     let mut attempts_by_segment = BTreeMap::<SegmentId, Vec<Attempt>>::new();
     for exchange in exchanges {
-        let Some((plan, position)) = exchange.parse_plan() else {
+        let Some(((plans, position), request)) = exchange.parse_plans().zip(exchange.parse_batch())
+        else {
             continue;
         };
-        let attempts = attempts_by_segment.entry(plan.segment.id).or_default();
-        let index = (attempts.iter().position(|it| it.plan == plan)).unwrap_or(attempts.len());
-        if index == attempts.len() {
-            attempts.push(Attempt::new(fixture, plan)?);
+        let target_slot = fixture
+            .view
+            .get_certified_slot(plans[0].parties[4].operator)?;
+        let outputs = exchange.split_replies(target_slot);
+        for (item_index, (plan, output)) in plans.into_iter().zip(outputs).enumerate() {
+            let batch = (request.items.clone(), item_index);
+            let attempts = attempts_by_segment.entry(plan.segment.id).or_default();
+            let index = attempts
+                .iter()
+                .position(|it| it.plan == plan && it.batch == batch);
+            let index = index.unwrap_or(attempts.len());
+            if index == attempts.len() {
+                attempts.push(Attempt::new(fixture, plan, batch)?);
+            }
+            attempts[index].links[position] = output.blocks;
         }
-        attempts[index].links[position] = exchange.join_reply_data();
     }
     let build_segment = |attempts: Vec<Attempt>| {
         let descriptor = attempts[0].plan.segment;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use coravel_cluster_tests::disk::list_files;
 use coravel_cluster_tests::{Objects, STRIPE_SIZE, retry_until_ok};
 use coravel_devcluster::Role;
-use coravel_protocol::node::NodeRequest;
+use coravel_protocol::node::RepairMethod;
 use coravel_segment::Keyring;
 use coravel_types::*;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -81,13 +81,8 @@ async fn run_replacements(fixture: &mut RelayedCluster) -> Result<()> {
 /// Checks that the capture has every kind of traffic, and each repair's retries.
 fn check_coverage(exchanges: &[Exchange], segments: &[CapturedSegment]) {
     let node_calls = || (exchanges.iter()).filter(|it| matches!(it.caller, Identity::Node(_)));
-    let is_copy = |it: &Exchange| {
-        matches!(
-            it.parse_node_request(),
-            Some(NodeRequest::ReadProjection { .. })
-        )
-    };
-    assert!(node_calls().any(is_copy));
+    let list_batches = || node_calls().filter_map(Exchange::parse_batch);
+    assert!(list_batches().any(|it| it.method == RepairMethod::Copy));
     assert!(node_calls().any(|it| matches!(it.callee, Identity::Catalog(_))));
     assert_eq!(segments.len(), OBJECT_COUNT);
     for segment in segments {
@@ -150,13 +145,13 @@ fn scan_nodes(
 }
 
 /// Checks that each link, data stripes included, is its partial sum plus the specified masks.
-fn check_masks(segments: &[CapturedSegment]) {
+pub fn check_masks(segments: &[CapturedSegment]) {
     for segment in remove_masks(segments, &PAIRS) {
         for attempt in &segment.attempts {
             for (position, link) in attempt.links.iter().enumerate() {
                 let expected = compute_terms(attempt.slots, 0..=position, &segment.stripes);
                 assert!(
-                    expected.starts_with(link),
+                    expected[attempt.offset..].starts_with(link),
                     "link {position} of {:?}",
                     attempt.plan
                 );
@@ -172,7 +167,7 @@ fn remove_masks(segments: &[CapturedSegment], pairs: &[Pair]) -> Vec<CapturedSeg
         for (pair, mask) in PAIRS.iter().zip(&attempt.masks) {
             for (position, link) in attempt.links.iter_mut().enumerate() {
                 if pairs.contains(pair) && is_mask_on_link(*pair, position) {
-                    xor_bytes(link, mask);
+                    xor_bytes(link, &mask[attempt.offset..]);
                 }
             }
         }

@@ -73,7 +73,7 @@ impl Equations {
     pub fn add_links(&mut self, segment: &CapturedSegment, nodes: &BTreeSet<NodeId>) {
         // A row is a residual, a block of coefficients and a block of values, all of one size.
         let mut rows_by_size = BTreeMap::<usize, Echelon>::new();
-        for attempt in &segment.attempts {
+        for attempt in segment.attempts.iter().filter(|it| it.offset == 0) {
             let size = attempt.slots[4].get_block_size(KEY_STRIPE_COLUMN_COUNT);
             let rows = rows_by_size.entry(size).or_default();
             let has_party = |pair: [usize; 2]| {

@@ -8,7 +8,7 @@ use coravel_cluster_tests::{
 use coravel_devcluster::{ProcessDescription, Role};
 use coravel_pki::{Authority, Credentials};
 use coravel_protocol::command::ObjectName;
-use coravel_protocol::node::NodeRequest;
+use coravel_protocol::node::{BatchNotice, NodeRequest};
 use coravel_protocol::query::{GetPosition, LookupObject};
 use coravel_rpc::{CatalogClient, ClusterView, NodeError, receive_reply};
 use coravel_runtime::Executors;
@@ -30,7 +30,8 @@ impl RelayedCluster {
     pub async fn start() -> Result<Self> {
         let options = TestOptions::default().with_nodes_per_operator(2);
         let cluster = TestCluster::start(&options).await?;
-        let (mut relays, mut catalog_relays) = (Relays::default(), Vec::new());
+        let view = cluster.get_administrator().open_view().await?;
+        let (mut relays, mut catalog_relays) = (Relays::new(view.clone()), Vec::new());
         for process in &cluster.get_description().processes {
             relays.add_credentials(Credentials::load(&process.credentials_dir)?)?;
             if let Identity::Catalog(host) = process.identity {
@@ -39,7 +40,7 @@ impl RelayedCluster {
             }
         }
         let mut fixture = Self {
-            view: cluster.get_administrator().open_view().await?,
+            view,
             cluster,
             relays,
             catalog_relays,
@@ -178,15 +179,21 @@ impl RelayedCluster {
     pub async fn put_segment(&self, size: usize) -> Result<Manifest> {
         self.cluster.put_objects("object", [size]).await?;
         self.cluster.wait_until_repaired().await?;
+        self.fetch_manifest("object0").await
+    }
+
+    pub async fn fetch_manifest(&self, key: &str) -> Result<Manifest> {
+        let mut lookup = build_lookup();
+        key.clone_into(&mut lookup.name.key);
         let catalog = self.create_catalog_client(self.load_credentials("gateway0")?)?;
         retry_until_ok("the manifest", async || {
-            let response = catalog.run_query(build_lookup()).await?;
+            let response = catalog.run_query(lookup.clone()).await?;
             response.manifest.context("the response has no manifest")
         })
         .await
     }
 
-    /// Sends `request` to the listening address of `node`. Returns the stream after the digests.
+    /// Sends `request` to the listening address of `node`. Returns the stream after the reply.
     pub async fn send_request(
         &self,
         caller: &Credentials,
@@ -198,7 +205,10 @@ impl RelayedCluster {
         let address = self.find_process(node)?.listen_address.to_string();
         let mut stream = (endpoint.open_stream(node, &address, StreamOptions::default())).await?;
         stream.send_message(request).await?;
-        receive_reply::<ProjectionDigests>(&mut stream).await?;
+        match request {
+            NodeRequest::RepairBatch(_) => receive_reply::<()>(&mut stream).await?,
+            _ => drop(receive_reply::<ProjectionDigests>(&mut stream).await?),
+        }
         Ok((endpoint, stream))
     }
 
@@ -213,10 +223,18 @@ impl RelayedCluster {
         let transfer = async {
             let (_endpoint, mut stream) = self.send_request(caller, node, request).await?;
             while let Some(blocks) = stream.receive_bytes().await? {
-                if blocks.is_empty() {
-                    bail!(NodeError::Failed(stream.receive_message().await?));
-                }
                 size += blocks.len();
+                if !blocks.is_empty() {
+                    continue;
+                }
+                let notice = match request {
+                    NodeRequest::RepairBatch(_) => stream.receive_message().await?,
+                    _ => BatchNotice::BatchFailed(stream.receive_message().await?),
+                };
+                if let BatchNotice::ItemFailed(failure) | BatchNotice::BatchFailed(failure) = notice
+                {
+                    bail!(NodeError::Failed(failure));
+                }
             }
             Ok(())
         };

@@ -1,23 +1,30 @@
 //! I5 and I6: real helpers refuse invalid plans, and abort on invalid input.
 
 use crate::fixture::{RelayedCluster, check_error};
-use crate::relay::Fault;
+use crate::relay::{Exchange, Fault};
 use anyhow::{Result, ensure};
 use coravel_cluster_tests::{STRIPE_SIZE, retry_until_ok};
-use coravel_protocol::node::{NodeRequest, RepairPlan, TermRequest};
+use coravel_protocol::node::{NodeRequest, RepairMethod, RepairPlan, TermRequest};
 use coravel_types::*;
 
 /// The slot of every valid plan's target.
 const TARGET_SLOT: Slot = Slot::ALL[5];
 
+#[derive(Clone, Copy)]
+enum RequestFormat {
+    Single,
+    Batch,
+}
+
 /// A cluster with one segment, and a valid plan for it.
 struct Scenario {
     fixture: RelayedCluster,
     plan: RepairPlan,
+    format: RequestFormat,
 }
 
 impl Scenario {
-    async fn start() -> Result<Self> {
+    async fn start(format: RequestFormat) -> Result<Self> {
         let fixture = RelayedCluster::start().await?;
         let segment = fixture.put_segment(3 * STRIPE_SIZE).await?.segments[0].descriptor;
         let owners = fixture.list_owners(segment.id);
@@ -26,7 +33,11 @@ impl Scenario {
             parties: [0, 1, 2, 3, 5].map(|index| owners[index]),
             nonce: [7; 32],
         };
-        let scenario = Self { fixture, plan };
+        let scenario = Self {
+            fixture,
+            plan,
+            format,
+        };
         let request = scenario.build_request(plan).await?;
         let target = scenario.fixture.load_node_credentials(owners[5])?;
         let header = segment.to_header(TARGET_SLOT);
@@ -38,11 +49,15 @@ impl Scenario {
     }
 
     async fn build_request(&self, plan: RepairPlan) -> Result<NodeRequest> {
-        Ok(NodeRequest::ComputeTerm(Box::new(TermRequest {
+        let request = TermRequest {
             plan,
             map_version: self.fixture.fetch_map_version().await?,
             window_size: 1 << 20,
-        })))
+        };
+        Ok(match self.format {
+            RequestFormat::Single => NodeRequest::ComputeTerm(Box::new(request)),
+            RequestFormat::Batch => NodeRequest::RepairBatch(Box::new(request.into())),
+        })
     }
 
     fn replace_party(&self, position: usize, node: NodeId) -> RepairPlan {
@@ -63,12 +78,20 @@ impl Scenario {
         .await
     }
 
-    /// Returns the number of requests with `plan` that a relay has received.
-    fn count_relayed_requests(&self, plan: RepairPlan) -> usize {
-        let exchanges = self.fixture.relays.list_exchanges();
-        (exchanges.iter().filter_map(|it| it.parse_plan()))
-            .filter(|it| it.0 == plan)
-            .count()
+    /// Returns the streams with `plan` that a relay has received.
+    fn list_relayed_requests(&self, plan: RepairPlan) -> Vec<Exchange> {
+        let mut exchanges = self.fixture.relays.list_exchanges();
+        let RepairPlan {
+            segment,
+            parties,
+            nonce,
+        } = plan;
+        let method = RepairMethod::Chain { parties, nonce };
+        exchanges.retain(|it| {
+            it.parse_batch()
+                .is_some_and(|it| it.method == method && it.items[0].segment == segment)
+        });
+        exchanges
     }
 }
 
@@ -82,7 +105,15 @@ pub fn get_sibling(node: NodeId) -> NodeId {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn helpers_refuse_invalid_plans() -> Result<()> {
-    let mut scenario = Scenario::start().await?;
+    tokio::try_join!(
+        check_invalid_plans(RequestFormat::Single),
+        check_invalid_plans(RequestFormat::Batch)
+    )
+    .map(drop)
+}
+
+async fn check_invalid_plans(format: RequestFormat) -> Result<()> {
+    let mut scenario = Scenario::start(format).await?;
     scenario.fixture.add_operator("slotless").await?;
     let (fixture, valid) = (&scenario.fixture, scenario.plan);
     let [first, second, _, _, target] = valid.parties;
@@ -115,15 +146,27 @@ async fn helpers_refuse_invalid_plans() -> Result<()> {
             scenario.replace_party(0, fixture.get_node_id("slotless-node0")?),
             "has no slot grant",
         ),
-        (false_geometry, "the stored header is"),
     ];
     for (plan, expected) in invalid_plans {
         for position in 2..4 {
             scenario.check_refusal(plan, position, expected).await?;
         }
         ensure!(
-            scenario.count_relayed_requests(plan) == 0,
+            scenario.list_relayed_requests(plan).is_empty(),
             "a helper forwarded {plan:?}"
+        );
+    }
+    // A helper calls its predecessor before it has read its header, so each one must check.
+    for position in 0..4 {
+        scenario
+            .check_refusal(false_geometry, position, "the stored header is")
+            .await?;
+    }
+    for exchange in scenario.list_relayed_requests(false_geometry) {
+        ensure!(
+            exchange.split_replies(TARGET_SLOT)[0].blocks.is_empty(),
+            "{} sent blocks",
+            exchange.callee
         );
     }
 
@@ -147,7 +190,15 @@ async fn helpers_refuse_invalid_plans() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn helpers_abort_on_a_short_stream_a_wrong_predecessor_or_a_corrupt_block() -> Result<()> {
-    let mut scenario = Scenario::start().await?;
+    tokio::try_join!(
+        check_invalid_input(RequestFormat::Single),
+        check_invalid_input(RequestFormat::Batch)
+    )
+    .map(drop)
+}
+
+async fn check_invalid_input(format: RequestFormat) -> Result<()> {
+    let mut scenario = Scenario::start(format).await?;
     let plan = RepairPlan {
         nonce: [8; 32],
         ..scenario.plan
@@ -189,9 +240,8 @@ async fn helpers_abort_on_a_short_stream_a_wrong_predecessor_or_a_corrupt_block(
         .check_refusal(plan, 1, &format!("helper {first} failed: Unreachable"))
         .await?;
     let fixture = &scenario.fixture;
-    let is_forwarded = fixture.relays.list_exchanges().iter().any(|it| {
-        it.callee == Identity::Node(sibling) && matches!(it.parse_node_request(), Some(NodeRequest::ComputeTerm(request)) if request.plan == plan)
-    });
+    let is_forwarded = (scenario.list_relayed_requests(plan).iter())
+        .any(|it| it.callee == Identity::Node(sibling));
     ensure!(!is_forwarded, "node {sibling} received the plan");
 
     // With a nonce used twice, the difference of two outputs would be the changed bits.

@@ -3,12 +3,16 @@
 //! A relay accepts a stream with the callee's credentials and forwards it with the caller's, so
 //! the processes run unmodified.
 
+use crate::replies::{ItemOutput, Reply, ReplyParser, split_replies};
 use anyhow::{Context, Result};
 use coravel_pki::Credentials;
-use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest, RepairPlan};
+use coravel_protocol::node::{
+    BatchRequest, NodeFailure, NodeReply, NodeRequest, RepairMethod, RepairPlan,
+};
+use coravel_rpc::ClusterView;
 use coravel_runtime::Executors;
 use coravel_transport::{Endpoint, Stream, StreamOptions};
-use coravel_types::Identity;
+use coravel_types::{Identity, Slot};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
@@ -30,20 +34,41 @@ impl Exchange {
         coravel_types::tagged::decode_value(self.requests.first().filter(|_| is_node)?).ok()
     }
 
-    /// Returns the plan of a `ComputeTerm` stream, and the callee's position in it.
-    pub fn parse_plan(&self) -> Option<(RepairPlan, usize)> {
-        let NodeRequest::ComputeTerm(request) = self.parse_node_request()? else {
-            return None;
-        };
-        let mut parties = request.plan.parties.into_iter();
-        let position = parties.position(|party| Identity::Node(party) == self.callee)?;
-        Some((request.plan, position))
+    /// Returns the request of a repair stream in either format.
+    pub fn parse_batch(&self) -> Option<BatchRequest> {
+        match self.parse_node_request()? {
+            NodeRequest::ComputeTerm(request) => Some((*request).into()),
+            NodeRequest::RepairBatch(request) => Some(*request),
+            _ => None,
+        }
     }
 
-    /// Returns the data messages that follow the reply, concatenated.
-    pub fn join_reply_data(&self) -> Vec<u8> {
-        let messages = self.replies.iter().skip(1);
-        (messages.take_while(|it| !it.is_empty()).flatten().copied()).collect()
+    /// Returns the plan of each item of a chain's stream, and the callee's position in them.
+    pub fn parse_plans(&self) -> Option<(Vec<RepairPlan>, usize)> {
+        let BatchRequest {
+            items,
+            method: RepairMethod::Chain { parties, nonce },
+            ..
+        } = self.parse_batch()?
+        else {
+            return None;
+        };
+        let position = parties
+            .iter()
+            .position(|party| Identity::Node(*party) == self.callee)?;
+        let plans = items.iter().map(|item| RepairPlan {
+            segment: item.segment,
+            parties,
+            nonce,
+        });
+        Some((plans.collect(), position))
+    }
+
+    /// Returns what the callee of a repair stream sent for each item.
+    pub fn split_replies(&self, target_slot: Slot) -> Vec<ItemOutput> {
+        let items = self.parse_batch().expect("a repair stream").items;
+        let is_batch = matches!(self.parse_node_request(), Some(NodeRequest::RepairBatch(_)));
+        split_replies(&items, target_slot, &self.replies, is_batch)
     }
 }
 
@@ -57,24 +82,36 @@ pub enum Fault {
     Fail(NodeFailure),
 }
 
-/// Chooses the fault for the helper at a position of a plan.
+/// Chooses the fault for the helper at a position of one item's plan.
 type FaultSelector = Box<dyn FnMut(&RepairPlan, usize) -> Option<Fault> + Send>;
 
-#[derive(Default)]
 struct RelayState {
+    view: ClusterView,
     endpoints: Mutex<HashMap<Identity, Endpoint>>,
     exchanges: Mutex<Vec<Exchange>>,
     fault_selector: Mutex<Option<FaultSelector>>,
 }
 
 /// Dropping it closes the relays.
-#[derive(Default)]
 pub struct Relays {
     state: Arc<RelayState>,
     listeners: JoinSet<std::io::Result<()>>,
 }
 
 impl Relays {
+    pub fn new(view: ClusterView) -> Self {
+        let state = RelayState {
+            view,
+            endpoints: Mutex::default(),
+            exchanges: Mutex::default(),
+            fault_selector: Mutex::default(),
+        };
+        Self {
+            state: Arc::new(state),
+            listeners: JoinSet::new(),
+        }
+    }
+
     /// Lets the relays forward the streams that the owner of `credentials` opens or accepts.
     pub fn add_credentials(&self, credentials: Credentials) -> Result<()> {
         let endpoint = Endpoint::new(credentials, Executors::from_current_runtime())?;
@@ -115,6 +152,32 @@ impl RelayState {
         endpoint.with_context(|| format!("the relays have no credentials for {identity}"))
     }
 
+    /// Combines the faults of a stream's items. `Xor` applies to its item, the others to the stream.
+    fn select_fault(&self, exchange: &Exchange) -> Option<Fault> {
+        let (plans, position) = exchange.parse_plans()?;
+        let target_slot = self
+            .view
+            .get_certified_slot(plans[0].parties[4].operator)
+            .ok()?;
+        let (mut selector, mut error) = (self.fault_selector.lock(), Vec::new());
+        for (plan, item) in plans.iter().zip(exchange.parse_batch()?.items) {
+            let (geometry, start) = (item.segment.geometry, error.len());
+            error.resize(
+                start + geometry.get_range_size(target_slot, item.get_stripes()),
+                0,
+            );
+            match selector.as_mut()?(plan, position) {
+                Some(Fault::Xor(bytes)) => {
+                    let offset = geometry.get_block_offset(target_slot, item.get_stripes().start);
+                    xor_bytes(&mut error[start..], bytes.get(offset..).unwrap_or_default());
+                }
+                Some(fault) => return Some(fault),
+                None => {}
+            }
+        }
+        Some(Fault::Xor(error))
+    }
+
     async fn forward_stream(
         &self,
         mut inbound: Stream,
@@ -128,8 +191,7 @@ impl RelayState {
             requests: vec![request.to_vec()],
             replies: Vec::new(),
         };
-        let fault = (exchange.parse_plan())
-            .and_then(|(plan, position)| self.fault_selector.lock().as_mut()?(&plan, position));
+        let fault = self.select_fault(&exchange);
         let index = {
             let mut exchanges = self.exchanges.lock();
             exchanges.push(exchange);
@@ -156,8 +218,7 @@ impl RelayState {
         mut outbound: Stream,
         fault: Option<Fault>,
     ) -> Result<()> {
-        // The offset in the data messages, or `None` before the reply.
-        let mut data_offset = None;
+        let (mut parser, mut data_offset) = (ReplyParser::default(), 0);
         loop {
             tokio::select! {
                 message = inbound.receive_bytes() => {
@@ -169,7 +230,8 @@ impl RelayState {
                 message = outbound.receive_bytes() => {
                     let mut message = message?.context("the callee has finished")?;
                     self.exchanges.lock()[exchange_index].replies.push(message.to_vec());
-                    match (&fault, data_offset) {
+                    let offset = (parser.classify_message(&message) == Reply::Data).then_some(data_offset);
+                    match (&fault, offset) {
                         (Some(Fault::Xor(bytes)), Some(offset)) => {
                             xor_bytes(&mut message, bytes.get(offset..).unwrap_or_default());
                         }
@@ -180,7 +242,7 @@ impl RelayState {
                         }
                         _ => {}
                     }
-                    data_offset = Some(data_offset.map_or(0, |offset| offset + message.len()));
+                    data_offset += offset.map_or(0, |_| message.len());
                     inbound.send_bytes(&message).await?;
                 }
             }

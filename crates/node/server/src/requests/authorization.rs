@@ -74,7 +74,9 @@ pub async fn authorize_request(
         (NodeRequest::GetForegroundLoad | NodeRequest::ConfirmProjections { .. }, _) => {
             Err(deny_request(format!("{caller} is not a node")))
         }
-        (NodeRequest::ComputeTerm(_), _) => unreachable!("the chain authorizes ComputeTerm"),
+        (NodeRequest::ComputeTerm(_) | NodeRequest::RepairBatch(_), _) => {
+            unreachable!("the chain authorizes repair requests")
+        }
     }
 }
 

@@ -101,6 +101,10 @@ impl RequestServer {
                 metrics.count_request("compute_term", "delegated");
                 return Box::pin(self.context.chain.serve_term_request(stream, *request)).await;
             }
+            Ok(Ok(NodeRequest::RepairBatch(request))) => {
+                metrics.count_request("repair_batch", "delegated");
+                return Box::pin(self.context.chain.serve_batch_request(stream, *request)).await;
+            }
             Ok(Ok(request)) => request,
             Ok(Err(TransportError::Decode { error, .. })) => {
                 metrics.count_request("unknown", "invalid");
@@ -188,7 +192,9 @@ impl RequestServer {
             }
             NodeRequest::Scrub => self.serve_scrub(stream).await,
             NodeRequest::GetForegroundLoad => send_reply(stream, ForegroundLoad::Idle).await,
-            NodeRequest::ComputeTerm(_) => unreachable!("serve_stream delegates ComputeTerm"),
+            NodeRequest::ComputeTerm(_) | NodeRequest::RepairBatch(_) => {
+                unreachable!("serve_stream delegates repair requests")
+            }
         }
     }
 
@@ -228,6 +234,7 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::StatProjections { .. } => "stat_projections",
         NodeRequest::CheckProjection { .. } => "check_projection",
         NodeRequest::ComputeTerm(_) => "compute_term",
+        NodeRequest::RepairBatch(_) => "repair_batch",
         NodeRequest::ConfirmProjections { .. } => "confirm_projections",
         NodeRequest::Scrub => "scrub",
         NodeRequest::GetForegroundLoad => "get_foreground_load",

@@ -18,7 +18,7 @@ async fn batch_yields_items_in_order_with_an_error_per_item() {
         segment: projection.get_descriptor(),
         stripes: 2..5,
     });
-    let mut batch = fixture.store.read_batch(&items, WorkClass::Repair);
+    let mut batch = fixture.store.read_batch(&items, WorkClass::Repair, 1 << 20);
     for projection in &projections {
         match batch.open_next().await.unwrap() {
             Ok(reader) => {

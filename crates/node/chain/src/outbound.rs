@@ -1,0 +1,88 @@
+//! The sending end of one link.
+
+use crate::layout::WireFormat;
+use coravel_protocol::node::{BatchNotice, NodeFailure, NodeReply};
+use coravel_transport::{Stream, TransportError};
+use coravel_types::ProjectionDigests;
+
+/// The reply is sent with the first output, so that it costs the caller no separate wakeup.
+pub(crate) struct OutboundLink {
+    stream: Stream,
+    format: WireFormat,
+    has_replied: bool,
+}
+
+impl OutboundLink {
+    pub fn new(stream: Stream, format: WireFormat) -> Self {
+        Self {
+            stream,
+            format,
+            has_replied: false,
+        }
+    }
+
+    pub fn has_replied(&self) -> bool {
+        self.has_replied
+    }
+
+    /// `digests` belong to the items that start in `blocks`, and may be empty in a batch.
+    pub async fn send_blocks(
+        &mut self,
+        blocks: &[u8],
+        digests: Vec<ProjectionDigests>,
+    ) -> Result<(), TransportError> {
+        match (self.format, digests.first()) {
+            (WireFormat::Single, Some(digests)) => {
+                self.has_replied = true;
+                self.stream.send_message(&NodeReply::Ok(digests)).await?;
+            }
+            (WireFormat::Single, None) => {}
+            (WireFormat::Batch, Some(_)) => self.send_notice(BatchNotice::Digests(digests)).await?,
+            (WireFormat::Batch, None) => self.accept_batch().await?,
+        }
+        self.stream.send_bytes(blocks).await
+    }
+
+    /// Omits the remaining blocks of the first incomplete item.
+    pub async fn fail_item(&mut self, failure: NodeFailure) -> Result<(), TransportError> {
+        match self.format {
+            WireFormat::Single => self.fail_batch(failure).await,
+            WireFormat::Batch => self.send_notice(BatchNotice::ItemFailed(failure)).await,
+        }
+    }
+
+    pub async fn fail_batch(&mut self, failure: NodeFailure) -> Result<(), TransportError> {
+        if !std::mem::replace(&mut self.has_replied, true) {
+            return self
+                .stream
+                .send_message(&NodeReply::<()>::Err(failure))
+                .await;
+        }
+        match self.format {
+            WireFormat::Single => {
+                self.stream.send_bytes(&[]).await?;
+                self.stream.send_message(&failure).await
+            }
+            WireFormat::Batch => self.send_notice(BatchNotice::BatchFailed(failure)).await,
+        }
+    }
+
+    /// Reports the helper at `position` by aborting the stream. A message would wait for credit,
+    /// and then behind blocks that are of no use any more.
+    pub fn report_unreachable_helper(&mut self, position: usize) {
+        self.stream.abort_stream(position as u32);
+    }
+
+    async fn accept_batch(&mut self) -> Result<(), TransportError> {
+        if !std::mem::replace(&mut self.has_replied, true) {
+            self.stream.send_message(&NodeReply::Ok(())).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_notice(&mut self, notice: BatchNotice) -> Result<(), TransportError> {
+        self.accept_batch().await?;
+        self.stream.send_bytes(&[]).await?;
+        self.stream.send_message(&notice).await
+    }
+}
