@@ -28,8 +28,11 @@ pub struct RelayedCluster {
 impl RelayedCluster {
     /// Starts six operators with two nodes each.
     pub async fn start() -> Result<Self> {
-        let options = TestOptions::default().with_nodes_per_operator(2);
-        let cluster = TestCluster::start(&options).await?;
+        Self::start_with_options(&TestOptions::default().with_nodes_per_operator(2)).await
+    }
+
+    pub async fn start_with_options(options: &TestOptions) -> Result<Self> {
+        let cluster = TestCluster::start(options).await?;
         let view = cluster.get_administrator().open_view().await?;
         let (mut relays, mut catalog_relays) = (Relays::new(view.clone()), Vec::new());
         for process in &cluster.get_description().processes {

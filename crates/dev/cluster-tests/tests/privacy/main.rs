@@ -10,4 +10,5 @@ mod identities;
 mod masks;
 mod plans;
 mod relay;
+mod releases;
 mod replies;

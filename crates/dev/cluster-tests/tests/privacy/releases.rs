@@ -1,0 +1,77 @@
+//! Chains that mix this release with the real binary of the previous one.
+
+use crate::capture::list_repaired_segments;
+use crate::coalitions::check_masks;
+use crate::fixture::RelayedCluster;
+use anyhow::{Result, ensure};
+use coravel_cluster_tests::{Release, STRIPE_SIZE, TestOptions, wait_until};
+use coravel_protocol::node::{NodeRequest, RepairPlan, TermRequest};
+use coravel_types::*;
+use std::collections::BTreeSet;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
+    let options = TestOptions::default().with_release(Release::Previous);
+    let mut fixture = RelayedCluster::start_with_options(&options).await?;
+    let objects = fixture
+        .cluster
+        .put_objects("object", [12 * STRIPE_SIZE + 1])
+        .await?;
+    fixture.cluster.wait_until_repaired().await?;
+    let segment = fixture.fetch_manifest("object0").await?.segments[0].descriptor;
+    let owners = fixture.list_owners(segment.id);
+    let get_name = |node: &NodeId| Ok(fixture.find_process(Identity::Node(*node))?.name.clone());
+    let names = owners.iter().map(get_name).collect::<Result<Vec<_>>>()?;
+    // Only slot 0 keeps the previous release.
+    fixture
+        .cluster
+        .install_release(&names[1..], Release::Current)
+        .await?;
+
+    let caller = fixture.load_node_credentials(owners[5])?;
+    for position in 0..4 {
+        let mut parties = [0, 1, 2, 3, 5].map(|index| owners[index]);
+        parties.swap(0, position);
+        let request = NodeRequest::ComputeTerm(Box::new(TermRequest {
+            plan: RepairPlan {
+                segment,
+                parties,
+                nonce: [7; 32],
+            },
+            map_version: fixture.fetch_map_version().await?,
+            window_size: 1 << 16,
+        }));
+        let header = segment.to_header(Slot::ALL[5]);
+        fixture
+            .check_acceptance(&caller, parties[3], &request, header)
+            .await?;
+    }
+
+    // Without the spare, a target of this release needs the helper of the previous one.
+    fixture.cluster.kill_processes(&names[4..5])?;
+    for index in [0, 5] {
+        let name = &names[index];
+        fixture.cluster.wipe_processes(&[name])?;
+        fixture.cluster.start_and_wait(&[name]).await?;
+        let metric = "repair_attempts_total{outcome=\"restored\"";
+        wait_until("the repair", async || {
+            Ok(fixture.cluster.read_metric(name, metric).await? >= 1.0)
+        })
+        .await?;
+    }
+
+    let segments = list_repaired_segments(&fixture, &fixture.relays.list_exchanges())?;
+    check_masks(&segments);
+    let attempts = segments[0]
+        .attempts
+        .iter()
+        .filter(|it| !it.links[2].is_empty());
+    let positions =
+        attempts.filter_map(|it| it.plan.parties.iter().position(|party| *party == owners[0]));
+    let positions: BTreeSet<_> = positions.collect();
+    ensure!(positions.len() == 5, "positions={positions:?}");
+    // The four remaining projections include both repaired ones.
+    fixture.cluster.kill_processes(&names[3..4])?;
+    fixture.cluster.check_objects(&objects).await?;
+    fixture.cluster.finish()
+}
