@@ -1,7 +1,7 @@
 //! The fixture: a development cluster with a bucket, optional proxies and kept logs.
 
 use crate::disk::copy_directory;
-use crate::{Network, Release, WAIT_TIMEOUT, retry_until_ok, wait_until};
+use crate::{Network, Release, SEGMENT_SIZE, STRIPE_SIZE, WAIT_TIMEOUT, retry_until_ok, wait_until};
 use anyhow::{Context, Result, ensure};
 use coravel_admin::ConfigFile;
 use coravel_devcluster::{DevCluster, ProcessDescription, Role};
@@ -22,8 +22,6 @@ use toml::Value;
 
 /// Exists once `TestCluster::start` returns.
 pub const BUCKET: &str = "tests";
-pub const STRIPE_SIZE: usize = 16 << 10;
-pub const SEGMENT_SIZE: usize = 256 << 10;
 const CORES_PER_CLUSTER: usize = 2;
 
 #[derive(Clone, Debug)]

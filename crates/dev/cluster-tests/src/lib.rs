@@ -5,18 +5,17 @@
 //! meanwhile.
 
 mod cluster;
-mod content;
 pub mod disk;
-pub mod history;
 pub mod nemesis;
 mod network;
 mod objects;
 mod release;
-mod waiting;
 
-pub use cluster::{BUCKET, SEGMENT_SIZE, STRIPE_SIZE, TestCluster, TestOptions};
-pub use content::generate_content;
+pub use cluster::{BUCKET, TestCluster, TestOptions};
+pub use coravel_history::{
+    self as history, SEGMENT_SIZE, STRIPE_SIZE, WAIT_TIMEOUT, generate_content, retry_until_ok,
+    wait_until,
+};
 pub use network::{BlockedTraffic, Network};
 pub use objects::Objects;
 pub use release::Release;
-pub use waiting::{WAIT_TIMEOUT, retry_until_ok, wait_until};

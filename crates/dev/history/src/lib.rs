@@ -1,15 +1,21 @@
 //! A record of what S3 clients sent and received, the workload that produces it, and its checker.
 
 mod checker;
+mod content;
+mod object_client;
 mod recorder;
 mod register;
 #[cfg(test)]
 mod tests;
+mod waiting;
 mod workload;
 
 pub use checker::{Summary, Violation, check_history};
+pub use content::generate_content;
+pub use object_client::{ObjectClient, OpenObject};
 pub use recorder::{Recorder, Upload};
-pub use workload::{Workload, WorkloadOptions};
+pub use waiting::{WAIT_TIMEOUT, retry_until_ok, wait_until};
+pub use workload::{SEGMENT_SIZE, STRIPE_SIZE, Workload, WorkloadOptions};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};

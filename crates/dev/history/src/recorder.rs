@@ -1,10 +1,11 @@
 //! Sends single S3 operations, checks each response's bytes, and records it as events.
 
-use super::{Action, Condition, Event, Outcome, Version};
 use crate::content::{compute_etag, compute_multipart_etag};
-use crate::generate_content;
+use crate::{
+    Action, Condition, Event, ObjectClient, OpenObject, Outcome, Version, generate_content,
+};
 use bytes::Bytes;
-use coravel_s3_client::{RequestBody, S3Client, S3Error, S3Response};
+use coravel_s3_client::{S3Client, S3Error};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -24,8 +25,8 @@ pub struct Upload {
     pub is_multipart: bool,
 }
 
-pub struct Recorder {
-    clients: Vec<S3Client>,
+pub struct Recorder<C = S3Client> {
+    clients: Vec<C>,
     start_time: Instant,
     events: Mutex<Vec<Event>>,
     /// By ETag. An upload is added before its first request.
@@ -33,13 +34,13 @@ pub struct Recorder {
 }
 
 /// An operation that has started.
-struct Call<'a> {
-    recorder: &'a Recorder,
+struct Call<'a, C> {
+    recorder: &'a Recorder<C>,
     start_us: i64,
     description: String,
 }
 
-impl Call<'_> {
+impl<C: ObjectClient> Call<'_, C> {
     fn record_event(&self, key: &str, action: Action, note: &str) {
         let detail = format!("{} {note}", self.description);
         self.recorder
@@ -93,9 +94,9 @@ impl Call<'_> {
     }
 }
 
-impl Recorder {
+impl<C: ObjectClient> Recorder<C> {
     /// `clients` address one bucket, each through another gateway.
-    pub fn new(clients: Vec<S3Client>) -> Self {
+    pub fn new(clients: Vec<C>) -> Self {
         Self {
             clients,
             start_time: Instant::now(),
@@ -145,13 +146,7 @@ impl Recorder {
         condition: Option<Condition>,
     ) -> Outcome {
         let content = generate_content(upload.seed, upload.size);
-        let client = match &condition {
-            None => self.clients[gateway].clone(),
-            Some(Condition::Absent) => self.clients[gateway].with_header("if-none-match", "*"),
-            Some(Condition::Matches(etag)) => {
-                self.clients[gateway].with_header("if-match", &format!("\"{etag}\""))
-            }
-        };
+        let client = &self.clients[gateway];
         let parts: Vec<Bytes> = content
             .chunks(MIN_PART_SIZE)
             .map(|it| content.slice_ref(it))
@@ -163,13 +158,16 @@ impl Recorder {
         self.uploads.lock().insert(etag.clone(), upload);
         let call = self.start_call(gateway, &format!("PUT {upload:?}"));
         if !upload.is_multipart {
-            let result = client.put_object(key, content).await.map(drop);
+            let (size, chunks) = (upload.size as u64, stream::iter([content]).boxed());
+            let result = client
+                .put_object(key, size, chunks, condition.clone())
+                .await;
             return call.record_write(key, Some(etag), condition, result);
         }
-        match upload_parts(&self.clients[gateway], key, parts).await {
-            Ok((upload_id, etags)) => {
+        match client.upload_parts(key, parts).await {
+            Ok(parts) => {
                 let call = self.start_call(gateway, &format!("complete {upload:?}"));
-                let result = client.complete_upload(key, &upload_id, &etags).await;
+                let result = client.complete_upload(key, parts, condition.clone()).await;
                 call.record_write(key, Some(etag), condition, result)
             }
             Err(error) => {
@@ -200,8 +198,8 @@ impl Recorder {
             last_byte_us.store(start_time.elapsed().as_micros() as i64, Ordering::Relaxed);
             last_byte
         }));
-        let body = RequestBody::from_stream(upload.size as u64, chunks);
-        let result = self.clients[gateway].put_object(key, body).await.map(drop);
+        let put = self.clients[gateway].put_object(key, upload.size as u64, chunks.boxed(), None);
+        let result = put.await;
         call.start_us = start_us.load(Ordering::Relaxed);
         call.record_write(key, Some(etag), None, result)
     }
@@ -220,14 +218,9 @@ impl Recorder {
         key: &str,
         range: Option<Range<usize>>,
     ) -> Option<Version> {
-        let client = match &range {
-            Some(Range { start, end }) => {
-                self.clients[gateway].with_header("range", &format!("bytes={start}-{}", end - 1))
-            }
-            None => self.clients[gateway].clone(),
-        };
+        let client = &self.clients[gateway];
         let call = self.start_call(gateway, &format!("GET {range:?}"));
-        let mut response = match client.open_object(key).await {
+        let OpenObject { etag, body } = match client.open_object(key, range.clone()).await {
             Ok(response) => response,
             Err(error) if is_absent_error(&error) => {
                 call.record_event(key, Action::Read { version: None }, "");
@@ -239,7 +232,6 @@ impl Recorder {
                 return None;
             }
         };
-        let etag = get_etag(&response);
         call.record_event(
             key,
             Action::Read {
@@ -249,7 +241,7 @@ impl Recorder {
         );
         // The checker reports an ETag that no write has.
         let upload = *self.uploads.lock().get(&etag)?;
-        let (body, result) = read_body_prefix(&mut response).await;
+        let (body, result) = body.await;
         if let Err(reason) = check_body(upload, range, &body, result.is_ok()) {
             call.record_event(
                 key,
@@ -266,7 +258,7 @@ impl Recorder {
     pub async fn head_object(&self, gateway: usize, key: &str) {
         let call = self.start_call(gateway, "HEAD");
         let version = match self.clients[gateway].head_object(key).await {
-            Ok(response) => Some(get_etag(&response)),
+            Ok(etag) => Some(etag),
             Err(error) if error.get_status() == Some(404) => None,
             Err(error) => return call.record_failure(key, &error),
         };
@@ -312,7 +304,7 @@ impl Recorder {
         Some(listed_keys)
     }
 
-    fn start_call(&self, gateway: usize, method: &str) -> Call<'_> {
+    fn start_call(&self, gateway: usize, method: &str) -> Call<'_, C> {
         Call {
             recorder: self,
             start_us: self.get_time_us(),
@@ -349,42 +341,6 @@ pub(super) fn check_body(
         ));
     }
     Ok(())
-}
-
-/// Returns the upload ID and the ETags of the parts.
-async fn upload_parts(
-    client: &S3Client,
-    key: &str,
-    parts: Vec<Bytes>,
-) -> Result<(String, Vec<String>), S3Error> {
-    let upload_id = client.create_upload(key).await?;
-    let mut etags = Vec::new();
-    for (part_number, part) in (1..).zip(parts) {
-        etags.push(
-            client
-                .upload_part(key, &upload_id, part_number, part)
-                .await?,
-        );
-    }
-    Ok((upload_id, etags))
-}
-
-async fn read_body_prefix(response: &mut S3Response) -> (Vec<u8>, Result<(), S3Error>) {
-    let mut body = Vec::new();
-    loop {
-        match response.read_chunk().await {
-            Ok(Some(chunk)) => body.extend_from_slice(&chunk),
-            result => return (body, result.map(drop)),
-        }
-    }
-}
-
-fn get_etag(response: &S3Response) -> String {
-    response
-        .get_header("etag")
-        .unwrap_or_default()
-        .trim_matches('"')
-        .to_owned()
 }
 
 fn is_absent_error(error: &S3Error) -> bool {

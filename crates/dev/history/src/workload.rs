@@ -1,8 +1,8 @@
 //! Concurrent clients that choose seeded operations on a few hot keys and on write-once keys.
 
-use super::{Condition, Outcome, Recorder, Upload};
-use crate::{SEGMENT_SIZE, STRIPE_SIZE, retry_until_ok};
+use crate::{Condition, ObjectClient, Outcome, Recorder, Upload, retry_until_ok};
 use anyhow::{Context, Result};
+use coravel_s3_client::S3Client;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
@@ -13,6 +13,9 @@ use tokio::sync::{RwLock, RwLockWriteGuard};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+/// The geometry of test clusters, around whose boundaries the workload chooses its sizes.
+pub const STRIPE_SIZE: usize = 16 << 10;
+pub const SEGMENT_SIZE: usize = 256 << 10;
 const HOT_KEY_COUNT: usize = 4;
 /// The hot keys change this often, which bounds the search for each key's linearization.
 const HOT_KEY_LIFETIME_US: i64 = 10_000_000;
@@ -46,16 +49,16 @@ impl WorkloadOptions {
     }
 }
 
-pub struct Workload {
-    recorder: Arc<Recorder>,
+pub struct Workload<C = S3Client> {
+    recorder: Arc<Recorder<C>>,
     key_prefix: String,
     /// Whether the clients must stop. Each holds a read guard during an operation.
     stop_flag: Arc<RwLock<bool>>,
     clients: Mutex<JoinSet<()>>,
 }
 
-impl Workload {
-    pub fn start(recorder: Arc<Recorder>, options: &WorkloadOptions) -> Self {
+impl<C: ObjectClient> Workload<C> {
+    pub fn start(recorder: Arc<Recorder<C>>, options: &WorkloadOptions) -> Self {
         let stop_flag = Arc::new(RwLock::new(false));
         let mut seeds = SmallRng::seed_from_u64(options.seed);
         let clients = (0..options.client_count).map(|index| {
@@ -125,9 +128,9 @@ impl Workload {
     }
 }
 
-struct WorkloadClient {
+struct WorkloadClient<C> {
     index: usize,
-    recorder: Arc<Recorder>,
+    recorder: Arc<Recorder<C>>,
     options: WorkloadOptions,
     random: SmallRng,
     /// What this client last read, by key, for `If-Match`.
@@ -135,7 +138,7 @@ struct WorkloadClient {
     write_once_keys: Vec<String>,
 }
 
-impl WorkloadClient {
+impl<C: ObjectClient> WorkloadClient<C> {
     async fn run_operations(mut self, stop_flag: Arc<RwLock<bool>>) {
         loop {
             sleep(self.options.max_delay.mul_f64(self.random.random())).await;
