@@ -1,7 +1,9 @@
 //! The fixture: a development cluster with a bucket, optional proxies and kept logs.
 
 use crate::disk::copy_directory;
-use crate::{Network, Release, SEGMENT_SIZE, STRIPE_SIZE, WAIT_TIMEOUT, retry_until_ok, wait_until};
+use crate::{
+    Network, Release, SEGMENT_SIZE, STRIPE_SIZE, WAIT_TIMEOUT, retry_until_ok, wait_until,
+};
 use anyhow::{Context, Result, ensure};
 use coravel_admin::ConfigFile;
 use coravel_devcluster::{DevCluster, ProcessDescription, Role};

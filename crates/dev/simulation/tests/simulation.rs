@@ -24,3 +24,38 @@ fn measurement_replays_and_is_bounded_by_its_links() {
     assert!(rate > 0.0 && rate < 1.0, "{rate} MB/s on links of 1 MB/s");
     assert_eq!(figures["failed_read_count"], 0);
 }
+
+#[test]
+fn seeds_pass_and_replay() {
+    let reports = std::thread::scope(|scope| {
+        let runs = [1, 1, 2, 2, 3, 3]
+            .map(|seed| scope.spawn(move || run_for_report(&format!("seed {seed}"))));
+        runs.map(|run| run.join().unwrap())
+    });
+    for [first, second] in reports.as_chunks().0 {
+        assert_eq!(first, second);
+        assert!(first["acknowledged_count"].as_u64() > Some(20), "{first}");
+        assert!(first["verified_object_count"].as_u64() > Some(0), "{first}");
+    }
+    assert_ne!(reports[0]["trace_hash"], reports[2]["trace_hash"]);
+}
+
+/// Asserts that one of the first seeds fails with `bug`, with one of `expected_messages`.
+fn assert_bug_is_detected(bug: &str, expected_messages: &[&str]) {
+    let is_detected = (1..=12).any(|seed| {
+        let output = run_simulation(&format!("seed {seed} --plant {bug}"));
+        let errors = String::from_utf8_lossy(&output.stderr);
+        !output.status.success() && expected_messages.iter().any(|it| errors.contains(it))
+    });
+    assert!(is_detected, "no seed detects {bug}");
+}
+
+#[test]
+fn stale_lookups_are_detected() {
+    assert_bug_is_detected("stale-lookups", &["not linearizable"]);
+}
+
+#[test]
+fn missing_catalog_syncs_are_detected() {
+    assert_bug_is_detected("no-catalog-syncs", &["is corrupt", "for five voters"]);
+}

@@ -138,8 +138,8 @@ impl DataDir {
     pub fn measure_space(&self) -> Result<FileSystemSpace, ReplicaError> {
         let statistics = rustix::fs::statvfs(&self.0).map_err(std::io::Error::from);
         let statistics = statistics.with_path(&self.0)?;
-        // A tmpfs without a size limit reports no blocks.
-        if statistics.f_blocks == 0 {
+        // A tmpfs without a size limit reports no blocks. A simulation must not depend on them.
+        if statistics.f_blocks == 0 || coravel_runtime::simulator::is_simulated() {
             let (free_bytes, size_bytes) = (i64::MAX as u64, i64::MAX as u64);
             return Ok(FileSystemSpace {
                 free_bytes,

@@ -17,7 +17,16 @@ fn describe_position() -> String {
     if !is_simulation_thread() {
         return "another thread".to_owned();
     }
-    let name = try_with_world(|world| Some(world.hosts.get(world.current_host)?.name.clone()));
+    let name = try_with_world(|world| {
+        Some(
+            world
+                .hosts
+                .get(world.current_host)
+                .filter(|_| tokio::runtime::Handle::try_current().is_ok())?
+                .name
+                .clone(),
+        )
+    });
     let seconds = get_elapsed_time().as_secs_f64();
     format!("{seconds:10.6} {:9}", name.flatten().unwrap_or_default())
 }

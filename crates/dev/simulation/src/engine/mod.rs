@@ -1,15 +1,18 @@
 //! Hosts, links and one clock on a single thread. Nothing here knows the product's roles.
 
+mod files;
 mod link;
 mod logging;
 mod network;
 mod overrides;
 mod processes;
+mod remote;
 mod socket;
 mod world;
 
 pub use overrides::get_elapsed_time;
 pub use processes::Processes;
+pub use remote::{spawn_remote_task, wake_process};
 pub use socket::get_address;
 pub use world::{HostId, HostModel, with_world};
 

@@ -56,8 +56,8 @@ pub struct Network {
     pub site_round_trips: [Duration; 2],
     pub(super) pipes: Vec<Pipe>,
     round_trips: BTreeMap<(usize, usize), Duration>,
-    /// Senders and receivers.
-    blocked_paths: BTreeSet<(HostId, HostId)>,
+    /// The senders and receivers of the paths that each host's partition blocks.
+    blocked_paths: BTreeMap<HostId, BTreeSet<(HostId, HostId)>>,
 }
 
 impl Pipe {
@@ -74,18 +74,23 @@ impl Pipe {
 }
 
 impl World {
-    /// Drops what `sender` sends to `receiver`, until the path is unblocked.
-    pub fn block_path(&mut self, sender: HostId, receiver: HostId) {
-        self.network.blocked_paths.insert((sender, receiver));
+    /// Drops what is sent on `paths`, which are senders and receivers, until `unblock_paths(host)`.
+    pub fn block_paths(&mut self, host: HostId, paths: &[(HostId, HostId)]) {
+        self.network
+            .blocked_paths
+            .entry(host)
+            .or_default()
+            .extend(paths);
     }
 
-    pub fn unblock_path(&mut self, sender: HostId, receiver: HostId) {
-        self.network.blocked_paths.remove(&(sender, receiver));
+    pub fn unblock_paths(&mut self, host: HostId) {
+        self.network.blocked_paths.remove(&host);
     }
 
     pub(super) fn is_path_open(&self, sender: HostId, receiver: HostId) -> bool {
+        let mut partitions = self.network.blocked_paths.values();
         !self.hosts[receiver].is_powered_off
-            && !self.network.blocked_paths.contains(&(sender, receiver))
+            && !partitions.any(|paths| paths.contains(&(sender, receiver)))
     }
 
     pub(super) fn get_round_trip(&mut self, first: HostId, second: HostId) -> Duration {

@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::mem::ManuallyDrop;
 use std::task::{Poll, Waker};
 use std::time::Duration;
-use tokio::runtime::Runtime;
+use tokio::runtime::LocalRuntime;
 
 const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 const START_MONOTONIC_TIME: Duration = Duration::from_hours(24);
@@ -47,7 +47,7 @@ pub fn set_wall_clock_offset(offset: Duration) {
 }
 
 /// Runs the tasks of `runtime` until all wait. Returns the time until its next timer.
-pub fn run_until_idle(runtime: &Runtime) -> Option<Duration> {
+pub fn run_until_idle(runtime: &LocalRuntime) -> Option<Duration> {
     let timeout_ms = runtime.block_on(std::future::poll_fn(|context| {
         IDLE_WAKER.with(|waker| waker.set(Some(context.waker().clone())));
         IDLE_TIMEOUT_MS.take().map_or(Poll::Pending, Poll::Ready)
@@ -137,16 +137,5 @@ unsafe extern "C" fn epoll_wait(
         let waker = IDLE_WAKER.with(|waker| waker.take());
         waker.expect("only run_until_idle runs a runtime").wake();
     }
-    0
-}
-
-/// The disk model charges for the time, and the real file system never loses power.
-#[unsafe(no_mangle)]
-extern "C" fn fsync(_descriptor: c_int) -> c_int {
-    0
-}
-
-#[unsafe(no_mangle)]
-extern "C" fn fdatasync(_descriptor: c_int) -> c_int {
     0
 }

@@ -1,11 +1,13 @@
 //! One process per host. Each is an ordinary current-thread runtime on the calling thread.
 
+use super::files::{Writer, run_as_writer};
 use super::overrides::{get_elapsed_time, run_until_idle, set_elapsed_time, set_wall_clock_offset};
 use super::world::{HostId, HostModel, with_world};
 use anyhow::{Context, Result, bail};
+use coravel_runtime::simulator::BoxFuture;
 use futures::FutureExt;
 use std::time::Duration;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, LocalRuntime};
 use tokio::task::JoinHandle;
 
 /// In simulated time. It detects a hang.
@@ -13,13 +15,17 @@ const TASK_TIMEOUT: Duration = Duration::from_secs(1800);
 
 #[derive(Default)]
 struct Process {
-    runtime: Option<Runtime>,
+    runtime: Option<LocalRuntime>,
     is_paused: bool,
 }
 
 /// Its methods must be called outside every runtime.
 #[derive(Default)]
 pub struct Processes(Vec<Process>);
+
+fn take_pending_tasks(host: HostId) -> Vec<BoxFuture<()>> {
+    with_world(|world| std::mem::take(&mut world.hosts[host].pending_tasks))
+}
 
 impl Processes {
     pub fn add_host(&mut self, name: String, model: HostModel) -> HostId {
@@ -28,35 +34,43 @@ impl Processes {
     }
 
     /// Powers `host` on and starts its process, unless that is running.
-    pub fn spawn_task<T: Send + 'static>(
+    pub fn spawn_task<T: 'static>(
         &mut self,
         host: HostId,
-        task: impl Future<Output = T> + Send + 'static,
+        task: impl Future<Output = T> + 'static,
     ) -> JoinHandle<T> {
         let runtime = self.0[host].runtime.get_or_insert_with(|| {
-            let runtime = Builder::new_current_thread().enable_all().build();
+            let runtime = Builder::new_current_thread()
+                .enable_all()
+                .build_local(Default::default());
             runtime.expect("descriptors are available for a runtime")
         });
         with_world(|world| {
             world.hosts[host].is_powered_off = false;
             world.wake_host(host);
         });
-        runtime.spawn(task)
+        runtime.spawn_local(task)
+    }
+
+    /// Returns an error if a task has panicked.
+    pub fn check_errors(&self) -> Result<()> {
+        match with_world(|world| world.errors.first().cloned()) {
+            Some(error) => bail!(error),
+            None => Ok(()),
+        }
     }
 
     pub fn wait_for_task<T>(&mut self, task: JoinHandle<T>) -> Result<T> {
         self.run_until(TASK_TIMEOUT, || task.is_finished());
-        if let Some(error) = with_world(|world| world.errors.first().cloned()) {
-            bail!(error);
-        }
+        self.check_errors()?;
         let result = task.now_or_never();
         Ok(result.with_context(|| format!("a task exceeded {TASK_TIMEOUT:?}"))??)
     }
 
-    pub fn run_task<T: Send + 'static>(
+    pub fn run_task<T: 'static>(
         &mut self,
         host: HostId,
-        task: impl Future<Output = Result<T>> + Send + 'static,
+        task: impl Future<Output = Result<T>> + 'static,
     ) -> Result<T> {
         let task = self.spawn_task(host, task);
         self.wait_for_task(task)?
@@ -69,17 +83,20 @@ impl Processes {
     /// As SIGKILL: peers see their connections end.
     pub fn kill_process(&mut self, host: HostId) {
         with_world(|world| (world.current_host, world.hosts[host].is_crashing) = (host, true));
-        self.0[host] = Process::default();
+        run_as_writer(Writer::KilledProcess, || self.0[host] = Process::default());
+        drop(take_pending_tasks(host));
         with_world(|world| world.hosts[host].is_crashing = false);
     }
 
-    /// Peers see silence, and a reset once the host runs again.
+    /// Peers see silence, and a reset once the host runs again. Unsynced writes may be lost.
     pub fn power_off_host(&mut self, host: HostId) {
         with_world(|world| {
             world.hosts[host].is_powered_off = true;
             world.lose_connections(host);
         });
         self.kill_process(host);
+        let result = with_world(|world| world.hosts[host].page_cache.lose_power(&mut world.random));
+        result.expect("a file that was written can be rewritten");
     }
 
     /// As SIGSTOP and SIGCONT: the host still accepts connections and buffers their input.
@@ -113,9 +130,12 @@ impl Processes {
         with_world(|world| {
             world.current_host = host;
             world.charge_cpu(0);
-            set_wall_clock_offset(world.hosts[host].model.wall_clock_offset);
+            set_wall_clock_offset(world.hosts[host].wall_clock_offset);
         });
-        if let Some(timeout) = run_until_idle(runtime) {
+        for task in take_pending_tasks(host) {
+            runtime.spawn_local(task);
+        }
+        if let Some(timeout) = run_as_writer(Writer::Process(host), || run_until_idle(runtime)) {
             with_world(|world| {
                 let time = (get_elapsed_time() + timeout).max(world.hosts[host].cpu_idle_time);
                 world.schedule_wakeup(host, time);

@@ -1,5 +1,6 @@
 //! The event queue, the hosts, and the models of their CPUs and file systems.
 
+use super::files::PageCache;
 use super::link::{Direction, Link};
 use super::network::{Network, PipeId};
 use super::overrides::get_elapsed_time;
@@ -33,10 +34,9 @@ pub struct HostModel {
     pub link_bytes_per_second: u64,
     pub disk_requests_per_second: u32,
     pub disk_bytes_per_second: u64,
+    pub disk_seek_time: Duration,
     /// The cores act as one core that is this many times as fast.
     pub core_count: u32,
-    /// How far the wall clock is ahead.
-    pub wall_clock_offset: Duration,
 }
 
 impl Default for HostModel {
@@ -46,8 +46,8 @@ impl Default for HostModel {
             link_bytes_per_second: 1_250_000_000,
             disk_requests_per_second: 20_000,
             disk_bytes_per_second: 2_000_000_000,
+            disk_seek_time: Duration::ZERO,
             core_count: 4,
-            wall_clock_offset: Duration::ZERO,
         }
     }
 }
@@ -55,9 +55,14 @@ impl Default for HostModel {
 pub struct Host {
     pub name: String,
     pub model: HostModel,
+    /// How far the wall clock is ahead.
+    pub wall_clock_offset: Duration,
+    pub page_cache: PageCache,
     pub(super) listener: Option<mpsc::UnboundedSender<(Box<dyn SimulatedSocket>, SocketAddr)>>,
     /// Indexed by `Direction`.
     pub(super) links: [Link; 2],
+    /// From other processes. They are spawned when this host's process runs next.
+    pub(super) pending_tasks: Vec<BoxFuture<()>>,
     pub(super) is_powered_off: bool,
     /// While set, destructors run, and send nothing.
     pub(super) is_crashing: bool,
@@ -128,8 +133,11 @@ impl World {
         self.hosts.push(Host {
             name,
             model,
+            wall_clock_offset: Duration::ZERO,
+            page_cache: PageCache::default(),
             listener: None,
             links: Default::default(),
+            pending_tasks: Vec::new(),
             is_powered_off: false,
             is_crashing: false,
             wakeup_time: None,
@@ -208,6 +216,7 @@ impl World {
     pub(super) fn queue_disk_request(&mut self, size: u64) -> Duration {
         let host = &mut self.hosts[self.current_host];
         let duration = Duration::from_secs(1) / host.model.disk_requests_per_second
+            + host.model.disk_seek_time
             + compute_transfer_time(size, host.model.disk_bytes_per_second);
         host.disk_idle_time = host.disk_idle_time.max(get_elapsed_time()) + duration;
         host.disk_idle_time

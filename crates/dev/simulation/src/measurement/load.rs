@@ -1,7 +1,7 @@
 //! The data set, and open-loop reads whose every byte is checked.
 
-use crate::administration::build_object_name;
 use crate::cluster::Cluster;
+use crate::cluster::build_object_name;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use coravel_client::{Client, Precondition};

@@ -7,8 +7,8 @@ mod table;
 pub use options::MeasureOptions;
 pub use table::{TableOptions, print_table};
 
-use crate::administration::find_operator;
 use crate::cluster::Cluster;
+use crate::cluster::find_operator;
 use crate::engine::{HostId, get_elapsed_time, with_world};
 use anyhow::{Result, ensure};
 use coravel_types::Slot;
@@ -95,8 +95,8 @@ impl Measurement<'_> {
         cluster.run_client(last_gateway, |client| data_set.put_objects(client))?;
         cluster.wait_for_full_redundancy()?;
         cluster.options.node_model = self.options.build_node_model();
-        for host in Vec::from_iter(cluster.operators.iter().flat_map(|it| it.hosts.clone())) {
-            cluster.set_node_model(host, cluster.options.node_model);
+        for host in cluster.list_nodes() {
+            cluster.set_host_model(host, cluster.options.node_model);
         }
         let warm_up_count = WARM_UP_READ_COUNT.min(self.data_set.object_count / 2);
         for gateway in self.cluster.gateways.clone() {
@@ -124,7 +124,7 @@ impl Measurement<'_> {
         slow_model.link_bytes_per_second /= SLOWDOWN_FACTOR;
         for &host in hosts {
             match self.options.impairment {
-                Some(Impairment::Slow) => self.cluster.set_node_model(host, slow_model),
+                Some(Impairment::Slow) => self.cluster.set_host_model(host, slow_model),
                 Some(Impairment::Stopped) => self.cluster.kill_process(host),
                 _ => {}
             }

@@ -81,6 +81,8 @@ pub struct MeasureOptions {
     /// MB per second of a node's disk.
     #[arg(long, default_value_t = 2000, value_parser = value_parser!(u64).range(1..))]
     pub disk_mb: u64,
+    #[arg(long, default_value = "0ms", value_parser = humantime::parse_duration)]
+    pub disk_seek_time: Duration,
     /// A gateway has four times as many.
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u32).range(1..100_000))]
     pub node_cores: u32,
@@ -92,6 +94,7 @@ impl MeasureOptions {
             link_bytes_per_second: self.node_mbit * 125_000,
             disk_requests_per_second: self.disk_iops,
             disk_bytes_per_second: self.disk_mb * 1_000_000,
+            disk_seek_time: self.disk_seek_time,
             core_count: self.node_cores,
             ..HostModel::default()
         }
@@ -108,6 +111,8 @@ impl MeasureOptions {
                 self.min_round_trip,
                 self.max_round_trip.max(self.min_round_trip),
             ],
+            max_clock_skew: Duration::ZERO,
+            may_lose_power: false,
             node_model: HostModel::default(),
             server_model: HostModel {
                 link_bytes_per_second: self.gateway_mbit * 125_000,

@@ -1,11 +1,16 @@
 //! What the Trust's administrator does and observes.
 
-use crate::cluster::{BUCKET, Cluster, Operator};
-use anyhow::{Result, bail, ensure};
-use coravel_client::ObjectName;
+use super::{BUCKET, Cluster, Operator, list_catalog_addresses};
+use crate::engine::{HostId, get_address};
+use anyhow::{Context, Result, bail, ensure};
+use coravel_catalog::CatalogAdmin;
+use coravel_client::{ObjectName, ObjectReport, ProjectionState};
+use coravel_history::retry_until_ok;
 use coravel_protocol::command::{AdminCommand, Command};
+use coravel_protocol::node::{NodeRequest, ScrubSummary};
 use coravel_protocol::status::{ClusterStatus, OperatorStatus};
-use coravel_types::{OperatorId, Slot};
+use coravel_rpc::receive_reply;
+use coravel_types::{CatalogHostId, Identity, OperatorId, Slot};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -29,11 +34,23 @@ pub fn find_operator(status: &ClusterStatus, id: OperatorId) -> Option<&Operator
     status.operators.iter().find(|it| it.name == name)
 }
 
+/// Whether a node did not answer, and no projection is known to be absent or wrong.
+fn is_inconclusive(report: &ObjectReport) -> bool {
+    use ProjectionState::{Absent, Different, Unavailable};
+    let mut states = report
+        .segments
+        .iter()
+        .flat_map(|it| &it.projections)
+        .map(|it| &it.state);
+    states.clone().any(|it| matches!(it, Unavailable(_)))
+        && !states.any(|it| matches!(it, Absent | Different(_)))
+}
+
 impl Cluster {
     pub fn wait_for_status(
         &mut self,
         condition: &'static str,
-        is_expected: impl Fn(&ClusterStatus) -> bool + Send + 'static,
+        is_expected: impl Fn(&ClusterStatus) -> bool + 'static,
     ) -> Result<ClusterStatus> {
         let catalog = self.catalog.clone();
         self.processes.run_task(self.admin_host, async move {
@@ -47,6 +64,28 @@ impl Cluster {
                     _ => sleep(POLL_INTERVAL.max(start_time.elapsed() / 200)).await,
                 }
             }
+        })
+    }
+
+    /// Confirms the leader's disk if the catalog does not answer, as `docs/catalog.md` says to do
+    /// when a snapshot waits for a majority. Returns that leader.
+    pub fn confirm_blocked_leader(&mut self) -> Result<Option<CatalogHostId>> {
+        let catalog = self.catalog.clone();
+        self.processes.run_task(self.admin_host, async move {
+            if retry_until_ok("a status", async || Ok(catalog.get_status().await?))
+                .await
+                .is_ok()
+            {
+                return Ok(None);
+            }
+            let admin = CatalogAdmin::new(catalog.get_endpoint().clone(), list_catalog_addresses());
+            let replicas = admin.describe_replicas().await;
+            let mut leaders = replicas
+                .into_iter()
+                .filter_map(|(host, it)| it.ok()?.leader.filter(|it| *it == host));
+            let leader = leaders.next().context("the catalog has no leader")?;
+            admin.confirm_disk(leader).await?;
+            Ok(Some(leader))
         })
     }
 
@@ -98,11 +137,38 @@ impl Cluster {
         ))
     }
 
+    /// Returns once the node has read every projection, and has tried to restore the damaged ones.
+    pub fn scrub_node(&mut self, host: HostId) -> Result<ScrubSummary> {
+        let (endpoint, node) = (
+            self.catalog.get_endpoint().clone(),
+            Identity::Node(self.get_node_id(host)),
+        );
+        self.processes.run_task(self.admin_host, async move {
+            retry_until_ok("a scrub", async || {
+                let address = get_address(host).to_string();
+                let mut stream = endpoint
+                    .open_stream(node, &address, Default::default())
+                    .await?;
+                stream.send_message(&NodeRequest::Scrub).await?;
+                receive_reply::<()>(&mut stream).await?;
+                Ok(stream.receive_message().await?)
+            })
+            .await
+        })
+    }
+
     /// Checks that all six projections of every segment equal a fresh encode (P4).
     pub fn verify_objects(&mut self, keys: Vec<String>) -> Result<()> {
         self.run_client(self.gateways[0], async move |client| {
             for key in keys {
-                let report = client.verify_object(&build_object_name(&key)).await?;
+                let name = build_object_name(&key);
+                // The first request on a connection from before a power loss fails.
+                let report = retry_until_ok("six reachable nodes", async || {
+                    let report = client.verify_object(&name).await?;
+                    ensure!(!is_inconclusive(&report), "{report}");
+                    Ok(report)
+                })
+                .await?;
                 ensure!(report.is_intact(), "an object is not intact: {report}");
             }
             Ok(())

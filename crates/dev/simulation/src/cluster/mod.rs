@@ -1,7 +1,15 @@
 //! The real catalog replicas, nodes and clients on simulated hosts.
 
-use crate::engine::{HostId, HostModel, Processes, get_address, start_engine, with_world};
-use anyhow::{Context, Result, anyhow};
+mod administration;
+mod disks;
+
+pub use administration::{build_object_name, find_operator};
+pub use disks::DISK_CAPACITY_BYTES;
+
+use crate::engine::{
+    HostId, HostModel, Processes, get_address, start_engine, wake_process, with_world,
+};
+use anyhow::{Context, Result, anyhow, ensure};
 use coravel_catalog::CatalogConfig;
 use coravel_client::{Client, ClientConfig, Keyring};
 use coravel_node::NodeConfig;
@@ -11,6 +19,7 @@ use coravel_runtime::Executors;
 use coravel_service::{ProcessRecorder, ServiceContext};
 use coravel_transport::Endpoint;
 use coravel_types::{CatalogHostId, GatewayId, HospitalId, Identity, NodeId, OperatorId, Slot};
+use disks::MountedDisk;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::fs;
@@ -35,6 +44,9 @@ pub struct ClusterOptions {
     pub group_count: u32,
     /// The least and the greatest round trip between two sites.
     pub round_trips: [Duration; 2],
+    /// The greatest difference between two wall clocks.
+    pub max_clock_skew: Duration,
+    pub may_lose_power: bool,
     pub node_model: HostModel,
     /// Of replicas and gateways.
     pub server_model: HostModel,
@@ -58,6 +70,9 @@ struct Member {
     /// Finishes with the role's result. `None` while the process is down.
     main_task: Option<JoinHandle<Result<()>>>,
     client: SharedClient,
+    disk: Option<MountedDisk>,
+    /// While its disk fails, a process may exit.
+    may_exit: bool,
 }
 
 pub struct Cluster {
@@ -205,8 +220,16 @@ impl Cluster {
             shutdown: CancellationToken::new(),
             main_task: None,
             client: SharedClient::default(),
+            disk: matches!(identity, Identity::Node(_))
+                .then(|| MountedDisk::create(&self.get_data_dir(host), self.options.node_model)),
+            may_exit: false,
         };
         self.members.insert(host, member);
+        let offset = self.options.max_clock_skew.mul_f64(rand::random());
+        with_world(|world| {
+            world.hosts[host].wall_clock_offset = offset;
+            world.hosts[host].page_cache.is_enabled = self.options.may_lose_power;
+        });
         self.start_process(host)
     }
 
@@ -216,14 +239,6 @@ impl Cluster {
 
     pub fn get_data_dir(&self, host: HostId) -> PathBuf {
         self.directory.path().join(get_host_name(host))
-    }
-
-    /// Changes the hardware of `host`, which stays at its site.
-    pub fn set_node_model(&mut self, host: HostId, model: HostModel) {
-        with_world(|world| {
-            let site = world.hosts[host].model.site;
-            world.hosts[host].model = HostModel { site, ..model };
-        });
     }
 
     /// Does nothing if the process runs.
@@ -270,27 +285,88 @@ impl Cluster {
     }
 
     pub fn kill_process(&mut self, host: HostId) {
+        self.get_disk(host).inspect(|disk| disk.crash_process());
         self.processes.kill_process(host);
         let member = self.get_member(host);
         member.main_task = None;
         *member.client.lock() = None;
     }
 
-    /// Kills the process and empties its disk.
-    pub fn wipe_process(&mut self, host: HostId) -> Result<()> {
-        self.kill_process(host);
-        let data_dir = self.get_data_dir(host);
-        fs::remove_dir_all(&data_dir).with_context(|| format!("cannot remove {data_dir:?}"))?;
-        Ok(fs::create_dir(data_dir)?)
+    /// Shuts the processes down as SIGTERM does, and waits for them.
+    pub fn stop_processes(&mut self, hosts: &[HostId]) -> Result<()> {
+        for &host in hosts {
+            self.members[&host].shutdown.cancel();
+            wake_process(host);
+        }
+        for &host in hosts {
+            if let Some(task) = self.get_member(host).main_task.take() {
+                let result = self.processes.wait_for_task(task).flatten();
+                result.with_context(|| format!("{} did not shut down", get_host_name(host)))?;
+            }
+            self.kill_process(host);
+        }
+        Ok(())
+    }
+
+    pub fn set_may_exit(&mut self, host: HostId, may_exit: bool) {
+        self.get_member(host).may_exit = may_exit;
+    }
+
+    /// Returns an error if a task has panicked, or a process has exited without cause.
+    pub fn check_processes(&mut self) -> Result<()> {
+        for host in Vec::from_iter(self.members.keys().copied()) {
+            if let Some(task) = self
+                .get_member(host)
+                .main_task
+                .take_if(|task| task.is_finished())
+            {
+                let error = self.processes.wait_for_task(task).flatten().err();
+                let message = format!(
+                    "{} exited: {:#}",
+                    get_host_name(host),
+                    error.unwrap_or(anyhow!("no error"))
+                );
+                ensure!(self.members[&host].may_exit, message);
+                tracing::info!("{message}");
+                self.kill_process(host);
+            }
+        }
+        self.processes.check_errors()
+    }
+
+    pub fn get_client(&self, gateway: HostId) -> SharedClient {
+        self.members[&gateway].client.clone()
+    }
+
+    /// Returns the nodes of the current operators.
+    pub fn list_nodes(&self) -> Vec<HostId> {
+        self.operators
+            .iter()
+            .flat_map(|it| it.hosts.clone())
+            .collect()
+    }
+
+    pub fn get_node_id(&self, host: HostId) -> NodeId {
+        match self.members[&host].identity {
+            Identity::Node(id) => id,
+            identity => panic!("{identity} is not a node"),
+        }
+    }
+
+    pub fn get_default_model(&self, host: HostId) -> HostModel {
+        match self.members[&host].identity {
+            Identity::Node(_) => self.options.node_model,
+            _ => self.options.server_model,
+        }
     }
 
     /// Runs `task` in the process of `gateway`, once its client is ready.
-    pub fn spawn_client<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    pub fn spawn_client<T: 'static, F: Future<Output = Result<T>> + 'static>(
         &mut self,
         gateway: HostId,
-        task: impl FnOnce(Client) -> F + Send + 'static,
+        task: impl FnOnce(Client) -> F + 'static,
     ) -> JoinHandle<Result<T>> {
-        let shared_client = self.members[&gateway].client.clone();
+        let shared_client = self.get_client(gateway);
         self.processes.spawn_task(gateway, async move {
             loop {
                 let client = shared_client.lock().clone();
@@ -302,10 +378,10 @@ impl Cluster {
         })
     }
 
-    pub fn run_client<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    pub fn run_client<T: 'static, F: Future<Output = Result<T>> + 'static>(
         &mut self,
         gateway: HostId,
-        task: impl FnOnce(Client) -> F + Send + 'static,
+        task: impl FnOnce(Client) -> F + 'static,
     ) -> Result<T> {
         let task = self.spawn_client(gateway, task);
         self.processes.wait_for_task(task)?

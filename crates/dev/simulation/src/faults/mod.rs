@@ -1,0 +1,270 @@
+//! One seeded run: a cluster, the recorded workload, rounds of faults, and every check.
+
+mod gateway;
+mod injection;
+mod plan;
+mod settings;
+
+use crate::cluster::{Cluster, REPLICA_COUNT, get_host_name};
+use crate::engine::{HostId, get_elapsed_time, wake_process, with_world};
+use anyhow::{Context, Result, ensure};
+use clap::{Args, ValueEnum};
+use coravel_history::{
+    Action, Recorder, Summary, Workload, WorkloadOptions, check_history, write_history,
+};
+use coravel_protocol::status::ClusterStatus;
+use coravel_types::{DiskHealth, NodeState};
+use gateway::Gateway;
+use plan::{Fault, FaultKind, generate_round};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
+use serde::Serialize;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+const CLIENT_COUNT: usize = 6;
+const MAX_CLIENT_DELAY: Duration = Duration::from_millis(300);
+/// The workload runs for this long before each round.
+const CALM_DURATION: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Args)]
+pub struct SeedOptions {
+    pub seed: u64,
+    #[arg(long, default_value_t = 4)]
+    rounds: usize,
+    /// Adds a bug that the checks must detect.
+    #[arg(long)]
+    plant: Option<PlantedBug>,
+    /// Writes the history to this file, also if the run fails.
+    #[arg(long)]
+    history_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum PlantedBug {
+    /// A gateway serves the first version of a key that it has seen.
+    StaleLookups,
+    /// The disks of the initial nodes ignore syncs.
+    NoNodeSyncs,
+    /// The disks of the catalog replicas ignore syncs.
+    NoCatalogSyncs,
+}
+
+#[derive(Debug, Serialize)]
+pub struct SeedReport {
+    seed: u64,
+    trace_hash: String,
+    simulated_seconds: u64,
+    verified_object_count: usize,
+    /// How often the catalog needed an administrator to confirm a disk.
+    confirmation_count: usize,
+    #[serde(flatten)]
+    summary: Summary,
+}
+
+struct Run {
+    cluster: Cluster,
+    recorder: Arc<Recorder<Gateway>>,
+    workload: Arc<Workload<Gateway>>,
+    random: SmallRng,
+    /// Nodes that need a scrub.
+    corrupt_hosts: Vec<HostId>,
+    /// Whether replicas keep any log behind their checkpoints.
+    retains_log: bool,
+    confirmation_count: usize,
+}
+
+/// Returns an error if a promise is broken, a process fails, or the cluster does not recover.
+pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
+    let mut run = Run::start(options)?;
+    let result = run.run_rounds(options.rounds);
+    // A write that is in flight must be in the history, also after an error.
+    let workload = run.workload.clone();
+    let stop_result = run.run_user_task(async move {
+        workload.stop_clients().await;
+        Ok(())
+    });
+    let result = result
+        .and(stop_result)
+        .and_then(|()| run.verify_all_objects());
+    let events = run.recorder.list_events();
+    if let Some(path) = &options.history_file {
+        write_history(path, &events)?;
+    }
+    // The checker's search uses threads and a timeout, so it needs the real clock.
+    let violations = std::thread::scope(|scope| scope.spawn(|| check_history(&events)).join());
+    let violations = violations.expect("the checker does not panic");
+    let violations = Vec::from_iter(violations.iter().map(ToString::to_string));
+    ensure!(
+        violations.is_empty(),
+        "{}\nrun: {result:?}",
+        violations.join("\n")
+    );
+    Ok(SeedReport {
+        seed: options.seed,
+        verified_object_count: result?,
+        confirmation_count: run.confirmation_count,
+        trace_hash: with_world(|world| world.get_trace_hash()),
+        simulated_seconds: get_elapsed_time().as_secs(),
+        summary: Summary::from_events(&events),
+    })
+}
+
+impl Run {
+    fn start(options: &SeedOptions) -> Result<Self> {
+        let mut random = SmallRng::seed_from_u64(options.seed);
+        let (cluster_options, retains_log) = settings::choose_cluster_options(&mut random);
+        let mut cluster = Cluster::start(cluster_options)?;
+        let unsynced_hosts = match options.plant {
+            Some(PlantedBug::NoNodeSyncs) => cluster.list_nodes(),
+            Some(PlantedBug::NoCatalogSyncs) => (0..REPLICA_COUNT).collect(),
+            _ => Vec::new(),
+        };
+        unsynced_hosts
+            .into_iter()
+            .for_each(|host| cluster.ignore_syncs(host));
+        let gateways = cluster.gateways.iter().map(|&host| Gateway {
+            host,
+            client: cluster.get_client(host),
+            hides_disconnects: random.random(),
+            planted_bug: options.plant,
+            first_lookups: Arc::default(),
+        });
+        let recorder = Arc::new(Recorder::new(gateways.collect()));
+        let workload_options = WorkloadOptions {
+            client_count: CLIENT_COUNT,
+            max_delay: MAX_CLIENT_DELAY,
+            ..WorkloadOptions::new(random.random())
+        };
+        let task_recorder = recorder.clone();
+        let workload = cluster.processes.run_task(cluster.admin_host, async move {
+            Ok(Arc::new(Workload::start(task_recorder, &workload_options)))
+        })?;
+        Ok(Self {
+            cluster,
+            recorder,
+            workload,
+            random,
+            corrupt_hosts: Vec::new(),
+            retains_log,
+            confirmation_count: 0,
+        })
+    }
+
+    fn run_user_task<T: 'static>(
+        &mut self,
+        task: impl Future<Output = Result<T>> + 'static,
+    ) -> Result<T> {
+        self.cluster
+            .processes
+            .run_task(self.cluster.admin_host, task)
+    }
+
+    fn log_step(&self, description: String) {
+        tracing::info!("{description}");
+        self.recorder
+            .record_event(self.recorder.get_time_us(), "", Action::Fault, description);
+    }
+
+    fn run_rounds(&mut self, round_count: usize) -> Result<()> {
+        for _ in 0..round_count {
+            self.cluster.processes.advance_time(CALM_DURATION);
+            let leader = self.wait_for_catalog_voters()?;
+            let faults = generate_round(&self.cluster, leader, &mut self.random);
+            self.run_faults(&faults)?;
+            let is_storage_loss =
+                |it: &Fault| it.kind.destroys_data() && it.hosts[0] >= REPLICA_COUNT;
+            if !faults.iter().any(is_storage_loss) {
+                continue;
+            }
+            // The rebuild has just begun, so these faults strike it.
+            let leader = self.wait_for_catalog_voters()?;
+            let mut faults = generate_round(&self.cluster, leader, &mut self.random);
+            faults.retain(|it| !it.kind.destroys_data() && it.kind != FaultKind::Drain);
+            if self.random.random() {
+                self.run_faults(&faults)?;
+            }
+            self.restore_redundancy()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the leader.
+    fn wait_for_catalog_voters(&mut self) -> Result<HostId> {
+        let status = self.cluster.wait_for_status("five voters", |status| {
+            let replicas = status.catalog.replicas.iter();
+            replicas
+                .filter(|it| it.is_voter && it.is_up && it.lag == 0)
+                .count()
+                == REPLICA_COUNT
+        })?;
+        Ok(status.catalog.leader.0 as HostId)
+    }
+
+    /// Marking a node in moves groups, so full redundancy lasts only once all nodes are in.
+    fn wait_for_stable_placement(&mut self) -> Result<()> {
+        self.log_step("wait for full redundancy".to_owned());
+        let nodes = self.cluster.list_nodes().into_iter();
+        let nodes = Vec::from_iter(nodes.map(|host| self.cluster.get_node_id(host)));
+        let is_stable = move |status: &ClusterStatus| {
+            let usable_nodes = status.nodes.iter().filter(|it| {
+                nodes.contains(&it.id)
+                    && it.state == NodeState::In
+                    && it.disk_health == Some(DiskHealth::Healthy)
+            });
+            status.full_redundancy && usable_nodes.count() == nodes.len()
+        };
+        let result = self
+            .cluster
+            .wait_for_status("full redundancy with every node in", is_stable);
+        self.cluster.check_processes()?;
+        result.map(drop)
+    }
+
+    /// Waits for full redundancy, then checks that the status was accurate.
+    fn restore_redundancy(&mut self) -> Result<()> {
+        // Under a stream of writes, some sixth projection is always in transit.
+        let (workload, (sender, receiver)) =
+            (self.workload.clone(), tokio::sync::oneshot::channel());
+        let suspension = self
+            .cluster
+            .processes
+            .spawn_task(self.cluster.admin_host, async move {
+                let _guard = workload.suspend_clients().await;
+                _ = sender.send(());
+                std::future::pending::<()>().await;
+            });
+        self.run_user_task(async { Ok(receiver.await?) })?;
+        let result = self.verify_write_once_objects();
+        suspension.abort();
+        wake_process(self.cluster.admin_host);
+        result
+    }
+
+    fn verify_write_once_objects(&mut self) -> Result<()> {
+        self.wait_for_stable_placement()?;
+        for host in std::mem::take(&mut self.corrupt_hosts) {
+            let summary = self.cluster.scrub_node(host)?;
+            self.log_step(format!("scrub of {}: {summary:?}", get_host_name(host)));
+            self.wait_for_stable_placement()?;
+        }
+        let keys = Vec::from_iter(self.workload.list_write_once_keys());
+        self.cluster.verify_objects(keys)
+    }
+
+    /// Returns the number of objects.
+    fn verify_all_objects(&mut self) -> Result<usize> {
+        // No read precedes this, so whatever was degraded has been restored without being read.
+        self.wait_for_stable_placement()?;
+        let workload = self.workload.clone();
+        let keys = self.run_user_task(async move { workload.read_all_keys().await })?;
+        self.wait_for_stable_placement()?;
+        let object_count = keys.len();
+        self.cluster
+            .verify_objects(keys)
+            .context("the final verification failed")?;
+        self.wait_for_catalog_voters()?;
+        self.cluster.check_processes()?;
+        Ok(object_count)
+    }
+}
