@@ -5,6 +5,7 @@
 //! per byte at under half the speed per stream (journal/gateway.md).
 
 use bytes::{Buf, Bytes};
+use coravel_runtime::CpuClass;
 use md5_many::{Md5Many, Md5State};
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
@@ -99,6 +100,7 @@ impl Drop for Md5Pool {
 
 impl Scheduler {
     fn run_thread(&self) {
+        CpuClass::Upload.lower_current_thread();
         let engine = Md5Many::new();
         let mut batch = Vec::with_capacity(LANE_COUNT);
         let mut queue = self.queue.lock();

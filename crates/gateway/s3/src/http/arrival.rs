@@ -5,12 +5,14 @@
 //! receives after a stall is dated at the stall's start, until the gateway has waited for it again.
 
 use coravel_client::ORDERING_TOLERANCE;
+use coravel_runtime::CpuClass;
 use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
+pub(super) const CONNECTION_CLASSES: [CpuClass; 2] = [CpuClass::Read, CpuClass::Upload];
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// A longer gap between two reads of one socket, as when nodes accept no data, is a stall.
 const MAX_READ_GAP: Duration = Duration::from_millis(500);
@@ -19,7 +21,8 @@ const MAX_READ_GAP: Duration = Duration::from_millis(500);
 pub(super) struct StallMonitor(Mutex<StallState>);
 
 struct StallState {
-    last_heartbeat_at: Instant,
+    /// By `CpuClass`. The upload threads can stall while the read threads run.
+    last_heartbeat_at: [Instant; 2],
     last_stall: Option<Range<Instant>>,
 }
 
@@ -36,9 +39,11 @@ impl StallState {
 
     /// After a pause, a connection's task may run before the heartbeat's.
     fn detect_pause(&mut self, now: Instant) {
-        if now - self.last_heartbeat_at > ORDERING_TOLERANCE {
-            self.add_stall(self.last_heartbeat_at..now);
-            self.last_heartbeat_at = now;
+        for index in 0..self.last_heartbeat_at.len() {
+            if now - self.last_heartbeat_at[index] > ORDERING_TOLERANCE {
+                self.add_stall(self.last_heartbeat_at[index]..now);
+                self.last_heartbeat_at[index] = now;
+            }
         }
     }
 }
@@ -46,17 +51,18 @@ impl StallState {
 impl StallMonitor {
     pub fn new() -> Self {
         Self(Mutex::new(StallState {
-            last_heartbeat_at: Instant::now(),
+            last_heartbeat_at: [Instant::now(); 2],
             last_stall: None,
         }))
     }
 
-    pub async fn run_heartbeat(self: Arc<Self>) {
+    /// Must run once on the threads of each of `CONNECTION_CLASSES`.
+    pub async fn run_heartbeat(self: Arc<Self>, class: CpuClass) {
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             let (mut state, now) = (self.0.lock(), Instant::now());
             state.detect_pause(now);
-            state.last_heartbeat_at = now;
+            state.last_heartbeat_at[class as usize] = now;
         }
     }
 
@@ -148,7 +154,9 @@ mod tests {
 
     fn start_clock() -> ArrivalClock {
         let monitor = Arc::new(StallMonitor::new());
-        tokio::spawn(monitor.clone().run_heartbeat());
+        for class in CONNECTION_CLASSES {
+            tokio::spawn(monitor.clone().run_heartbeat(class));
+        }
         ArrivalClock::new(monitor)
     }
 
@@ -207,6 +215,14 @@ mod tests {
         assert_eq!(clock.get_arrival_time(), queued_at);
         let age = read_after_wait(&mut clock, ORDERING_TOLERANCE).await;
         assert_eq!(age, Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn starved_upload_threads_are_a_stall() {
+        let monitor = Arc::new(StallMonitor::new());
+        tokio::spawn(monitor.clone().run_heartbeat(CpuClass::Read));
+        let mut clock = ArrivalClock::new(monitor);
+        assert_eq!(read_after_wait(&mut clock, SECOND).await, SECOND);
     }
 
     #[tokio::test(start_paused = true)]

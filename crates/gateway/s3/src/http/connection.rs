@@ -1,15 +1,17 @@
 //! The listener and the lifetime of each connection.
 
 use super::RequestHandler;
-use super::arrival::{ArrivalClock, StallMonitor};
+use super::arrival::{ArrivalClock, CONNECTION_CLASSES, StallMonitor};
 use super::rate_guard::{CurrentPermit, GuardedSocket, RateGuard};
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayError, LimitsConfig};
 use arc_swap::ArcSwap;
 use coravel_client::{Requester, run_for_requester};
-use coravel_runtime::{Executors, Priority};
+use coravel_runtime::{CpuClass, Executors, switch_cpu_class};
 use coravel_service::isolate_panics;
 use coravel_transport::configure_socket;
+use hyper::Request;
+use hyper::body::Body;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -39,6 +41,21 @@ const MAX_BUFFER_SIZE: usize = 512 * 1024;
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long an idle connection stays open after a shutdown starts, for a request in transit.
 const IDLE_SHUTDOWN_DELAY: Duration = Duration::from_millis(200);
+/// A smaller body takes less CPU time than its move to the upload threads would save.
+const MIN_UPLOAD_CLASS_SIZE: u64 = 1 << 20;
+
+fn select_cpu_class<B: Body>(request: &Request<B>) -> CpuClass {
+    let is_small = request
+        .body()
+        .size_hint()
+        .upper()
+        .is_some_and(|size| size < MIN_UPLOAD_CLASS_SIZE);
+    if is_small && !request.headers().contains_key("x-amz-copy-source") {
+        CpuClass::Read
+    } else {
+        CpuClass::Upload
+    }
+}
 
 pub(crate) fn bind_listener(listen_address: SocketAddr) -> Result<TcpListener, GatewayError> {
     let bind_socket = || {
@@ -105,7 +122,9 @@ impl HttpServer {
         let connections = TaskTracker::new();
         let abort = CancellationToken::new();
         let stalls = Arc::new(StallMonitor::new());
-        let _heartbeat = AbortOnDropHandle::new(tokio::spawn(stalls.clone().run_heartbeat()));
+        let _heartbeats = CONNECTION_CLASSES.map(|class| {
+            AbortOnDropHandle::new(executors.spawn(class, stalls.clone().run_heartbeat(class)))
+        });
         let start_connection = |(socket, address)| {
             if connections.len() >= server.limits.max_connection_count.get() {
                 server.metrics.refused_connections.inc();
@@ -115,7 +134,7 @@ impl HttpServer {
             let task = server
                 .clone()
                 .run_connection(socket, address, arrival, abort.child_token());
-            executors.spawn(Priority::Foreground, connections.track_future(task));
+            executors.spawn_movable(CpuClass::Read, connections.track_future(task));
         };
         while let Some(accepted) = server.shutdown.run_until_cancelled(listener.accept()).await {
             // Deregistering lets the socket join the reactor of the executor that serves it.
@@ -224,11 +243,13 @@ impl HttpServer {
     ) -> io::Result<bool> {
         let has_unread_body = AtomicBool::new(false);
         let service = service_fn(|request| async {
+            switch_cpu_class(select_cpu_class(&request)).await;
             let handling = self
                 .handler
                 .handle_request(request, address, &requester.permit);
             let mut response = run_for_requester(requester.clone(), handling).await;
             requester.arrival.lock().record_response();
+            switch_cpu_class(CpuClass::Read).await;
             if response.headers().contains_key(CONNECTION) {
                 has_unread_body.store(true, Ordering::Relaxed);
             } else if self.shutdown.is_cancelled() {
