@@ -1,7 +1,7 @@
 //! `coravel dev`.
 
 use crate::server::run_until_interrupted;
-use crate::terminal::print_line;
+use crate::terminal::{print_diagnostic, print_line};
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use coravel_devcluster::{ClusterOptions, ConfigOverride, DevCluster, Role};
@@ -95,6 +95,7 @@ impl DevCommand {
                 let mut cluster = DevCluster::open(&cluster.dir)?;
                 run_until_interrupted(async { Ok(cluster.add_operator(&name, nodes).await?) })
                     .await?;
+                warn_of_scheduling_groups(&cluster)?;
                 cluster.detach_processes();
                 format!("Operator {name} is up and has no slot.")
             }
@@ -102,6 +103,7 @@ impl DevCommand {
                 let mut cluster = DevCluster::open(&cluster.dir)?;
                 let name =
                     run_until_interrupted(async { Ok(cluster.add_node(&operator).await?) }).await?;
+                warn_of_scheduling_groups(&cluster)?;
                 cluster.detach_processes();
                 format!("Node {name} is up.")
             }
@@ -132,6 +134,7 @@ impl UpArguments {
         };
         let starting = async { Ok(DevCluster::start(&self.cluster.dir, &options).await?) };
         let mut cluster = run_until_interrupted(starting).await?;
+        warn_of_scheduling_groups(&cluster)?;
         let summary = format_cluster(&cluster);
         if self.detach {
             cluster.detach_processes();
@@ -143,6 +146,18 @@ impl UpArguments {
             result = wait_for_cluster_exit(&cluster) => result,
         }
     }
+}
+
+fn warn_of_scheduling_groups(cluster: &DevCluster) -> Result<()> {
+    let groups = Vec::from_iter(cluster.list_scheduling_groups()?);
+    if groups.len() > 1 {
+        print_diagnostic(format_args!(
+            "warning: the processes run in {}, so reads do not precede repair on the CPU; \
+             to measure latency, run `dev down` and then `dev up`",
+            groups.join(" and ")
+        ));
+    }
+    Ok(())
 }
 
 /// Returns when no process is left, as after `dev down`.

@@ -195,3 +195,55 @@ fn outdated_records_reuse_no_operator_id_and_grant_no_second_slot() {
         "outdated copy",
     );
 }
+
+/// Returns the nanoseconds that the threads called `name` of process `pid` have run.
+fn read_thread_run_time(pid: i32, name: &str) -> u64 {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let run_times = threads.filter_map(|thread| {
+        let read_text = |file| fs::read_to_string(thread.path().join(file)).ok();
+        read_text("comm").filter(|text| text.trim() == name)?;
+        read_text("schedstat")?
+            .split(' ')
+            .next()?
+            .parse::<u64>()
+            .ok()
+    });
+    run_times.sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn processes_share_a_scheduling_group_and_only_large_uploads_use_upload_threads() {
+    let workspace = Workspace::new();
+    workspace.run_command("dev up --dir cluster --detach");
+    let cluster = DevCluster::open(&workspace.get_path("cluster")).unwrap();
+    let groups = cluster.list_scheduling_groups().unwrap();
+    assert_eq!(groups.len(), 1, "{groups:?}");
+
+    let client = cluster.create_s3_clients("scans").unwrap().remove(0);
+    client.create_bucket().await.unwrap();
+    let node = cluster.get_description().get_process("op0-node0").unwrap();
+    let read_upload_time = || read_thread_run_time(node.pid.unwrap(), "upload");
+    let initial_time = read_upload_time();
+    client.put_object("small", vec![1; 300_000]).await.unwrap();
+    assert_eq!(read_upload_time(), initial_time);
+    client.put_object("large", vec![1; 8 << 20]).await.unwrap();
+    wait_until("work on the upload threads", || {
+        read_upload_time() > initial_time
+    });
+
+    let mut command = Command::new("setsid");
+    let arguments = ["dev", "add-node", "--operator", "op0", "--dir"];
+    command
+        .args(["--wait", env!("CARGO_BIN_EXE_coravel")])
+        .args(arguments);
+    let output = command.arg(cluster.get_directory()).output().unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.success(), "{message}");
+    let uses_autogroups = groups.iter().any(|group| group.starts_with("session"));
+    assert_eq!(
+        message.contains("reads do not precede repair"),
+        uses_autogroups,
+        "{message}"
+    );
+    workspace.run_command("dev down --dir cluster");
+}

@@ -8,7 +8,7 @@ use crate::{ClusterDescription, DevClusterError, ProcessDescription, ResourceUsa
 use coravel_admin::{AdminConfig, Administrator, DeploymentError, Role, lock_file};
 use coravel_s3_client::{S3Client, S3Config};
 use rustix::process::Signal;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -133,6 +133,16 @@ impl DevCluster {
             }
         }
         self.description.save()
+    }
+
+    /// Returns the scheduling groups of the running processes. Reads precede uploads and repair on
+    /// the CPU only among the processes of one group.
+    pub fn list_scheduling_groups(&self) -> Result<BTreeSet<String>, DevClusterError> {
+        let handles = self.find_handles(&collect_names(self.description.processes.iter()))?;
+        Ok(handles
+            .into_iter()
+            .filter_map(ProcessHandle::read_scheduling_group)
+            .collect())
     }
 
     /// Kills the process and starts it again. Does not wait for readiness.

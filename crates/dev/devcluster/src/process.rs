@@ -5,9 +5,9 @@ use coravel_admin::Role;
 use procfs::process::{Process, Stat, all_processes};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -94,6 +94,32 @@ impl ProcessHandle {
                 error: error.into(),
             }),
         }
+    }
+
+    /// Returns a value that is equal for processes among which thread priorities apply: their CPU
+    /// cgroup or, in the root cgroup, their autogroup.
+    pub fn read_scheduling_group(self) -> Option<String> {
+        let process = Process::new(self.pid).ok()?;
+        let cgroups = process.cgroups().ok()?.0;
+        let legacy_cgroup = cgroups
+            .iter()
+            .find(|it| it.controllers.iter().any(|name| name == "cpu"));
+        let has_cpu_controller = |path: &&Path| {
+            Path::new(&format!("/sys/fs/cgroup{}/cpu.weight", path.display())).exists()
+        };
+        let cgroup = match legacy_cgroup {
+            Some(cgroup) => Path::new(&cgroup.pathname),
+            None => Path::new(&cgroups.last()?.pathname)
+                .ancestors()
+                .find(has_cpu_controller)
+                .unwrap_or(Path::new("/")),
+        };
+        let has_autogroups = fs::read_to_string("/proc/sys/kernel/sched_autogroup_enabled")
+            .is_ok_and(|text| text.trim() == "1");
+        if cgroup == "/" && has_autogroups {
+            return Some(format!("session {}", self.read_stat()?.session));
+        }
+        Some(format!("cgroup {}", cgroup.display()))
     }
 
     pub fn get_usage(self) -> Option<ResourceUsage> {
