@@ -92,6 +92,7 @@ impl Benchmark {
 
     async fn send_request(&self, server: &Server, request: Request) -> Result<Stream> {
         let options = StreamOptions {
+            is_bulk: self.arguments.message_size * self.arguments.message_count >= 256 << 10,
             receive_window: self.arguments.window,
             ..StreamOptions::default()
         };

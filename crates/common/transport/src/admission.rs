@@ -21,7 +21,7 @@ const HANDSHAKE_POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub type MessageSizeLimit = fn(Identity) -> usize;
 
 /// Connections and handshakes leave an eighth of the descriptors to files and dialed connections.
-fn get_descriptor_limit() -> usize {
+pub(crate) fn get_descriptor_limit() -> usize {
     let limit = getrlimit(Resource::Nofile).current;
     limit.map_or(usize::MAX, |limit| limit as usize)
 }

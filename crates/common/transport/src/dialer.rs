@@ -1,8 +1,9 @@
 //! Pools of dialed connections, one for each identity, address and priority.
 //!
-//! A pool starts with one connection. While it carries bulk data it grows to one connection per
-//! thread, so that one peer is not limited by what one core can encrypt and decrypt.
+//! A pool starts with one connection. While it carries bulk data it grows until each bulk stream
+//! has its own, whose consumer can then read the socket. No stream waits for that growth.
 
+use crate::admission::get_descriptor_limit;
 use crate::connection::{Connection, ConnectionOwner, MAX_TIMER_DELAY};
 use crate::endpoint::{EndpointContext, HANDSHAKE_TIMEOUT};
 use crate::socket::connect_socket;
@@ -12,19 +13,15 @@ use coravel_types::Identity;
 use parking_lot::{Mutex, RwLock};
 use rustls::AlertDescription;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{sync::Arc, time::Duration};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// A pool that transfers this much within one `LOAD_INTERVAL` may grow.
 const BUSY_TRANSFER_SIZE: u64 = 8 << 20;
-/// Streams of a smaller mean size share one connection and its system calls, up to
-/// `MAX_SHARED_TRANSFER_SIZE` per `LOAD_INTERVAL` (journal/small-objects.md).
-const BULK_STREAM_SIZE: u64 = 256 << 10;
-const MAX_SHARED_TRANSFER_SIZE: u64 = 512 << 20;
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
-/// No pool grows while the endpoint has this many connections.
+const MAX_POOL_SIZE: usize = 32;
+/// No pool grows while the endpoint has this many connections, or half of its open-file limit.
 const MAX_CONNECTION_COUNT_FOR_GROWTH: usize = 4096;
 /// How long a pool does not dial a peer that refused this process as revoked. It is finite because
 /// the process can continue under a new key.
@@ -43,15 +40,14 @@ struct Pool {
     peer: Identity,
     priority: Priority,
     address: String,
-    opened_stream_count: AtomicUsize,
     state: Mutex<PoolState>,
     /// Notified when a dial ends or a suspect connection recovers.
     changes: Arc<Notify>,
 }
 
 struct PoolState {
-    /// By an index below the thread count. Streams use the indexes in turn.
-    connections: BTreeMap<usize, Arc<Connection>>,
+    /// Oldest first. Streams prefer that order, so few connections stay warm and the rest expire.
+    connections: Vec<Arc<Connection>>,
     is_dialing: bool,
     finished_dial_count: u64,
     last_dial_error: Option<ConnectionError>,
@@ -60,8 +56,6 @@ struct PoolState {
     load_interval_start: Instant,
     /// Bytes transferred since `load_interval_start`.
     transferred_size: u64,
-    /// Streams opened since `load_interval_start`.
-    stream_count: u64,
 }
 
 impl Dialer {
@@ -79,16 +73,14 @@ impl Dialer {
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
         let pool = self.get_pool(peer, address, options.class.into());
-        let connection_index = pool.opened_stream_count.fetch_add(1, Ordering::Relaxed)
-            % self.context.executors.get_thread_count(options.class);
-        if let Some(stream) = pool.try_open_stream(&self.context, connection_index, options) {
+        if let Some(stream) = pool.try_open_stream(&self.context, options) {
             return Ok(stream);
         }
         if self.context.registry.is_revoked(peer, &[]) {
             return Err(TransportError::Revoked { peer });
         }
         // Boxed, because this rare path would otherwise enlarge every caller's future.
-        let mut stream = Box::pin(pool.wait_for_stream(&self.context, connection_index, options));
+        let mut stream = Box::pin(pool.wait_for_stream(&self.context, options));
         let timeout = options.silence_timeout;
         loop {
             let started_at = Instant::now();
@@ -128,16 +120,14 @@ impl Pool {
             peer,
             priority,
             address: address.to_owned(),
-            opened_stream_count: AtomicUsize::new(0),
             state: Mutex::new(PoolState {
-                connections: BTreeMap::new(),
+                connections: Vec::new(),
                 is_dialing: false,
                 finished_dial_count: 0,
                 last_dial_error: None,
                 refused_at: None,
                 load_interval_start: Instant::now(),
                 transferred_size: 0,
-                stream_count: 0,
             }),
             changes: Arc::default(),
         }
@@ -147,34 +137,36 @@ impl Pool {
         !self.state.lock().connections.is_empty()
     }
 
-    /// Uses the connection of `connection_index`, or else any other that is responsive.
+    /// Uses the least loaded connection that is responsive.
     fn try_open_stream(
         self: &Arc<Self>,
         context: &Arc<EndpointContext>,
-        connection_index: usize,
         options: StreamOptions,
     ) -> Option<Stream> {
         let now = Instant::now();
         let mut state = self.state.lock();
-        let connections = &state.connections;
-        let mut candidates =
-            (connections.range(connection_index..)).chain(connections.range(..connection_index));
-        let (used_index, stream, transferred_size) =
-            candidates.find_map(|(index, connection)| {
-                let mut connection_state = connection.state.lock();
-                let id = connection_state.open_stream(options, now)?;
-                let mut stream = Stream::new(connection.clone(), id, now);
-                stream.set_class(options.class);
-                Some((*index, stream, connection_state.take_transferred_size()))
-            })?;
-        state.record_load(transferred_size, now);
-        let should_grow = used_index != connection_index
-            && state.is_busy()
-            && context.registry.get_connection_count() < MAX_CONNECTION_COUNT_FOR_GROWTH;
+        let mut candidates = state.rank_connections(options.is_bulk, now).into_iter();
+        let (load, connection, stream) = candidates.find_map(|(load, index)| {
+            let connection = &state.connections[index];
+            Some((
+                load,
+                connection.clone(),
+                connection.open_stream(options, now)?,
+            ))
+        })?;
+        let should_grow = load > 0
+            && state.transferred_size >= BUSY_TRANSFER_SIZE
+            && state.connections.len() < MAX_POOL_SIZE;
         let dial_count = state.finished_dial_count;
         drop(state);
-        if should_grow {
-            self.start_dial(context, connection_index, dial_count);
+        if options.is_bulk {
+            connection.reserve_receive_buffer(options.receive_window);
+        }
+        if should_grow
+            && context.registry.get_connection_count()
+                < MAX_CONNECTION_COUNT_FOR_GROWTH.min(get_descriptor_limit() / 2)
+        {
+            self.start_dial(context, dial_count);
         }
         Some(stream)
     }
@@ -183,14 +175,13 @@ impl Pool {
     async fn wait_for_stream(
         self: &Arc<Self>,
         context: &Arc<EndpointContext>,
-        connection_index: usize,
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
         let initial_dial_count = self.state.lock().finished_dial_count;
         loop {
             let change = self.changes.notified();
             let dial_count = self.state.lock().finished_dial_count;
-            if let Some(stream) = self.try_open_stream(context, connection_index, options) {
+            if let Some(stream) = self.try_open_stream(context, options) {
                 return Ok(stream);
             }
             let dial_error = {
@@ -211,19 +202,14 @@ impl Pool {
                     });
                 }
             }
-            self.start_dial(context, connection_index, dial_count);
+            self.start_dial(context, dial_count);
             change.await;
         }
     }
 
     /// Dials in a task of its own, which outlives cancelled callers. Does nothing if a dial is
     /// running, or has finished since the caller saw `dial_count` and decided to dial.
-    fn start_dial(
-        self: &Arc<Self>,
-        context: &Arc<EndpointContext>,
-        connection_index: usize,
-        dial_count: u64,
-    ) {
+    fn start_dial(self: &Arc<Self>, context: &Arc<EndpointContext>, dial_count: u64) {
         let mut state = self.state.lock();
         if state.is_dialing || state.finished_dial_count != dial_count {
             return;
@@ -235,7 +221,7 @@ impl Pool {
             let dial = tokio::time::timeout(HANDSHAKE_TIMEOUT, pool.dial_peer(&task_context));
             let timeout_error = ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT);
             let result = dial.await.unwrap_or(Err(timeout_error));
-            pool.state.lock().finish_dial(connection_index, result);
+            pool.state.lock().finish_dial(result);
             pool.changes.notify_waiters();
         });
     }
@@ -257,7 +243,7 @@ impl Pool {
             });
         }
         let owner = ConnectionOwner::Pool(self.changes.clone());
-        let (connection, driver) = Connection::new(session, owner);
+        let (connection, driver) = Connection::new(session, owner, context.link.clone());
         let registration = context.registry.register_connection(&connection)?;
         let keepalives = connection.start_keepalives(&context.executors);
         let pool = Arc::downgrade(self);
@@ -277,61 +263,63 @@ impl Pool {
 }
 
 impl PoolState {
-    fn record_load(&mut self, transferred_size: u64, now: Instant) {
+    /// Returns the load and the index of each connection, least loaded first. A small stream counts
+    /// only bulk streams as load, so that small streams share a connection and its system calls.
+    fn rank_connections(&mut self, is_bulk: bool, now: Instant) -> Vec<(usize, usize)> {
         if now > self.load_interval_start + LOAD_INTERVAL {
-            (
-                self.load_interval_start,
-                self.transferred_size,
-                self.stream_count,
-            ) = (now, 0, 0);
+            (self.load_interval_start, self.transferred_size) = (now, 0);
         }
-        self.transferred_size += transferred_size;
-        self.stream_count += 1;
+        let mut ranks = Vec::with_capacity(self.connections.len());
+        for (index, connection) in self.connections.iter().enumerate() {
+            let mut state = connection.state.lock();
+            self.transferred_size += state.take_transferred_size();
+            let load = if is_bulk {
+                state.get_stream_count()
+            } else {
+                state.has_bulk_stream().into()
+            };
+            ranks.push((load, index));
+        }
+        ranks.sort_unstable();
+        ranks
     }
 
-    /// Returns whether the pool is busy enough to grow.
-    fn is_busy(&self) -> bool {
-        let shared_size = MAX_SHARED_TRANSFER_SIZE * self.connections.len() as u64;
-        let min_size = (self.stream_count * BULK_STREAM_SIZE).min(shared_size);
-        self.transferred_size >= min_size.max(BUSY_TRANSFER_SIZE)
-    }
-
-    fn finish_dial(
-        &mut self,
-        connection_index: usize,
-        result: Result<Arc<Connection>, ConnectionError>,
-    ) {
+    fn finish_dial(&mut self, result: Result<Arc<Connection>, ConnectionError>) {
         self.is_dialing = false;
         self.finished_dial_count += 1;
         self.last_dial_error = result.as_ref().err().cloned();
         let now = Instant::now();
+        self.remove_closed_connections();
+        let Ok(connection) = result else {
+            // Limits the rate at which a pool retries to grow.
+            self.transferred_size = 0;
+            return;
+        };
         // If the peer answers a new connection, a suspect one is in TCP's retransmission backoff.
-        self.connections.retain(|index, connection| {
+        self.connections.retain(|connection| {
             let mut state = connection.state.lock();
-            let is_replaced =
-                result.is_ok() && (*index == connection_index || state.is_suspect(now));
+            let is_replaced = state.is_suspect(now) || state.has_expired(now);
             if is_replaced {
                 state.retire(now);
             }
             !is_replaced
         });
-        match result {
-            Ok(connection) => drop(self.connections.insert(connection_index, connection)),
-            // Limits the rate at which a pool retries to grow.
-            Err(_) => (self.transferred_size, self.stream_count) = (0, 0),
+        if !self.connections.is_empty() {
+            connection.state.lock().mark_as_spare(now);
         }
+        self.connections.push(connection);
         self.remove_closed_connections();
     }
 
     /// Releases their file descriptors.
     fn remove_closed_connections(&mut self) {
-        (self.connections).retain(|_, connection| !connection.state.lock().is_closed());
+        (self.connections).retain(|connection| !connection.state.lock().is_closed());
     }
 }
 
 impl Drop for PoolState {
     fn drop(&mut self) {
-        for connection in self.connections.values() {
+        for connection in &self.connections {
             connection.state.lock().retire(Instant::now());
         }
     }

@@ -24,7 +24,8 @@ const BYTES_PER_BUDGET_UNIT: usize = 16 << 10;
 pub struct StreamOptions {
     /// Selects the connections and threads, and the stream's rank at this process's link.
     pub class: WorkClass,
-    /// Set for a stream of large messages. It leases a connection if one is free.
+    /// Set for a stream of large messages. It takes an idle connection if there is one, and the task that
+    /// receives from it then reads the socket itself.
     pub is_bulk: bool,
     /// The peer may start a message while fewer bytes than this are in transit or unread.
     pub receive_window: u32,
@@ -93,8 +94,7 @@ impl Stream {
     /// Returns the time since the connection last received anything, or since the stream opened
     /// if that is later. A responsive peer keeps it near or below a fifth of the silence timeout.
     pub fn get_peer_silence(&self) -> Duration {
-        let state = self.connection.state.lock();
-        state.get_silence_start(self.opened_at).elapsed()
+        self.connection.get_silence_start(self.opened_at).elapsed()
     }
 
     /// A smaller window takes effect once the peer has used the credit that it already has.
@@ -146,8 +146,13 @@ impl Stream {
             size: payload.len(),
             following_size,
         };
+        self.connection
+            .link
+            .outbound_gate
+            .wait_for_turn(self.class, payload.len())
+            .await;
         let permit = self.acquire_write_permit().await?;
-        (self.connection).write_chunk(permit, payload, |state| {
+        (self.connection).write_chunk(permit, self.class, payload, |state| {
             state.stage_chunk_header(self.id, chunk)
         })
     }
@@ -170,8 +175,7 @@ impl Stream {
     }
 
     async fn receive_buffer(&mut self) -> Result<Buffer, TransportError> {
-        let message =
-            poll_fn(|context| self.connection.state.lock().poll_message(self.id, context));
+        let message = poll_fn(|context| self.connection.poll_message(self.id, context));
         tokio::task::coop::cooperative(message).await
     }
 

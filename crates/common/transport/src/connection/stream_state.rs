@@ -27,6 +27,7 @@ pub(super) struct StreamState {
     peer_credit: i64,
     receive_window: u32,
     pub max_message_size: usize,
+    pub is_bulk: bool,
     /// The cost of the messages that have started and that the application has not taken.
     unconsumed_cost: i64,
     partial_message: Option<PartialMessage>,
@@ -50,6 +51,7 @@ impl StreamState {
             peer_credit: receive_window.into(),
             receive_window,
             max_message_size: options.max_message_size,
+            is_bulk: options.is_bulk,
             unconsumed_cost: 0,
             partial_message: None,
             messages: VecDeque::new(),

@@ -1,5 +1,6 @@
 //! Streams between endpoints over real sockets.
 
+mod bulk;
 mod faults;
 mod fixture;
 mod identity;

@@ -177,21 +177,6 @@ async fn concurrent_opens_share_one_dial() {
 }
 
 #[tokio::test]
-async fn busy_pool_grows_to_one_connection_per_thread() {
-    let mut fixture = Fixture::start();
-    let executors = Executors::new(3, 1).unwrap();
-    let credentials = fixture.cluster.issue_credentials(CLIENT);
-    fixture.client = Endpoint::new(credentials, executors.clone()).unwrap();
-    let transfers = executors.spawn(Priority::Background, async move {
-        while fixture.client.get_connection_count() < 3 {
-            let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
-            check_transfer(&mut server, &mut client, 8 << 20).await;
-        }
-    });
-    run_with_timeout(transfers).await.unwrap();
-}
-
-#[tokio::test]
 async fn small_streams_share_one_connection() {
     let mut fixture = Fixture::start();
     let credentials = fixture.cluster.issue_credentials(CLIENT);

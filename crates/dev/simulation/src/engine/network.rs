@@ -2,8 +2,9 @@
 
 use super::link::Direction::{self, Egress, Ingress};
 use super::overrides::get_elapsed_time;
-use super::world::{Event, HostId, World};
+use super::world::{Event, HostId, World, compute_transfer_time};
 use bytes::Bytes;
+use coravel_runtime::simulator::RoundTrips;
 use rand::Rng;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -31,6 +32,12 @@ pub struct Pipe {
     /// Bytes that wait for the link of the sender and of the receiver, indexed by `Direction`.
     backlogs: [Backlog; 2],
     unacknowledged_size: usize,
+    /// When each unacknowledged burst left the sender's link.
+    send_times: VecDeque<Duration>,
+    pub round_trips: RoundTrips,
+    pub max_pacing_rate: Option<u64>,
+    /// Pacing holds the next burst until this time.
+    next_send_time: Duration,
     last_arrival_time: Duration,
     pub unread: VecDeque<Bytes>,
     pub unread_size: usize,
@@ -63,6 +70,10 @@ pub struct Network {
 impl Pipe {
     pub fn is_writable(&self) -> bool {
         self.backlogs[Egress as usize].size < MAX_UNSENT_SIZE
+    }
+
+    pub fn is_waiting_for_link(&self) -> bool {
+        self.backlogs[Egress as usize].is_in_link_queue
     }
 
     fn get_host(&self, direction: Direction) -> HostId {
@@ -114,10 +125,12 @@ impl World {
 
     /// Returns the pipe from `client` to `server`.
     pub(super) fn open_connection(&mut self, client: HostId, server: HostId) -> PipeId {
+        let min = self.get_round_trip(client, server);
         for (sender, receiver) in [(client, server), (server, client)] {
             self.network.pipes.push(Pipe {
                 sender,
                 receiver,
+                round_trips: RoundTrips { min, smoothed: min },
                 ..Pipe::default()
             });
         }
@@ -188,7 +201,10 @@ impl World {
     fn enqueue_pipe(&mut self, id: PipeId, direction: Direction) {
         let pipe = &self.network.pipes[id];
         let may_proceed = match direction {
-            Egress => pipe.unacknowledged_size + pipe.unread_size < WINDOW_SIZE,
+            Egress => {
+                pipe.unacknowledged_size + pipe.unread_size < WINDOW_SIZE
+                    && pipe.next_send_time <= get_elapsed_time()
+            }
             Ingress => self.is_path_open(pipe.sender, pipe.receiver),
         };
         let link = &mut self.hosts[pipe.get_host(direction)].links[direction as usize];
@@ -222,6 +238,13 @@ impl World {
         match direction {
             Egress => {
                 pipe.unacknowledged_size += burst.len();
+                pipe.send_times.push_back(end_time);
+                if let Some(rate) = pipe.max_pacing_rate {
+                    let time = get_elapsed_time() + compute_transfer_time(burst.len() as u64, rate);
+                    pipe.next_send_time = time;
+                    self.schedule_event(time, Event::PacingTimer(id));
+                }
+                let pipe = &mut self.network.pipes[id];
                 if pipe.is_writable()
                     && let Some(waker) = pipe.write_waker.take()
                 {
@@ -285,7 +308,12 @@ impl World {
     }
 
     pub(super) fn acknowledge_burst(&mut self, id: PipeId, size: usize) {
-        self.network.pipes[id].unacknowledged_size -= size;
+        let pipe = &mut self.network.pipes[id];
+        pipe.unacknowledged_size -= size;
+        if let Some(send_time) = pipe.send_times.pop_front() {
+            let smoothed = &mut pipe.round_trips.smoothed;
+            *smoothed = (*smoothed * 7 + (get_elapsed_time() - send_time)) / 8;
+        }
         self.resume_pipe(id, Egress);
     }
 }

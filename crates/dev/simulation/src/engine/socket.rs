@@ -5,7 +5,9 @@ use super::network::PipeId;
 use super::overrides::get_elapsed_time;
 use super::world::{HostId, with_world};
 use bytes::{Buf, Bytes};
-use coravel_runtime::simulator::{BoxFuture, IncomingSockets, SimulatedSocket, Simulator};
+use coravel_runtime::simulator::{
+    BoxFuture, IncomingSockets, RoundTrips, SimulatedSocket, Simulator,
+};
 use std::io::{self, ErrorKind, IoSlice};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::task::{Context, Poll};
@@ -136,6 +138,22 @@ impl SimulatedSocket for Socket {
             pipe.write_waker = Some(context.waker().clone());
             Poll::Pending
         })
+    }
+
+    fn has_unread_input(&self) -> bool {
+        with_world(|world| world.network.pipes[self.0 ^ 1].unread_size > 0)
+    }
+
+    fn read_round_trips(&self) -> RoundTrips {
+        with_world(|world| world.network.pipes[self.0].round_trips)
+    }
+
+    fn is_waiting_for_link(&self) -> bool {
+        with_world(|world| world.network.pipes[self.0].is_waiting_for_link())
+    }
+
+    fn set_max_pacing_rate(&self, rate: Option<u64>) {
+        with_world(|world| world.network.pipes[self.0].max_pacing_rate = rate);
     }
 
     fn shut_down(&self) {

@@ -80,6 +80,7 @@ pub(super) enum Event {
     Arrived(PipeId, Bytes),
     /// The size of a delivered burst.
     Acknowledged(PipeId, usize),
+    PacingTimer(PipeId),
     Retransmission(PipeId),
     Reset(PipeId),
 }
@@ -197,6 +198,7 @@ impl World {
             }
             Event::Arrived(pipe, burst) => self.receive_burst(pipe, burst),
             Event::Acknowledged(pipe, size) => self.acknowledge_burst(pipe, size),
+            Event::PacingTimer(pipe) => self.resume_pipe(pipe, Direction::Egress),
             Event::Retransmission(pipe) => self.retransmit_bursts(pipe),
             Event::Reset(pipe) => self.end_stream(pipe),
         }

@@ -9,7 +9,7 @@ use arc_swap::ArcSwap;
 use coravel_client::{Requester, run_for_requester};
 use coravel_runtime::{CpuClass, Executors, switch_cpu_class};
 use coravel_service::isolate_panics;
-use coravel_transport::configure_socket;
+use coravel_transport::{configure_socket, select_congestion_control};
 use hyper::Request;
 use hyper::body::Body;
 use hyper::header::{CONNECTION, HeaderValue};
@@ -64,7 +64,7 @@ pub(crate) fn bind_listener(listen_address: SocketAddr) -> Result<TcpListener, G
             SocketAddr::V6(_) => TcpSocket::new_v6()?,
         };
         socket.set_reuseaddr(true)?;
-        configure_socket((&socket).into(), listen_address)?;
+        configure_socket((&socket).into())?;
         socket.bind(listen_address)?;
         socket.listen(ACCEPT_BACKLOG)
     };
@@ -125,11 +125,12 @@ impl HttpServer {
         let _heartbeats = CONNECTION_CLASSES.map(|class| {
             AbortOnDropHandle::new(executors.spawn(class, stalls.clone().run_heartbeat(class)))
         });
-        let start_connection = |(socket, address)| {
+        let start_connection = |(socket, address): (std::net::TcpStream, _)| {
             if connections.len() >= server.limits.max_connection_count.get() {
                 server.metrics.refused_connections.inc();
                 return;
             }
+            select_congestion_control((&socket).into());
             let arrival = ArrivalClock::new(stalls.clone());
             let task = server
                 .clone()

@@ -1,7 +1,10 @@
 //! The protocol state of a connection. It has no socket and no clock.
 
+mod lease;
+mod timers;
+
 use super::limits::PeerLimits;
-use super::liveness::{Liveness, MAX_TIMER_DELAY, compute_ping_interval};
+use super::liveness::{Liveness, compute_ping_interval};
 use super::message::PartialMessage;
 use super::stream_state::{StreamState, clamp_window, compute_queued_size};
 use crate::frame::{Chunk, Frame, INITIAL_WINDOW, StreamId, compute_message_cost};
@@ -49,6 +52,14 @@ pub(crate) struct State {
     last_used_at: Instant,
     /// When a certificate of the handshake expires. The dialer then uses a new connection.
     expires_at: Instant,
+    bulk_stream_count: usize,
+    /// Until then the consumer of the only stream reads the socket.
+    lease_end: Option<Instant>,
+    needs_driver_read: bool,
+    /// The time of an unanswered `Ping` that measures the queueing delay.
+    probe_sent_at: Option<Instant>,
+    probe_round_trip: Option<Duration>,
+    is_spare: bool,
     is_retired: bool,
     is_closed: bool,
 }
@@ -69,6 +80,12 @@ impl State {
             next_timer_at: now + IDLE_TIMEOUT.min(lifetime + EXPIRY_GRACE_PERIOD),
             last_used_at: now,
             expires_at: now + lifetime,
+            bulk_stream_count: 0,
+            lease_end: None,
+            needs_driver_read: false,
+            probe_sent_at: None,
+            probe_round_trip: None,
+            is_spare: false,
             is_retired: false,
             is_closed: false,
         }
@@ -80,6 +97,10 @@ impl State {
 
     pub fn is_suspect(&self, now: Instant) -> bool {
         self.liveness.is_suspect(now)
+    }
+
+    pub fn has_expired(&self, now: Instant) -> bool {
+        now >= self.expires_at
     }
 
     /// Returns the bytes sent and received since the previous call.
@@ -117,7 +138,7 @@ impl State {
 impl State {
     /// Returns `None` if the connection cannot take another stream.
     pub fn open_stream(&mut self, options: StreamOptions, now: Instant) -> Option<StreamId> {
-        let has_ended = self.is_closed || now >= self.expires_at;
+        let has_ended = self.is_closed || self.has_expired(now);
         if has_ended || self.is_suspect(now) || self.streams.len() >= MAX_STREAM_COUNT {
             return None;
         }
@@ -136,6 +157,14 @@ impl State {
         Some(id)
     }
 
+    /// Sends a `Ping` whose round trip `take_probe_round_trip` will return.
+    pub fn start_probe(&mut self, now: Instant) {
+        if self.probe_sent_at.is_none() {
+            self.probe_sent_at = Some(now);
+            self.stage_frame(Frame::Ping);
+        }
+    }
+
     pub fn remove_stream(&mut self, id: StreamId, now: Instant) {
         let stream = self.get_stream(id);
         let reason = (stream.is_sending_message).then_some(AbortReason::Truncated);
@@ -145,7 +174,9 @@ impl State {
         if self.role == Role::Acceptor {
             self.limits.stream_count.subtract_amount(1);
         }
+        self.bulk_stream_count -= usize::from(self.is_bulk_stream(id));
         self.streams.remove(&id);
+        self.end_lease();
         self.last_used_at = now;
         if self.is_retired {
             self.retire(now);
@@ -177,6 +208,7 @@ impl State {
         if stream.end.is_none() && stream.send_credit > 0 {
             return Poll::Ready(Ok(()));
         }
+        self.end_lease();
         self.poll_end(id, context).map(Err)
     }
 
@@ -189,6 +221,7 @@ impl State {
         Poll::Pending
     }
 
+    /// The consumer of a bulk stream must write the staged frames, which may hold its credit.
     pub fn poll_message(
         &mut self,
         id: StreamId,
@@ -198,7 +231,9 @@ impl State {
             return self.poll_end(id, context).map(Err);
         };
         (self.limits.buffered_size).subtract_amount(compute_queued_size(&buffer));
-        self.grant_credit(id);
+        if self.stage_credit(id) && !self.is_bulk_stream(id) {
+            self.wake_driver();
+        }
         Poll::Ready(Ok(buffer))
     }
 
@@ -233,7 +268,9 @@ impl State {
 
     pub fn set_receive_window(&mut self, id: StreamId, window: u32) {
         self.get_stream(id).set_receive_window(window);
-        self.grant_credit(id);
+        if self.stage_credit(id) {
+            self.wake_driver();
+        }
     }
 
     pub fn set_silence_timeout(&mut self, id: StreamId, timeout: Duration, now: Instant) {
@@ -259,6 +296,8 @@ impl State {
         let ping_interval = compute_ping_interval(stream.silence_timeout);
         self.schedule_timer(stream.silence_timeout_start + ping_interval);
         self.last_stream_id = id;
+        self.bulk_stream_count += usize::from(stream.is_bulk);
+        self.end_lease();
         self.streams.insert(id, Box::new(stream));
     }
 
@@ -271,10 +310,14 @@ impl State {
         }
     }
 
-    fn grant_credit(&mut self, id: StreamId) {
-        if let Some(increment) = self.get_stream(id).take_credit_increment() {
-            self.stage_frame(Frame::Credit(id, increment));
+    /// Returns whether credit was due. Does not wake the driver.
+    fn stage_credit(&mut self, id: StreamId) -> bool {
+        let increment = self.get_stream(id).take_credit_increment();
+        if let Some(increment) = increment {
+            self.staged_frames
+                .extend(Frame::Credit(id, increment).encode_header());
         }
+        increment.is_some()
     }
 
     fn stage_frame(&mut self, frame: Frame) {
@@ -318,6 +361,10 @@ impl State {
 
     pub(super) fn take_accepted_streams(&mut self) -> Vec<StreamId> {
         mem::take(&mut self.accepted_streams)
+    }
+
+    pub(super) fn take_probe_round_trip(&mut self) -> Option<Duration> {
+        self.probe_round_trip.take()
     }
 
     pub(super) fn get_next_timer(&self) -> Instant {
@@ -373,7 +420,13 @@ impl State {
                 }
             }
             Frame::Ping => self.stage_frame(Frame::Pong),
-            Frame::Pong => {}
+            Frame::Pong => {
+                self.probe_round_trip = self
+                    .probe_sent_at
+                    .take()
+                    .map(|time| now.saturating_duration_since(time))
+                    .or(self.probe_round_trip);
+            }
         }
         Ok(None)
     }
@@ -448,76 +501,6 @@ impl State {
         is_within_quota
             .then_some(())
             .ok_or(ConnectionError::BufferQuotaExceeded)
-    }
-
-    /// Sends a `Ping` or expires streams as needed. Fails if the connection is idle or has expired.
-    pub(super) fn handle_timers(&mut self, now: Instant) -> Result<(), ConnectionError> {
-        if now < self.next_timer_at {
-            return Ok(());
-        }
-        let expiry_deadline = self.expires_at + EXPIRY_GRACE_PERIOD;
-        if now >= expiry_deadline {
-            return Err(ConnectionError::Expired);
-        }
-        if self.liveness.is_awaiting_pong() && now > self.next_timer_at + MAX_TIMER_DELAY {
-            self.liveness.record_ping(now);
-        }
-        if self.liveness.is_awaiting_pong() {
-            self.expire_streams(now);
-        } else if self
-            .find_liveness_deadline()
-            .is_some_and(|deadline| deadline <= now)
-        {
-            self.liveness.record_ping(now);
-            self.stage_frame(Frame::Ping);
-        }
-        if !self.streams.is_empty() {
-            self.last_used_at = now;
-        }
-        let idle_deadline = self.last_used_at + self.get_idle_timeout();
-        if idle_deadline <= now {
-            // Under this lock, so that no stream opens on the closing connection.
-            self.is_closed = true;
-            return Err(ConnectionError::ClosedLocally);
-        }
-        let liveness_deadline = self.find_liveness_deadline().unwrap_or(idle_deadline);
-        self.next_timer_at = liveness_deadline.min(idle_deadline).min(expiry_deadline);
-        Ok(())
-    }
-
-    /// The dialer closes first, because only it knows that no `Open` is in transit.
-    fn get_idle_timeout(&self) -> Duration {
-        match self.role {
-            _ if self.is_retired => RETIRED_IDLE_TIMEOUT,
-            Role::Dialer => IDLE_TIMEOUT,
-            Role::Acceptor => IDLE_TIMEOUT * 2,
-        }
-    }
-
-    fn list_stream_deadlines(&self) -> impl Iterator<Item = (StreamId, Instant)> {
-        let open_streams = self
-            .streams
-            .iter()
-            .filter(|(_, stream)| stream.end.is_none());
-        open_streams.map(|(id, stream)| {
-            let (timeout, start) = (stream.silence_timeout, stream.silence_timeout_start);
-            (*id, self.liveness.compute_stream_deadline(timeout, start))
-        })
-    }
-
-    fn find_liveness_deadline(&self) -> Option<Instant> {
-        let deadlines = self.list_stream_deadlines().map(|(_, deadline)| deadline);
-        deadlines.chain(self.liveness.compute_open_deadline()).min()
-    }
-
-    fn expire_streams(&mut self, now: Instant) {
-        let deadlines = self.list_stream_deadlines();
-        let expired: Vec<_> = deadlines.filter(|(_, deadline)| *deadline <= now).collect();
-        for (id, _) in expired {
-            let (peer, timeout) = (self.peer, self.get_stream(id).silence_timeout);
-            let error = TransportError::PeerSilent { peer, timeout };
-            self.end_stream(id, Some(AbortReason::TimedOut), error);
-        }
     }
 }
 

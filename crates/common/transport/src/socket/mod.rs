@@ -1,7 +1,12 @@
 //! TCP connections and their options.
 
-use coravel_runtime::simulator::{SimulatedSocket, get_simulator};
-use socket2::{SockRef, TcpKeepalive};
+mod tcp;
+
+pub(crate) use tcp::MAX_LOCAL_ROUND_TRIP;
+pub use tcp::{configure_socket, select_congestion_control};
+
+use coravel_runtime::simulator::{RoundTrips, SimulatedSocket, get_simulator};
+use socket2::SockRef;
 use std::future::poll_fn;
 use std::io::{IoSlice, Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
@@ -10,35 +15,15 @@ use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration}
 use tokio::io::unix::{AsyncFd, AsyncFdReadyGuard};
 use tokio::net::{TcpSocket, TcpStream};
 
-/// Unsent bytes in the kernel, which a newly sent small message cannot overtake.
-const MAX_UNSENT_BYTES: u32 = 128 << 10;
-/// The kernel detects a vanished host without waking the process, and keeps firewall state alive.
-const TCP_KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
-    .with_time(Duration::from_secs(120))
-    .with_interval(Duration::from_secs(20));
 /// A new attempt replaces the kernel's exponential backoff, so a healed partition is noticed soon.
 const CONNECT_ATTEMPT_TIMEOUT: Duration = Duration::from_millis(700);
-
-/// Sets the options of a socket that connects to, or listens on, `address`. Accepted sockets
-/// inherit them from their listener.
-pub fn configure_socket(socket: SockRef<'_>, address: SocketAddr) -> io::Result<()> {
-    socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
-    socket.set_tcp_keepalive(&TCP_KEEPALIVE)?;
-    if address.ip().is_loopback() {
-        // Loopback has no congestion, and BBR's pacing timers cost CPU (journal/transport.md).
-        // If the system forbids Reno, its default is still correct.
-        socket.set_tcp_congestion(b"reno").ok();
-    }
-    Ok(())
-}
 
 async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
     let socket = match address {
         SocketAddr::V4(_) => TcpSocket::new_v4()?,
         SocketAddr::V6(_) => TcpSocket::new_v6()?,
     };
-    configure_socket(SockRef::from(&socket), address)?;
+    configure_socket(SockRef::from(&socket))?;
     socket.connect(address).await
 }
 
@@ -82,7 +67,43 @@ impl Socket {
     }
 
     pub fn has_unread_input(&self) -> bool {
-        matches!(self, Self::Tcp(socket) if socket.peek(&mut [0]).is_ok_and(|size| size > 0))
+        match self {
+            Self::Tcp(socket) => socket.peek(&mut [0]).is_ok_and(|size| size > 0),
+            Self::Simulated(socket) => socket.has_unread_input(),
+        }
+    }
+
+    pub fn read_round_trips(&self) -> Option<RoundTrips> {
+        match self {
+            Self::Tcp(socket) => tcp::read_round_trips(&socket.into()),
+            Self::Simulated(socket) => Some(socket.read_round_trips()),
+        }
+    }
+
+    pub fn is_waiting_for_link(&self) -> bool {
+        match self {
+            Self::Tcp(socket) => tcp::is_waiting_for_link(&socket.into()),
+            Self::Simulated(socket) => socket.is_waiting_for_link(),
+        }
+    }
+
+    pub fn set_max_pacing_rate(&self, rate: Option<u64>) {
+        match self {
+            Self::Tcp(socket) => log_failure(tcp::set_max_pacing_rate(&socket.into(), rate)),
+            Self::Simulated(socket) => socket.set_max_pacing_rate(rate),
+        }
+    }
+
+    pub fn grow_receive_buffer(&self, size: u32) {
+        if let Self::Tcp(socket) = self {
+            log_failure(tcp::grow_receive_buffer(&socket.into(), size));
+        }
+    }
+
+    pub fn select_congestion_control(&self) {
+        if let Self::Tcp(socket) = self {
+            select_congestion_control(socket.into());
+        }
     }
 
     pub fn shut_down(&self) {
@@ -91,6 +112,13 @@ impl Socket {
             Self::Tcp(socket) => drop(socket.shutdown(std::net::Shutdown::Both)),
             Self::Simulated(socket) => socket.shut_down(),
         }
+    }
+}
+
+/// For options that only affect speed.
+fn log_failure(result: io::Result<()>) {
+    if let Err(error) = result {
+        tracing::debug!(%error, "cannot set a socket option");
     }
 }
 

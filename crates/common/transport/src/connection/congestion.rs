@@ -1,0 +1,81 @@
+//! Connects a connection's socket to the link's class gate, delay window and queue monitor.
+
+use super::Connection;
+use crate::link::{DelayWindow, Link, compute_hold_duration};
+use crate::socket::Socket;
+use coravel_runtime::Priority;
+use coravel_types::WorkClass;
+use std::mem;
+use tokio::time::Instant;
+
+pub(super) enum SendPolicy {
+    /// Holds the class gate while the link delays the connection.
+    Foreground {
+        /// The class of the latest chunk.
+        class: WorkClass,
+        blocked_at: Instant,
+    },
+    Background {
+        window: DelayWindow,
+        max_rate: Option<u64>,
+    },
+}
+
+impl SendPolicy {
+    pub fn new(priority: Priority, socket: &Socket, now: Instant) -> Self {
+        if priority != Priority::Background {
+            let (class, blocked_at) = (WorkClass::Read, now);
+            return Self::Foreground { class, blocked_at };
+        }
+        let round_trips = socket.read_round_trips().unwrap_or_default();
+        let window = DelayWindow::new(round_trips.min, now);
+        let max_rate = window.compute_max_rate(round_trips);
+        socket.set_max_pacing_rate(max_rate);
+        Self::Background { window, max_rate }
+    }
+
+    pub fn record_chunk(&mut self, chunk_class: WorkClass) {
+        if let Self::Foreground { class, .. } = self {
+            *class = chunk_class;
+        }
+    }
+
+    /// `is_blocked` says whether the socket refused more than `size` bytes.
+    pub fn record_write(&mut self, socket: &Socket, link: &Link, size: usize, is_blocked: bool) {
+        match self {
+            Self::Foreground { class, blocked_at } => {
+                if is_blocked && size > 0 && socket.is_waiting_for_link() {
+                    let now = Instant::now();
+                    let duration = compute_hold_duration(now - mem::replace(blocked_at, now));
+                    link.outbound_gate.extend_hold(*class, now + duration);
+                }
+            }
+            Self::Background { window, max_rate } => {
+                let now = Instant::now();
+                if window.record_write(size, now)
+                    && let Some(round_trips) = socket.read_round_trips()
+                {
+                    window.update_size(round_trips, now);
+                    let rate = window.compute_max_rate(round_trips);
+                    if mem::replace(max_rate, rate) != rate {
+                        tracing::debug!(?rate, ?round_trips, "changed a pacing rate");
+                        socket.set_max_pacing_rate(rate);
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Connection {
+    /// Passes the round trip of an answered probe to the queue monitor.
+    pub(super) fn report_probe(&self, now: Instant) {
+        let round_trip = self.state.lock().take_probe_round_trip();
+        if let Some(round_trip) = round_trip
+            && let Some(round_trips) = self.socket.read_round_trips()
+        {
+            let delay = round_trip.saturating_sub(round_trips.min);
+            self.link.inbound_queue.lock().record_delay(delay, now);
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Keeps a background connection from filling a queue anywhere on its path, as LEDBAT does.
+//!
+//! It has no socket and no clock. The kernel enforces the window, as a pacing rate of one window
+//! per round trip (journal/transport.md).
+
+use crate::socket::MAX_LOCAL_ROUND_TRIP;
+use coravel_runtime::simulator::RoundTrips;
+use std::mem;
+use std::time::Duration;
+use tokio::time::Instant;
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+const TARGET_DELAY: Duration = Duration::from_millis(5);
+/// The relative growth per update without a queue.
+const GAIN: f64 = 0.25;
+const MIN_FACTOR: f64 = 0.5;
+/// Lets the windows of connections that share a queue converge.
+const ADDITIVE_INCREASE: f64 = (8 << 10) as f64;
+/// In bytes per second. The minimum window yields this rate without a queue.
+const MIN_RATE: f64 = 4e6;
+const MIN_SIZE: f64 = (16 << 10) as f64;
+/// A window of this size is not enforced.
+const MAX_SIZE: f64 = crate::BULK_WINDOW as f64;
+
+pub(crate) struct DelayWindow {
+    size: f64,
+    /// Whether the window still doubles, because the path has not had a queue yet.
+    is_starting: bool,
+    previous_delay: Duration,
+    updated_at: Instant,
+    /// Bytes written since `updated_at`.
+    written_size: usize,
+}
+
+impl DelayWindow {
+    /// A local path starts without a limit: its minimum window would be less than one chunk.
+    pub fn new(min_round_trip: Duration, now: Instant) -> Self {
+        let is_local = min_round_trip <= MAX_LOCAL_ROUND_TRIP;
+        Self {
+            size: if is_local {
+                MAX_SIZE
+            } else {
+                compute_min_size(min_round_trip)
+            },
+            is_starting: true,
+            previous_delay: Duration::ZERO,
+            updated_at: now,
+            written_size: 0,
+        }
+    }
+
+    /// Returns whether `update_size` is due.
+    pub fn record_write(&mut self, size: usize, now: Instant) -> bool {
+        self.written_size += size;
+        now >= self.updated_at + UPDATE_INTERVAL
+    }
+
+    pub fn update_size(&mut self, round_trips: RoundTrips, now: Instant) {
+        let interval = now - mem::replace(&mut self.updated_at, now);
+        let rate = mem::take(&mut self.written_size) as f64 / interval.as_secs_f64();
+        let used_size = rate * round_trips.smoothed.as_secs_f64();
+        let latest_delay = round_trips.smoothed.saturating_sub(round_trips.min);
+        // One delayed acknowledgement raises the smoothed round trip too, but not twice in a row.
+        let delay = latest_delay.min(mem::replace(&mut self.previous_delay, latest_delay));
+        self.is_starting &= delay < TARGET_DELAY / 2;
+        let factor = (1.0 + GAIN * (1.0 - delay.div_duration_f64(TARGET_DELAY))).max(MIN_FACTOR);
+        let size = if factor < 1.0 {
+            self.size.min(2.0 * used_size) * factor + ADDITIVE_INCREASE
+        } else if 2.0 * used_size < self.size || latest_delay > TARGET_DELAY {
+            self.size
+        } else if self.is_starting {
+            2.0 * self.size
+        } else {
+            self.size * factor + ADDITIVE_INCREASE
+        };
+        self.size = size.max(compute_min_size(round_trips.min)).min(MAX_SIZE);
+    }
+
+    /// Returns bytes per second, or `None` for no limit.
+    pub fn compute_max_rate(&self, round_trips: RoundTrips) -> Option<u64> {
+        (self.size < MAX_SIZE).then(|| (self.size / round_trips.smoothed.as_secs_f64()) as u64)
+    }
+}
+
+fn compute_min_size(min_round_trip: Duration) -> f64 {
+    (MIN_RATE * min_round_trip.as_secs_f64()).max(MIN_SIZE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIN_ROUND_TRIP: Duration = Duration::from_millis(10);
+
+    /// Runs `count` windows through one FIFO queue that drains `capacity` bytes per second, for
+    /// 10 s. Returns the total rate and the queueing delay of each interval of the last 5 s.
+    fn simulate_queue(count: usize, capacity: f64) -> Vec<(f64, Duration)> {
+        let mut now = Instant::now();
+        let mut windows = Vec::from_iter((0..count).map(|_| DelayWindow::new(MIN_ROUND_TRIP, now)));
+        let run_interval = |_| {
+            let total_size: f64 = windows.iter().map(|window| window.size).sum();
+            let smoothed = Duration::from_secs_f64(total_size / capacity).max(MIN_ROUND_TRIP);
+            now += UPDATE_INTERVAL;
+            for window in &mut windows {
+                let size = window.size * UPDATE_INTERVAL.div_duration_f64(smoothed);
+                assert!(window.record_write(size as usize, now));
+                window.update_size(
+                    RoundTrips {
+                        min: MIN_ROUND_TRIP,
+                        smoothed,
+                    },
+                    now,
+                );
+            }
+            (
+                total_size / smoothed.as_secs_f64(),
+                smoothed - MIN_ROUND_TRIP,
+            )
+        };
+        Vec::from_iter((0..200).map(run_interval)).split_off(100)
+    }
+
+    #[test]
+    fn windows_fill_a_link_and_keep_its_queue_short() {
+        for (count, capacity) in [(1, 25e6), (1, 125e6), (10, 125e6), (40, 1250e6)] {
+            for (rate, delay) in simulate_queue(count, capacity) {
+                assert!(rate > 0.99 * capacity, "count={count} rate={rate}");
+                assert!(delay < 2 * TARGET_DELAY, "count={count} delay={delay:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn path_without_a_queue_has_no_limit() {
+        let expected = MAX_SIZE / MIN_ROUND_TRIP.as_secs_f64();
+        assert_eq!(simulate_queue(1, 1e12)[0], (expected, Duration::ZERO));
+    }
+
+    #[test]
+    fn only_a_persistent_delay_limits_a_local_path() {
+        let (min, mut now) = (Duration::from_micros(50), Instant::now());
+        let mut window = DelayWindow::new(min, now);
+        for (delay_ms, is_limited) in [(0, false), (30, false), (0, false), (30, false), (30, true)]
+        {
+            now += UPDATE_INTERVAL;
+            let round_trips = RoundTrips {
+                min,
+                smoothed: min + Duration::from_millis(delay_ms),
+            };
+            window.record_write(1 << 20, now);
+            window.update_size(round_trips, now);
+            assert_eq!(window.compute_max_rate(round_trips).is_some(), is_limited);
+        }
+    }
+}

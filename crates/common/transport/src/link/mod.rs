@@ -1,0 +1,17 @@
+//! What the connections of an endpoint share: the process's own network link.
+
+mod class_gate;
+mod delay_window;
+mod queue_monitor;
+
+pub(crate) use class_gate::{ClassGate, compute_hold_duration};
+pub(crate) use delay_window::DelayWindow;
+pub(crate) use queue_monitor::QueueMonitor;
+
+use parking_lot::Mutex;
+
+#[derive(Default)]
+pub(crate) struct Link {
+    pub outbound_gate: ClassGate,
+    pub inbound_queue: Mutex<QueueMonitor>,
+}
