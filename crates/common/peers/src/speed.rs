@@ -1,11 +1,10 @@
 //! A moving average of transfer speed that expires.
 
+use crate::ESTIMATE_LIFETIME;
 use std::time::Duration;
 use tokio::time::Instant;
 
 const SAMPLE_WEIGHT: f64 = 1.0 / 8.0;
-/// A peer that is avoided for its speed gives no samples, so it is measured again after this long.
-const SPEED_LIFETIME: Duration = Duration::from_secs(30);
 
 /// The bytes that one transfer received in an interval, as measured by their receiver.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +29,7 @@ impl SpeedEstimate {
         };
         self.size = self.size * retained + sample.size as f64;
         self.seconds = self.seconds * retained + sample.duration.as_secs_f64();
-        self.expires_at = Some(now + SPEED_LIFETIME);
+        self.expires_at = Some(now + ESTIMATE_LIFETIME);
     }
 
     /// Returns bytes per second.

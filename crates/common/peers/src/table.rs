@@ -1,5 +1,6 @@
 //! The observations of each node and each operator.
 
+use crate::latency::{Latency, LatencyEstimate};
 use crate::speed::{SpeedEstimate, TransferSample};
 use coravel_types::{NodeId, OperatorId};
 use std::collections::BTreeMap;
@@ -10,6 +11,7 @@ use tokio::time::Instant;
 const UNREACHABLE_LIFETIME: Duration = Duration::from_secs(60);
 /// The catalog's hints cover a longer outage of an operator.
 const OPERATOR_SUSPICION_LIFETIME: Duration = Duration::from_secs(5);
+const UNWRITABLE_LIFETIME: Duration = Duration::from_secs(5);
 
 /// Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,7 +19,7 @@ pub enum Reachability {
     Reachable,
     /// Another node of the operator has just become unreachable.
     OperatorSuspect,
-    /// The node answers, but was recently busy or refused a request.
+    /// The node was recently busy, refused a request or left one unanswered.
     Avoided,
     Unreachable,
 }
@@ -25,13 +27,18 @@ pub enum Reachability {
 #[derive(Default)]
 struct NodeEntry {
     speed: SpeedEstimate,
+    latency: LatencyEstimate,
+    open_transfer_count: u32,
     unreachable_until: Option<Instant>,
+    silent_until: Option<Instant>,
+    unwritable_until: Option<Instant>,
     avoided_until: Option<Instant>,
 }
 
 #[derive(Default)]
 struct OperatorEntry {
     speed: SpeedEstimate,
+    latency: LatencyEstimate,
     suspect_until: Option<Instant>,
 }
 
@@ -77,6 +84,41 @@ impl PeerTable {
         Some(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX))
     }
 
+    /// Adds the time from a request to the first byte of its reply.
+    pub fn record_latency(&mut self, node: NodeId, sample: Duration, now: Instant) {
+        let operator = self.operators.entry(node.operator).or_default();
+        operator.latency.add_sample(sample, now);
+        let entry = self.nodes.entry(node).or_default();
+        entry.latency.add_sample(sample, now);
+    }
+
+    pub fn get_operator_latency(&self, operator: OperatorId, now: Instant) -> Option<Latency> {
+        self.operators.get(&operator)?.latency.get_latency(now)
+    }
+
+    /// Returns the latency of `node`, or without recent samples that of its operator.
+    pub fn estimate_latency(&self, node: NodeId, now: Instant) -> Option<Latency> {
+        let entry = self.nodes.get(&node);
+        entry
+            .and_then(|entry| entry.latency.get_latency(now))
+            .or_else(|| self.get_operator_latency(node.operator, now))
+    }
+
+    /// Returns when the latency of `node` was last measured.
+    pub fn get_sample_time(&self, node: NodeId) -> Option<Instant> {
+        self.nodes.get(&node)?.latency.get_sample_time()
+    }
+
+    pub fn add_open_transfers(&mut self, node: NodeId, difference: i32) {
+        let count = &mut self.nodes.entry(node).or_default().open_transfer_count;
+        *count = count.saturating_add_signed(difference);
+    }
+
+    pub fn count_open_transfers(&self, node: NodeId) -> u32 {
+        let entry = self.nodes.get(&node);
+        entry.map_or(0, |entry| entry.open_transfer_count)
+    }
+
     /// Returns whether `node` counted as reachable. The caller then probes it while
     /// `get_reachability` returns `Unreachable`.
     pub fn mark_unreachable(&mut self, node: NodeId, now: Instant) -> bool {
@@ -90,10 +132,48 @@ impl PeerTable {
         true
     }
 
+    /// Like `mark_unreachable`, for a caller whose probes continue until `node` answers.
+    pub fn extend_unreachability(&mut self, node: NodeId, now: Instant) {
+        self.mark_unreachable(node, now);
+        self.nodes.entry(node).or_default().unreachable_until = Some(now + UNREACHABLE_LIFETIME);
+    }
+
+    /// Records that `node` left a request unanswered for longer than is usual. It is `Avoided`
+    /// until its next answer.
+    pub fn mark_silent(&mut self, node: NodeId, now: Instant) {
+        if self.is_responsive(node, now) {
+            let operator = self.operators.entry(node.operator).or_default();
+            operator.suspect_until = Some(now + OPERATOR_SUSPICION_LIFETIME);
+            self.nodes.entry(node).or_default().silent_until = Some(now + UNREACHABLE_LIFETIME);
+        }
+    }
+
+    /// Returns whether `node` is neither silent nor unreachable.
+    pub fn is_responsive(&self, node: NodeId, now: Instant) -> bool {
+        let entry = self.nodes.get(&node);
+        entry.is_none_or(|it| !is_in_effect(it.silent_until.max(it.unreachable_until), now))
+    }
+
+    /// Records whether `node` can store projections.
+    pub fn set_writable(&mut self, node: NodeId, is_writable: bool, now: Instant) {
+        let entry = self.nodes.entry(node).or_default();
+        entry.unwritable_until = (!is_writable).then(|| now + UNWRITABLE_LIFETIME);
+    }
+
+    pub fn is_writable(&self, node: NodeId, now: Instant) -> bool {
+        let entry = self.nodes.get(&node);
+        entry.is_none_or(|entry| !is_in_effect(entry.unwritable_until, now))
+    }
+
     /// Records an answer from `node`.
     pub fn mark_reachable(&mut self, node: NodeId) {
         let entry = self.nodes.entry(node).or_default();
-        if entry.unreachable_until.take().is_some() {
+        if entry
+            .unreachable_until
+            .take()
+            .or(entry.silent_until.take())
+            .is_some()
+        {
             let operator = self.operators.entry(node.operator).or_default();
             operator.suspect_until = None;
         }
@@ -109,7 +189,10 @@ impl PeerTable {
         let (entry, operator) = (self.nodes.get(&node), self.operators.get(&node.operator));
         if is_in_effect(entry.and_then(|entry| entry.unreachable_until), now) {
             Reachability::Unreachable
-        } else if is_in_effect(entry.and_then(|entry| entry.avoided_until), now) {
+        } else if is_in_effect(
+            entry.and_then(|it| it.avoided_until.max(it.silent_until)),
+            now,
+        ) {
             Reachability::Avoided
         } else if is_in_effect(operator.and_then(|operator| operator.suspect_until), now) {
             Reachability::OperatorSuspect
@@ -149,6 +232,22 @@ mod tests {
         assert_eq!(table.estimate_speed(node, later), None);
         table.record_transfer(node, build_sample(0, SECOND), later);
         assert_eq!(table.estimate_duration(node, 1, later), Some(Duration::MAX));
+    }
+
+    #[test]
+    fn silent_node_is_avoided_until_it_answers_and_stays_writable() {
+        use Reachability::*;
+        let (mut table, now) = (PeerTable::default(), Instant::now());
+        let nodes = [get_node(0, 0), get_node(0, 1)];
+        table.mark_silent(nodes[0], now);
+        let list_states = |table: &PeerTable| nodes.map(|node| table.get_reachability(node, now));
+        assert_eq!(list_states(&table), [Avoided, OperatorSuspect]);
+        assert!(!table.is_responsive(nodes[0], now) && table.is_writable(nodes[0], now));
+        table.mark_reachable(nodes[0]);
+        assert_eq!(list_states(&table), [Reachable; 2]);
+        table.set_writable(nodes[0], false, now);
+        assert!(!table.is_writable(nodes[0], now));
+        assert!(table.is_writable(nodes[0], now + UNWRITABLE_LIFETIME));
     }
 
     #[test]

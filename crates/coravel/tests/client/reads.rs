@@ -1,7 +1,9 @@
 //! Ranges, and reads while operators are lost.
 
 use crate::support::*;
-use coravel_client::{ClientError, ErrorKind};
+use coravel_client::{ClientError, ErrorKind, ObjectInfo, Precondition, Refusal};
+use futures::TryStreamExt;
+use std::ops::Range;
 use std::time::Duration;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -42,7 +44,6 @@ async fn sizes_and_ranges_around_every_boundary_read_back() {
 async fn hedges_replace_any_two_operators_that_pause_during_a_read() {
     let fixture = Fixture::start(1, |config| {
         config.silence_timeout = Duration::from_secs(600);
-        config.min_read_window_bytes = STRIPE_SIZE / 4;
     })
     .await;
     let content = generate_content(4 * SEGMENT_SIZE, 2);
@@ -113,4 +114,58 @@ async fn read_ends_with_an_error_at_three_operators_and_recovers_with_the_fourth
     fixture.cluster.start_processes(&third).unwrap();
     fixture.cluster.wait_until_ready(&third).await.unwrap();
     fixture.assert_content("key", &content).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefetch_is_used_only_if_the_lookup_confirms_its_version_and_range() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let (name, size) = (build_name("key"), 2 * SEGMENT_SIZE);
+    let read_range = async |range: Range<u64>| {
+        let predict_range = |info: &ObjectInfo| Some(0..info.size);
+        let object = fixture.client.open_object(&name, predict_range).await?;
+        let chunks: Vec<_> = object
+            .into_reader(range)?
+            .into_stream()
+            .try_collect()
+            .await?;
+        Ok::<_, ClientError>(chunks.concat())
+    };
+    for seed in 0..3 {
+        // From the second iteration on, the cached manifest is that of the overwritten version.
+        let content = generate_content(size, seed);
+        fixture.put_object("key", &content).await.unwrap();
+        assert!(read_range(0..size as u64).await.unwrap() == content);
+        assert!(read_range(1..100).await.unwrap() == content[1..100]);
+        assert_eq!(fixture.get_counter("overlapped_lookups"), seed);
+        assert!(read_range(0..size as u64).await.unwrap() == content);
+        assert_eq!(fixture.get_counter("overlapped_lookups"), seed + 1);
+    }
+    let deletion = (fixture.client).delete_objects(BUCKET, vec!["key".into()], Precondition::None);
+    deletion.await.unwrap();
+    let result = read_range(0..size as u64).await;
+    assert!(matches!(
+        result,
+        Err(ClientError::Refused(Refusal::NoSuchKey))
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn stopped_consumer_loses_its_window_and_resumes_at_the_same_byte() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let content = generate_content(8 * SEGMENT_SIZE, 4);
+    fixture.put_object("key", &content).await.unwrap();
+    let object = fixture
+        .client
+        .lookup_object(&build_name("key"))
+        .await
+        .unwrap();
+    let range = 1000..content.len() as u64;
+    let mut reader = fixture.client.read_object(&object, range).unwrap();
+    let mut actual = reader.read_chunk().await.unwrap().unwrap().to_vec();
+    let is_trimmed = async || fixture.get_counter("discarded_read_bytes") > 0;
+    wait_until("the cancellation of the open ranges", is_trimmed).await;
+    while let Some(chunk) = reader.read_chunk().await.unwrap() {
+        actual.extend_from_slice(&chunk);
+    }
+    assert!(actual == content[1000..]);
 }

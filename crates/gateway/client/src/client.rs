@@ -7,7 +7,7 @@ use crate::lease::LeaseManager;
 use crate::metrics::ClientMetrics;
 use crate::objects::{ManifestCache, create_manifest_cache};
 use crate::positions::PositionHistory;
-use crate::read::HedgePolicy;
+use crate::read::HedgeBudget;
 use crate::{ClientConfig, ClientError, Result};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -38,7 +38,7 @@ pub(crate) struct ClientState {
     pub leases: Arc<LeaseManager>,
     pub positions: Arc<PositionHistory>,
     pub manifests: ManifestCache,
-    pub hedge_policy: HedgePolicy,
+    pub hedge_budget: parking_lot::Mutex<HedgeBudget>,
     pub metrics: Arc<ClientMetrics>,
     pub admission: Arc<Admission>,
     /// Sixth transfers that outlive their write.
@@ -86,7 +86,7 @@ impl Client {
             leases: Arc::new(LeaseManager::new(view, hospital, positions.clone())),
             positions,
             manifests: create_manifest_cache(config.manifest_cache_bytes),
-            hedge_policy: HedgePolicy::new(config.hedge.clone()),
+            hedge_budget: Default::default(),
             metrics,
             admission: Arc::new(Admission::new(config.memory_bytes)),
             stragglers: TaskTracker::new(),
@@ -129,7 +129,7 @@ impl Client {
         {
             tracing::info!("waiting for the catalog and its placement groups");
         }
-        // The probes measure the round trip, from which the first read takes its window.
+        // The probes measure the latencies by which the first read selects its sources.
         let monitor = self.0.monitor.clone();
         self.0
             .monitor

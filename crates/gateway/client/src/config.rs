@@ -30,32 +30,19 @@ pub struct ClientConfig {
     /// Bounds the buffers of all reads and writes.
     pub memory_bytes: usize,
     pub manifest_cache_bytes: usize,
-    /// The receive window per source on a link with no delay. It grows with the round trip.
-    pub min_read_window_bytes: usize,
-    pub max_read_window_bytes: usize,
     /// A node that sends no frame for this long fails its transfers.
     #[serde(with = "humantime_serde")]
     pub silence_timeout: Duration,
     /// A transfer fails if its nodes stay connected but make no progress for this long.
     #[serde(with = "humantime_serde")]
     pub stall_timeout: Duration,
-    pub hedge: HedgeConfig,
+    #[serde(rename = "hedge", skip_serializing)]
+    pub removed_hedge: IgnoredAny,
+    #[serde(rename = "min_read_window_bytes", skip_serializing)]
+    pub removed_min_read_window: IgnoredAny,
+    #[serde(rename = "max_read_window_bytes", skip_serializing)]
+    pub removed_max_read_window: IgnoredAny,
     pub audit: AuditConfig,
-}
-
-/// When a read requests another projection in place of one that lags.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct HedgeConfig {
-    /// The lag that starts a hedge while the budget lasts.
-    #[serde(with = "humantime_serde")]
-    pub min_delay: Duration,
-    /// The lag that starts a hedge when the budget is spent. Further hedges lengthen it, up to
-    /// 15 times.
-    #[serde(with = "humantime_serde")]
-    pub max_delay: Duration,
-    /// The budget: early hedges per 100 segment reads.
-    pub budget_percent: u32,
 }
 
 /// The scheduled check of sampled projections against their digests.
@@ -79,22 +66,12 @@ impl Default for ClientConfig {
             removed_memory_timeout: IgnoredAny,
             memory_bytes: 6144 * MIB,
             manifest_cache_bytes: 64 * MIB,
-            min_read_window_bytes: MIB,
-            max_read_window_bytes: 4 * MIB,
             silence_timeout: Duration::from_secs(3),
             stall_timeout: Duration::from_secs(20),
-            hedge: HedgeConfig::default(),
+            removed_hedge: IgnoredAny,
+            removed_min_read_window: IgnoredAny,
+            removed_max_read_window: IgnoredAny,
             audit: AuditConfig::default(),
-        }
-    }
-}
-
-impl Default for HedgeConfig {
-    fn default() -> Self {
-        Self {
-            min_delay: Duration::from_millis(12),
-            max_delay: Duration::from_millis(40),
-            budget_percent: 10,
         }
     }
 }
@@ -124,25 +101,15 @@ impl ClientConfig {
         let segment_sizes = stripe_size..=stripe_size * MAX_DATA_STRIPE_COUNT;
         check_range("segment_size", self.segment_size, segment_sizes)?;
         check_range("memory_bytes", self.memory_bytes, 16 * MIB..=MIB * MIB)?;
-        let max_window = self.max_read_window_bytes;
-        check_range("max_read_window_bytes", max_window, KIB..=256 * MIB)?;
-        check_range(
-            "min_read_window_bytes",
-            self.min_read_window_bytes,
-            KIB..=max_window,
-        )?;
         let durations = Duration::from_millis(1)..=Duration::from_secs(30 * 86_400);
         for (key, duration) in [
             ("silence_timeout", self.silence_timeout),
             ("stall_timeout", self.stall_timeout),
-            ("hedge.max_delay", self.hedge.max_delay),
             ("audit.interval", self.audit.interval),
         ] {
             check_range(key, duration, durations.clone())?;
         }
-        let min_delays = *durations.start()..=self.hedge.max_delay;
-        check_range("hedge.min_delay", self.hedge.min_delay, min_delays)?;
-        check_range("hedge.budget_percent", self.hedge.budget_percent, 0..=100)
+        Ok(())
     }
 }
 

@@ -28,7 +28,7 @@ mod write;
 pub use admission::{Direction, RequestPermit};
 pub use buckets::SettingDocument;
 pub use client::Client;
-pub use config::{AuditConfig, ClientConfig, HedgeConfig};
+pub use config::{AuditConfig, ClientConfig};
 pub use coravel_admission::Reservation;
 pub use coravel_protocol::command::{ObjectName, Precondition, Refusal, SettingName};
 pub use coravel_protocol::query::{BucketEntry, ListPage, ListRange};
@@ -40,6 +40,6 @@ pub use inspection::{ObjectReport, ProjectionReport, ProjectionState, SegmentRep
 pub use multipart::{PartList, StoredPart, UploadInfo};
 pub use objects::{ListedObject, ObjectInfo, StoredObject, Tags};
 pub use ordering::ORDERING_TOLERANCE;
-pub use read::ObjectReader;
+pub use read::{ObjectReader, OpenObject};
 pub use requester::{Requester, run_for_requester};
 pub use write::{ObjectWriter, PartWriter};

@@ -1,6 +1,6 @@
 //! Lookups, listings, tags and deletion. Every manifest is authenticated against its name (I4).
 
-use crate::{Client, ClientError, ObjectReader, Result};
+use crate::{Client, ClientError, ObjectReader, OpenObject, Result};
 use bytes::Bytes;
 use coravel_protocol::command::{ObjectName, Operation, Precondition};
 use coravel_protocol::query::{ListObjects, ListPage, ListRange, LookupObject, ObjectEntry};
@@ -110,7 +110,31 @@ impl Client {
     /// Returns the current version, from one linearizable query (I12). The cache only saves
     /// transferring and authenticating a manifest that the catalog has confirmed.
     pub async fn lookup_object(&self, name: &ObjectName) -> Result<StoredObject> {
+        self.confirm_manifest(name, self.0.manifests.get(name))
+            .await
+    }
+
+    /// Like `lookup_object`, for a caller that will read. If a manifest is cached, the range that
+    /// `predict_range` selects from it is requested from the nodes during the lookup.
+    pub async fn open_object(
+        &self,
+        name: &ObjectName,
+        predict_range: impl FnOnce(&ObjectInfo) -> Option<Range<u64>>,
+    ) -> Result<OpenObject> {
         let cached = self.0.manifests.get(name);
+        let prefetch = cached.as_ref().and_then(|manifest| {
+            let range = predict_range(&manifest.info)?;
+            let reader = ObjectReader::new(self.clone(), manifest.segments.clone(), range.clone());
+            Some((manifest.info.version, range, reader.ok()?))
+        });
+        OpenObject::open(self.clone(), self.confirm_manifest(name, cached), prefetch).await
+    }
+
+    async fn confirm_manifest(
+        &self,
+        name: &ObjectName,
+        cached: Option<Arc<AuthenticManifest>>,
+    ) -> Result<StoredObject> {
         let cached_version = cached.as_ref().map(|manifest| manifest.info.version);
         let response = self
             .run_query(LookupObject {

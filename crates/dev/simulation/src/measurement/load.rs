@@ -75,10 +75,12 @@ impl DataSet {
         let mut expected = self.get_content(index);
         let mut is_correct = true;
         let read = async {
-            let object = client
-                .lookup_object(&build_object_name(&index.to_string()))
-                .await?;
-            let mut reader = client.read_object(&object, 0..self.object_size as u64)?;
+            let (name, range) = (
+                build_object_name(&index.to_string()),
+                0..self.object_size as u64,
+            );
+            let object = client.open_object(&name, |_| Some(range.clone())).await?;
+            let mut reader = object.into_reader(range)?;
             while let Some(chunk) = reader.read_chunk().await? {
                 is_correct &= expected.split_to(chunk.len().min(expected.len())) == chunk;
             }

@@ -1,36 +1,45 @@
 //! Reads consecutive stripes of one segment from four sources, and replaces those that fail, lag
 //! or send wrong data.
 
-use super::hedge::Lag;
-use super::selection::{Tier, rank_candidates};
+use super::hedging::compute_timeout;
+use super::selection::{Candidate, Tier, rank_candidates};
 use super::source::Source;
 use super::subset_decoder::SubsetDecoder;
 use crate::audit::Suspicion;
-use crate::health::{Observation, Reachability, SlotNode, TransferError};
-use crate::{Client, ClientError, Result};
+use crate::health::{Observation, SlotNode, TransferError};
+use crate::{Client, ClientError};
 use bytes::Bytes;
 use coravel_protocol::node::NodeFailure;
-use coravel_transport::StreamOptions;
-use coravel_types::{NodeId, ROW_COUNT, SegmentDescriptor, SlotSet};
+use coravel_types::{NodeId, ROW_COUNT, SegmentDescriptor, Slot, SlotSet};
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::poll_fn;
 use std::ops::Range;
 use std::task::{Context, Poll};
 use std::time::Duration;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 /// Failures of one node at one stripe.
 const MAX_FAILURE_COUNT: u32 = 4;
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(50);
 /// Bounds the search over subsets when slots have previous owners.
 const MAX_SOURCE_COUNT: usize = 10;
+/// A source lags if it is this many of its own bytes behind others.
+const LAG_SIZE: usize = 1 << 20;
+/// Up to two operators may be paused, so two sources show that the link and this process work.
+const MIN_LEADING_COUNT: usize = ROW_COUNT - 2;
+/// The blocks that one call of `receive_ahead` takes from a source: one data message.
+const RECEIVE_BATCH_COUNT: usize = 4;
 
 pub(super) struct SegmentReader {
     client: Client,
     descriptor: SegmentDescriptor,
     /// The stripes that have not been returned.
     stripes: Range<usize>,
-    options: StreamOptions,
+    /// The latest reading of the read's `WaitClock`.
+    wait_time: Duration,
+    /// The time that the slowest of the first sources was expected to need.
+    fetch_time: Duration,
+    /// The part of the hedge budget that this reader holds.
+    charged_size: usize,
     sources: Vec<Source>,
     decoder: SubsetDecoder,
     failure_counts: BTreeMap<NodeId, u32>,
@@ -41,178 +50,225 @@ pub(super) struct SegmentReader {
     has_new_block: bool,
 }
 
-/// The timing of the wait for one stripe.
-struct StripeWait {
-    deadline: Instant,
-    /// When to try any other node.
-    long_hedge_at: Instant,
-    /// When to replace the missing sources with responsive nodes. Each wait does so once.
-    lag_hedge_at: Option<Instant>,
-    has_hedged_for_lag: bool,
-    long_delay: Duration,
-}
-
 impl SegmentReader {
+    /// Selects the sources. Their requests are sent by the first poll.
     pub fn new(
         client: Client,
         descriptor: SegmentDescriptor,
         stripes: Range<usize>,
-        window_size: usize,
+        wait_time: Duration,
     ) -> Self {
         client.0.metrics.segment_reads.inc();
-        client.0.hedge_policy.record_segment_read();
-        let receive_window = window_size as u32;
-        Self {
-            options: StreamOptions {
-                receive_window,
-                is_bulk: true,
-                ..client.0.monitor.get_options()
-            },
+        let mut reader = Self {
             decoder: SubsetDecoder::new(client.get_keyring(), descriptor.id, descriptor.geometry),
             client,
             descriptor,
             stripes,
+            wait_time,
+            fetch_time: Duration::ZERO,
+            charged_size: 0,
             sources: Vec::with_capacity(ROW_COUNT + 1),
             failure_counts: BTreeMap::new(),
             retry_targets: BTreeSet::new(),
             last_failure: String::new(),
             has_new_block: false,
+        };
+        reader.start_first_sources();
+        reader
+    }
+
+    fn start_first_sources(&mut self) {
+        let mut spares = Vec::new();
+        for Candidate {
+            target,
+            tier,
+            fetch_time,
+        } in self.rank_candidates()
+        {
+            let slots = self.collect_slots(|_| true);
+            if slots.count_slots() < ROW_COUNT && !slots.contains(target.slot) {
+                self.fetch_time = self.fetch_time.max(fetch_time);
+                self.start_source(target, Duration::ZERO);
+            } else if tier == Tier::Healthy {
+                spares.push(target);
+            }
+        }
+        let (state, size) = (&self.client.0, self.get_request_size());
+        let mut budget = state.hedge_budget.lock();
+        budget.record_read(ROW_COUNT * size);
+        if !spares.is_empty() && budget.start_exploration(size, Instant::now()) {
+            drop(budget);
+            state.metrics.explorations.inc();
+            let table = state.monitor.get_table().lock();
+            spares.sort_by_key(|target| table.get_sample_time(target.node));
+            drop(table);
+            self.start_source(spares[0], Duration::ZERO);
+            self.sources[ROW_COUNT].is_exploration = true;
         }
     }
 
-    /// Sends requests and receives the current stripe's blocks as far as is possible without
-    /// waiting. Returns whether any source delivered its block or failed.
-    pub fn poll_sources(&mut self, context: &mut Context<'_>) -> bool {
-        let mut has_changed = false;
-        let mut index = 0;
-        loop {
-            if index == self.sources.len() && !self.add_missing_source() {
-                return has_changed;
-            }
+    pub fn get_fetch_time(&self) -> Duration {
+        self.fetch_time
+    }
+
+    /// Sends the requests. A failure is neither recorded nor reported, because the segment may
+    /// belong to a deleted version. Returns whether there is one.
+    pub fn send_requests(&mut self, context: &mut Context<'_>, wait_time: Duration) -> bool {
+        let sources = self.sources.iter_mut();
+        sources.fold(false, |has_failure, source| {
+            source.poll_reply(context, wait_time) | has_failure
+        })
+    }
+
+    /// Receives blocks beyond the current stripe, and returns whether anything changed.
+    pub fn receive_ahead(&mut self, context: &mut Context<'_>, wait_time: Duration) -> bool {
+        self.receive_blocks(context, wait_time, |missing| {
+            missing.start + RECEIVE_BATCH_COUNT
+        })
+    }
+
+    /// Receives each source's blocks before the stripe that `get_end` returns for its missing
+    /// ones, and replaces the sources that fail. Returns whether anything changed.
+    fn receive_blocks(
+        &mut self,
+        context: &mut Context<'_>,
+        wait_time: Duration,
+        get_end: impl Fn(Range<usize>) -> usize,
+    ) -> bool {
+        self.wait_time = wait_time;
+        let (mut index, mut has_changed) = (0, false);
+        while index < self.sources.len() || self.add_missing_source() {
             let source = &mut self.sources[index];
-            if source.has_block(self.stripes.start) {
-                index += 1;
-                continue;
+            let end = get_end(source.get_missing_stripes()).min(self.stripes.end);
+            let (had_block, mut result) = (source.has_block(self.stripes.start), Ok(()));
+            while result.is_ok()
+                && !source.has_block(end - 1)
+                && let Poll::Ready(next_result) = source.poll_block(context, wait_time)
+            {
+                (result, has_changed) = (next_result, true);
+                source.discard_blocks(self.stripes.start);
             }
-            match source.poll_block(context, self.stripes.start) {
-                Poll::Pending => index += 1,
-                Poll::Ready(Ok(())) => (self.has_new_block, has_changed) = (true, true),
-                Poll::Ready(Err(error)) => {
+            self.has_new_block |= !had_block && source.has_block(self.stripes.start);
+            match result {
+                Ok(()) => index += 1,
+                Err(error) => {
                     let target = self.sources.remove(index).target;
                     self.record_failure(target, &error);
-                    has_changed = true;
                 }
             }
         }
+        has_changed
     }
 
     /// Returns the next stripe's authenticated plaintext, including any padding. The caller must
-    /// not read beyond the stripes that it requested. Cancel-safe.
-    pub async fn read_stripe(&mut self) -> Result<Bytes> {
-        let mut wait = None;
+    /// not read beyond the stripes that it requested.
+    pub fn poll_stripe(
+        &mut self,
+        context: &mut Context<'_>,
+        wait_time: Duration,
+    ) -> Poll<Result<Bytes, ClientError>> {
+        // Taking the last message whole closes the streams.
+        let end = match self.stripes.len() {
+            ..=RECEIVE_BATCH_COUNT => self.stripes.end,
+            _ => self.stripes.start + 1,
+        };
         loop {
-            poll_fn(|context| Poll::Ready(self.poll_sources(context))).await;
+            self.receive_blocks(context, wait_time, |_| end);
             if let Some(plaintext) = self.decode_stripe() {
                 self.advance_stripe();
-                return Ok(plaintext);
+                return Poll::Ready(Ok(plaintext));
+            }
+            let has_slots = self.count_slots(|_| true) >= ROW_COUNT;
+            if has_slots && self.list_missing().next().is_some() {
+                return Poll::Pending;
             }
             // With no source missing, every subset has failed authentication.
-            let can_continue = self.count_slots(|_| true) >= ROW_COUNT
-                && (self.list_missing().next().is_some() || self.add_extra_source());
-            if !can_continue {
-                return Err(self.build_error(self.last_failure.clone()));
+            if !(has_slots && self.add_extra_source()) {
+                return Poll::Ready(Err(self.build_error(self.last_failure.clone())));
             }
-            let wait = wait.get_or_insert_with(|| self.start_wait());
-            self.wait_for_change(wait).await?;
         }
     }
 
-    fn start_wait(&self) -> StripeWait {
-        let state = &self.client.0;
-        let round_trip = state.monitor.get_table().lock().estimate_round_trip();
-        let (now, long_delay) = (
-            Instant::now(),
-            state.hedge_policy.get_long_delay(round_trip),
-        );
-        StripeWait {
-            deadline: now + state.config.stall_timeout,
-            long_hedge_at: now + long_delay,
-            lag_hedge_at: None,
-            has_hedged_for_lag: false,
-            long_delay,
+    /// Returns the longest silence that is usual for a source of the current stripe.
+    pub fn get_longest_timeout(&self) -> Duration {
+        let timeouts = self.list_missing().map(|source| self.get_timeout(source));
+        timeouts.max().unwrap_or_default()
+    }
+
+    fn get_timeout(&self, source: &Source) -> Duration {
+        let table = self.client.0.monitor.get_table().lock();
+        compute_timeout(table.get_operator_latency(source.target.node.operator, Instant::now()))
+    }
+
+    /// Returns the bytes that a new source would send.
+    fn get_request_size(&self) -> usize {
+        (self.descriptor.geometry).get_range_size(Slot::ALL[0], self.stripes.clone())
+    }
+
+    fn get_lag_stripe_count(&self) -> usize {
+        (ROW_COUNT * LAG_SIZE).div_ceil(self.descriptor.geometry.get_stripe_data_size())
+    }
+
+    /// Hedges the sources that are behind two others, and silent or slow. Everything that has
+    /// arrived must have been received.
+    pub fn hedge_lagging_sources(&mut self) {
+        for index in 0..self.sources.len() {
+            let source = &self.sources[index];
+            let missing = source.get_missing_stripes();
+            let lead_end = (missing.start + self.get_lag_stripe_count()).min(missing.end);
+            if missing.is_empty()
+                || source.hedged_at.is_some()
+                || self.count_slots(|other| other.has_block(lead_end - 1)) < MIN_LEADING_COUNT
+            {
+                continue;
+            }
+            let lag = source.get_lag(self.get_timeout(source), self.wait_time);
+            let spare = self.find_spare(self.collect_other_slots(index), Tier::Incomplete);
+            let spare_time = spare.map_or(Duration::ZERO, |(spare, _)| spare.fetch_time);
+            let size = self.get_request_size();
+            if lag.needs_hedge(
+                spare_time,
+                self.client.0.hedge_budget.lock().has_bytes(size),
+            ) {
+                self.hedge_source(index, Tier::Incomplete);
+            }
         }
     }
 
-    /// Starts the hedges that are due, then waits for a source or for the next hedge.
-    async fn wait_for_change(&mut self, wait: &mut StripeWait) -> Result<()> {
-        let now = Instant::now();
-        if now >= wait.deadline {
-            let timeout = self.client.0.config.stall_timeout;
-            return Err(self.build_error(TransferError::Stalled(timeout).to_string()));
+    /// Tries every other node for the current stripe, whatever is known of it.
+    pub fn hedge_missing_sources(&mut self) {
+        for index in 0..self.sources.len() {
+            let source = &self.sources[index];
+            if source.hedged_at.is_none() && !source.has_block(self.stripes.start) {
+                self.hedge_source(index, Tier::Unresponsive);
+            }
         }
-        if !wait.has_hedged_for_lag && wait.lag_hedge_at.is_none() {
-            wait.lag_hedge_at = self.get_lag_limit().map(|limit| now + limit);
-        }
-        if wait.lag_hedge_at.take_if(|due_at| now >= *due_at).is_some() {
-            wait.has_hedged_for_lag = true;
-            self.hedge_missing_sources(Tier::Incomplete);
-        } else if now >= wait.long_hedge_at {
-            wait.long_hedge_at = now + wait.long_delay;
-            self.hedge_missing_sources(Tier::Unresponsive);
-            self.retry_failed_nodes();
-        }
-        let sole_missing = self.find_sole_missing();
-        let timer_at = wait
-            .lag_hedge_at
-            .unwrap_or(wait.deadline)
-            .min(wait.long_hedge_at);
-        let change = poll_fn(|context| match self.poll_sources(context) {
-            true => Poll::Ready(()),
-            false => Poll::Pending,
-        });
-        // The next call handles an expired timer.
-        let _ = timeout_at(timer_at, change).await;
-        if let Some(source) = self
-            .sources
-            .iter_mut()
-            .find(|source| Some(source.target) == sole_missing)
-        {
-            source.sole_lag += now.elapsed();
-        }
-        Ok(())
+        self.retry_failed_nodes();
     }
 
-    /// Returns `None` if every missing source already has a hedge.
-    fn get_lag_limit(&self) -> Option<Duration> {
-        let ready_count = self.count_slots(|source| source.has_block(self.stripes.start));
-        let total_lag: Duration = self.sources.iter().map(|source| source.sole_lag).sum();
-        let (state, now) = (&self.client.0, Instant::now());
-        let table = state.monitor.get_table().lock();
-        let get_limit = |source: &Source| {
-            let reachability = table.get_condition(source.target.node, now).reachability;
-            state.hedge_policy.get_lag_limit(Lag {
-                ready_count,
-                is_suspect: reachability >= Reachability::Suspect,
-                own_total: source.sole_lag,
-                other_total: total_lag - source.sole_lag,
-            })
-        };
-        let unhedged = self.list_missing().filter(|source| !source.is_hedged);
-        unhedged.map(get_limit).max().flatten()
+    fn hedge_source(&mut self, index: usize, worst_tier: Tier) {
+        let covered = self.collect_other_slots(index);
+        if covered.count_slots() < ROW_COUNT {
+            if !self.add_source(covered, worst_tier) {
+                return;
+            }
+            let (state, size) = (&self.client.0, self.get_request_size());
+            state.metrics.hedges.inc();
+            self.charged_size += state.hedge_budget.lock().charge_bytes(size);
+        }
+        self.sources[index].hedged_at = Some(self.wait_time);
+    }
+
+    /// Returns the slots that stay covered if the source at `index` is replaced.
+    fn collect_other_slots(&self, index: usize) -> SlotSet {
+        let target = self.sources[index].target;
+        self.collect_slots(|source| source.hedged_at.is_none() && source.target != target)
     }
 
     fn list_missing(&self) -> impl Iterator<Item = &Source> {
         self.sources
             .iter()
             .filter(|source| !source.has_block(self.stripes.start))
-    }
-
-    fn find_sole_missing(&self) -> Option<SlotNode> {
-        let mut missing = self.list_missing();
-        missing
-            .next()
-            .filter(|_| missing.next().is_none())
-            .map(|source| source.target)
     }
 
     fn collect_slots(&self, predicate: impl Fn(&Source) -> bool) -> SlotSet {
@@ -222,22 +278,6 @@ impl SegmentReader {
 
     fn count_slots(&self, predicate: impl Fn(&Source) -> bool) -> usize {
         self.collect_slots(predicate).count_slots()
-    }
-
-    fn hedge_missing_sources(&mut self, worst_tier: Tier) {
-        let missing = self.list_missing().filter(|source| !source.is_hedged);
-        for target in missing.map(|source| source.target).collect::<Vec<_>>() {
-            let covered = self.collect_slots(|source| !source.is_hedged && source.target != target);
-            if self.add_source(covered, worst_tier) {
-                self.client.0.metrics.hedges.inc();
-                self.client.0.hedge_policy.record_hedge();
-                let hedged = self
-                    .sources
-                    .iter_mut()
-                    .filter(|source| source.target == target);
-                hedged.for_each(|source| source.is_hedged = true);
-            }
-        }
     }
 
     /// Ignores `MAX_FAILURE_COUNT`: while the read waits for silent nodes, a node that lacked the
@@ -252,7 +292,7 @@ impl SegmentReader {
 
     /// Adds a source if fewer than four slots have one that is not being replaced.
     fn add_missing_source(&mut self) -> bool {
-        let covered = self.collect_slots(|source| !source.is_hedged);
+        let covered = self.collect_slots(|source| source.hedged_at.is_none());
         if covered.count_slots() >= ROW_COUNT {
             return false;
         }
@@ -261,10 +301,14 @@ impl SegmentReader {
         }
         self.add_source(covered, Tier::Incomplete) || {
             // The hedge has failed and has no successor, so the original source stays.
-            self.sources
-                .iter_mut()
-                .for_each(|source| source.is_hedged = false);
+            self.cancel_hedges();
             false
+        }
+    }
+
+    fn cancel_hedges(&mut self) {
+        for source in &mut self.sources {
+            source.hedged_at = None;
         }
     }
 
@@ -273,29 +317,35 @@ impl SegmentReader {
             || self.add_source(SlotSet::default(), Tier::Unresponsive)
     }
 
-    /// Adds the best node outside `excluded_slots`, and returns whether there was one.
-    fn add_source(&mut self, excluded_slots: SlotSet, worst_tier: Tier) -> bool {
+    fn rank_candidates(&self) -> Vec<Candidate> {
         let monitor = &self.client.0.monitor;
         let (map, hints) = (monitor.get_view().get_map(), monitor.get_view().get_hints());
-        let (segment, now) = (self.descriptor.id, Instant::now());
-        let candidates = rank_candidates(segment, &map, &hints, &monitor.get_table().lock(), now);
-        let best = (candidates.into_iter())
-            .filter(|candidate| candidate.tier <= worst_tier)
-            .map(|candidate| candidate.target)
-            .filter(|target| !excluded_slots.contains(target.slot))
-            .filter(|target| self.sources.iter().all(|source| source.target != *target))
-            .map(|target| {
-                (
-                    target,
-                    self.failure_counts.get(&target.node).copied().unwrap_or(0),
-                )
+        let (request, now) = (
+            (self.descriptor.id, self.get_request_size()),
+            Instant::now(),
+        );
+        rank_candidates(request, &map, &hints, &monitor.get_table().lock(), now)
+    }
+
+    /// Returns the best unused node outside `excluded_slots`, and its count of failures.
+    fn find_spare(&self, excluded_slots: SlotSet, worst_tier: Tier) -> Option<(Candidate, u32)> {
+        let count_failures = |node| self.failure_counts.get(&node).copied().unwrap_or(0);
+        self.rank_candidates()
+            .into_iter()
+            .filter(|it| it.tier <= worst_tier && !excluded_slots.contains(it.target.slot))
+            .filter(|it| self.sources.iter().all(|source| source.target != it.target))
+            .map(|candidate| (candidate, count_failures(candidate.target.node)))
+            .min_by_key(|(_, failure_count)| *failure_count)
+            .filter(|(_, failure_count)| *failure_count < MAX_FAILURE_COUNT)
+    }
+
+    /// Returns whether there was a spare.
+    fn add_source(&mut self, excluded_slots: SlotSet, worst_tier: Tier) -> bool {
+        self.find_spare(excluded_slots, worst_tier)
+            .is_some_and(|(spare, failure_count)| {
+                let delay = RETRY_DELAY_STEP * failure_count.saturating_sub(1);
+                self.start_source(spare.target, delay)
             })
-            .min_by_key(|(_, failure_count)| *failure_count);
-        let Some((target, failure_count)) = best else {
-            return false;
-        };
-        let delay = RETRY_DELAY_STEP * failure_count.saturating_sub(1);
-        failure_count < MAX_FAILURE_COUNT && self.start_source(target, delay)
     }
 
     /// Returns false if there are `MAX_SOURCE_COUNT` sources already.
@@ -309,8 +359,8 @@ impl SegmentReader {
             target,
             self.descriptor,
             stripes,
-            self.options,
             delay,
+            self.wait_time,
         );
         self.sources.push(source);
         true
@@ -381,29 +431,51 @@ impl SegmentReader {
         Some(decoded.plaintext)
     }
 
-    /// Drops the sources that the decoded stripe has shown to be unnecessary.
     fn advance_stripe(&mut self) {
-        let stripe_index = self.stripes.start;
-        let is_kept = |source: &Source| !source.is_hedged && source.has_block(stripe_index);
-        if self.sources.len() > ROW_COUNT && self.count_slots(is_kept) >= ROW_COUNT {
-            for source in self.list_missing().filter(|source| source.is_hedged) {
-                self.client.0.metrics.hedge_wins.inc();
-                self.client
-                    .0
-                    .monitor
-                    .record_observation(source.target, Observation::Lagged);
-            }
-            self.sources.retain(is_kept);
+        self.stripes.start += 1;
+        if self.sources.len() > ROW_COUNT {
+            self.drop_overtaken_sources();
+        }
+        for source in &mut self.sources {
+            source.discard_blocks(self.stripes.start);
         }
         // A node that failed at one stripe may be needed for a later one.
         self.failure_counts
             .values_mut()
             .for_each(|count| *count = 1);
         self.retry_targets.clear();
-        self.stripes.start += 1;
+        self.has_new_block = true;
     }
 
-    fn build_error(&self, reason: String) -> ClientError {
+    /// A source and its hedge both continue until one lags, so a slow spare costs no time.
+    fn drop_overtaken_sources(&mut self) {
+        let (stripes, lag_count) = (self.stripes.clone(), self.get_lag_stripe_count());
+        let is_overtaken = |source: &mut Source| {
+            let missing = source.get_missing_stripes();
+            let is_behind = !source.is_exploration && missing.start + lag_count <= stripes.start;
+            !missing.is_empty() && (is_behind || stripes.is_empty())
+        };
+        let (state, mut has_dropped) = (&self.client.0, false);
+        for mut source in self.sources.extract_if(.., is_overtaken) {
+            has_dropped = true;
+            if source.hedged_at.is_some() {
+                state.metrics.hedge_wins.inc();
+                let unsent_size = source.get_missing_size().min(self.charged_size);
+                self.charged_size -= unsent_size;
+                state.hedge_budget.lock().refund_bytes(unsent_size);
+            }
+            if source.is_silent() {
+                (state.monitor).record_observation(source.target, Observation::Silent);
+            } else {
+                source.end_transfer(self.wait_time);
+            }
+        }
+        if has_dropped && self.count_slots(|source| source.hedged_at.is_none()) < ROW_COUNT {
+            self.cancel_hedges();
+        }
+    }
+
+    pub fn build_error(&self, reason: String) -> ClientError {
         self.client.0.metrics.unreadable_segments.inc();
         ClientError::Unreadable {
             segment: self.descriptor.id,

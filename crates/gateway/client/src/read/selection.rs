@@ -1,20 +1,27 @@
 //! The order in which a read tries the nodes that may hold a segment's projections. No I/O.
 
-use crate::health::{HealthTable, Reachability, SlotNode};
+use crate::health::SlotNode;
+use coravel_peers::{PeerTable, Reachability};
 use coravel_protocol::status::ClusterHints;
-use coravel_types::{ClusterMap, SegmentId, Slot};
+use coravel_types::{ClusterMap, NodeId, SegmentId, Slot};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::time::Duration;
 use tokio::time::Instant;
 
-/// Open-read counts that differ by less than this count as equal, so that a popular segment is
-/// usually read from the same four page caches.
-const LOAD_STEP: u32 = 8;
+/// Estimates vary by this share with the segment's hash, so that similar nodes share the load and
+/// a popular segment is usually read from the same four.
+const JITTER: f64 = 0.25;
+/// Added to every estimate, so that the jitter decides between nodes that differ by less.
+const BASE_SECONDS: f64 = 0.002;
+/// This many open transfers double the estimate of a node's transfer time.
+const DOUBLING_TRANSFER_COUNT: f64 = 8.0;
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(60);
 
 /// Ordered from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Tier {
     Healthy,
-    /// The node recently lagged or lacked data, or another node of its operator failed.
+    /// The node recently lacked data, or another node of its operator failed.
     Avoided,
     /// The slot is moving between owners, so each of them lacks some segments.
     Incomplete,
@@ -25,47 +32,55 @@ pub(crate) enum Tier {
 pub(crate) struct Candidate {
     pub target: SlotNode,
     pub tier: Tier,
+    /// The expected time from the request to its last byte.
+    pub fetch_time: Duration,
 }
 
-/// Returns the owners and previous owners of every slot of `segment`, best first.
+/// Returns the owners and previous owners of every slot of `segment`, best first for a request of
+/// `size` bytes.
 pub(crate) fn rank_candidates(
-    segment: SegmentId,
+    (segment, size): (SegmentId, usize),
     map: &ClusterMap,
     hints: &ClusterHints,
-    table: &HealthTable,
+    table: &PeerTable,
     now: Instant,
 ) -> Vec<Candidate> {
     let mut ranked = Vec::with_capacity(Slot::ALL.len());
     for slot in Slot::ALL {
         let is_moving = !map.get_previous_owners(segment.group, slot).is_empty();
-        for (owner_age, node) in map.list_sources(segment.group, slot).enumerate() {
-            let condition = table.get_condition(node, now);
-            let tier = match condition.reachability {
-                Reachability::Suspect | Reachability::Unreachable => Tier::Unresponsive,
+        let fraction = hash_projection(segment, slot) as f64 / u64::MAX as f64;
+        let jitter = 1.0 + JITTER * (2.0 * fraction - 1.0);
+        for node in map.list_sources(segment.group, slot) {
+            let reachability = table.get_reachability(node, now);
+            let tier = match reachability {
+                _ if !table.is_responsive(node, now) => Tier::Unresponsive,
                 _ if hints.down_nodes.contains(&node) => Tier::Unresponsive,
                 _ if is_moving => Tier::Incomplete,
-                Reachability::Reachable if !condition.is_avoided_for_reads => Tier::Healthy,
+                Reachability::Reachable => Tier::Healthy,
                 _ => Tier::Avoided,
             };
-            let load = condition.open_read_count / LOAD_STEP;
-            let order = (load, owner_age, hash_projection(segment, slot));
-            let rank = (
+            let fetch_time = estimate_fetch_time(table, node, size, now);
+            let cost_us = ((fetch_time.as_secs_f64() + BASE_SECONDS) * jitter * 1e6) as u64;
+            let target = SlotNode { slot, node };
+            let candidate = Candidate {
+                target,
                 tier,
-                condition.reachability,
-                condition.is_avoided_for_reads,
-                order,
-            );
-            ranked.push((
-                rank,
-                Candidate {
-                    target: SlotNode { slot, node },
-                    tier,
-                },
-            ));
+                fetch_time,
+            };
+            ranked.push(((tier, reachability, cost_us), candidate));
         }
     }
-    ranked.sort_unstable_by_key(|(rank, _)| *rank);
+    ranked.sort_by_key(|(rank, _)| *rank);
     ranked.into_iter().map(|(_, candidate)| candidate).collect()
+}
+
+/// A node without measurements counts as fast, so that it gets some.
+fn estimate_fetch_time(table: &PeerTable, node: NodeId, size: usize, now: Instant) -> Duration {
+    let latency = table.estimate_latency(node, now).map(|it| it.mean);
+    let transfer_time = table.estimate_duration(node, size as u64, now);
+    let transfer_time = transfer_time.unwrap_or_default().min(MAX_TRANSFER_TIME);
+    let load = 1.0 + f64::from(table.count_open_transfers(node)) / DOUBLING_TRANSFER_COUNT;
+    latency.unwrap_or_default() + transfer_time.mul_f64(load)
 }
 
 fn hash_projection(segment: SegmentId, slot: Slot) -> u64 {
@@ -77,21 +92,22 @@ fn hash_projection(segment: SegmentId, slot: Slot) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::health::Observation;
     use crate::test_support::{build_map, build_node};
+    use coravel_peers::TransferSample;
     use coravel_types::GroupId;
 
-    fn rank_operators(
-        counter: u32,
-        map: &ClusterMap,
-        table: &HealthTable,
-        now: Instant,
-    ) -> Vec<u32> {
+    fn rank_operators(counter: u32, map: &ClusterMap, table: &PeerTable, now: Instant) -> Vec<u32> {
         let segment = SegmentId {
             counter,
             ..SegmentId::from_bytes([0; SegmentId::SIZE])
         };
-        let candidates = rank_candidates(segment, map, &ClusterHints::default(), table, now);
+        let candidates = rank_candidates(
+            (segment, 4 << 20),
+            map,
+            &ClusterHints::default(),
+            table,
+            now,
+        );
         candidates
             .iter()
             .map(|candidate| candidate.target.node.operator.0)
@@ -100,7 +116,7 @@ mod tests {
 
     #[test]
     fn segments_spread_evenly_over_healthy_slots() {
-        let (map, table) = (build_map(1), HealthTable::default());
+        let (map, table) = (build_map(1), PeerTable::default());
         let mut counts = [0; 6];
         for counter in 0..3000 {
             for operator in &rank_operators(counter, &map, &table, Instant::now())[..4] {
@@ -114,14 +130,20 @@ mod tests {
     }
 
     #[test]
-    fn loaded_avoided_rebuilding_and_dead_nodes_rank_last_in_that_order() {
-        let (mut map, mut table, now) = (build_map(1), HealthTable::default(), Instant::now());
+    fn slow_avoided_rebuilding_and_dead_nodes_rank_last_in_that_order() {
+        let (mut map, mut table, now) = (build_map(1), PeerTable::default(), Instant::now());
         map.groups[0][2].owner = build_node(6, 0);
         map.previous_owners
             .insert((GroupId(0), Slot::ALL[2]), vec![build_node(2, 0)]);
-        table.record_observation(build_node(2, 0), Observation::Unreachable, now);
-        table.record_observation(build_node(4, 0), Observation::LackedData, now);
-        table.add_open_reads(build_node(0, 0), LOAD_STEP as i32);
+        table.mark_unreachable(build_node(2, 0), now);
+        table.avoid_node(build_node(4, 0), now + Duration::from_secs(1));
+        for (operator, duration_ms) in [(0, 50), (1, 10), (3, 10), (5, 10)] {
+            let sample = TransferSample {
+                size: 4 << 20,
+                duration: Duration::from_millis(duration_ms),
+            };
+            table.record_transfer(build_node(operator, 0), sample, now);
+        }
         for counter in 0..20 {
             assert_eq!(
                 rank_operators(counter, &map, &table, now)[3..],

@@ -1,26 +1,53 @@
-//! One node's part in the read of one segment.
+//! One node's part in the read of one range of stripes.
+//!
+//! Times are readings of the read's `WaitClock`, so a slow consumer makes no node look slow.
 
+use super::hedging::Lag;
 use super::projection_stream::ProjectionStream;
 use super::subset_decoder::SourceBlocks;
 use crate::health::{NodeMonitor, SlotNode, TransferError};
 use bytes::Bytes;
+use coravel_peers::TransferSample;
 use coravel_transport::StreamOptions;
-use coravel_types::SegmentDescriptor;
-use futures::TryFutureExt;
+use coravel_types::{Geometry, SegmentDescriptor};
+use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
+use tokio::time::Instant;
+
+/// Bounds the effect of an outage on a node's measured speed.
+const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(2);
+/// Covers the reply, the key block and the framing.
+const WINDOW_MARGIN: usize = 64 << 10;
+
+enum Transfer {
+    Opening(BoxFuture<'static, Result<ProjectionStream, TransferError>>),
+    Receiving(BoxStream<'static, Result<(usize, Bytes), TransferError>>),
+    /// The error has not been returned.
+    Failed(TransferError),
+    Ended,
+}
 
 pub(super) struct Source {
     pub target: SlotNode,
-    /// Whether a hedge has been started in place of this source.
-    pub is_hedged: bool,
-    /// The total time for which this was the only missing source.
-    pub sole_lag: Duration,
-    blocks: BoxStream<'static, Result<(usize, Bytes), TransferError>>,
+    /// When another source took over from this one.
+    pub hedged_at: Option<Duration>,
+    /// Whether this is a fifth source that is only being measured.
+    pub is_exploration: bool,
+    transfer: Transfer,
+    geometry: Geometry,
+    /// The stripes whose blocks have not been received.
+    missing_stripes: Range<usize>,
     key_block: Bytes,
-    latest_block: Option<(usize, Bytes)>,
+    /// The blocks of the stripes directly before `missing_stripes`.
+    blocks: VecDeque<Bytes>,
+    received_size: usize,
+    requested_at: Duration,
+    replied_at: Option<Duration>,
+    progressed_at: Duration,
     monitor: NodeMonitor,
 }
 
@@ -31,80 +58,184 @@ impl Source {
         target: SlotNode,
         descriptor: SegmentDescriptor,
         stripes: Range<usize>,
-        options: StreamOptions,
         delay: Duration,
+        wait_time: Duration,
     ) -> Self {
         let ranges = match stripes.start {
             1 => std::iter::once(0..stripes.end).collect(),
-            _ => vec![0..1, stripes],
+            _ => vec![0..1, stripes.clone()],
         };
-        monitor.get_table().lock().add_open_reads(target.node, 1);
+        let size = descriptor
+            .geometry
+            .get_range_size(target.slot, stripes.clone());
+        let options = StreamOptions {
+            // The range bounds the memory. Credit is due at half of the window, so none is sent.
+            receive_window: u32::try_from(2 * size + WINDOW_MARGIN).unwrap_or(u32::MAX),
+            is_bulk: true,
+            ..monitor.get_options()
+        };
+        monitor
+            .get_table()
+            .lock()
+            .add_open_transfers(target.node, 1);
         let opening_monitor = monitor.clone();
         let opening = async move {
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
             }
-            let projection =
-                ProjectionStream::open(&opening_monitor, target, descriptor, ranges, options)
-                    .await?;
-            Ok(stream::try_unfold(projection, |mut projection| async {
-                Ok(projection
-                    .receive_block()
-                    .await?
-                    .map(|block| (block, projection)))
-            }))
+            ProjectionStream::open(&opening_monitor, target, descriptor, ranges, options).await
         };
         Self {
             target,
-            is_hedged: false,
-            sole_lag: Duration::ZERO,
-            blocks: opening.try_flatten_stream().boxed(),
+            hedged_at: None,
+            is_exploration: false,
+            transfer: Transfer::Opening(opening.boxed()),
+            geometry: descriptor.geometry,
+            missing_stripes: stripes,
             key_block: Bytes::new(),
-            latest_block: None,
+            blocks: VecDeque::new(),
+            received_size: 0,
+            requested_at: wait_time + delay,
+            replied_at: None,
+            progressed_at: wait_time + delay,
             monitor,
         }
     }
 
-    /// Receives up to the block of `stripe_index`, and discards earlier data blocks.
+    /// Sends the request and receives its reply. Returns whether the source has failed.
+    pub fn poll_reply(&mut self, context: &mut Context<'_>, wait_time: Duration) -> bool {
+        if let Transfer::Opening(opening) = &mut self.transfer
+            && let Poll::Ready(result) = opening.poll_unpin(context)
+        {
+            self.transfer = match result {
+                Ok(projection) => {
+                    (self.replied_at, self.progressed_at) = (Some(wait_time), wait_time);
+                    let blocks = stream::try_unfold(projection, |mut projection| async {
+                        let block = projection.receive_block().await?;
+                        Ok(block.map(|block| (block, projection)))
+                    });
+                    Transfer::Receiving(blocks.boxed())
+                }
+                Err(error) => Transfer::Failed(error),
+            };
+        }
+        matches!(self.transfer, Transfer::Failed(_)) && self.blocks.is_empty()
+    }
+
+    /// Receives the next block. The source must have a missing stripe. A failure is returned once
+    /// the earlier blocks are discarded, since no other node may have them intact.
     pub fn poll_block(
         &mut self,
         context: &mut Context<'_>,
-        stripe_index: usize,
+        wait_time: Duration,
     ) -> Poll<Result<(), TransferError>> {
-        while !self.has_block(stripe_index) {
-            self.latest_block = None;
-            match ready!(self.blocks.poll_next_unpin(context)).transpose()? {
-                // The copy releases the data message that holds the key block.
-                Some((0, block)) => self.key_block = Bytes::copy_from_slice(&block),
-                Some(block) => self.latest_block = Some(block),
-                None => return Poll::Ready(Err(TransferError::Truncated { stripe_index })),
+        self.poll_reply(context, wait_time);
+        let stripe_index = self.missing_stripes.start;
+        let truncation = TransferError::Truncated { stripe_index };
+        let (index, block) = match &mut self.transfer {
+            Transfer::Opening(_) => return Poll::Pending,
+            Transfer::Receiving(blocks) => {
+                match ready!(blocks.poll_next_unpin(context)).unwrap_or(Err(truncation)) {
+                    Ok(block) => block,
+                    Err(error) => {
+                        self.transfer = Transfer::Failed(error);
+                        return self.poll_block(context, wait_time);
+                    }
+                }
             }
+            _ if !self.blocks.is_empty() => return Poll::Pending,
+            transfer => match std::mem::replace(transfer, Transfer::Ended) {
+                Transfer::Failed(error) => return Poll::Ready(Err(error)),
+                _ => return Poll::Ready(Err(truncation)),
+            },
+        };
+        self.progressed_at = wait_time;
+        if index == 0 {
+            // The copy releases the data message that holds the key block.
+            self.key_block = Bytes::copy_from_slice(&block);
+            return Poll::Ready(Ok(()));
+        }
+        self.received_size += block.len();
+        self.blocks.push_back(block);
+        self.missing_stripes.start += 1;
+        if self.missing_stripes.is_empty() {
+            self.end_transfer(wait_time);
         }
         Poll::Ready(Ok(()))
     }
 
+    /// Closes the stream, and records the node's latency and speed.
+    pub fn end_transfer(&mut self, wait_time: Duration) {
+        if let Transfer::Ended = std::mem::replace(&mut self.transfer, Transfer::Ended) {
+            return;
+        }
+        let (node, now) = (self.target.node, Instant::now());
+        let mut table = self.monitor.get_table().lock();
+        let replied_at = self.replied_at.unwrap_or(wait_time);
+        let latency = replied_at.saturating_sub(self.requested_at);
+        // Without a reply, `latency` is a lower bound.
+        let estimate = table.estimate_latency(node, now).map(|it| it.mean);
+        if self.replied_at.is_some() || Some(latency) > estimate {
+            table.record_latency(node, latency, now);
+        }
+        if self.received_size > 0 {
+            let sample = TransferSample {
+                size: self.received_size as u64,
+                duration: (wait_time - replied_at).min(MAX_SAMPLE_DURATION),
+            };
+            table.record_transfer(node, sample, now);
+        }
+    }
+
+    pub fn get_missing_stripes(&self) -> Range<usize> {
+        self.missing_stripes.clone()
+    }
+
+    pub fn get_missing_size(&self) -> usize {
+        (self.geometry).get_range_size(self.target.slot, self.get_missing_stripes())
+    }
+
+    /// Returns whether nothing has arrived since a hedge took over.
+    pub fn is_silent(&self) -> bool {
+        self.hedged_at >= Some(self.progressed_at)
+    }
+
+    pub fn get_lag(&self, timeout: Duration, wait_time: Duration) -> Lag {
+        Lag {
+            timeout,
+            silence: wait_time.saturating_sub(self.progressed_at),
+            transfer_time: wait_time - self.replied_at.unwrap_or(wait_time),
+            received_size: self.received_size,
+            remaining_size: self.get_missing_size(),
+        }
+    }
+
+    /// Frees the blocks before `stripe_index`.
+    pub fn discard_blocks(&mut self, stripe_index: usize) {
+        let kept_count = self.missing_stripes.start.saturating_sub(stripe_index);
+        while self.blocks.len() > kept_count {
+            self.blocks.pop_front();
+        }
+    }
+
+    /// `stripe_index` must be at least the first requested stripe.
     pub fn has_block(&self, stripe_index: usize) -> bool {
-        self.get_blocks(stripe_index).is_some()
+        stripe_index < self.missing_stripes.start
     }
 
     pub fn get_blocks(&self, stripe_index: usize) -> Option<SourceBlocks<'_>> {
-        let (_, block) = self
-            .latest_block
-            .as_ref()
-            .filter(|(index, _)| *index == stripe_index)?;
+        let first_index = self.missing_stripes.start - self.blocks.len();
         Some(SourceBlocks {
             slot: self.target.slot,
             key_block: &self.key_block,
-            block,
+            block: self.blocks.get(stripe_index.checked_sub(first_index)?)?,
         })
     }
 }
 
 impl Drop for Source {
     fn drop(&mut self) {
-        self.monitor
-            .get_table()
-            .lock()
-            .add_open_reads(self.target.node, -1);
+        let table = self.monitor.get_table();
+        table.lock().add_open_transfers(self.target.node, -1);
     }
 }

@@ -1,6 +1,7 @@
 //! The choice of a placement group for a new segment. No I/O.
 
-use crate::health::{HealthTable, Reachability, SlotNode};
+use crate::health::SlotNode;
+use coravel_peers::{PeerTable, Reachability};
 use coravel_protocol::status::ClusterHints;
 use coravel_types::{ClusterMap, GroupId, NodeId, SLOT_COUNT, Slot, WRITE_QUORUM};
 use rand::Rng;
@@ -21,7 +22,7 @@ pub(crate) struct GroupChoice {
 pub(crate) struct PlacementInput<'a> {
     pub map: &'a ClusterMap,
     pub hints: &'a ClusterHints,
-    pub table: &'a HealthTable,
+    pub table: &'a PeerTable,
     pub now: Instant,
 }
 
@@ -78,12 +79,12 @@ impl PlacementInput<'_> {
     }
 
     fn is_usable(&self, node: NodeId) -> bool {
-        let condition = self.table.get_condition(node, self.now);
-        condition.reachability != Reachability::Unreachable && !condition.is_unwritable
+        self.table.get_reachability(node, self.now) != Reachability::Unreachable
+            && self.table.is_writable(node, self.now)
     }
 
     fn is_healthy(&self, node: NodeId) -> bool {
-        self.table.get_condition(node, self.now).reachability < Reachability::Suspect
+        self.table.is_responsive(node, self.now)
             && !self.hints.down_nodes.contains(&node)
             && !self.hints.unwritable_nodes.contains(&node)
     }
@@ -101,7 +102,6 @@ pub(crate) fn list_owners(map: &ClusterMap, group: GroupId) -> impl Iterator<Ite
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::health::Observation;
     use crate::test_support::{build_map, build_node};
     use rand::{SeedableRng, rngs::StdRng};
 
@@ -111,9 +111,9 @@ mod tests {
         hinted: impl IntoIterator<Item = NodeId>,
         preferred: Option<u16>,
     ) -> Option<(u16, usize)> {
-        let (mut table, now) = (HealthTable::default(), Instant::now());
+        let (mut table, now) = (PeerTable::default(), Instant::now());
         for node in unreachable {
-            table.record_observation(node, Observation::Unreachable, now);
+            table.mark_unreachable(node, now);
         }
         let hints = ClusterHints {
             down_nodes: hinted.into_iter().collect(),

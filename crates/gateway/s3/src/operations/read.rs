@@ -27,15 +27,22 @@ pub(super) async fn get_object(
 ) -> Reply<GetObjectOutput> {
     let input = &request.input;
     let name = create_name(&input.bucket, &input.key);
-    let object = operations.client.lookup_object(&name).await.into_s3()?;
-    let (range, headers) = plan_response(&request, &object, input.part_number)?;
-    let mut reader = operations.client.read_object(&object, range).into_s3()?;
+    let predict_range = |info: &ObjectInfo| {
+        let is_unmodified = check_read_conditions(&request.headers, "", info).ok()?;
+        let selection = select_range(&request.headers, info, input.part_number).ok()?;
+        (!is_unmodified).then(|| selection.unwrap_or(0..info.size))
+    };
+    let opening = operations.client.open_object(&name, predict_range);
+    let opened = opening.await.into_s3()?;
+    let (range, headers) = plan_response(&request, opened.get_object(), input.part_number)?;
+    let metadata = get_user_metadata(opened.get_object().get_info());
+    let mut reader = opened.into_reader(range).into_s3()?;
     // An unreadable object gets an error status instead of a truncated body.
     let first_chunk = reader.read_chunk().await.into_s3()?;
     let chunks = stream::iter(first_chunk.map(Ok)).chain(reader.into_stream());
     let output = GetObjectOutput {
         body: Some(StreamingBlob::wrap(SyncStream::new(chunks))),
-        metadata: get_user_metadata(object.get_info()),
+        metadata,
         ..Default::default()
     };
     Ok(S3Response::with_headers(output, headers))
@@ -80,16 +87,7 @@ fn plan_response<T>(
         error.set_headers(headers);
         return Err(error);
     }
-    // RFC 9110 lets a server ignore an invalid range or several ranges, as S3 does.
-    let ranges = Vec::from_iter(request.headers.get_all("range"));
-    let range_header = match ranges[..] {
-        [text] if allow_range(&request.headers, info) => text
-            .to_str()
-            .ok()
-            .and_then(|text| RangeHeader::parse(text).ok()),
-        _ => None,
-    };
-    let selection = select_range(info, range_header, part_number)?;
+    let selection = select_range(&request.headers, info, part_number)?;
     let range = selection.clone().unwrap_or(0..info.size);
     if selection.is_some() && !range.is_empty() {
         let value = format!("bytes {}-{}/{}", range.start, range.end - 1, info.size);
@@ -144,10 +142,19 @@ fn create_object_headers<T>(request: &S3Request<T>, info: &ObjectInfo) -> S3Resu
 
 /// Returns `None` if the request is for the whole object.
 fn select_range(
+    headers: &HeaderMap,
     info: &ObjectInfo,
-    range_header: Option<RangeHeader>,
     part_number: Option<i32>,
 ) -> S3Result<Option<Range<u64>>> {
+    // RFC 9110 lets a server ignore an invalid range or several ranges, as S3 does.
+    let ranges = Vec::from_iter(headers.get_all("range"));
+    let range_header = match ranges[..] {
+        [text] if allow_range(headers, info) => text
+            .to_str()
+            .ok()
+            .and_then(|text| RangeHeader::parse(text).ok()),
+        _ => None,
+    };
     match (range_header, part_number) {
         (None, None) => Ok(None),
         (Some(range), None) => range.check(info.size).map(Some).or_else(|_| {

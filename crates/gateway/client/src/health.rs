@@ -1,10 +1,7 @@
 //! Requests to nodes, with a record of how each node answered.
 
-mod table;
-
-pub(crate) use table::{HealthTable, Observation, Reachability};
-
 use crate::{ClientError, Result};
+use coravel_peers::{PeerTable, Reachability};
 use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_rpc::{ClusterView, NodeClient, NodeError};
 use coravel_runtime::Priority;
@@ -14,6 +11,7 @@ use coravel_types::{DiskIncarnation, NodeId, Slot, WRITE_QUORUM};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,6 +24,23 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// An operator's next node is probed when the previous one has not answered in this time.
 const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const MAX_PROBES_PER_OPERATOR: usize = 8;
+/// Reads avoid a node for this long after it lacked a projection.
+const LACKED_DATA_AVOIDANCE: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Observation {
+    Answered,
+    /// The node made a projection durable, or stated that it can.
+    Writable,
+    /// The node sent nothing while a hedge overtook it.
+    Silent,
+    /// The node answered, but did not have valid data.
+    LackedData,
+    /// The node answered, but cannot store projections.
+    RefusedWrite,
+    /// The connection failed or timed out.
+    Unreachable,
+}
 
 /// A node in the slot that its operator must be certified for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,7 +102,9 @@ pub(crate) struct NodeMonitor(Arc<MonitorState>);
 
 struct MonitorState {
     nodes: NodeClient,
-    table: Mutex<HealthTable>,
+    table: Mutex<PeerTable>,
+    /// The nodes that have a prober. Locked after `table`.
+    probed_nodes: Mutex<BTreeSet<NodeId>>,
     options: StreamOptions,
     shutdown: CancellationToken,
 }
@@ -97,6 +114,7 @@ impl NodeMonitor {
         Self(Arc::new(MonitorState {
             nodes: NodeClient::new(view),
             table: Mutex::default(),
+            probed_nodes: Mutex::default(),
             options: StreamOptions {
                 silence_timeout,
                 ..StreamOptions::default()
@@ -109,7 +127,7 @@ impl NodeMonitor {
         self.0.nodes.get_view()
     }
 
-    pub fn get_table(&self) -> &Mutex<HealthTable> {
+    pub fn get_table(&self) -> &Mutex<PeerTable> {
         &self.0.table
     }
 
@@ -145,7 +163,6 @@ impl NodeMonitor {
         request: &NodeRequest,
         limit: Duration,
     ) -> Result<T, TransferError> {
-        let started_at = Instant::now();
         let call = self
             .0
             .nodes
@@ -153,20 +170,27 @@ impl NodeMonitor {
         let result = limit_transfer(limit, async { Ok(call.await?) }).await;
         let observation = match &result {
             Err(error) if error.is_unreachable() => Observation::Unreachable,
-            _ => Observation::Answered(started_at.elapsed()),
+            _ => Observation::Answered,
         };
         self.record_observation(target, observation);
         result
     }
 
     pub fn record_observation(&self, target: SlotNode, observation: Observation) {
-        let now = Instant::now();
-        if self
-            .0
-            .table
-            .lock()
-            .record_observation(target.node, observation, now)
-        {
+        let (mut table, node, now) = (self.0.table.lock(), target.node, Instant::now());
+        let has_answered = !matches!(observation, Observation::Silent | Observation::Unreachable);
+        match observation {
+            Observation::Answered => {}
+            Observation::Writable => table.set_writable(node, true, now),
+            Observation::RefusedWrite => table.set_writable(node, false, now),
+            Observation::LackedData => table.avoid_node(node, now + LACKED_DATA_AVOIDANCE),
+            Observation::Silent => table.mark_silent(node, now),
+            Observation::Unreachable => table.extend_unreachability(node, now),
+        }
+        if has_answered {
+            table.mark_reachable(node);
+        } else if self.0.probed_nodes.lock().insert(node) {
+            drop(table);
             self.spawn_task(Box::pin(self.clone().probe_until_reachable(target)));
         }
     }
@@ -187,7 +211,7 @@ impl NodeMonitor {
                     .values()
                     .any(|owners| owners.contains(&target.node));
             drop(map);
-            if !self.0.table.lock().continue_probing(target.node, is_in_use) {
+            if !self.continue_probing(target.node, is_in_use) {
                 return;
             }
             sleep(interval).await;
@@ -195,13 +219,32 @@ impl NodeMonitor {
         }
     }
 
+    /// The failure of a node that no request would choose is cleared.
+    fn continue_probing(&self, node: NodeId, is_in_use: bool) -> bool {
+        let mut table = self.0.table.lock();
+        if !is_in_use {
+            table.mark_reachable(node);
+        }
+        let is_responsive = table.is_responsive(node, Instant::now());
+        if is_responsive {
+            self.0.probed_nodes.lock().remove(&node);
+        }
+        !is_responsive
+    }
+
     /// Succeeds if `target` can store projections.
     pub async fn probe_node(&self, target: SlotNode) -> Result<DiskIncarnation, TransferError> {
+        let started_at = Instant::now();
         let result = self
             .call_node(target, &NodeRequest::Probe, PROBE_TIMEOUT)
             .await;
         if result.is_ok() {
             self.record_observation(target, Observation::Writable);
+            let (mut table, now) = (self.0.table.lock(), Instant::now());
+            // A probe needs no disk access, so it only substitutes for the samples of reads.
+            if table.estimate_latency(target.node, now).is_none() {
+                table.record_latency(target.node, now - started_at, now);
+            }
         }
         result
     }
@@ -250,7 +293,7 @@ impl NodeMonitor {
         let (map, hints) = (self.get_view().get_map(), self.get_view().get_hints());
         let (table, now) = (self.0.table.lock(), Instant::now());
         let nodes = map.nodes.iter().filter(|(id, _)| {
-            table.get_condition(**id, now).reachability == Reachability::Unreachable
+            table.get_reachability(**id, now) == Reachability::Unreachable
                 && !hints.down_nodes.contains(id)
         });
         (nodes.map(|(&id, record)| (id, record.registration.address.clone()))).collect()
@@ -299,7 +342,7 @@ impl NodeMonitor {
         let (table, now) = (self.0.table.lock(), Instant::now());
         nodes.sort_by_cached_key(|node| {
             (
-                table.get_condition(*node, now).reachability,
+                table.get_reachability(*node, now),
                 hints.down_nodes.contains(node),
             )
         });

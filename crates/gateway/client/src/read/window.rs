@@ -1,0 +1,255 @@
+//! The ranges that one read has requested and not returned, oldest first.
+//!
+//! The consumer's task receives, decodes and authenticates. While the first range has data it
+//! reads nothing else, so blocks are decoded while they are in the CPU's cache. While it waits, it
+//! periodically receives everything that has arrived, and only then compares the sources.
+
+use super::cursor::SegmentCursor;
+use super::segment_reader::SegmentReader;
+use super::wait_clock::WaitClock;
+use crate::admission::TransferPermit;
+use crate::health::TransferError;
+use crate::{Client, ClientError, Result};
+use bytes::Bytes;
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+use tokio::task::coop::has_budget_remaining;
+
+/// A range of this size arrives as one message per source, and then holds no connection.
+pub(super) const SMALL_WINDOW_SIZE: usize = 1 << 20;
+pub(super) const TRIM_INTERVAL: Duration = Duration::from_millis(500);
+/// A window is cancelled if its consumer needs more trim intervals than this for it.
+const MAX_BUFFERED_INTERVAL_COUNT: usize = 8;
+const MAX_WINDOW_SIZE: usize = 64 << 20;
+const MAX_RANGE_COUNT: usize = 8;
+/// The window of a read without a permit.
+const UNCHARGED_WINDOW_SIZE: usize = 4 << 20;
+/// The next range is requested when this many bytes precede it, plus `LOOKAHEAD_RATE` bytes per
+/// second that a fetch is expected to take or that the read has waited.
+const MIN_LOOKAHEAD_SIZE: usize = 2 << 20;
+const LOOKAHEAD_RATE: f64 = 3e9;
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+/// The least wait for one stripe after which every other node is tried.
+const MIN_LONG_WAIT: Duration = Duration::from_millis(200);
+const MAX_LONG_WAIT: Duration = Duration::from_secs(3);
+const LONG_WAIT_TIMEOUT_COUNT: u32 = 4;
+
+struct OpenRange {
+    reader: SegmentReader,
+    stripe_data_size: usize,
+    /// The bytes of the segment that have not been returned.
+    bytes: Range<usize>,
+}
+
+pub(super) struct ReadWindow {
+    pub permit: Option<TransferPermit>,
+    client: Client,
+    /// The first byte that has not been returned.
+    return_cursor: SegmentCursor,
+    /// The first byte that has not been requested.
+    request_cursor: SegmentCursor,
+    ranges: VecDeque<OpenRange>,
+    /// Small after a trim, and grows by each returned byte.
+    max_size: usize,
+    /// The remaining size and the wait time at the last call of `trim_to_consumer`.
+    last_trim: (u64, Duration),
+    clock: WaitClock,
+    /// Readings of `clock`.
+    next_check_at: Duration,
+    last_long_hedge_at: Duration,
+    has_failed: bool,
+}
+
+impl ReadWindow {
+    pub fn new(client: Client, cursor: SegmentCursor) -> Self {
+        Self {
+            permit: None,
+            client,
+            last_trim: (cursor.get_remaining_size(), Duration::ZERO),
+            return_cursor: cursor.clone(),
+            request_cursor: cursor,
+            ranges: VecDeque::new(),
+            max_size: MAX_WINDOW_SIZE,
+            clock: WaitClock::default(),
+            next_check_at: MIN_CHECK_INTERVAL,
+            last_long_hedge_at: Duration::ZERO,
+            has_failed: false,
+        }
+    }
+
+    fn get_open_size(&self) -> usize {
+        (self.return_cursor.get_remaining_size() - self.request_cursor.get_remaining_size())
+            as usize
+    }
+
+    /// Returns how much of `expected_size` may be open.
+    fn resize_window(&mut self, expected_size: usize) -> usize {
+        let expected_size = expected_size.min(self.max_size);
+        match &mut self.permit {
+            Some(permit) => permit.resize_window(expected_size),
+            None => expected_size.min(UNCHARGED_WINDOW_SIZE),
+        }
+    }
+
+    /// Cancels the open ranges if the consumer limits the read and is too slow for their size.
+    /// Call every `TRIM_INTERVAL`.
+    pub fn trim_to_consumer(&mut self) {
+        let (remaining_size, wait_time) = (
+            self.return_cursor.get_remaining_size(),
+            self.clock.get_time(),
+        );
+        let last = std::mem::replace(&mut self.last_trim, (remaining_size, wait_time));
+        let is_consumer_bound = !self.clock.is_running() && wait_time - last.1 < TRIM_INTERVAL / 2;
+        let justified_size = (last.0 - remaining_size) as usize * MAX_BUFFERED_INTERVAL_COUNT;
+        let open_size = self.get_open_size();
+        if is_consumer_bound && open_size > SMALL_WINDOW_SIZE.max(justified_size) {
+            let metrics = &self.client.0.metrics;
+            metrics.discarded_read_bytes.inc_by(open_size as u64);
+            self.ranges.clear();
+            self.request_cursor = self.return_cursor.clone();
+            self.max_size = 0;
+            self.resize_window(0);
+        }
+    }
+
+    /// Opens the ranges that the lookahead needs and the permit allows.
+    fn open_ranges(&mut self, wait_time: Duration) {
+        while self.ranges.len() < MAX_RANGE_COUNT
+            && let Some((segment, mut bytes)) = self.request_cursor.peek_range()
+        {
+            let open_size = self.get_open_size();
+            let fetch_time = self.ranges.back().map(|it| it.reader.get_fetch_time());
+            let lookahead_time = fetch_time.unwrap_or_default().max(wait_time);
+            let lookahead_size = (lookahead_time.as_secs_f64() * LOOKAHEAD_RATE) as usize;
+            if open_size.saturating_sub(MIN_LOOKAHEAD_SIZE) > lookahead_size {
+                return;
+            }
+            let granted_size = self.resize_window(open_size + bytes.len());
+            let free_size = granted_size.saturating_sub(open_size);
+            let stripe_data_size = segment.descriptor.geometry.get_stripe_data_size();
+            if free_size < bytes.len() {
+                if open_size > 0 && free_size < SMALL_WINDOW_SIZE.max(granted_size / 2) {
+                    return;
+                }
+                let end_index = ((bytes.start + free_size) / stripe_data_size)
+                    .max(bytes.start / stripe_data_size + 1);
+                bytes.end = bytes.end.min(end_index * stripe_data_size);
+            }
+            self.request_cursor.advance(bytes.len());
+            let stripes =
+                1 + bytes.start / stripe_data_size..1 + bytes.end.div_ceil(stripe_data_size);
+            let client = self.client.clone();
+            self.ranges.push_back(OpenRange {
+                reader: SegmentReader::new(client, segment.descriptor, stripes, wait_time),
+                stripe_data_size,
+                bytes,
+            });
+        }
+    }
+
+    /// Sends the first requests for a version that may have been deleted.
+    pub fn prefetch_ranges(&mut self, context: &mut Context<'_>) {
+        self.clock.start_wait();
+        let wait_time = self.clock.get_time();
+        self.open_ranges(wait_time);
+        for range in &mut self.ranges {
+            range.reader.send_requests(context, wait_time);
+        }
+    }
+
+    pub fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>>> {
+        if self.has_failed {
+            return Poll::Ready(Err(ClientError::AlreadyFailed));
+        }
+        if self.return_cursor.get_remaining_size() == 0 {
+            return Poll::Ready(Ok(None));
+        }
+        let result = ready!(self.poll_stripe(context)).map(|stripe| self.take_chunk(stripe));
+        self.clock.end_wait();
+        self.last_long_hedge_at = self.clock.get_time();
+        self.next_check_at = (self.next_check_at).min(self.clock.get_time() + MIN_CHECK_INTERVAL);
+        self.has_failed = result.is_err();
+        if self.has_failed || self.return_cursor.get_remaining_size() == 0 {
+            self.ranges.clear();
+            self.permit = None;
+        }
+        Poll::Ready(result.map(Some))
+    }
+
+    fn take_chunk(&mut self, stripe: Bytes) -> Bytes {
+        let range = &mut self.ranges[0];
+        let offset = range.bytes.start % range.stripe_data_size;
+        let size = (range.stripe_data_size - offset).min(range.bytes.len());
+        range.bytes.start += size;
+        if range.bytes.is_empty() {
+            self.ranges.pop_front();
+        }
+        self.return_cursor.advance(size);
+        self.max_size = MAX_WINDOW_SIZE.min(self.max_size + size);
+        if let Some(permit) = &mut self.permit {
+            permit.record_progress(size);
+        }
+        self.client.0.metrics.read_bytes.inc_by(size as u64);
+        stripe.slice(offset..offset + size)
+    }
+
+    fn poll_stripe(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
+        loop {
+            let wait_time = self.clock.get_time();
+            self.open_ranges(wait_time);
+            for range in &mut self.ranges {
+                if range.reader.send_requests(context, wait_time) {
+                    range.reader.receive_ahead(context, wait_time);
+                }
+            }
+            if let Poll::Ready(result) = self.ranges[0].reader.poll_stripe(context, wait_time) {
+                return Poll::Ready(result);
+            }
+            ready!(poll_budget(context));
+            ready!(self.clock.poll_time(context, self.next_check_at));
+            let ranges = self.ranges.iter_mut();
+            if !ranges.fold(false, |has_changed, range| {
+                range.reader.receive_ahead(context, wait_time) | has_changed
+            }) {
+                ready!(poll_budget(context));
+                self.check_sources(wait_time)?;
+            }
+        }
+    }
+
+    /// Starts the hedges that are due.
+    fn check_sources(&mut self, wait_time: Duration) -> Result<()> {
+        let (stripe_wait, limit) = (
+            self.clock.get_current_wait(),
+            self.client.0.config.stall_timeout,
+        );
+        self.next_check_at = wait_time + MIN_CHECK_INTERVAL.max(stripe_wait / 8);
+        for range in &mut self.ranges {
+            range.reader.hedge_lagging_sources();
+        }
+        let reader = &mut self.ranges[0].reader;
+        if stripe_wait >= limit {
+            return Err(reader.build_error(TransferError::Stalled(limit).to_string()));
+        }
+        let long_wait = wait_time - self.last_long_hedge_at;
+        if long_wait >= MIN_LONG_WAIT
+            && long_wait
+                >= MAX_LONG_WAIT.min(LONG_WAIT_TIMEOUT_COUNT * reader.get_longest_timeout())
+        {
+            self.last_long_hedge_at = wait_time;
+            reader.hedge_missing_sources();
+        }
+        Ok(())
+    }
+}
+
+/// Without cooperative budget every source is pending, although its data may have arrived.
+fn poll_budget(context: &Context<'_>) -> Poll<()> {
+    if has_budget_remaining() {
+        return Poll::Ready(());
+    }
+    context.waker().wake_by_ref();
+    Poll::Pending
+}
