@@ -29,7 +29,8 @@ spawned on other threads would have left the socket's reads and decryption behin
 reactor. Small uploads therefore stay with the reads. The thresholds, 1 MiB and 256 KiB, were not tuned.
 
 The move nearly broke write ordering: the gateway detected stalls with a heartbeat on the read threads, which would not
-have noticed starved upload threads. Each class now has one.
+have noticed starved upload threads. Each class now has one. A first version let either heartbeat backdate every
+request; a stall of the upload threads now applies only to the requests on them.
 
 ## Between processes
 

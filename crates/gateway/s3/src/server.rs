@@ -3,7 +3,7 @@
 use crate::access::{AccessKeyCache, AccessPolicy, KeyRevocations};
 use crate::allocator::retain_freed_buffers;
 use crate::audit::AuditLog;
-use crate::http::{HostParser, HttpServer, RequestHandler, bind_listener};
+use crate::http::{HostParser, HttpServer, RequestHandler, StallMonitor, bind_listener};
 use crate::md5_pool::Md5Pool;
 use crate::metrics::{GatewayMetrics, KeyringMetrics};
 use crate::operations::Operations;
@@ -95,6 +95,7 @@ pub async fn run_gateway(
     let metrics = Arc::new(GatewayMetrics::new(&context.metrics));
     let handler = RequestHandler::new(&config, s3_service, client.clone(), audit_log, &metrics);
     let server = HttpServer {
+        upload_stalls: Arc::new(StallMonitor::new()),
         handler,
         tls_config,
         limits: config.limits,

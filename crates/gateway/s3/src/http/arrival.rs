@@ -5,24 +5,21 @@
 //! receives after a stall is dated at the stall's start, until the gateway has waited for it again.
 
 use coravel_client::ORDERING_TOLERANCE;
-use coravel_runtime::CpuClass;
 use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
-pub(super) const CONNECTION_CLASSES: [CpuClass; 2] = [CpuClass::Read, CpuClass::Upload];
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// A longer gap between two reads of one socket, as when nodes accept no data, is a stall.
 const MAX_READ_GAP: Duration = Duration::from_millis(500);
 
 /// Detects the intervals in which the process did not run, or could not accept connections.
-pub(super) struct StallMonitor(Mutex<StallState>);
+pub(crate) struct StallMonitor(Mutex<StallState>);
 
 struct StallState {
-    /// By `CpuClass`. The upload threads can stall while the read threads run.
-    last_heartbeat_at: [Instant; 2],
+    last_heartbeat_at: Instant,
     last_stall: Option<Range<Instant>>,
 }
 
@@ -39,11 +36,9 @@ impl StallState {
 
     /// After a pause, a connection's task may run before the heartbeat's.
     fn detect_pause(&mut self, now: Instant) {
-        for index in 0..self.last_heartbeat_at.len() {
-            if now - self.last_heartbeat_at[index] > ORDERING_TOLERANCE {
-                self.add_stall(self.last_heartbeat_at[index]..now);
-                self.last_heartbeat_at[index] = now;
-            }
+        if now - self.last_heartbeat_at > ORDERING_TOLERANCE {
+            self.add_stall(self.last_heartbeat_at..now);
+            self.last_heartbeat_at = now;
         }
     }
 }
@@ -51,18 +46,18 @@ impl StallState {
 impl StallMonitor {
     pub fn new() -> Self {
         Self(Mutex::new(StallState {
-            last_heartbeat_at: [Instant::now(); 2],
+            last_heartbeat_at: Instant::now(),
             last_stall: None,
         }))
     }
 
-    /// Must run once on the threads of each of `CONNECTION_CLASSES`.
-    pub async fn run_heartbeat(self: Arc<Self>, class: CpuClass) {
+    /// Must run on the threads whose stalls this monitor is to detect.
+    pub async fn run_heartbeat(self: Arc<Self>) {
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             let (mut state, now) = (self.0.lock(), Instant::now());
             state.detect_pause(now);
-            state.last_heartbeat_at[class as usize] = now;
+            state.last_heartbeat_at = now;
         }
     }
 
@@ -82,6 +77,8 @@ impl StallMonitor {
 /// The arrival time of the bytes that one connection has read last.
 pub(super) struct ArrivalClock {
     monitor: Arc<StallMonitor>,
+    /// Set while the request runs on the upload threads, which can stall by themselves.
+    upload_monitor: Option<Arc<StallMonitor>>,
     arrived_at: Instant,
     last_read_at: Instant,
     /// Set while the socket is empty.
@@ -98,6 +95,7 @@ impl ArrivalClock {
         let stall = monitor.find_stall(now - ORDERING_TOLERANCE, now);
         Self {
             monitor,
+            upload_monitor: None,
             arrived_at: now,
             last_read_at: now,
             waiting_since: None,
@@ -109,13 +107,21 @@ impl ArrivalClock {
         self.arrived_at
     }
 
+    /// Counts the stalls of `upload_monitor` too, until the response.
+    pub fn record_upload_class(&mut self, upload_monitor: Arc<StallMonitor>) {
+        self.upload_monitor = Some(upload_monitor);
+    }
+
     pub fn record_empty_socket(&mut self) {
         self.waiting_since.get_or_insert_with(Instant::now);
     }
 
     pub fn record_read(&mut self) {
         let now = Instant::now();
-        let stall = self.monitor.find_stall(self.last_read_at, now);
+        let stall = std::iter::once(&self.monitor)
+            .chain(&self.upload_monitor)
+            .filter_map(|monitor| monitor.find_stall(self.last_read_at, now))
+            .reduce(|first, second| first.start.min(second.start)..first.end.max(second.end));
         let polled_at = self.waiting_since.take().unwrap_or(now);
         let wait_started_at = stall
             .as_ref()
@@ -142,6 +148,7 @@ impl ArrivalClock {
     /// A client sends its next request after the response, so no earlier stall has delayed that.
     pub fn record_response(&mut self) {
         (self.last_read_at, self.stalled_at) = (Instant::now(), None);
+        self.upload_monitor = None;
     }
 }
 
@@ -154,9 +161,7 @@ mod tests {
 
     fn start_clock() -> ArrivalClock {
         let monitor = Arc::new(StallMonitor::new());
-        for class in CONNECTION_CLASSES {
-            tokio::spawn(monitor.clone().run_heartbeat(class));
-        }
+        tokio::spawn(monitor.clone().run_heartbeat());
         ArrivalClock::new(monitor)
     }
 
@@ -218,11 +223,12 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn starved_upload_threads_are_a_stall() {
-        let monitor = Arc::new(StallMonitor::new());
-        tokio::spawn(monitor.clone().run_heartbeat(CpuClass::Read));
-        let mut clock = ArrivalClock::new(monitor);
+    async fn stall_of_the_upload_threads_delays_only_their_requests() {
+        let mut clock = start_clock();
+        clock.record_upload_class(Arc::new(StallMonitor::new()));
         assert_eq!(read_after_wait(&mut clock, SECOND).await, SECOND);
+        clock.record_response();
+        assert_eq!(read_after_wait(&mut clock, SECOND).await, Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

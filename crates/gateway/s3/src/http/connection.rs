@@ -1,7 +1,7 @@
 //! The listener and the lifetime of each connection.
 
 use super::RequestHandler;
-use super::arrival::{ArrivalClock, CONNECTION_CLASSES, StallMonitor};
+use super::arrival::{ArrivalClock, StallMonitor};
 use super::rate_guard::{CurrentPermit, GuardedSocket, RateGuard};
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayError, LimitsConfig};
@@ -44,17 +44,10 @@ const IDLE_SHUTDOWN_DELAY: Duration = Duration::from_millis(200);
 /// A smaller body takes less CPU time than its move to the upload threads would save.
 const MIN_UPLOAD_CLASS_SIZE: u64 = 1 << 20;
 
-fn select_cpu_class<B: Body>(request: &Request<B>) -> CpuClass {
-    let is_small = request
-        .body()
-        .size_hint()
-        .upper()
-        .is_some_and(|size| size < MIN_UPLOAD_CLASS_SIZE);
-    if is_small && !request.headers().contains_key("x-amz-copy-source") {
-        CpuClass::Read
-    } else {
-        CpuClass::Upload
-    }
+fn needs_upload_class<B: Body>(request: &Request<B>) -> bool {
+    let max_size = request.body().size_hint().upper();
+    max_size.is_none_or(|size| size >= MIN_UPLOAD_CLASS_SIZE)
+        || request.headers().contains_key("x-amz-copy-source")
 }
 
 pub(crate) fn bind_listener(listen_address: SocketAddr) -> Result<TcpListener, GatewayError> {
@@ -113,6 +106,7 @@ pub(crate) struct HttpServer {
     pub limits: LimitsConfig,
     pub metrics: Arc<GatewayMetrics>,
     pub shutdown: CancellationToken,
+    pub upload_stalls: Arc<StallMonitor>,
 }
 
 impl HttpServer {
@@ -122,8 +116,12 @@ impl HttpServer {
         let connections = TaskTracker::new();
         let abort = CancellationToken::new();
         let stalls = Arc::new(StallMonitor::new());
-        let _heartbeats = CONNECTION_CLASSES.map(|class| {
-            AbortOnDropHandle::new(executors.spawn(class, stalls.clone().run_heartbeat(class)))
+        let _heartbeats = [
+            (CpuClass::Read, &stalls),
+            (CpuClass::Upload, &server.upload_stalls),
+        ]
+        .map(|(class, monitor)| {
+            AbortOnDropHandle::new(executors.spawn(class, monitor.clone().run_heartbeat()))
         });
         let start_connection = |(socket, address): (std::net::TcpStream, _)| {
             if connections.len() >= server.limits.max_connection_count.get() {
@@ -244,7 +242,13 @@ impl HttpServer {
     ) -> io::Result<bool> {
         let has_unread_body = AtomicBool::new(false);
         let service = service_fn(|request| async {
-            switch_cpu_class(select_cpu_class(&request)).await;
+            if needs_upload_class(&request) {
+                requester
+                    .arrival
+                    .lock()
+                    .record_upload_class(self.upload_stalls.clone());
+                switch_cpu_class(CpuClass::Upload).await;
+            }
             let handling = self
                 .handler
                 .handle_request(request, address, &requester.permit);

@@ -12,6 +12,7 @@ mod request_state;
 mod s3s_request;
 mod wait_sampler;
 
+pub(crate) use arrival::StallMonitor;
 pub(crate) use connection::{HttpServer, bind_listener};
 pub(crate) use handler::RequestHandler;
 #[cfg(test)]
