@@ -55,7 +55,11 @@ async fn leader_with_an_expired_certificate_is_replaced() -> Result<()> {
     let cluster = TestCluster::start(&TestOptions::default()).await?;
     let leader = cluster.find_leader().await?;
     wait_until_expired(renew_certificate(&cluster, &leader, "2s").await?).await?;
-    ensure!(cluster.find_leader().await? != leader);
+    // The old leader answers over existing connections until its next check.
+    wait_until("another leader", async || {
+        Ok(cluster.find_leader().await? != leader)
+    })
+    .await?;
     let objects = cluster.put_objects("after", OBJECT_SIZES).await?;
     renew_certificate(&cluster, &leader, "1day").await?;
     cluster.wait_until_ready(&[&leader]).await?;
