@@ -9,7 +9,6 @@ use coravel_protocol::query::PositionResponse;
 use coravel_rpc::CatalogError;
 use coravel_types::{ClusterMap, CommitIndex, MapVersion};
 use std::sync::Arc;
-use tokio::time::Instant;
 
 /// Each attempt includes the catalog client's own failover and retries.
 const MAX_ATTEMPT_COUNT: u32 = 2;
@@ -36,18 +35,16 @@ impl Client {
 
     /// Commits an operation on a bucket or a setting.
     pub(crate) async fn run_mutation(&self, operation: Operation) -> Result<()> {
-        let request_read_at = Instant::now();
         let start = self.read_start().await?;
-        let ordering = MutationOrdering::new(self, start, request_read_at)?;
+        let ordering = MutationOrdering::new(self, start)?;
         self.commit_under_any_lease(ordering, operation).await
     }
 
     /// Commits an operation on objects that stores no segment, if five operators answer (I10).
     pub(crate) async fn run_object_mutation(&self, operation: Operation) -> Result<()> {
-        let request_read_at = Instant::now();
         let (start, ()) =
             tokio::try_join!(self.read_start(), self.0.monitor.confirm_operator_quorum())?;
-        let ordering = MutationOrdering::new(self, start, request_read_at)?;
+        let ordering = MutationOrdering::new(self, start)?;
         self.commit_under_any_lease(ordering, operation).await
     }
 

@@ -5,10 +5,11 @@
 //! `ORDERING_TOLERANCE` after that arrival.
 
 use crate::positions::KnownPosition;
-use crate::requester::get_arrival_time;
+use crate::requester::get_arrival_interval;
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, MutationOrder, Refusal};
 use coravel_types::FeatureLevel;
+use std::ops::Range;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -27,9 +28,8 @@ pub(crate) struct MutationStart {
 pub(crate) struct MutationOrdering {
     pub start: CatalogPosition,
     pub order: MutationOrder,
-    deadline: Option<Instant>,
-    /// The last byte of the request had arrived by this time.
-    request_read_at: Instant,
+    /// When the last byte of the request arrived. `None` without a requester.
+    arrival: Option<Range<Instant>>,
     /// Whether the attempt's position comes from the history, so that no later one is allowed.
     is_backdated: bool,
 }
@@ -44,19 +44,20 @@ impl Client {
 }
 
 impl MutationOrdering {
-    /// Must be called on the requester's task. The last byte of the request was read before
-    /// `request_read_at`.
-    pub fn new(client: &Client, start: MutationStart, request_read_at: Instant) -> Result<Self> {
+    /// Must be called on the requester's task, after the last byte of the request has been read.
+    pub fn new(client: &Client, start: MutationStart) -> Result<Self> {
         let mut ordering = Self {
             start: start.position,
             order: MutationOrder::StartOrConflict,
-            deadline: get_arrival_time().map(|time| time + ORDERING_TOLERANCE),
-            request_read_at,
+            arrival: get_arrival_interval(),
             is_backdated: false,
         };
         if let Some(deadline) = ordering.find_missed_deadline(start.received_at) {
-            let index = ordering.find_position(client, deadline)?.position.index;
-            if index < start.position.index {
+            let known = ordering.find_position(client, deadline)?;
+            let index = known.position.index;
+            if ordering.follows_arrival(known) {
+                ordering.start.index = index;
+            } else if index < start.position.index {
                 ordering.is_backdated = true;
                 if supports_backdating(client) {
                     ordering.order = MutationOrder::Backdated(index);
@@ -100,9 +101,7 @@ impl MutationOrdering {
         };
         let known = self.find_position(client, deadline)?;
         let index = known.position.index;
-        // A write that overtakes this position was acknowledged after the last byte arrived, so the
-        // mutation may precede it.
-        if known.queried_at >= Some(self.request_read_at) {
+        if self.follows_arrival(known) {
             self.order = MutationOrder::Index(index);
             return Ok(());
         }
@@ -114,7 +113,13 @@ impl MutationOrdering {
     }
 
     fn find_missed_deadline(&self, time: Instant) -> Option<Instant> {
-        self.deadline.filter(|&deadline| deadline < time)
+        Some(self.arrival.as_ref()?.start + ORDERING_TOLERANCE).filter(|&deadline| deadline < time)
+    }
+
+    /// If so, a write beyond `known` was acknowledged after the last byte arrived, and the mutation
+    /// may be ordered before it.
+    fn follows_arrival(&self, known: KnownPosition) -> bool {
+        known.queried_at >= self.arrival.as_ref().map(|arrival| arrival.end)
     }
 
     fn find_position(&self, client: &Client, deadline: Instant) -> Result<KnownPosition> {

@@ -1,6 +1,7 @@
 //! The party that waits for a mutation, such as the gateway's HTTP client (I11).
 
 use crate::{ClientError, Result};
+use std::ops::Range;
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -8,9 +9,9 @@ pub trait Requester: Send + Sync {
     /// A proxy or a partition can keep this true after the requester has disconnected.
     fn is_connected(&self) -> bool;
 
-    /// Returns when the latest byte of the request arrived, or an earlier time if this process
-    /// may have delayed that byte.
-    fn get_arrival_time(&self) -> Instant;
+    /// Returns the interval in which the latest byte of the request arrived, or would have arrived
+    /// if this process had not delayed it.
+    fn get_arrival_interval(&self) -> Range<Instant>;
 
     /// Records that the request has waited in a queue since `queued_at`, with its body unread.
     fn record_queue_delay(&self, _queued_at: Instant) {}
@@ -42,8 +43,8 @@ pub(crate) fn record_queue_delay(queued_at: Instant) {
 }
 
 /// Must be called on the task that started the mutation. Returns `None` without a requester.
-pub(crate) fn get_arrival_time() -> Option<Instant> {
+pub(crate) fn get_arrival_interval() -> Option<Range<Instant>> {
     REQUESTER
-        .try_with(|requester| requester.get_arrival_time())
+        .try_with(|requester| requester.get_arrival_interval())
         .ok()
 }

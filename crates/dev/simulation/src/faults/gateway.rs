@@ -54,8 +54,9 @@ impl Requester for Request {
         !self.connection.as_ref().is_some_and(|it| it.is_closed())
     }
 
-    fn get_arrival_time(&self) -> Instant {
-        *self.arrival_time.lock()
+    fn get_arrival_interval(&self) -> Range<Instant> {
+        let arrival_time = *self.arrival_time.lock();
+        arrival_time..arrival_time
     }
 }
 

@@ -103,8 +103,8 @@ impl ArrivalClock {
         }
     }
 
-    pub fn get_arrival_time(&self) -> Instant {
-        self.arrived_at
+    pub fn get_arrival_interval(&self) -> Range<Instant> {
+        self.arrived_at..self.last_read_at
     }
 
     /// Counts the stalls of `upload_monitor` too, until the response.
@@ -170,7 +170,7 @@ mod tests {
         clock.record_empty_socket();
         sleep(duration).await;
         clock.record_read();
-        clock.get_arrival_time().elapsed()
+        clock.get_arrival_interval().start.elapsed()
     }
 
     #[tokio::test(start_paused = true)]
@@ -217,7 +217,7 @@ mod tests {
         sleep(MAX_READ_GAP / 2).await;
         clock.record_queue_delay(queued_at);
         read_after_wait(&mut clock, Duration::ZERO).await;
-        assert_eq!(clock.get_arrival_time(), queued_at);
+        assert_eq!(clock.get_arrival_interval().start, queued_at);
         let age = read_after_wait(&mut clock, ORDERING_TOLERANCE).await;
         assert_eq!(age, Duration::ZERO);
     }

@@ -19,6 +19,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -91,8 +92,8 @@ impl Requester for HttpRequester {
         entry.revents == 0
     }
 
-    fn get_arrival_time(&self) -> Instant {
-        self.arrival.lock().get_arrival_time()
+    fn get_arrival_interval(&self) -> Range<Instant> {
+        self.arrival.lock().get_arrival_interval()
     }
 
     fn record_queue_delay(&self, queued_at: Instant) {
