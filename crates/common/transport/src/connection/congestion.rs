@@ -2,7 +2,7 @@
 
 use super::Connection;
 use crate::link::{DelayWindow, Link, compute_hold_duration};
-use crate::socket::Socket;
+use crate::socket::{MAX_LOCAL_ROUND_TRIP, Socket};
 use coravel_runtime::Priority;
 use coravel_types::WorkClass;
 use std::mem;
@@ -19,6 +19,9 @@ pub(super) enum SendPolicy {
         window: DelayWindow,
         max_rate: Option<u64>,
     },
+    /// A background connection within a site. It crosses no uplink, and its round trip would show
+    /// a busy receiver rather than a queue (journal/transport.md).
+    LocalBackground,
 }
 
 impl SendPolicy {
@@ -28,6 +31,9 @@ impl SendPolicy {
             return Self::Foreground { class, blocked_at };
         }
         let round_trips = socket.read_round_trips().unwrap_or_default();
+        if round_trips.min <= MAX_LOCAL_ROUND_TRIP {
+            return Self::LocalBackground;
+        }
         let window = DelayWindow::new(round_trips.min, now);
         let max_rate = window.compute_max_rate(round_trips);
         socket.set_max_pacing_rate(max_rate);
@@ -50,6 +56,7 @@ impl SendPolicy {
                     link.outbound_gate.extend_hold(*class, now + duration);
                 }
             }
+            Self::LocalBackground => {}
             Self::Background { window, max_rate } => {
                 let now = Instant::now();
                 if window.record_write(size, now)

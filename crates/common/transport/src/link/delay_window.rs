@@ -3,7 +3,6 @@
 //! It has no socket and no clock. The kernel enforces the window, as a pacing rate of one window
 //! per round trip (journal/transport.md).
 
-use crate::socket::MAX_LOCAL_ROUND_TRIP;
 use coravel_runtime::simulator::RoundTrips;
 use std::mem;
 use std::time::Duration;
@@ -33,15 +32,9 @@ pub(crate) struct DelayWindow {
 }
 
 impl DelayWindow {
-    /// A local path starts without a limit: its minimum window would be less than one chunk.
     pub fn new(min_round_trip: Duration, now: Instant) -> Self {
-        let is_local = min_round_trip <= MAX_LOCAL_ROUND_TRIP;
         Self {
-            size: if is_local {
-                MAX_SIZE
-            } else {
-                compute_min_size(min_round_trip)
-            },
+            size: compute_min_size(min_round_trip),
             is_starting: true,
             previous_delay: Duration::ZERO,
             updated_at: now,
@@ -59,8 +52,11 @@ impl DelayWindow {
         let interval = now - mem::replace(&mut self.updated_at, now);
         let rate = mem::take(&mut self.written_size) as f64 / interval.as_secs_f64();
         let used_size = rate * round_trips.smoothed.as_secs_f64();
-        let latest_delay = round_trips.smoothed.saturating_sub(round_trips.min);
-        // One delayed acknowledgement raises the smoothed round trip too, but not twice in a row.
+        // Delayed acknowledgements raise the smoothed round trip too, but its deviation by more,
+        // and seldom twice in a row.
+        let latest_delay = round_trips
+            .smoothed
+            .saturating_sub(round_trips.min + round_trips.deviation);
         let delay = latest_delay.min(mem::replace(&mut self.previous_delay, latest_delay));
         self.is_starting &= delay < TARGET_DELAY / 2;
         let factor = (1.0 + GAIN * (1.0 - delay.div_duration_f64(TARGET_DELAY))).max(MIN_FACTOR);
@@ -107,6 +103,7 @@ mod tests {
                 window.update_size(
                     RoundTrips {
                         min: MIN_ROUND_TRIP,
+                        deviation: Duration::ZERO,
                         smoothed,
                     },
                     now,
@@ -137,19 +134,30 @@ mod tests {
     }
 
     #[test]
-    fn only_a_persistent_delay_limits_a_local_path() {
-        let (min, mut now) = (Duration::from_micros(50), Instant::now());
-        let mut window = DelayWindow::new(min, now);
-        for (delay_ms, is_limited) in [(0, false), (30, false), (0, false), (30, false), (30, true)]
-        {
+    fn only_a_steady_and_persistent_delay_shrinks_the_window() {
+        let mut now = Instant::now();
+        let mut window = DelayWindow::new(MIN_ROUND_TRIP, now);
+        let samples = [
+            (0, 0),
+            (30, 0),
+            (0, 0),
+            (30, 40),
+            (30, 40),
+            (30, 0),
+            (30, 0),
+        ];
+        let has_shrunk = samples.map(|(delay_ms, deviation_ms)| {
             now += UPDATE_INTERVAL;
             let round_trips = RoundTrips {
-                min,
-                smoothed: min + Duration::from_millis(delay_ms),
+                min: MIN_ROUND_TRIP,
+                smoothed: MIN_ROUND_TRIP + Duration::from_millis(delay_ms),
+                deviation: Duration::from_millis(deviation_ms),
             };
+            let previous_size = window.size;
             window.record_write(1 << 20, now);
             window.update_size(round_trips, now);
-            assert_eq!(window.compute_max_rate(round_trips).is_some(), is_limited);
-        }
+            window.size < previous_size
+        });
+        assert_eq!(has_shrunk, [false, false, false, false, false, false, true]);
     }
 }

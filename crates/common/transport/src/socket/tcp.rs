@@ -37,7 +37,7 @@ pub fn select_congestion_control(socket: SockRef<'_>) {
     if let Err(error) = socket.set_tcp_congestion(b"bbr") {
         WARNING.call_once(|| {
             tracing::warn!(%error, "cannot select BBR, so packet loss will slow transfers: \
-                load tcp_bbr and add it to net.ipv4.tcp_allowed_congestion_control");
+                load the kernel module tcp_bbr");
         });
         socket.set_tcp_congestion(b"cubic").ok();
     }
@@ -51,6 +51,7 @@ pub(super) fn read_round_trips(socket: &SockRef<'_>) -> Option<RoundTrips> {
         unsafe { read_option(socket, libc::SOL_TCP, libc::TCP_INFO) }.ok()?;
     (info.tcpi_rtt > 0).then(|| RoundTrips {
         min: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
+        deviation: Duration::from_micros(info.tcpi_rttvar.into()),
         smoothed: Duration::from_micros(info.tcpi_rtt.into()),
     })
 }

@@ -130,7 +130,11 @@ impl World {
             self.network.pipes.push(Pipe {
                 sender,
                 receiver,
-                round_trips: RoundTrips { min, smoothed: min },
+                round_trips: RoundTrips {
+                    min,
+                    smoothed: min,
+                    deviation: min / 2,
+                },
                 ..Pipe::default()
             });
         }
@@ -311,8 +315,9 @@ impl World {
         let pipe = &mut self.network.pipes[id];
         pipe.unacknowledged_size -= size;
         if let Some(send_time) = pipe.send_times.pop_front() {
-            let smoothed = &mut pipe.round_trips.smoothed;
-            *smoothed = (*smoothed * 7 + (get_elapsed_time() - send_time)) / 8;
+            let (sample, times) = (get_elapsed_time() - send_time, &mut pipe.round_trips);
+            times.deviation = (times.deviation * 3 + sample.abs_diff(times.smoothed)) / 4;
+            times.smoothed = (times.smoothed * 7 + sample) / 8;
         }
         self.resume_pipe(id, Egress);
     }
