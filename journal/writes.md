@@ -124,7 +124,8 @@ That cost was too high. On a busy machine the history workload got this 503 in f
 write that spent 100 ms on its disks and met another was refused. Most of those cases are not in doubt. If a query began
 after the last byte was read and returned within the tolerance, every write beyond its position was acknowledged after
 that byte, so the delayed write may be ordered before it and succeed. The history now records when each query began. The
-503 remains for a gateway or a catalog that stalls during those 100 ms.
+503 remains for a gateway or a catalog that stalls during those 100 ms. Using such a position in place of a late *start*
+was wrong: a tagging request that was repeated after its version had been replaced then tagged the newer version.
 
 A copy's last byte is that of its header. So a copy no longer supersedes a write that commits while it runs: that test
 described the fault.

@@ -68,8 +68,9 @@ def test_stalled_copy_undoes_no_write_that_followed_its_last_byte(cluster, s3, b
     with delay_copy(cluster, s3, Bucket=bucket, Key="k", CopySource=f"{bucket}/source") as copy:
         time.sleep(0.3)
         other.put_object(Bucket=bucket, Key="k", Body=b"newer")
-    with expect_error("ServiceUnavailable"):
-        copy.result()
+    # The copy is ordered before the newer write, or refused if its position was read too late.
+    error = copy.exception()
+    assert error is None or error.response["Error"]["Code"] == "ServiceUnavailable"
     check_object(s3, bucket, "k", b"newer")
 
 

@@ -53,11 +53,9 @@ impl MutationOrdering {
             is_backdated: false,
         };
         if let Some(deadline) = ordering.find_missed_deadline(start.received_at) {
-            let known = ordering.find_position(client, deadline)?;
-            let index = known.position.index;
-            if ordering.follows_arrival(known) {
-                ordering.start.index = index;
-            } else if index < start.position.index {
+            // The operation may rest on a lookup that was late too, so it is never merely overtaken.
+            let index = ordering.find_position(client, deadline)?.position.index;
+            if index < start.position.index {
                 ordering.is_backdated = true;
                 if supports_backdating(client) {
                     ordering.order = MutationOrder::Backdated(index);
