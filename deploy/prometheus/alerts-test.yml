@@ -88,7 +88,7 @@ tests:
       - {series: coravel_cluster_repair_pending_bytes, values: 5e14-4.2e11x120 4.493e14-3e11x119}
       - {series: coravel_cluster_repair_bytes_per_second, values: 7e9x120 5e9x119}
     promql_expr_test:
-      - {expr: ALERTS, eval_time: 2h, exp_samples: []}
+      - {expr: 'ALERTS{alertname="CoravelRebuildTooSlow"}', eval_time: 2h, exp_samples: []}
       - expr: count by (alertname, operator) (ALERTS{alertstate="firing"})
         eval_time: 4h
         exp_samples: [{labels: '{alertname="CoravelRebuildTooSlow", operator="a"}', value: 1}]

@@ -248,6 +248,13 @@ impl<Host: RepairHost> Driver<Host> {
         let context = &self.context;
         match action {
             RepairAction::StartBatch(plan) => {
+                let (method, segment_count) = (&plan.method, plan.segments.len());
+                tracing::debug!(
+                    batch = plan.id.0,
+                    ?method,
+                    segment_count,
+                    "starting a batch"
+                );
                 let (id, priority, control) =
                     (plan.id, plan.class.into(), Arc::<BatchControl>::default());
                 let task =
@@ -261,6 +268,7 @@ impl<Host: RepairHost> Driver<Host> {
                 retried_count,
             } => {
                 self.batches.remove(&batch);
+                tracing::debug!(batch = batch.0, retried_count, "aborted a batch");
                 context.metrics.count_attempts("slow", retried_count);
             }
             RepairAction::LiftRateLimit(batch) => {

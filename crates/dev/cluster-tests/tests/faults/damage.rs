@@ -112,6 +112,31 @@ async fn audit_finding_ends_although_the_reporting_gateway_restarted() -> Result
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn operator_is_rebuilt_by_stripes_when_every_helper_has_a_damaged_block() -> Result<()> {
+    let mut cluster =
+        TestCluster::start(&TestOptions::default().with_settings(&[NO_AUDIT])).await?;
+    let objects = cluster.put_objects("object", [SEGMENT_SIZE; 3]).await?;
+    cluster.wait_until_repaired().await?;
+    for slot_index in 1..=5 {
+        let name = format!("op{slot_index}-node0");
+        for projection in list_projections(&cluster.get_process(&name)?.data_dir) {
+            projection.change_contents(|contents| {
+                let offset = contents.len() * slot_index / 6;
+                contents[offset] ^= 1;
+            })?;
+        }
+    }
+    cluster.wipe_processes(&["op0-node0"])?;
+    cluster.replace_operator("op0", "successor").await?;
+    wait_until("the repairs", async || {
+        Ok(count_projections(&cluster, &["successor-node0"])? == objects.len())
+    })
+    .await?;
+    cluster.run_command(&["scrub", "start", "--wait"]).await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn irreparable_object_is_named_stops_no_other_and_ends_with_its_deletion() -> Result<()> {
     let mut cluster =
         TestCluster::start(&TestOptions::default().with_settings(&[NO_AUDIT])).await?;

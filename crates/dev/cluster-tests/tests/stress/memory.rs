@@ -6,17 +6,23 @@ use coravel_devcluster::Role;
 
 /// Over all five parties.
 const MAX_KIBIBYTES_PER_REPAIR: f64 = 1024.0;
+/// Includes what an idle node takes.
+const MAX_NODE_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct NodeMemory {
     pub resident_bytes: u64,
+    largest_node_bytes: u64,
     /// The pages charged to TCP on the whole machine, so an upper bound for the cluster.
     socket_bytes: u64,
 }
 
 impl NodeMemory {
     pub fn select_larger(self, other: Self) -> Self {
-        std::cmp::max_by_key(self, other, |it| it.resident_bytes + it.socket_bytes)
+        Self {
+            largest_node_bytes: self.largest_node_bytes.max(other.largest_node_bytes),
+            ..std::cmp::max_by_key(self, other, |it| it.resident_bytes + it.socket_bytes)
+        }
     }
 
     pub fn check_size_per_repair(self, idle_bytes: u64, repair_count: usize) -> Result<()> {
@@ -27,6 +33,13 @@ impl NodeMemory {
         .map(|size| size as f64 / 1024.0 / repair_count as f64);
         eprintln!(
             "  peak memory per repair: {resident:.0} KiB resident and {sockets:.1} KiB in sockets"
+        );
+        let node_mebibytes = self.largest_node_bytes >> 20;
+        eprintln!("  peak memory of a node: {node_mebibytes} MiB resident");
+        ensure!(
+            self.largest_node_bytes <= MAX_NODE_BYTES,
+            "a node takes {node_mebibytes} MiB, expected at most {}",
+            MAX_NODE_BYTES >> 20
         );
         // `sockets` also counts other tests that run at the same time.
         ensure!(
@@ -46,6 +59,11 @@ pub fn measure_node_memory(cluster: &TestCluster) -> Result<NodeMemory> {
         .context("/proc/net/sockstat has no TCP page count")?;
     Ok(NodeMemory {
         resident_bytes: nodes.iter().map(|(_, usage)| usage.rss_bytes).sum(),
+        largest_node_bytes: nodes
+            .iter()
+            .map(|(_, usage)| usage.rss_bytes)
+            .max()
+            .unwrap_or(0),
         socket_bytes: page_count * procfs::page_size(),
     })
 }

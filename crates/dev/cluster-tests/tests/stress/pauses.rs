@@ -46,7 +46,8 @@ async fn twenty_thousand_repairs_survive_paused_helpers() -> Result<()> {
         repair_count: 20_000,
         object_size: 384 << 10,
         stripe_size: STRIPE_SIZE,
-        nodes_per_operator: 4,
+        // Each target's share must fit in the default `max_buffer_bytes`.
+        nodes_per_operator: 24,
         min_pause_duration: Duration::from_secs(30),
     })
     .await
@@ -60,7 +61,7 @@ async fn repairs_of_default_stripes_survive_paused_helpers() -> Result<()> {
         repair_count: 1000,
         object_size: 4 << 20,
         stripe_size: 256 << 10,
-        nodes_per_operator: 2,
+        nodes_per_operator: 12,
         min_pause_duration: Duration::ZERO,
     })
     .await
@@ -84,6 +85,7 @@ async fn run_scenarios(scale: Scale) -> Result<()> {
         }
         rebuild.wipe_targets().await?;
     }
+    rebuild.stop_helpers(&whole_operator).await?;
     rebuild.pause_targets().await?;
     rebuild.delete_objects().await?;
     rebuild.cluster.finish()
@@ -248,6 +250,24 @@ impl HeldRebuild {
         sleep_until(paused_at + self.scale.min_pause_duration).await;
         self.cluster.resume_processes(paused)?;
         self.wait_for_resumption(blocked_count).await
+    }
+
+    /// Prints the time that `pause_helpers` is to be compared with.
+    async fn stop_helpers(&mut self, stopped: &[String]) -> Result<()> {
+        self.wait_until_held().await?;
+        self.cluster.kill_processes(stopped)?;
+        let stopped_at = Instant::now();
+        let (metric, count) = (
+            "repair_attempts_total{outcome=\"restored\"",
+            self.scale.get_object_count(),
+        );
+        wait_for_metric(&self.cluster, &self.targets, metric, |sum| sum >= count).await?;
+        eprintln!(
+            "after SIGKILL of one operator: last commit {:.2?}",
+            stopped_at.elapsed()
+        );
+        self.cluster.start_and_wait(stopped).await?;
+        self.wipe_targets().await
     }
 
     async fn wait_for_resumption(&self, blocked_count: usize) -> Result<()> {

@@ -3,12 +3,12 @@
 use super::formation::MAX_READ_BATCH_COUNT;
 use super::queue::SegmentState;
 use super::selection::MAX_SPEED_GUIDED_ATTEMPT_COUNT;
-use super::{AttemptFailure, BatchId, PROGRESS_INTERVAL, RepairAction, RepairOutcome, Scheduler};
+use super::{AttemptFailure, BatchId, RepairAction, RepairOutcome, Scheduler};
 use coravel_chain::{AttributedFault, Source};
 use coravel_peers::TransferSample;
 use coravel_protocol::node::HelperFault;
 use coravel_runtime::Backoff;
-use coravel_types::{SegmentId, WorkClass};
+use coravel_types::{NodeId, SegmentId, WorkClass};
 use rand::seq::SliceRandom;
 use rand::{SeedableRng, rngs::SmallRng};
 use std::time::Duration;
@@ -19,12 +19,21 @@ const MAX_ATTEMPT_COUNT: u32 = 16;
 const BUSY_AVOIDANCE: Duration = Duration::from_millis(100);
 const REFUSAL_AVOIDANCE: Duration = Duration::from_secs(10);
 const MISMATCH_AVOIDANCE: Duration = Duration::from_secs(60);
+/// A refusal may be a false report, so the choice must in time become random.
+const BUSY_REFUSALS_PER_ATTEMPT: u32 = 3;
 const BUSY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_millis(160));
 /// Also keeps a flapping helper from causing a busy loop.
 const MIN_PARKING_DELAY: Duration = Duration::from_millis(200);
 const PARKING_BACKOFF: Backoff = Backoff::new(MIN_PARKING_DELAY, Duration::from_secs(10));
 /// A batch moves to another source if its remainder would take this many times as long as a restart.
 const RESTART_GAIN: f64 = 2.0;
+const SLOW_NODE_OMISSION: Duration = Duration::from_secs(30);
+const EMPTY_SAMPLE: TransferSample = TransferSample {
+    size: 0,
+    duration: Duration::ZERO,
+};
+/// A younger batch may still be opening its connections.
+const MIN_RESTART_AGE: Duration = Duration::from_millis(450);
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Scheduler {
@@ -40,13 +49,39 @@ impl Scheduler {
         };
         let source = batch.source.filter(|_| batch.measures_speed);
         for &node in source.iter().flat_map(Source::list_nodes) {
+            let sum = self.new_samples.entry(node).or_insert(EMPTY_SAMPLE);
+            sum.size += sample.size;
+            sum.duration += sample.duration;
+        }
+        self.sampled_batches.push(id);
+    }
+
+    /// Simultaneous samples of a node count as one. Otherwise the last few of them would displace
+    /// the others from its average.
+    pub(super) fn apply_samples(&mut self, now: Instant) {
+        for (node, sample) in std::mem::take(&mut self.new_samples) {
             self.peers.record_transfer(node, sample, now);
         }
+        for batch in std::mem::take(&mut self.sampled_batches) {
+            self.restart_if_slow(batch, now);
+        }
+    }
+
+    fn restart_if_slow(&mut self, id: BatchId, now: Instant) {
         let mut rng = SmallRng::from_rng(&mut self.rng);
-        if self.is_restart_faster(id, &mut rng, now) == Some(true)
-            || self.needs_promotion(id, now) == Some(true)
-        {
-            let retried_count = self.retry_batch(id, now);
+        let slow_node = self.find_node_to_replace(id, &mut rng, now);
+        self.slow_nodes
+            .extend(slow_node.map(|node| (node, now + SLOW_NODE_OMISSION)));
+        if slow_node.is_some() || self.needs_promotion(id, now) == Some(true) {
+            let segments = self
+                .batches
+                .remove_batch(id)
+                .map(|batch| batch.segments)
+                .unwrap_or_default();
+            let retried_count = segments.len();
+            segments
+                .into_iter()
+                .for_each(|it| self.retry_segment(it, now));
             self.actions.push_back(RepairAction::AbortBatch {
                 batch: id,
                 retried_count,
@@ -54,27 +89,31 @@ impl Scheduler {
         }
     }
 
-    /// Returns `Some(true)` only if the batch has a slow node that an equally good source omits.
-    fn is_restart_faster(&self, id: BatchId, rng: &mut SmallRng, now: Instant) -> Option<bool> {
+    /// Returns a slow node of the batch, if a restart without it would end much sooner.
+    fn find_node_to_replace(
+        &self,
+        id: BatchId,
+        rng: &mut SmallRng,
+        now: Instant,
+    ) -> Option<NodeId> {
         let batch = self.batches.get_batch(id).filter(|it| it.measures_speed)?;
         let (source, elapsed) = (batch.source?, now - batch.started_at);
         let first = self.queue.get_segment(*batch.segments.first()?)?;
         let (segment, history) = (&first.segment, &first.history);
-        if elapsed < PROGRESS_INTERVAL
-            || history.attempt_count + 1 >= MAX_SPEED_GUIDED_ATTEMPT_COUNT
+        if elapsed < MIN_RESTART_AGE || history.attempt_count + 1 >= MAX_SPEED_GUIDED_ATTEMPT_COUNT
         {
             return None;
         }
         let sources = self.list_group_sources(segment.descriptor.id.group, now);
         let choice = sources.select_source(segment, history, self.build_preferences(now), rng)?;
-        if !source.list_nodes().contains(&choice.slow_node?) {
-            return None;
-        }
+        let slow_node = choice
+            .slow_node
+            .filter(|it| source.list_nodes().contains(it))?;
         let received_bytes = batch.last_sample.1;
         let speed = received_bytes as f64 / elapsed.as_secs_f64();
         let remaining_seconds = batch.size.saturating_sub(received_bytes) as f64 / speed;
         let restart_seconds = batch.size as f64 / sources.estimate_speed(choice.source)?;
-        Some(remaining_seconds > RESTART_GAIN * restart_seconds)
+        (remaining_seconds > RESTART_GAIN * restart_seconds).then_some(slow_node)
     }
 
     /// Returns `Some(true)` if the batch is urgent and starved, and a restart would run as a read.
@@ -138,7 +177,7 @@ impl Scheduler {
             .segments
             .first()
             .and_then(|&it| self.queue.get_segment(it));
-        let attempt_count = first.map_or(0, |entry| entry.history.attempt_count);
+        let busy_count = first.map_or(0, |entry| entry.history.busy_count);
         // A segment without a result has not been stored.
         let failure = failure.unwrap_or(AttemptFailure::Local);
         self.record_peer_failure(failure, now);
@@ -147,7 +186,7 @@ impl Scheduler {
             ..
         }) = failure
         {
-            let delay = BUSY_BACKOFF.compute_delay(attempt_count, &mut self.rng);
+            let delay = BUSY_BACKOFF.compute_delay(busy_count, &mut self.rng);
             self.delayed_batches.insert((now + delay, id));
         } else if let Some(batch) = self.batches.remove_batch(id) {
             for segment in batch.segments {
@@ -156,14 +195,19 @@ impl Scheduler {
         }
     }
 
-    /// Ends a batch that shows nothing about its segments. Returns their number.
-    pub(super) fn retry_batch(&mut self, id: BatchId, now: Instant) -> usize {
+    pub(super) fn retry_refused_batch(&mut self, id: BatchId, now: Instant) {
         let segments = self.batches.remove_batch(id).map(|batch| batch.segments);
-        let segments = segments.unwrap_or_default();
-        for &segment in &segments {
-            self.retry_segment(segment, now);
+        for segment in segments.into_iter().flatten() {
+            let Some(entry) = self.queue.get_segment_mut(segment) else {
+                continue;
+            };
+            entry.history.busy_count += 1;
+            if entry.history.busy_count % BUSY_REFUSALS_PER_ATTEMPT == 0 {
+                self.retry_segment(segment, now);
+            } else {
+                self.make_ready(segment, now);
+            }
         }
-        segments.len()
     }
 
     /// Records what `failure` suggests for other segments.
@@ -185,7 +229,7 @@ impl Scheduler {
                     self.slot_order.shuffle(&mut self.rng);
                 }
             }
-            HelperFault::Busy => self.peers.avoid_node(node, now + BUSY_AVOIDANCE),
+            HelperFault::Busy => drop(self.busy_nodes.insert(node, now + BUSY_AVOIDANCE)),
             HelperFault::Refused => self.peers.avoid_node(node, now + REFUSAL_AVOIDANCE),
             HelperFault::Unreachable | HelperFault::NoProjection => {}
         }

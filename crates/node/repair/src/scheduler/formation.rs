@@ -12,9 +12,10 @@ use tokio::time::Instant;
 /// Batches of urgent segments that run as reads, beside `max_in_flight`. The others run as repairs,
 /// so that the loss of a second operator does not put a whole rebuild ahead of uploads.
 pub(super) const MAX_READ_BATCH_COUNT: usize = 4;
-/// Long enough for a spinning disk. The chain permits twice as much, which halves the number of
-/// chains in the buffer budget and so leaves helpers idle (journal/repair-scheduling.md).
-const MAX_SCHEDULED_SIZE: u64 = 8 << 20;
+/// Holds two projections of full segments, and is long enough for a spinning disk. The chain permits
+/// 16 MiB, which halves the chains in the buffer budget and leaves helpers idle
+/// (journal/repair-scheduling.md).
+const MAX_SCHEDULED_SIZE: u64 = 17 << 19;
 
 /// The segments and the method of a batch that has not started.
 struct BatchContents {
@@ -90,10 +91,10 @@ impl Scheduler {
 
     /// Returns the class and the size limit of a batch whose first projection has `first_size`.
     fn find_capacity(&self, first_size: u64, is_urgent: bool) -> Option<(WorkClass, u64)> {
-        let max_count = u64::from(self.config.max_in_flight.get());
+        let divisor = 2 * u64::from(self.config.max_in_flight.get());
         // Batches shrink with the remaining work, so that all of them end at about the same time.
         let max_size = if self.has_batches() {
-            MAX_SCHEDULED_SIZE.min(self.queue.get_active_bytes() / max_count)
+            MAX_SCHEDULED_SIZE.min(self.queue.get_active_bytes() / divisor)
         } else {
             0
         };

@@ -7,6 +7,8 @@ use coravel_types::NodeId;
 #[derive(Default)]
 pub(super) struct AttemptHistory {
     pub attempt_count: u32,
+    /// Refusals as "busy", of which only some count as attempts.
+    pub busy_count: u32,
     /// Whether a node lacked a block, so that it may still have the others.
     pub has_missing_blocks: bool,
     /// Nodes that cannot serve this segment.

@@ -18,7 +18,7 @@ pub use events::*;
 
 use crate::RepairConfig;
 use batches::BatchTable;
-use coravel_peers::PeerTable;
+use coravel_peers::{PeerTable, TransferSample};
 use coravel_protocol::query::LiveSegment;
 use coravel_types::{GroupId, NodeId, SLOT_COUNT, SegmentId, Slot};
 use queue::{SegmentQueue, SegmentState};
@@ -32,7 +32,7 @@ use tokio::time::Instant;
 /// How often the caller reports the progress of each running batch.
 pub const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 /// Work that ends sooner only copies, without measuring whether chains would be faster.
-const CHAIN_MEASUREMENT_DELAY: Duration = Duration::from_millis(500);
+const CHAIN_MEASUREMENT_DELAY: Duration = PROGRESS_INTERVAL;
 
 pub struct Scheduler {
     config: RepairConfig,
@@ -44,6 +44,11 @@ pub struct Scheduler {
     /// slows the target down in place of sending the whole queue to that helper.
     delayed_batches: BTreeSet<(Instant, BatchId)>,
     actions: VecDeque<RepairAction>,
+    /// The progress since the last `poll_action`, by node, and the batches that it is from.
+    new_samples: BTreeMap<NodeId, TransferSample>,
+    sampled_batches: Vec<BatchId>,
+    slow_nodes: BTreeMap<NodeId, Instant>,
+    busy_nodes: BTreeMap<NodeId, Instant>,
     offered_sources: BTreeMap<GroupId, NodeId>,
     slot_order: [Slot; SLOT_COUNT],
     last_group: GroupId,
@@ -65,6 +70,10 @@ impl Scheduler {
             batches: BatchTable::default(),
             delayed_batches: BTreeSet::new(),
             actions: VecDeque::new(),
+            new_samples: BTreeMap::new(),
+            sampled_batches: Vec::new(),
+            slow_nodes: BTreeMap::new(),
+            busy_nodes: BTreeMap::new(),
             offered_sources: BTreeMap::new(),
             slot_order: Slot::ALL,
             last_group: GroupId(0),
@@ -129,7 +138,7 @@ impl Scheduler {
     pub fn poll_action(&mut self, now: Instant) -> Option<RepairAction> {
         while let Some(&(_, batch)) = self.delayed_batches.first().filter(|it| it.0 <= now) {
             self.delayed_batches.pop_first();
-            self.retry_batch(batch, now);
+            self.retry_refused_batch(batch, now);
         }
         while let Some((_, id)) = self.queue.get_first_waiting().filter(|it| it.0 <= now) {
             self.make_ready(id, now);
@@ -137,6 +146,7 @@ impl Scheduler {
         if std::mem::take(&mut self.is_urgency_stale) {
             self.update_urgency(now);
         }
+        self.apply_samples(now);
         if self.actions.is_empty() {
             self.start_next_batch(now);
         }
@@ -190,11 +200,13 @@ impl Scheduler {
         GroupSources::new(&self.cluster, &self.peers, group, offered_source, now)
     }
 
-    fn build_preferences(&self, now: Instant) -> Preferences {
+    fn build_preferences(&self, now: Instant) -> Preferences<'_> {
         let omission_counts = self.batches.get_omission_counts();
         Preferences {
             omission_counts,
             slot_order: self.slot_order,
+            slow_nodes: &self.slow_nodes,
+            busy_nodes: &self.busy_nodes,
             measures_chains: omission_counts == [0; SLOT_COUNT]
                 && self
                     .active_since

@@ -8,13 +8,14 @@ use coravel_protocol::query::LiveSegment;
 use coravel_types::{GroupId, Identity, NodeId, ROW_COUNT, SLOT_COUNT, Slot};
 use rand::Rng;
 use rand::seq::SliceRandom;
+use std::collections::BTreeMap;
 use tokio::time::Instant;
 
 /// A party below this share of the others' speed is slow.
 const SLOW_SPEED_RATIO: f64 = 0.7;
 /// Later attempts ignore speed and vary the order. Otherwise every attempt could include a helper
 /// that falsely reports others, or a broken link between two healthy ones.
-pub(super) const MAX_SPEED_GUIDED_ATTEMPT_COUNT: u32 = 2;
+pub(super) const MAX_SPEED_GUIDED_ATTEMPT_COUNT: u32 = 3;
 const MAX_STRIPE_SOURCE_COUNT: usize = 24;
 
 /// The target's rating of a node, best first. A source is as good as its worst node.
@@ -24,7 +25,7 @@ pub(super) enum Rank {
     OperatorSuspect,
     /// The catalog does not know that the node holds the projection.
     Unconfirmed,
-    /// Recently busy, refusing, or implicated in a digest mismatch.
+    /// Recently refusing, or implicated in a digest mismatch.
     Avoided,
     /// Down according to the catalog, which may be wrong or late.
     ReportedDown,
@@ -41,7 +42,7 @@ struct Candidate {
 
 /// What the running batches contribute to a choice.
 #[derive(Clone, Copy)]
-pub(super) struct Preferences {
+pub(super) struct Preferences<'a> {
     /// The number of running chains that omit each slot. Balancing it spreads the load, and
     /// measures every subset: only a slow helper is in every slow chain.
     pub omission_counts: [u32; SLOT_COUNT],
@@ -49,6 +50,11 @@ pub(super) struct Preferences {
     pub slot_order: [Slot; SLOT_COUNT],
     /// Whether to run a chain in place of a copy, if the speed of chains is unknown.
     pub measures_chains: bool,
+    /// Nodes whose batches were restarted, and until when they count as slow. A slow node looks
+    /// fast once it has few chains, and would otherwise get a new burst of them.
+    pub slow_nodes: &'a BTreeMap<NodeId, Instant>,
+    /// Nodes that answered "busy", and until when. Waiting for one is better than a slow node.
+    pub busy_nodes: &'a BTreeMap<NodeId, Instant>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -164,14 +170,11 @@ impl<'a> GroupSources<'a> {
             })
     }
 
-    /// Returns the bytes per second of the slowest node of `source`, if each has an estimate.
+    /// Returns the bytes per second of the slowest node of `source` that has an estimate.
     pub fn estimate_speed(&self, source: Source) -> Option<f64> {
-        source
-            .list_nodes()
-            .iter()
-            .try_fold(f64::INFINITY, |speed, &node| {
-                Some(speed.min(self.peers.estimate_speed(node, self.now)?))
-            })
+        let nodes = source.list_nodes().iter();
+        let speeds = nodes.filter_map(|&node| self.peers.estimate_speed(node, self.now));
+        speeds.min_by(f64::total_cmp)
     }
 
     /// Returns the best source that `history` does not rule out. A copy costs a quarter of a
@@ -193,14 +196,16 @@ impl<'a> GroupSources<'a> {
         };
         if let Some(chain) = chain.filter(|chain| chain.rank <= copy.rank) {
             let copy_speed = self.peers.estimate_speed(copy.node, self.now);
-            match (copy_speed, self.estimate_speed(chain.source)) {
-                (Some(copy_speed), Some(speed)) if copy_speed < SLOW_SPEED_RATIO * speed => {
-                    let slow_node = Some(copy.node);
-                    return Some(SourceChoice { slow_node, ..chain });
-                }
-                (Some(_), None) if preferences.measures_chains => return Some(chain),
-                _ if chain.rank < copy.rank => return Some(chain),
-                _ => {}
+            let speeds = copy_speed.zip(self.estimate_speed(chain.source));
+            if speeds.is_some_and(|(copy, chain)| copy < SLOW_SPEED_RATIO * chain)
+                || self.is_listed(copy.node, preferences.slow_nodes)
+            {
+                let slow_node = Some(copy.node);
+                return Some(SourceChoice { slow_node, ..chain });
+            }
+            let needs_measurement = copy_speed.is_some() && speeds.is_none();
+            if chain.rank < copy.rank || (needs_measurement && preferences.measures_chains) {
+                return Some(chain);
             }
         }
         Some(SourceChoice {
@@ -233,7 +238,15 @@ impl<'a> GroupSources<'a> {
                     .min_by_key(|it| it.rank)
             })
             .collect();
-        let slow_helper = self.find_slow_helper(&helpers).filter(|_| is_guided);
+        let slow_helper = self
+            .find_slow_helper(&helpers)
+            .or_else(|| {
+                helpers
+                    .iter()
+                    .copied()
+                    .find(|it| self.is_listed(it.node, preferences.slow_nodes))
+            })
+            .filter(|_| is_guided);
         let choices = slots.filter_map(|omitted_slot| {
             let chosen = helpers.iter().filter(|it| it.slot != omitted_slot);
             let nodes: Vec<NodeId> = chosen.clone().map(|it| it.node).collect();
@@ -248,16 +261,24 @@ impl<'a> GroupSources<'a> {
         });
         let choices = choices.filter(|choice| !history.has_failed(choice.source));
         choices.min_by_key(|choice| {
+            let mut nodes = choice.source.list_nodes().iter();
+            let has_busy_node =
+                is_guided && nodes.any(|&it| self.is_listed(it, preferences.busy_nodes));
             let count = choice
                 .omitted_slot
                 .map(|it| preferences.omission_counts[it.to_index()]);
             (
                 choice.rank,
                 choice.slow_node.is_none(),
+                has_busy_node,
                 count,
                 rng.random::<u32>(),
             )
         })
+    }
+
+    fn is_listed(&self, node: NodeId, ends: &BTreeMap<NodeId, Instant>) -> bool {
+        ends.get(&node).is_some_and(|&end| self.now < end)
     }
 
     /// Returns the helper that is, or whose operator is, furthest below the median. A chain's speed

@@ -103,9 +103,10 @@ fn batch_is_aborted_when_its_last_segment_is_cancelled() {
         ..RepairConfig::default()
     };
     let mut model = Model::new(config, 0);
-    for segment in model.add_segments(4, LARGE_SIZE / 2, 1) {
+    let segments = model.add_segments(4, LARGE_SIZE, 1);
+    for &segment in segments.iter().rev() {
         model.run_for(0.01);
-        assert_eq!(model.count_running_segments(), 4);
+        assert_eq!(model.count_running_segments(), 2);
         model.send_event(RepairEvent::SegmentCancelled(segment));
     }
     model.run_for(0.01);
