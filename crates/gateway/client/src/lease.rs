@@ -212,7 +212,7 @@ impl LeaseManager {
         Ok(())
     }
 
-    async fn renew_lease(&self, lease: &Lease) -> Result<(), CatalogError> {
+    pub async fn renew_lease(&self, lease: &Lease) -> Result<(), CatalogError> {
         let command = Command::RenewLease {
             lease: lease.id,
             incarnation: lease.incarnation,

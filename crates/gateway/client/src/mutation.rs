@@ -8,6 +8,7 @@ use coravel_protocol::command::{CatalogPosition, Command, Mutation, Operation, R
 use coravel_protocol::query::PositionResponse;
 use coravel_rpc::CatalogError;
 use coravel_types::{ClusterMap, CommitIndex, MapVersion};
+use futures::future::join;
 use std::sync::Arc;
 
 /// Each attempt includes the catalog client's own failover and retries.
@@ -42,6 +43,18 @@ impl Client {
 
     /// Commits an operation on objects that stores no segment, if five operators answer (I10).
     pub(crate) async fn run_object_mutation(&self, operation: Operation) -> Result<()> {
+        let catalog = self.0.monitor.get_view().get_catalog();
+        let track_positions = join(
+            self.0.positions.sample_positions(catalog),
+            self.advance_idle_catalog(),
+        );
+        tokio::select! {
+            result = self.commit_with_operator_quorum(operation) => result,
+            _ = track_positions => unreachable!("sampling never ends"),
+        }
+    }
+
+    async fn commit_with_operator_quorum(&self, operation: Operation) -> Result<()> {
         let (start, ()) =
             tokio::try_join!(self.read_start(), self.0.monitor.confirm_operator_quorum())?;
         let ordering = MutationOrdering::new(self, start)?;

@@ -4,14 +4,14 @@
 //! mutation supersedes only what precedes a position that was known by its deadline, which is
 //! `ORDERING_TOLERANCE` after that arrival.
 
-use crate::positions::KnownPosition;
+use crate::positions::{KnownPosition, SAMPLING_INTERVAL};
 use crate::requester::get_arrival_interval;
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, MutationOrder, Refusal};
-use coravel_types::FeatureLevel;
+use coravel_types::{CommitIndex, FeatureLevel};
 use std::ops::Range;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// Requests that arrive within this duration of each other may take effect in either order. It is
 /// far below any client's timeout, and above a normal catalog query.
@@ -40,6 +40,21 @@ impl Client {
             position: self.query_position().await?.position,
             received_at: Instant::now(),
         })
+    }
+
+    /// Call when a request's last byte has been read. If the request takes long and nothing else
+    /// commits, this renews the lease, so that the request does not tie with an older one.
+    pub(crate) async fn advance_idle_catalog(&self) -> Option<()> {
+        let (positions, started_at) = (&self.0.positions, Instant::now());
+        sleep(SAMPLING_INTERVAL).await;
+        let mut position = positions.find_position(Instant::now())?.position;
+        if !positions.is_reached_after(position.index, started_at - ORDERING_TOLERANCE / 2) {
+            let lease = self.0.leases.acquire_lease().await.ok()?;
+            self.0.leases.renew_lease(&lease).await.ok()?;
+            position.index.0 += 1;
+            positions.record_position(position, None);
+        }
+        Some(())
     }
 }
 
@@ -94,15 +109,32 @@ impl MutationOrdering {
         }
         let current = client.read_start().await?;
         let Some(deadline) = self.find_missed_deadline(current.received_at) else {
-            self.order = MutationOrder::Index(current.position.index);
-            return Ok(());
+            return self.order_at_index(client, current.position.index);
         };
         let known = self.find_position(client, deadline)?;
         let index = known.position.index;
         if self.follows_arrival(known) {
+            return self.order_at_index(client, index);
+        }
+        self.backdate_attempt(client, index)
+    }
+
+    /// Lets writes at `index` or later overtake the attempt, if they are concurrent with it. An
+    /// idle catalog stays at one index, so a write at `index` may have been abandoned long ago.
+    fn order_at_index(&mut self, client: &Client, index: CommitIndex) -> Result<()> {
+        let is_recent = self.arrival.as_ref().is_none_or(|arrival| {
+            let earliest_time = arrival.end - ORDERING_TOLERANCE;
+            client.0.positions.is_reached_after(index, earliest_time)
+        });
+        if is_recent || (index > self.start.index && !supports_backdating(client)) {
             self.order = MutationOrder::Index(index);
             return Ok(());
         }
+        self.backdate_attempt(client, index)
+    }
+
+    /// Makes the attempt supersede what precedes `index`, and fail if anything else has committed.
+    fn backdate_attempt(&mut self, client: &Client, index: CommitIndex) -> Result<()> {
         if index <= self.start.index || !supports_backdating(client) {
             return Err(ClientError::OrderUnknown);
         }

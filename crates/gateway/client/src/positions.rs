@@ -3,6 +3,7 @@
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::{GetPosition, PositionResponse};
 use coravel_rpc::{CatalogClient, CatalogError};
+use coravel_types::CommitIndex;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use tokio::time::Instant;
 /// Entries within this duration are merged, so the history covers at least 20 s.
 const RESOLUTION: Duration = Duration::from_millis(5);
 const MAX_ENTRY_COUNT: usize = 8192;
-const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
+pub(crate) const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Clone, Copy)]
 pub(crate) struct KnownPosition {
@@ -78,6 +79,13 @@ impl PositionHistory {
         entries.push_back(entry);
     }
 
+    /// Returns whether the catalog is known to have reached `index` only after `time`.
+    pub fn is_reached_after(&self, index: CommitIndex, time: Instant) -> bool {
+        let entries = self.entries.lock();
+        let earlier_count = entries.partition_point(|entry| entry.position.index < index);
+        (earlier_count.checked_sub(1)).is_some_and(|last| entries[last].queried_at >= Some(time))
+    }
+
     /// Returns the latest position that the catalog is known to have reached by `time`.
     pub fn find_position(&self, time: Instant) -> Option<KnownPosition> {
         let entries = self.entries.lock();
@@ -120,5 +128,27 @@ mod tests {
         history.record_position(build_position(2, 7), None);
         assert_eq!(find_position(59_999), None);
         assert_eq!(find_position(60_000), Some(build_position(2, 7)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn index_is_recent_only_if_a_later_query_returned_a_smaller_one() {
+        let (history, started_at) = (PositionHistory::default(), Instant::now());
+        for index in [5, 5, 6, 6] {
+            let position = CatalogPosition {
+                incarnation: CatalogIncarnation(1),
+                index: CommitIndex(index),
+            };
+            history.record_position(position, Some(Instant::now()));
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        let is_reached_after = |index, seconds| {
+            history.is_reached_after(
+                CommitIndex(index),
+                started_at + Duration::from_secs(seconds),
+            )
+        };
+        assert!(!is_reached_after(5, 0));
+        assert!(is_reached_after(6, 1));
+        assert!(!is_reached_after(6, 2));
     }
 }

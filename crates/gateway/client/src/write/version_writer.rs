@@ -37,6 +37,8 @@ pub(super) struct VersionSegments {
     pub is_committed: bool,
     /// Supplies a position from the time of the last byte, which is known only in retrospect.
     _position_sampler: AbortOnDropHandle<()>,
+    /// Runs `advance_idle_catalog` from the last byte on.
+    _catalog_advancer: Option<AbortOnDropHandle<Option<()>>>,
 }
 
 impl Drop for VersionSegments {
@@ -98,6 +100,7 @@ impl VersionWriter {
         permit.wait_for_start(body_size).await?;
         let version = VersionSegments {
             _position_sampler: position_sampler,
+            _catalog_advancer: None,
             lease: client.0.leases.acquire_lease().await?,
             client: client.clone(),
             template,
@@ -176,10 +179,13 @@ impl VersionWriter {
 
     /// Stores the last segment. The version consists of `part_segments` and then the new segments.
     pub async fn finish(
-        self,
+        mut self,
         attributes: &ObjectAttributes,
         part_segments: Vec<ConfirmedSegment>,
     ) -> Result<UncommittedVersion> {
+        let client = self.version.client.clone();
+        let advancer = tokio::spawn(async move { client.advance_idle_catalog().await });
+        self.version._catalog_advancer = Some(AbortOnDropHandle::new(advancer));
         let mut version = self.version;
         if self.has_failed {
             return Err(ClientError::AlreadyFailed);
