@@ -1,0 +1,113 @@
+"""One access key's slow or excess requests leave the gateway to the others (I17)."""
+
+import contextlib
+import json
+import select
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from cluster import SEGMENT_SIZE, start_cluster, wait_until
+from raw_client import read_response
+from samples import check_object, generate_bytes, list_keys
+
+CONTENT = generate_bytes(SEGMENT_SIZE)
+RUNNING_TRANSFER_COUNT = 32
+MIN_WAITING_COUNT = 16
+CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
+SLOW_DOWN = (503, "SlowDown")
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with start_cluster("--gateways", 2, "--set", "gateway.client.silence_timeout=60s") as started:
+        yield started
+
+
+@pytest.fixture
+def other_s3(cluster):
+    key = json.loads(cluster.run_gateway_command("access-key", "create", "--read", "*", "--write", "*"))
+    return cluster.create_client(0, key, retries={"total_max_attempts": 1})
+
+
+@pytest.fixture
+def start_request(cluster, raw):
+    """A function that sends a request's header, and returns its connection."""
+
+    def send_head(method, target, headers=None):
+        connection = stack.enter_context(raw.open_connection())
+        connection.sendall(raw.encode_head(method, target, raw.sign_v4(method, target, headers or {})))
+        return connection
+
+    with contextlib.ExitStack() as stack:
+        yield send_head
+    wait_for_request_count(cluster, 0)
+
+
+def wait_for_request_count(cluster, count):
+    wait_until(lambda: cluster.get_metric("coravel_s3_active_requests") == count, f"{count} active requests")
+
+
+def test_stalled_clients_do_not_block_their_own_key(s3, bucket, start_request):
+    s3.put_object(Bucket=bucket, Key="large", Body=CONTENT)
+    downloads = []
+    for index in range(3 * RUNNING_TRANSFER_COUNT):
+        headers = {"content-length": str(1 << 30), "expect": "100-continue"}
+        assert start_request("PUT", f"/{bucket}/{index}", headers).recv(1024) == CONTINUE
+        downloads.append(start_request("GET", f"/{bucket}/large"))
+        assert select.select(downloads[-1:], [], [], 30)[0]
+    s3.put_object(Bucket=bucket, Key="new", Body=CONTENT)
+    check_object(s3, bucket, "new", CONTENT)
+    for connection in downloads[::8]:
+        assert read_response(connection).body == CONTENT
+
+
+def test_excess_transfers_are_refused_only_for_their_key(cluster, s3, other_s3, bucket, start_request):
+    s3.put_object(Bucket=bucket, Key="large", Body=CONTENT)
+    admitted_count = RUNNING_TRANSFER_COUNT + MIN_WAITING_COUNT
+    with ThreadPoolExecutor(admitted_count + 1) as executor:
+        with cluster.pause_processes(cluster.list_processes(role="node")):
+            admitted = [start_request("GET", f"/{bucket}/large") for _ in range(admitted_count)]
+            wait_for_request_count(cluster, admitted_count)
+            time.sleep(1)
+            assert read_response(start_request("GET", f"/{bucket}/large")).outcome == SLOW_DOWN
+            assert s3.head_object(Bucket=bucket, Key="large")["ContentLength"] == len(CONTENT)
+            other_read = executor.submit(check_object, other_s3, bucket, "large", CONTENT)
+            wait_for_request_count(cluster, admitted_count + 1)
+            assert cluster.is_ready(cluster.get_gateway())
+        other_read.result()
+        assert all(executor.map(lambda connection: read_response(connection).body == CONTENT, admitted))
+
+
+def test_queued_write_does_not_undo_a_newer_one(cluster, s3, bucket, start_request):
+    s3.put_object(Bucket=bucket, Key="large", Body=CONTENT)
+    s3.put_object(Bucket=bucket, Key="k", Body=b"original")
+    other_gateway, body = cluster.create_client(1), CONTENT[: 2 << 20]
+    other_gateway.head_bucket(Bucket=bucket)
+    with ThreadPoolExecutor() as executor:
+        with cluster.pause_processes(cluster.list_processes(role="node")):
+            headers = {"x-amz-copy-source": f"{bucket}/large"}
+            copy_count = RUNNING_TRANSFER_COUNT + MIN_WAITING_COUNT - 1
+            copies = [start_request("PUT", f"/{bucket}/{index}", headers) for index in range(copy_count)]
+            wait_for_request_count(cluster, copy_count)
+            time.sleep(1)
+            queued = start_request("PUT", f"/{bucket}/k", {"content-length": str(len(body))})
+            sending = executor.submit(queued.sendall, body)
+            time.sleep(0.2)
+        # The queued write is behind copies that take longer than this deletion.
+        other_gateway.delete_object(Bucket=bucket, Key="k")
+        for connection in copies:
+            connection.close()
+        sending.result()
+    assert read_response(queued).outcome in [(503, "ServiceUnavailable"), (200, None)]
+    assert "k" not in list_keys(s3, bucket)
+
+
+def test_large_xml_bodies_are_charged_to_their_key(other_s3, bucket, start_request):
+    headers = {"content-length": str(4 << 20), "expect": "100-continue"}
+    responses = [start_request("POST", f"/{bucket}?delete", headers).recv(4096) for _ in range(150)]
+    assert responses[:100] == [CONTINUE] * 100
+    assert responses[-1].startswith(b"HTTP/1.1 503")
+    objects = [{"Key": f"{index:0200}"} for index in range(1000)]
+    assert len(other_s3.delete_objects(Bucket=bucket, Delete={"Objects": objects})["Deleted"]) == 1000
