@@ -4,6 +4,7 @@
     python tests/s3/measure_admission.py overload --size 60000000 [--upload] [--factors 1.5 5]
     unshare -rn python tests/s3/measure_admission.py --link-mbit 1000 overload --size 300000
     python tests/s3/measure_admission.py slow-clients
+    python tests/s3/measure_admission.py closed-loop --size 60000000
 
 CORAVEL_BINARY selects the release. Each result is one JSON line; an error is an infinite latency.
 """
@@ -161,6 +162,13 @@ def measure_overload(cluster, options):
         }
 
 
+def measure_closed_loop(cluster, options):
+    workload = Workload(cluster, options.size, options.upload)
+    outcomes = workload.start_load(seconds=options.seconds, client_count=options.clients).collect_outcomes()
+    finished = [outcome for outcome in outcomes if outcome.status != UNFINISHED_STATUS]
+    yield {"goodput_per_s": round(compute_goodput(outcomes, options.seconds), 1), **summarize_outcomes(finished)}
+
+
 def measure_slow_clients(cluster, options):
     hospital_key = cluster.description["second_hospital_s3"]
     probes = {
@@ -177,7 +185,7 @@ def measure_slow_clients(cluster, options):
 
     uploads, downloads = Workload(cluster, 60_000_000, is_upload=True), Workload(cluster, 60_000_000)
     yield {"phase": "before", **run_probes()}
-    ramp_s = 15
+    ramp_s = 20
     seconds = ramp_s + options.seconds + 1
     uploads.start_load(seconds=seconds, client_count=options.uploads, bytes_per_second=100_000)
     downloads.start_load(seconds=seconds, client_count=options.downloads, bytes_per_second=50_000)
@@ -197,8 +205,12 @@ def main():
     parser.add_argument("--link-mbit", type=int, help="limit the link instead; needs a new network namespace")
     commands = parser.add_subparsers(required=True)
     overload = commands.add_parser("overload")
-    overload.add_argument("--size", type=int, required=True)
-    overload.add_argument("--upload", action="store_true")
+    closed_loop = commands.add_parser("closed-loop")
+    for command in [overload, closed_loop]:
+        command.add_argument("--size", type=int, required=True)
+        command.add_argument("--upload", action="store_true")
+    closed_loop.add_argument("--clients", type=int, default=32)
+    closed_loop.set_defaults(measure=measure_closed_loop)
     overload.add_argument("--factors", type=float, nargs="+", default=[1.5, 5])
     overload.set_defaults(measure=measure_overload)
     slow_clients = commands.add_parser("slow-clients")
@@ -214,7 +226,7 @@ def main():
             parser.error("--link-mbit changes the loopback device, so run it under `unshare -rn`")
         run_command("ip", "link", "set", "lo", "up")
     is_confined = options.measure is measure_overload and not options.link_mbit
-    setting = f"runtime.foreground_thread_count={max(2, options.cores) if is_confined else 8}"
+    setting = f"runtime.foreground_thread_count={options.cores if is_confined else 8}"
     with start_cluster("--gateways", 1, "--second-hospital", "--set", setting) as cluster:
         for result in options.measure(cluster, options):
             print(json.dumps(result), flush=True)

@@ -24,6 +24,9 @@ pub struct BufferWindow {
     min_size: usize,
     required: Reservation,
     borrowed: Reservation,
+    /// Borrowed bytes that the transfer cancelled. They stay charged until it has moved as many, so
+    /// that a tenant with many slow clients stops fetching bytes that it will discard.
+    cancelled: Reservation,
     /// The last grant, less the progress since: what the transfer may still hold.
     outstanding_size: usize,
     /// Transferred bytes, decayed exponentially over `BUFFERED_DURATION`.
@@ -51,6 +54,7 @@ impl TransferMemory {
             min_size,
             required: self.required.try_reserve(tenant, min_size)?,
             borrowed: self.borrowed.create_empty_reservation(tenant),
+            cancelled: self.borrowed.create_empty_reservation(tenant),
             outstanding_size: 0,
             recent_size: 0.0,
             updated_at: now,
@@ -64,12 +68,18 @@ impl BufferWindow {
         self.recent_size = self.recent_size * (-age).exp() + byte_count as f64;
         self.outstanding_size = self.outstanding_size.saturating_sub(byte_count);
         self.updated_at = now;
+        let cancelled_size = self.cancelled.get_size().saturating_sub(byte_count);
+        self.cancelled.resize(cancelled_size, cancelled_size);
     }
 
     /// Returns how much of `expected_size` the transfer may buffer. An earlier grant stays charged
-    /// until progress has consumed it.
+    /// until progress has consumed it. An `expected_size` of 0 cancels it.
     pub fn resize(&mut self, expected_size: usize, may_borrow: bool, now: Instant) -> usize {
         self.record_progress(0, now);
+        if expected_size == 0 {
+            let size = self.cancelled.get_size() + self.borrowed.get_size();
+            self.cancelled.resize(size, size);
+        }
         let justified_size = expected_size.min(self.min_size + self.recent_size as usize);
         let required_size = self.required.resize(self.min_size, justified_size);
         let held_size = self.outstanding_size.min(expected_size);
@@ -111,6 +121,17 @@ mod tests {
             assert_eq!(memory.required.get_total_usage() / MIB, expected_mib);
             assert_eq!(memory.borrowed.get_total_usage(), 0);
         }
+    }
+
+    #[test]
+    fn cancelled_read_ahead_is_charged_until_the_transfer_has_moved_as_much() {
+        let (memory, now) = (TransferMemory::new(300 * MIB), Instant::now());
+        let mut window = memory.open_window(&build_tenant(0), MIB, now).unwrap();
+        window.resize(17 * MIB, true, now);
+        window.resize(0, false, now);
+        assert_eq!(window.resize(17 * MIB, false, now), MIB);
+        window.record_progress(6 * MIB, now);
+        assert_eq!(memory.borrowed.get_total_usage(), 10 * MIB);
     }
 
     #[test]

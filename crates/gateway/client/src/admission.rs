@@ -1,6 +1,6 @@
 //! The queues and memory that the client's requests share, by tenant (I17, journal/admission.md).
 //!
-//! A request waits in one queue before any work. A large transfer waits in a second one before its
+//! A request waits in one queue before any work. A large transfer moves to a second one before its
 //! first byte. While a request waits mostly for its requester, it has no weight in either.
 
 use crate::requester::record_queue_delay;
@@ -9,6 +9,8 @@ use coravel_admission::{
     BufferWindow, FairQueue, Overloaded, QueueLimits, QueuePermit, Reservation, Tenant,
     TransferMemory,
 };
+use coravel_runtime::CpuClass;
+use coravel_transport::Endpoint;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,9 +19,12 @@ use tokio::time::{Instant, timeout};
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Each request weighs 1.
+/// The queueing delay from which the gateway's link counts as saturated.
+const MIN_CONGESTION_DELAY: Duration = Duration::from_millis(5);
+/// Each request weighs 1, and the capacity is per thread. More would only lengthen the runtime's
+/// queue, in which refusals wait too.
 const REQUEST_LIMITS: QueueLimits = QueueLimits {
-    capacity: 256,
+    capacity: 64,
     max_age: Duration::from_millis(50),
     min_waiting_count: 256,
 };
@@ -50,13 +55,20 @@ pub(crate) struct Admission {
     requests: [FairQueue; 2],
     transfers: [FairQueue; 2],
     documents: FairQueue,
+    endpoint: Endpoint,
     pub memory: TransferMemory,
 }
 
 impl Admission {
-    pub fn new(memory_bytes: usize) -> Self {
+    pub fn new(memory_bytes: usize, endpoint: Endpoint) -> Self {
+        let thread_count = endpoint.get_executors().get_thread_count(CpuClass::Read);
+        let request_limits = QueueLimits {
+            capacity: thread_count * REQUEST_LIMITS.capacity,
+            ..REQUEST_LIMITS
+        };
         Self {
-            requests: [REQUEST_LIMITS; 2].map(FairQueue::new),
+            endpoint,
+            requests: [request_limits; 2].map(FairQueue::new),
             transfers: [TRANSFER_LIMITS; 2].map(FairQueue::new),
             documents: FairQueue::new(DOCUMENT_LIMITS),
             memory: TransferMemory::new(memory_bytes),
@@ -136,6 +148,11 @@ impl RequestPermit {
         }
     }
 
+    /// Returns whether this process's own link has a queue, which makes requesters look slow.
+    pub fn is_link_congested(&self) -> bool {
+        self.admission.endpoint.get_queueing_delay() >= MIN_CONGESTION_DELAY
+    }
+
     /// Call when the response is ready. A reader in its body keeps its own weight.
     pub fn finish_processing(&self) {
         self.leave_stage(Stage::Request);
@@ -153,6 +170,7 @@ impl RequestPermit {
         if size < MIN_QUEUED_DOCUMENT_SIZE {
             return Ok(());
         }
+        self.leave_stage(Stage::Request);
         self.enter_stage(Stage::Document, &self.admission.documents, size)
             .await
     }
@@ -224,6 +242,7 @@ impl TransferPermit {
         let window = memory.open_window(&request.tenant, min_size, Instant::now())?;
         if size >= MIN_QUEUED_TRANSFER_SIZE {
             let queue = &request.admission.transfers[self.direction as usize];
+            request.leave_stage(Stage::Request);
             request.enter_stage(self.get_stage(), queue, size).await?;
         }
         self.window = Some(window);

@@ -88,7 +88,10 @@ impl Client {
             manifests: create_manifest_cache(config.manifest_cache_bytes),
             hedge_budget: Default::default(),
             metrics,
-            admission: Arc::new(Admission::new(config.memory_bytes)),
+            admission: Arc::new(Admission::new(
+                config.memory_bytes,
+                context.endpoint.clone(),
+            )),
             stragglers: TaskTracker::new(),
             suspicions,
             keyring: ArcSwap::from_pointee(keyring),

@@ -3,6 +3,7 @@
 use super::documents::{add_request_id, escape_control_characters, find_error_code, unquote_etag};
 use super::headers::{check_headers, copy_header_parameters, parse_framing, parse_query};
 use super::rate_guard::{CurrentPermit, RateGuard};
+use super::refusal_pacer::RefusalPacer;
 use super::request_state::{BodySource, RequestBody, RequestHead, ResponseBody};
 use super::s3s_request::remove_withheld_fields;
 use super::{HostParser, RequestState, get_header_text};
@@ -12,6 +13,7 @@ use crate::error::IntoS3Result;
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayConfig, LimitsConfig, cors};
 use coravel_client::{Client, Direction};
+use coravel_runtime::CpuClass;
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::http::request::Parts;
@@ -36,6 +38,7 @@ pub(crate) struct RequestHandler {
     audit_log: AuditLog,
     metrics: Arc<GatewayMetrics>,
     limits: LimitsConfig,
+    refusal_pacer: RefusalPacer,
 }
 
 impl RequestHandler {
@@ -46,7 +49,12 @@ impl RequestHandler {
         audit_log: AuditLog,
         metrics: &Arc<GatewayMetrics>,
     ) -> Self {
+        let thread_count = client
+            .get_endpoint()
+            .get_executors()
+            .get_thread_count(CpuClass::Read);
         Self {
+            refusal_pacer: RefusalPacer::new(thread_count),
             s3_service,
             client,
             host_parser: HostParser::new(&config.virtual_host_domains),
@@ -92,6 +100,12 @@ impl RequestHandler {
                 response.headers_mut().insert("x-amz-request-id", id);
             }
         });
+        if state.record.lock().error.as_deref() == Some("SlowDown") {
+            let delay = self.refusal_pacer.schedule_refusal(Instant::now().into());
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+        }
         response.map(|inner| ResponseBody { inner, state })
     }
 

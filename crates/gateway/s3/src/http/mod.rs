@@ -8,6 +8,7 @@ mod handler;
 mod headers;
 mod host;
 mod rate_guard;
+mod refusal_pacer;
 mod request_state;
 mod s3s_request;
 mod wait_sampler;

@@ -53,7 +53,12 @@ impl RateGuard {
 
     /// Call while the transfer is pending. Ready when the budget is exhausted.
     pub fn poll_expiry(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        let conclusion = self.sampler.poll_sample(context);
+        let conclusion = self.sampler.poll_sample(context, || {
+            self.permit
+                .lock()
+                .as_ref()
+                .is_some_and(RequestPermit::is_link_congested)
+        });
         self.report_conclusion(conclusion);
         let timer = self
             .timer
@@ -65,7 +70,7 @@ impl RateGuard {
     }
 
     pub fn record_progress(&mut self, byte_count: usize) {
-        let conclusion = self.sampler.record_progress();
+        let conclusion = self.sampler.record_progress(byte_count);
         self.report_conclusion(conclusion);
         if let (true, Some(timer)) = (std::mem::take(&mut self.is_waiting), &self.timer) {
             self.budget = timer.deadline().saturating_duration_since(Instant::now());
