@@ -5,15 +5,18 @@
 
 use crate::keystream::Keystream;
 use crate::plan::{CertifiedPlan, PARTY_COUNT, PlanError};
+use blake3::hazmat::{ContextKey, HasherExt, hash_derive_key_context};
 use coravel_pki::Credentials;
 use coravel_protocol::node::RepairPlan;
 use coravel_rpc::CertifiedNode;
 use coravel_types::{ClusterId, MaskPublicKey, SegmentDescriptor};
 use parking_lot::RwLock;
 use std::collections::HashMap;
+use std::sync::LazyLock;
 
 /// Far above the number of nodes. The cache is cleared when it is reached.
 const MAX_CACHED_SECRET_COUNT: usize = 8192;
+const MAX_LABEL_SIZE: usize = 320;
 
 /// Derives one node's masks, and caches its X25519 shared secrets.
 #[derive(Default)]
@@ -34,9 +37,10 @@ impl MaskKeys {
         let cluster = credentials.get_trust_anchor().get_cluster_id();
         let derive_keystream = |peer_position: usize| {
             let pair = [position.min(peer_position), position.max(peer_position)];
-            let label = encode_label(cluster, *plan.get_plan(), &parties, pair);
+            let buffer = &mut [0; _];
+            let label = encode_label(cluster, *plan.get_plan(), &parties, pair, buffer);
             let secret = self.compute_shared_secret(credentials, parties[peer_position])?;
-            Ok(Keystream::new(derive_mask_key(&secret, &label)))
+            Ok(Keystream::new(derive_mask_key(&secret, label)))
         };
         let peer_positions = (0..PARTY_COUNT).filter(|peer| peer.abs_diff(position) > 1);
         peer_positions
@@ -74,7 +78,9 @@ impl MaskKeys {
 }
 
 fn derive_mask_key(shared_secret: &[u8; 32], label: &[u8]) -> [u8; 16] {
-    let mut hasher = blake3::Hasher::new_derive_key("coravel 1 repair mask");
+    static CONTEXT_KEY: LazyLock<ContextKey> =
+        LazyLock::new(|| hash_derive_key_context("coravel 1 repair mask"));
+    let mut hasher = blake3::Hasher::new_from_context_key(&CONTEXT_KEY);
     let mut key = [0; 16];
     hasher.update(shared_secret).update(label);
     hasher.finalize_xof().fill(&mut key);
@@ -83,12 +89,13 @@ fn derive_mask_key(shared_secret: &[u8; 32], label: &[u8]) -> [u8; 16] {
 
 /// Returns the public input of one pair's mask key. Every release derives the same bytes, or a
 /// chain that mixes releases fails. Integers wider than a byte are LEB128, as in postcard.
-fn encode_label(
+fn encode_label<'a>(
     cluster: ClusterId,
     plan: RepairPlan,
     parties: &[CertifiedNode; PARTY_COUNT],
     pair: [usize; 2],
-) -> Vec<u8> {
+    buffer: &'a mut [u8; MAX_LABEL_SIZE],
+) -> &'a [u8] {
     let SegmentDescriptor {
         id,
         geometry,
@@ -104,7 +111,7 @@ fn encode_label(
         parties.map(|party| u8::from(party.slot)),
         pair.map(|position| (position as u8, parties[position].mask_public_key.0)),
     );
-    postcard::to_stdvec(&fields).expect("integers and arrays are serializable")
+    postcard::to_slice(&fields, buffer).expect("a label has at most MAX_LABEL_SIZE bytes")
 }
 
 /// One party's AES-CTR keystreams for one plan. They run over the target projection's blocks.
@@ -207,13 +214,42 @@ mod tests {
             parties: parties.map(|party| party.id),
             nonce: [9; 32],
         };
-        let label = encode_label(ClusterId([3; 16]), plan, &parties, [1, 4]);
+        let buffer = &mut [0; _];
+        let label = encode_label(ClusterId([3; 16]), plan, &parties, [1, 4], buffer);
         let mut mask = [0; 64];
-        Keystream::new(derive_mask_key(&[5; 32], &label)).apply_keystream(0, &mut mask);
+        Keystream::new(derive_mask_key(&[5; 32], label)).apply_keystream(0, &mut mask);
         assert_eq!(
             u128::from_be_bytes(*mask.first_chunk().unwrap()),
             0x2cab5cb38defe3512fac8211ba9a081a
         );
+    }
+
+    #[test]
+    fn largest_label_fits_in_its_buffer() {
+        let id = NodeId {
+            operator: OperatorId(u32::MAX),
+            index: u32::MAX,
+        };
+        let party = CertifiedNode {
+            id,
+            slot: Slot::ALL[5],
+            mask_public_key: MaskPublicKey([0xff; 32]),
+        };
+        let mut plan = RepairPlan {
+            parties: [id; PARTY_COUNT],
+            ..build_plan()
+        };
+        plan.segment.id = SegmentId::from_bytes([0xff; _]);
+        plan.segment.geometry = Geometry::try_from([2048, 1024, 2048, 2048]).unwrap();
+        let size = encode_label(
+            ClusterId([0xff; 16]),
+            plan,
+            &[party; _],
+            [2, 4],
+            &mut [0; _],
+        )
+        .len();
+        assert!(size < MAX_LABEL_SIZE, "size={size}");
     }
 
     #[test]
