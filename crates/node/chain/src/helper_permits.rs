@@ -13,10 +13,10 @@ use coravel_types::{Identity, SLOT_COUNT, Slot};
 const RESERVE_DIVISOR: usize = 20;
 /// A stream needs one message each for its input, its own blocks and its output.
 const MIN_MESSAGE_COUNT: usize = 3;
-/// The memory for those messages, per priority.
-const MESSAGE_BUDGET: usize = 24 << 20;
+/// The memory for those messages, at foreground and at background priority.
+const MESSAGE_BUDGETS: [usize; 2] = [18 << 20, 34 << 20];
 /// The memory for receive windows and read-ahead. Without any, a stream is only slower.
-const PREFETCH_BUDGET: usize = 48 << 20;
+const PREFETCH_BUDGET: usize = 44 << 20;
 /// A stream takes at most one part in this many of what is free in `PREFETCH_BUDGET`.
 const PREFETCH_DIVISOR: usize = 4;
 /// The receive window is at most one part in this many of a stream's prefetch memory.
@@ -67,7 +67,7 @@ impl HelperPermits {
     pub fn new(stream_count: usize) -> Self {
         Self {
             streams: [stream_count; 2].map(ReservedQuota::new),
-            message_bytes: [MESSAGE_BUDGET; 2].map(ReservedQuota::new),
+            message_bytes: MESSAGE_BUDGETS.map(ReservedQuota::new),
             prefetch_bytes: FairQuota::new(PREFETCH_BUDGET),
         }
     }
@@ -148,13 +148,15 @@ mod tests {
 
     #[test]
     fn plans_with_one_operator_leave_streams_to_the_plans_without_it() {
-        for (batch_size, min_count) in [(4096, 384), (16 << 20, 20)] {
+        for (priority, batch_size, min_count) in [
+            (Priority::Background, 4096, 384),
+            (Priority::Background, 16 << 20, 28),
+            (Priority::Foreground, 16 << 20, 14),
+        ] {
             let permits = HelperPermits::new(512);
-            let held = acquire_all(&permits, Priority::Background, batch_size);
+            let held = acquire_all(&permits, priority, batch_size);
             assert!(held.len() > min_count, "count={}", held.len());
-            assert!(
-                try_acquire(&permits, [0, 1, 2, 3, 5], Priority::Background, batch_size).is_some()
-            );
+            assert!(try_acquire(&permits, [0, 1, 2, 3, 5], priority, batch_size).is_some());
         }
     }
 

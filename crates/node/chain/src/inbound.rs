@@ -2,7 +2,7 @@
 
 use crate::batch::AttributedFault;
 use crate::chain::ChainContext;
-use crate::layout::{BatchCursor, Fragment, WireFormat};
+use crate::layout::{BatchCursor, Fragment, WireFormat, compute_batch_size};
 use crate::plan::CertifiedPlan;
 use coravel_protocol::node::{
     BatchNotice, BatchRequest, HelperFault, NodeFailure, NodeRequest, RepairMethod, RepairPlan,
@@ -17,6 +17,8 @@ use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep};
 
 const MIN_WINDOW_SIZE: u32 = 8 << 10;
+/// A smaller batch shares a connection.
+const MIN_BULK_SIZE: usize = 256 << 10;
 
 /// The other end of a link.
 pub(crate) struct Sender<'a> {
@@ -167,7 +169,7 @@ impl<'a> InboundLink<'a> {
         let message = build_message(request, options.format, sender.target_slot);
         let stream_options = StreamOptions {
             class: options.class,
-            is_bulk: true,
+            is_bulk: compute_batch_size(&request.items, sender.target_slot) >= MIN_BULK_SIZE,
             receive_window: options.window_size.max(MIN_WINDOW_SIZE),
             silence_timeout: context.config.silence_timeout,
             ..StreamOptions::default()
