@@ -42,11 +42,11 @@ impl Keystream {
             offset.is_multiple_of(SYMBOL_SIZE) && size.is_multiple_of(SYMBOL_SIZE),
             "offset={offset}, size={size}"
         );
-        let counter = offset / AES_BLOCK_SIZE;
+        let counter = (offset / AES_BLOCK_SIZE) as u64;
         match self {
             #[cfg(target_arch = "x86_64")]
             Self::Vaes(cipher) => cipher.xor_keystream(counter, bytes),
-            Self::Portable(cipher) => portable::xor_keystream(cipher, counter as u64, bytes),
+            Self::Portable(cipher) => portable::xor_keystream(cipher, counter, bytes),
         }
     }
 }
@@ -88,13 +88,6 @@ mod tests {
     #[test]
     #[ignore = "a measurement"]
     fn measure_kernels() {
-        let started_at = std::time::Instant::now();
-        (0..1000).for_each(|_| {
-            drop(std::hint::black_box(Keystream::new(std::hint::black_box(
-                [7; 16],
-            ))))
-        });
-        println!("key setup: {:?}", started_at.elapsed() / 1000);
         let mut bytes = coravel_runtime::Buffer::allocate(16 << 10);
         for (kernel_index, keystream) in Keystream::list_supported([7; 16]).enumerate() {
             let measure_rate = |_| {
