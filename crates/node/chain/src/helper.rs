@@ -4,7 +4,7 @@ use crate::batch::AttributedFault;
 use crate::chain::ChainContext;
 use crate::failure::refuse_plan;
 use crate::inbound::{DataMessage, InboundLink, Input, LinkOptions, Sender};
-use crate::layout::{BatchCursor, WireFormat, compute_batch_size, compute_message_size};
+use crate::layout::{BatchCursor, BatchSizes, WireFormat, compute_message_size};
 use crate::metrics::GaugeGuard;
 use crate::outbound::OutboundLink;
 use crate::own_blocks::{OwnBlocks, Role};
@@ -133,14 +133,14 @@ async fn send_batch(
         }
         Role::PreviousOwner { .. } => (None, true),
     };
-    let batch_size = compute_batch_size(items, target_slot);
+    let sizes = BatchSizes::new(request, target_slot);
     // Only an authorized request takes a permit (I17). It never waits for one: chains that wait
     // for each other's helpers would deadlock.
     let permit = context.helper_permits.try_acquire(
         caller,
         options.class.into(),
         omitted_slot,
-        batch_size,
+        sizes,
         options.window_size,
     );
     let permit = permit.ok_or(NodeFailure::Busy)?;

@@ -3,8 +3,8 @@
 //! A plan is not signed, so a party can name any target and have honest helpers call on its
 //! behalf. It cannot leave its own slot out of such a plan. So each omitted slot has a reserve.
 
+use crate::layout::BatchSizes;
 use crate::plan::PARTY_COUNT;
-use coravel_protocol::node::MAX_DATA_MESSAGE_SIZE;
 use coravel_runtime::Priority;
 use coravel_transport::{FairQuota, QuotaPermit};
 use coravel_types::{Identity, SLOT_COUNT, Slot};
@@ -15,6 +15,8 @@ const RESERVE_DIVISOR: usize = 20;
 const MIN_MESSAGE_COUNT: usize = 3;
 /// The memory for those messages, at foreground and at background priority.
 const MESSAGE_BUDGETS: [usize; 2] = [18 << 20, 34 << 20];
+/// `MESSAGE_BUDGETS` grow in proportion to a stream limit above this one.
+const DEFAULT_STREAM_COUNT: usize = 512;
 /// The memory for receive windows and read-ahead. Without any, a stream is only slower.
 const PREFETCH_BUDGET: usize = 44 << 20;
 /// A stream takes at most one part in this many of what is free in `PREFETCH_BUDGET`.
@@ -67,7 +69,11 @@ impl HelperPermits {
     pub fn new(stream_count: usize) -> Self {
         Self {
             streams: [stream_count; 2].map(ReservedQuota::new),
-            message_bytes: MESSAGE_BUDGETS.map(ReservedQuota::new),
+            message_bytes: MESSAGE_BUDGETS.map(|budget| {
+                ReservedQuota::new(
+                    budget / DEFAULT_STREAM_COUNT * stream_count.max(DEFAULT_STREAM_COUNT),
+                )
+            }),
             prefetch_bytes: FairQuota::new(PREFETCH_BUDGET),
         }
     }
@@ -78,11 +84,11 @@ impl HelperPermits {
         caller: Identity,
         priority: Priority,
         omitted_slot: Option<Slot>,
-        batch_size: usize,
+        sizes: BatchSizes,
         max_window_size: u32,
     ) -> Option<HelperPermit> {
         let stream = self.streams[priority as usize].try_acquire(caller, omitted_slot, 1)?;
-        let message_bytes = MIN_MESSAGE_COUNT * batch_size.min(MAX_DATA_MESSAGE_SIZE);
+        let message_bytes = MIN_MESSAGE_COUNT * sizes.max_message_size;
         let messages = self.message_bytes[priority as usize].try_acquire(
             caller,
             omitted_slot,
@@ -91,9 +97,9 @@ impl HelperPermits {
         let free_size = PREFETCH_BUDGET.saturating_sub(self.prefetch_bytes.get_total_usage());
         let share = free_size / PREFETCH_DIVISOR;
         let window_size = (share / WINDOW_DIVISOR)
-            .min(batch_size)
+            .min(sizes.total_size)
             .min(max_window_size as usize);
-        let read_ahead_size = (share - window_size).min(batch_size);
+        let read_ahead_size = (share - window_size).min(sizes.total_size);
         let prefetch = self
             .prefetch_bytes
             .try_acquire(caller, window_size + read_ahead_size);
@@ -114,6 +120,7 @@ mod tests {
     use super::*;
     use crate::fixtures::get_node;
     use crate::plan::tests::certify_parties;
+    use coravel_protocol::node::MAX_DATA_MESSAGE_SIZE;
 
     fn try_acquire(
         permits: &HelperPermits,
@@ -125,7 +132,11 @@ mod tests {
             .unwrap()
             .get_omitted_slot();
         let caller = Identity::Node(get_node(parties[1]));
-        permits.try_acquire(caller, priority, Some(slot), batch_size, u32::MAX)
+        let sizes = BatchSizes {
+            total_size: batch_size,
+            max_message_size: batch_size.min(MAX_DATA_MESSAGE_SIZE),
+        };
+        permits.try_acquire(caller, priority, Some(slot), sizes, u32::MAX)
     }
 
     /// The helper has slot 0. Slot 4 is in every plan, and has each other slot call the helper.

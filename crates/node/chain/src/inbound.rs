@@ -2,11 +2,11 @@
 
 use crate::batch::AttributedFault;
 use crate::chain::ChainContext;
-use crate::layout::{BatchCursor, Fragment, WireFormat, compute_batch_size};
+use crate::layout::{BatchCursor, BatchSizes, Fragment, WireFormat};
 use crate::plan::CertifiedPlan;
 use coravel_protocol::node::{
-    BatchNotice, BatchRequest, HelperFault, NodeFailure, NodeRequest, RepairMethod, RepairPlan,
-    TermRequest,
+    BatchNotice, BatchRequest, HelperFault, MAX_DATA_MESSAGE_SIZE, NodeFailure, NodeRequest,
+    RepairMethod, RepairPlan, TermRequest,
 };
 use coravel_rpc::{NodeError, receive_reply};
 use coravel_runtime::Buffer;
@@ -148,6 +148,7 @@ struct Receiver<'a> {
     stream: Stream,
     format: WireFormat,
     has_reply: bool,
+    max_message_size: usize,
     cursor: BatchCursor<'a>,
 }
 
@@ -167,9 +168,10 @@ impl<'a> InboundLink<'a> {
             sleep: Box::pin(sleep(timeout)),
         };
         let message = build_message(request, options.format, sender.target_slot);
+        let sizes = BatchSizes::new(request, sender.target_slot);
         let stream_options = StreamOptions {
             class: options.class,
-            is_bulk: compute_batch_size(&request.items, sender.target_slot) >= MIN_BULK_SIZE,
+            is_bulk: sizes.total_size >= MIN_BULK_SIZE,
             receive_window: options.window_size.max(MIN_WINDOW_SIZE),
             silence_timeout: context.config.silence_timeout,
             ..StreamOptions::default()
@@ -182,6 +184,11 @@ impl<'a> InboundLink<'a> {
             stream: stream.map_err(|error| sender.attribute_error(error))?,
             format: options.format,
             has_reply: false,
+            // `ReadProjection` has no window size, and always forms the largest messages.
+            max_message_size: match request.method {
+                RepairMethod::Copy => MAX_DATA_MESSAGE_SIZE,
+                RepairMethod::Chain { .. } => sizes.max_message_size,
+            },
             cursor: BatchCursor::new(&request.items, sender.target_slot),
             sender,
         };
@@ -230,6 +237,11 @@ impl Receiver<'_> {
         loop {
             let blocks = self.stream.receive_bytes().await?;
             let blocks = blocks.ok_or_else(|| report_violation("the stream ended early"))?;
+            if blocks.len() > self.max_message_size {
+                return Err(report_violation(
+                    "a data message exceeds the request's size",
+                ));
+            }
             if !blocks.is_empty() {
                 let fragments = (self.cursor.parse_message(blocks.len()))
                     .ok_or_else(|| report_violation("a data message is not whole blocks"))?;

@@ -1,6 +1,6 @@
 //! Which blocks of which items each data message holds. No I/O.
 
-use coravel_protocol::node::MAX_DATA_MESSAGE_SIZE;
+use coravel_protocol::node::{BatchRequest, MAX_DATA_MESSAGE_SIZE};
 use coravel_types::{BatchItem, Slot};
 use std::ops::Range;
 
@@ -19,8 +19,32 @@ pub(crate) fn compute_message_size(window_size: u32) -> usize {
     (window_size as usize * 17 / 32).min(MAX_DATA_MESSAGE_SIZE)
 }
 
+/// What a request costs on each link, in the blocks of the target's slot.
+#[derive(Clone, Copy)]
+pub(crate) struct BatchSizes {
+    pub total_size: usize,
+    pub max_message_size: usize,
+}
+
+impl BatchSizes {
+    pub fn new(request: &BatchRequest, slot: Slot) -> Self {
+        // Stripe 1 is a largest data stripe, and the key stripe is the smallest of all.
+        let list_block_sizes = |item: &BatchItem| {
+            let geometry = item.segment.geometry;
+            [1, geometry.get_record_stripe()].map(|stripe| geometry.get_block_size(slot, stripe))
+        };
+        let block_sizes = request.items.iter().flat_map(list_block_sizes);
+        let message_size = block_sizes.fold(compute_message_size(request.window_size), usize::max);
+        let total_size = compute_batch_size(&request.items, slot);
+        Self {
+            total_size,
+            max_message_size: message_size.min(total_size),
+        }
+    }
+}
+
 /// Returns the total size of the blocks of `items` in `slot`.
-pub(crate) fn compute_batch_size(items: &[BatchItem], slot: Slot) -> usize {
+fn compute_batch_size(items: &[BatchItem], slot: Slot) -> usize {
     let get_size = |item: &BatchItem| {
         item.segment
             .geometry
@@ -122,7 +146,7 @@ mod tests {
     use super::*;
     use crate::MAX_BATCH_ITEM_COUNT;
     use crate::fixtures::{build_segment, get_node};
-    use coravel_protocol::node::{BatchRequest, NodeRequest, RepairMethod, get_max_request_size};
+    use coravel_protocol::node::{NodeRequest, RepairMethod, get_max_request_size};
     use coravel_types::{Digest, Geometry, Identity, SegmentDescriptor, SegmentId, tagged};
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
