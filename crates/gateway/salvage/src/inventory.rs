@@ -1,11 +1,11 @@
-//! Finds the projection files, and indexes their recovery records by version and by name.
+//! Finds the stored projections, and indexes their recovery records by version and by name.
 
 use crate::error::VersionFault;
 use crate::index::{Index, IndexBuilder};
 use crate::segment_files::{OpenSegment, SegmentFiles};
 use crate::{SalvageError, SalvageSummary};
 use coravel_segment::{Keyring, RecoveryRecord, SegmentRole};
-use coravel_store::OfflineProjection;
+use coravel_store::OfflineLocation;
 use coravel_types::HospitalId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -56,7 +56,7 @@ impl Inventory {
             let segment = group[0].segment;
             let files = SegmentFiles {
                 segment,
-                paths: group.into_iter().flat_map(|file| file.paths).collect(),
+                locations: group.into_iter().flat_map(|file| file.locations).collect(),
             };
             summary.segment_count += 1;
             let counts = hospitals.entry(segment.hospital).or_default();
@@ -115,12 +115,19 @@ fn index_files(
                 summary.unreadable_path_count += 1;
                 continue;
             };
-            let segment = OfflineProjection::parse_segment_id(entry.path());
-            if let Some(segment) = segment.filter(|_| entry.file_type().is_file()) {
+            if !entry.file_type().is_file() {
+                continue;
+            }
+            let Ok(locations) = OfflineLocation::find_in_file(entry.path()) else {
+                summary.unreadable_path_count += 1;
+                continue;
+            };
+            for location in locations {
                 summary.projection_count += 1;
+                let segment = location.segment;
                 let file = SegmentFiles {
                     segment,
-                    paths: vec![entry.into_path().into()],
+                    locations: vec![location],
                 };
                 files.insert_entry(
                     &[&segment.to_bytes(), &summary.projection_count.to_be_bytes()],

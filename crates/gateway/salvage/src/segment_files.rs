@@ -1,19 +1,17 @@
-//! Decodes one segment from its projection files.
+//! Decodes one segment from its stored projections.
 
 use crate::error::VersionFault;
 use coravel_segment::{Keyring, RecoveryRecord, SegmentDecoder};
-use coravel_store::OfflineProjection;
+use coravel_store::{OfflineLocation, OfflineProjection};
 use coravel_types::{ROW_COUNT, SLOT_COUNT, SegmentId, Slot};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use std::ffi::OsString;
-use std::path::Path;
 
-/// Every file that was found for one segment.
+/// Every projection that was found for one segment.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct SegmentFiles {
     pub segment: SegmentId,
-    pub paths: Vec<OsString>,
+    pub locations: Vec<OfflineLocation>,
 }
 
 pub(crate) struct OpenSegment {
@@ -66,8 +64,8 @@ fn borrow_blocks(blocks: &[(Slot, Vec<u8>)]) -> Vec<(Slot, &[u8])> {
 impl OpenSegment {
     pub fn open(keyring: &Keyring, files: &SegmentFiles) -> Result<Self, VersionFault> {
         let segment = files.segment;
-        let open_projection = |path| OfflineProjection::open(Path::new(path), segment).ok();
-        let mut projections: Vec<_> = files.paths.iter().filter_map(open_projection).collect();
+        let open_projection = |location| OfflineProjection::open(location).ok();
+        let mut projections: Vec<_> = files.locations.iter().filter_map(open_projection).collect();
         // An operator can state a false geometry. The key stripe authenticates the majority's.
         let geometries: Vec<_> = projections
             .iter()

@@ -36,16 +36,11 @@ pub async fn sweep_orphans(
 ) -> Result<u64, MaintenanceError> {
     let mut deleted_count = 0;
     let mut batch = Vec::new();
-    for group in context.background_store.list_groups().await? {
-        let report_error = |error: &_| log_listing_error(group, error);
-        let listing = context.background_store.list_segments(group).await;
-        let Ok(mut listing) = listing.inspect_err(report_error) else {
-            continue;
-        };
-        while let Ok(Some(segments)) =
-            (listing.read_batch(QUERY_BATCH_SIZE).await).inspect_err(report_error)
-        {
-            batch.extend(segments);
+    for group in context.maintenance_store.list_groups() {
+        let listing = context.maintenance_store.list_segments(group).await;
+        let listing = listing.inspect_err(|error| log_listing_error(group, error));
+        for segment in listing.unwrap_or_default() {
+            batch.push(segment);
             if batch.len() >= QUERY_BATCH_SIZE {
                 deleted_count += delete_orphans(context, &std::mem::take(&mut batch)).await?;
                 sleep(batch_delay).await;

@@ -6,7 +6,7 @@ use coravel_types::HostAndPort;
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use std::net::SocketAddr;
-use std::num::{NonZeroU32, NonZeroU64};
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -25,10 +25,9 @@ pub struct NodeConfig {
     /// File system space that projections leave free.
     #[serde(default = "get_default_reserve_bytes")]
     pub reserve_bytes: u64,
-    /// Limit on the threads of each priority that wait for the disk.
-    #[serde(default = "get_default_max_io_threads")]
-    pub max_io_threads: NonZeroU32,
     /// The `removed_` fields are ignored, so that a file of release 0.2.0 still loads.
+    #[serde(default, rename = "max_io_threads", skip_serializing)]
+    pub removed_max_io_threads: IgnoredAny,
     #[serde(default, rename = "max_concurrent_reads", skip_serializing)]
     pub removed_max_concurrent_reads: IgnoredAny,
     #[serde(default, rename = "max_concurrent_uploads", skip_serializing)]
@@ -59,7 +58,7 @@ impl NodeConfig {
             host: None,
             capacity_bytes: None,
             reserve_bytes: get_default_reserve_bytes(),
-            max_io_threads: get_default_max_io_threads(),
+            removed_max_io_threads: IgnoredAny,
             removed_max_concurrent_reads: IgnoredAny,
             removed_max_concurrent_uploads: IgnoredAny,
             transfer_memory_bytes: get_default_transfer_memory_bytes(),
@@ -73,10 +72,6 @@ impl NodeConfig {
 
 fn get_default_reserve_bytes() -> u64 {
     StoreConfig::DEFAULT_RESERVE_BYTES
-}
-
-fn get_default_max_io_threads() -> NonZeroU32 {
-    const { NonZeroU32::new(StoreConfig::DEFAULT_MAX_IO_THREAD_COUNT as u32).unwrap() }
 }
 
 fn get_default_transfer_memory_bytes() -> usize {

@@ -29,7 +29,7 @@ pub struct NodeContext {
     pub id: NodeId,
     pub config: NodeConfig,
     pub store: ProjectionStore,
-    pub background_store: ProjectionStore,
+    pub maintenance_store: ProjectionStore,
     pub view: ClusterView,
     pub map_waiter: MapWaiter,
     pub chain: Chain,
@@ -76,14 +76,6 @@ impl NodeContext {
             }
         }
         result
-    }
-
-    /// Returns the store handle for a task on the executor of `priority`.
-    pub fn get_store(&self, priority: Priority) -> &ProjectionStore {
-        match priority {
-            Priority::Foreground => &self.store,
-            Priority::Background => &self.background_store,
-        }
     }
 
     /// Waits for a map that includes every change before this call.
@@ -151,16 +143,32 @@ impl NodeContext {
     }
 
     /// Deletes projections, for a `reason` that I13 permits. Returns the number that existed.
+    /// A group whose deletion fails is logged and skipped.
     pub async fn delete_projections(
         &self,
-        segments: Vec<SegmentId>,
+        mut segments: Vec<SegmentId>,
         reason: &'static str,
     ) -> Result<u64, MaintenanceError> {
         if segments.is_empty() || self.is_catalog_rolled_back() {
             return Ok(0);
         }
-        let count = self.background_store.delete_projections(segments).await?;
-        self.metrics.count_deletions(reason, count);
-        Ok(count)
+        segments.sort_unstable();
+        let mut total_count = 0;
+        for batch in segments.chunk_by(|first, second| first.group == second.group) {
+            match self
+                .maintenance_store
+                .delete_projections(batch.to_vec())
+                .await
+            {
+                Ok(count) => {
+                    self.metrics.count_deletions(reason, count);
+                    total_count += count;
+                }
+                Err(error) => {
+                    tracing::error!(group = %batch[0].group, %error, "cannot delete projections");
+                }
+            }
+        }
+        Ok(total_count)
     }
 }

@@ -11,6 +11,7 @@ mod context;
 mod disk_monitor;
 mod error;
 mod metrics;
+mod migration;
 mod planner;
 mod reconciler;
 mod registration;

@@ -10,7 +10,7 @@ use coravel_repair::scheduler::RepairOutcome;
 use coravel_repair::{RepairHandle, RepairHost};
 use coravel_runtime::{Backoff, Priority};
 use coravel_store::{Presence, ProjectionStore, StoreError};
-use coravel_types::{ClusterMap, CommitIndex, SegmentId, Slot};
+use coravel_types::{ClusterMap, CommitIndex, SegmentId, Slot, WorkClass};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -249,7 +249,11 @@ impl RepairHost for NodeContext {
                 .wait_for_deletion(first.descriptor.id.group)
                 .await;
         }
-        find_missing(self.get_store(priority), slot, segments).await
+        let class = match priority {
+            Priority::Foreground => WorkClass::Read,
+            Priority::Background => WorkClass::Repair,
+        };
+        find_missing(&self.store.with_class(class), slot, segments).await
     }
 
     fn record_outcome(&self, segment: SegmentId, outcome: RepairOutcome) {

@@ -27,7 +27,7 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// Orders the deletion of a released group before a new assignment of that group.
 ///
 /// The release sets the fence, then checks the map, deletes and clears the fence. A task that
-/// has seen the group assigned waits for the fence before it relies on a stored file. So either
+/// has seen the group assigned waits for the fence before it relies on a stored projection. So either
 /// the release sees the assignment, or the task sees the deletion.
 #[derive(Default)]
 pub struct ReleaseFence(watch::Sender<Option<GroupId>>);
@@ -133,10 +133,10 @@ impl Release<'_> {
     /// read or a backup, or be committed with this node's acknowledgement if the group returns.
     async fn delete_projections(&self) -> Result<(), MaintenanceError> {
         let (context, group) = (self.context, self.group);
-        let mut listing = context.background_store.list_segments(group).await?;
+        let listing = context.maintenance_store.list_segments(group).await?;
         let (mut deleted_count, mut unconfirmed_count) = (0, 0);
-        while let Some(segments) = listing.read_batch(QUERY_BATCH_SIZE).await? {
-            let verdicts = context.fetch_verdicts(&segments).await?;
+        for segments in listing.chunks(QUERY_BATCH_SIZE) {
+            let verdicts = context.fetch_verdicts(segments).await?;
             deleted_count +=
                 delete_confirmed_dead(context, &select_dead(&verdicts), "orphan").await?;
             let live: Vec<_> = (verdicts.iter())
@@ -155,7 +155,7 @@ impl Release<'_> {
             tracing::info!(%group, deleted_count, "deleted a released group");
         }
         match unconfirmed_count {
-            0 => Ok(()),
+            0 => Ok(context.maintenance_store.release_quarantine(group).await?),
             count => Err(MaintenanceError::Unconfirmed { count }),
         }
     }

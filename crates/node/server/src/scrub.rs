@@ -33,6 +33,8 @@ struct Scrub<'a> {
     bytes_per_second: Option<NonZeroU64>,
     summary: ScrubSummary,
     damaged: Vec<LiveSegment>,
+    /// The number of damaged projections at the current group's start, if this pass has seen it.
+    earlier_damaged_count: Option<u64>,
 }
 
 /// Runs the rate-limited scrub, which resumes after a restart.
@@ -82,7 +84,7 @@ pub async fn check_projection(
     segment: SegmentId,
 ) -> Result<(), MaintenanceError> {
     if context
-        .background_store
+        .maintenance_store
         .stat_segments(vec![segment])
         .await?
         != [Presence::Stored]
@@ -103,18 +105,15 @@ async fn verify_projection(
 ) -> Result<bool, StoreError> {
     let verify = async {
         let reader = context
-            .background_store
+            .maintenance_store
             .open_projection(descriptor.id)
             .await?;
-        reader.evict_from_cache().await;
-        reader.verify_digest(descriptor).await?;
-        reader.evict_from_cache().await;
-        Ok(())
+        reader.verify_digest(descriptor).await
     };
     match verify.await {
         Ok(()) => Ok(true),
-        Err(StoreError::NotFound | StoreError::Corrupt { .. }) => Ok(false),
-        Err(error) if error.is_media_error() => Ok(false),
+        Err(StoreError::NotFound) => Ok(false),
+        Err(error) if error.is_damage() => Ok(false),
         Err(error) => Err(error),
     }
 }
@@ -131,6 +130,7 @@ impl<'a> Scrub<'a> {
             bytes_per_second,
             summary: ScrubSummary::default(),
             damaged: Vec::new(),
+            earlier_damaged_count: None,
         }
     }
 
@@ -178,11 +178,21 @@ impl<'a> Scrub<'a> {
         if changes.position.incarnation != position.incarnation {
             return Err(MaintenanceError::StaleMap);
         }
+        if position.cursor == IndexCursor::default() {
+            self.earlier_damaged_count = Some(self.summary.damaged_count);
+        }
         let page = changes.pages.pop();
         for entry in page.iter().flat_map(|page| &page.entries) {
             if let IndexEntry::Live(segment) = entry {
                 self.scrub_segment(slot, *segment).await?;
             }
+        }
+        let is_group_intact = page.as_ref().is_some_and(|page| !page.is_truncated)
+            && self.earlier_damaged_count == Some(self.summary.damaged_count);
+        if is_group_intact && !self.context.is_catalog_rolled_back() {
+            // The store logs an error, and the next pass tries again.
+            let store = &self.context.maintenance_store;
+            drop(store.release_quarantine(position.group).await);
         }
         self.position = match page.filter(|page| page.is_truncated) {
             Some(page) => Some(ScrubPosition {
@@ -212,7 +222,7 @@ impl<'a> Scrub<'a> {
                     self.damaged.push(segment);
                 }
             }
-            // One file with wrong permissions must not stop the pass. The store logs the error.
+            // One extent with wrong permissions must not stop the pass. The store logs the error.
             Err(StoreError::Io(_)) => {
                 self.summary.damaged_count += 1;
                 self.summary.unrepaired_count += 1;
@@ -246,7 +256,7 @@ impl<'a> Scrub<'a> {
         };
         let mut remaining = std::mem::take(&mut self.damaged);
         if let Some(slot) = context.store.get_slot() {
-            remaining = find_missing(&context.background_store, slot, remaining).await?;
+            remaining = find_missing(&context.maintenance_store, slot, remaining).await?;
         }
         Ok(remaining.len() as u64 + untracked_backlog)
     }

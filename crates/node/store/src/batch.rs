@@ -1,88 +1,109 @@
 //! Reads and writes of several projections of one placement group.
 
-use crate::{Corruption, ProjectionReader, ProjectionStore, StoreError, format};
-use coravel_runtime::{Buffer, Priority};
-use coravel_types::{
-    BatchItem, GroupId, ProjectionDigests, ProjectionHeader, ProjectionVerifier, SegmentDescriptor,
-    SegmentId, WorkClass,
-};
+use crate::format;
+use crate::group::{ExistingCopy, Group};
+use crate::location::Span;
+use crate::reader::{MAX_GAP_SIZE, MAX_READ_SIZE, Preload, ReadPlan};
+use crate::record::{Record, get_record_size};
+use crate::{ProjectionReader, ProjectionStore, RecordBuffer, StoreError, VerifiedRecord};
+use coravel_types::{BatchItem, GroupId, ProjectionHeader, SegmentId, WorkClass};
 use std::collections::VecDeque;
+use std::ops::Range;
+use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
+
+/// A larger batch takes several commits.
+const MAX_APPEND_SIZE: u64 = 64 << 20;
 
 /// Opens the items of a batch in order.
 pub struct BatchReader {
     store: ProjectionStore,
-    segments: VecDeque<SegmentId>,
+    read_ahead_size: u64,
+    /// The items that are being read ahead.
+    window: VecDeque<(PlannedItem, oneshot::Receiver<Preload>)>,
+    later_items: VecDeque<PlannedItem>,
+    prefetch_task: Option<AbortOnDropHandle<()>>,
 }
 
-/// The memory of one projection that is being restored. The caller bounds the total size.
-pub struct RecordBuffer {
-    header: ProjectionHeader,
-    blocks: Buffer,
-    filled_stripe_count: usize,
-    verifier: ProjectionVerifier,
+struct PlannedItem {
+    segment: SegmentId,
+    plan: ReadPlan,
 }
 
-/// A whole projection that matches the catalog's digest (I8).
-pub struct VerifiedRecord {
-    header: ProjectionHeader,
-    digests: ProjectionDigests,
-    blocks: Buffer,
+/// The first `size` bytes of a record.
+struct Prefetch {
+    segment: SegmentId,
+    size: u64,
+    sender: oneshot::Sender<Preload>,
 }
 
 impl ProjectionStore {
-    /// Starts to read the stripes of `items`, at most `_read_ahead_size` bytes before their use.
+    /// Starts to read the stripes of `items`, `read_ahead_size` bytes at a time in the order of the
+    /// disk. The caller accounts for that memory. Gaps between the records can double it.
     pub fn read_batch(
         &self,
         items: &[BatchItem],
         class: WorkClass,
-        _read_ahead_size: usize,
+        read_ahead_size: usize,
     ) -> BatchReader {
-        BatchReader {
+        let plan_item = |item: &BatchItem| {
+            let stripes = usize::from(item.stripes.start)..usize::from(item.stripes.end);
+            let header = self.get_slot().map(|slot| item.segment.to_header(slot));
+            let mut plan = (header.map(|it| ReadPlan::new(it, [stripes]))).unwrap_or_default();
+            plan.reserved_size = Some(read_ahead_size as u64);
+            PlannedItem {
+                segment: item.segment.id,
+                plan,
+            }
+        };
+        let mut reader = BatchReader {
             store: self.with_class(class),
-            segments: items.iter().map(|item| item.segment.id).collect(),
-        }
+            read_ahead_size: read_ahead_size as u64,
+            window: VecDeque::new(),
+            later_items: items.iter().map(plan_item).collect(),
+            prefetch_task: None,
+        };
+        reader.start_window();
+        reader
     }
 
     /// Allocates the memory of a projection. Fails if the disk cannot store it.
     pub fn create_record(&self, header: ProjectionHeader) -> Result<RecordBuffer, StoreError> {
-        self.get_disk()
-            .check_writable(format::get_file_size(header))?;
-        Ok(RecordBuffer {
-            header,
-            blocks: Buffer::allocate(header.geometry.get_projection_size(header.slot)),
-            filled_stripe_count: 0,
-            verifier: ProjectionVerifier::new(header),
-        })
+        let size = get_record_size(format::get_payload_size(header));
+        self.get_volume().check_writable(size)?;
+        Ok(RecordBuffer::new(header))
     }
 
-    /// Makes `records` durable, then visible, in place of any stored copies. After an error, any
-    /// subset of them is stored.
+    /// Makes `records` durable, then visible, in place of any stored copies. They are adjacent on
+    /// the disk and share one sync. After an error, any subset of them is stored.
     pub async fn append_batch(
         &self,
         group: GroupId,
         records: Vec<VerifiedRecord>,
         class: WorkClass,
     ) -> Result<(), StoreError> {
-        let mut segments = records.iter().map(|record| record.header.segment);
-        if let Some(segment) = segments.find(|segment| segment.group != group) {
-            return Err(StoreError::InvalidArgument {
-                reason: format!("segment {segment} is not in group {group}"),
-            });
+        for header in records.iter().map(VerifiedRecord::get_header) {
+            if header.segment.group != group {
+                return Err(StoreError::InvalidArgument {
+                    reason: format!("segment {} is not in group {group}", header.segment),
+                });
+            }
+            self.bind_slot(header.slot).await?;
         }
-        let store = self.with_class(class);
-        for record in records {
-            let mut writer = store.create_projection(record.header).await?;
-            writer.append_blocks(record.blocks).await?;
-            writer.commit(record.digests).await?;
+        let group = self.load_group(group).await?;
+        let mut records = records.into_iter().map(|it| it.record).peekable();
+        while records.peek().is_some() {
+            let (mut commit, mut size) = (Vec::<Record>::new(), 0);
+            while let Some(record) = records.next_if(|_| size < MAX_APPEND_SIZE) {
+                size += record.get_size();
+                commit.push(record);
+            }
+            self.get_volume().check_writable(size)?;
+            group
+                .append_records(commit, ExistingCopy::Replace, class)
+                .await?;
         }
         Ok(())
-    }
-
-    fn with_class(&self, class: WorkClass) -> Self {
-        self.with_priority(match class {
-            WorkClass::Read | WorkClass::Upload => Priority::Foreground,
-            WorkClass::Repair | WorkClass::Maintenance => Priority::Background,
-        })
     }
 }
 
@@ -90,80 +111,89 @@ impl BatchReader {
     /// Returns the next item's projection, or `None` after the last. An error concerns that item
     /// only. The caller compares the stored header with the item's (I5).
     pub async fn open_next(&mut self) -> Option<Result<ProjectionReader, StoreError>> {
-        let segment = self.segments.pop_front()?;
-        Some(self.store.open_projection(segment).await)
-    }
-}
-
-impl RecordBuffer {
-    /// Returns whether every block has been appended.
-    pub fn is_complete(&self) -> bool {
-        self.filled_stripe_count == self.header.geometry.get_stripe_count()
-    }
-
-    /// Copies one or more whole blocks, and calls `transform` on the copy of each with its stripe
-    /// index.
-    pub fn append_blocks(
-        &mut self,
-        blocks: &[u8],
-        transform: impl FnMut(usize, &mut [u8]),
-    ) -> Result<(), StoreError> {
-        if let Some(unfilled) = self.get_unfilled_bytes().get_mut(..blocks.len()) {
-            unfilled.copy_from_slice(blocks);
+        if self.window.is_empty() {
+            self.start_window();
         }
-        self.accept_blocks(blocks.len(), transform)
+        let (item, preload) = self.window.pop_front()?;
+        // An item that was not read ahead, for any reason, is read now and gets its own error.
+        let preload = preload.await.ok();
+        Some(
+            self.store
+                .open_reader(item.segment, item.plan, preload)
+                .await,
+        )
     }
 
-    /// Returns the memory of the remaining blocks, for a caller that receives directly into it.
-    pub fn get_unfilled_bytes(&mut self) -> &mut [u8] {
-        let ProjectionHeader { slot, geometry, .. } = self.header;
-        &mut self.blocks[geometry.get_block_offset(slot, self.filled_stripe_count)..]
-    }
-
-    /// Like `append_blocks`, for the first `size` bytes of `get_unfilled_bytes`.
-    pub fn accept_blocks(
-        &mut self,
-        size: usize,
-        mut transform: impl FnMut(usize, &mut [u8]),
-    ) -> Result<(), StoreError> {
-        let ProjectionHeader { slot, geometry, .. } = self.header;
-        let first_stripe = self.filled_stripe_count;
-        let stripes = (geometry.find_stripes(slot, first_stripe, size)).ok_or_else(|| {
-            StoreError::InvalidArgument {
-                reason: format!("{size} bytes from stripe {first_stripe} are not whole blocks"),
+    fn start_window(&mut self) {
+        let (mut prefetches, mut window_size) = (Vec::new(), 0);
+        while let Some(item) = self.later_items.front() {
+            let (segment, payload_size) = (item.segment, item.plan.find_read_end(0..0));
+            window_size += payload_size;
+            if window_size > self.read_ahead_size && !self.window.is_empty() {
+                break;
             }
-        })?;
-        let blocks = &mut self.blocks[geometry.get_block_offset(slot, first_stripe)..];
-        self.filled_stripe_count = stripes.end;
-        for (stripe_index, range) in geometry.locate_blocks(slot, stripes) {
-            transform(stripe_index, &mut blocks[range.clone()]);
-            self.verifier.add_block(&blocks[range]);
-        }
-        Ok(())
-    }
-
-    /// Fails with `Corruption::Digest` unless the blocks are the whole projection of `descriptor`.
-    pub fn verify(
-        self,
-        descriptor: &SegmentDescriptor,
-        digests: ProjectionDigests,
-    ) -> Result<VerifiedRecord, StoreError> {
-        if !self.is_complete() || !self.verifier.matches_descriptor(descriptor, &digests) {
-            return Err(StoreError::Corrupt {
-                segment: self.header.segment,
-                cause: Corruption::Digest,
+            let (size, (sender, receiver)) = (get_record_size(payload_size), oneshot::channel());
+            prefetches.push(Prefetch {
+                segment,
+                size,
+                sender,
             });
+            self.window
+                .extend(self.later_items.pop_front().map(|item| (item, receiver)));
         }
-        Ok(VerifiedRecord {
-            header: self.header,
-            digests,
-            blocks: self.blocks,
-        })
+        let Some(group) = prefetches.first().map(|it| it.segment.group) else {
+            return;
+        };
+        let store = self.store.clone();
+        let task = tokio::spawn(async move {
+            if let Ok(group) = store.load_group(group).await {
+                prefetch_records(&group, store.class, prefetches).await;
+            }
+        });
+        self.prefetch_task = Some(AbortOnDropHandle::new(task));
     }
 }
 
-impl VerifiedRecord {
-    pub fn get_header(&self) -> ProjectionHeader {
-        self.header
+/// Reads in the order of the disk, with one request for each run of neighbouring records.
+async fn prefetch_records(group: &Group, class: WorkClass, prefetches: Vec<Prefetch>) {
+    let locate = |prefetch: Prefetch| {
+        let span = group.get_location(prefetch.segment)?.span;
+        let start = span.get_range().start;
+        let range = start..start + prefetch.size.min(span.get_size());
+        Some((span, range, prefetch.sender))
+    };
+    let mut located: Vec<(Span, Range<u64>, _)> =
+        prefetches.into_iter().filter_map(locate).collect();
+    located.sort_by_key(|(span, ..)| *span);
+    let mut located = located.into_iter().peekable();
+    while let Some(first) = located.next() {
+        let (sequence, mut run) = (first.0.get_sequence(), first.1.clone());
+        let mut members = vec![first];
+        // Gaps stay below the size of the records, because the caller counts only those.
+        let mut gap_allowance = run.end - run.start;
+        while let Some(next) = located.next_if(|(span, range, _)| {
+            span.get_sequence() == sequence
+                && range.start <= run.end + MAX_GAP_SIZE.min(gap_allowance + span.get_size())
+                && range.end <= run.start + MAX_READ_SIZE
+        }) {
+            gap_allowance += next.0.get_size();
+            gap_allowance -= next.1.start.saturating_sub(run.end);
+            run.end = run.end.max(next.1.end);
+            members.push(next);
+        }
+        let Ok((_, file)) = group.open_extent(class, sequence).await else {
+            continue;
+        };
+        let Ok(buffer) = file.read_range(class, run.clone()).await else {
+            continue;
+        };
+        let bytes = buffer.into_bytes();
+        for (span, range, sender) in members {
+            let range = (range.start - run.start) as usize..(range.end - run.start) as usize;
+            if range.end <= bytes.len() {
+                let bytes = bytes.slice(range);
+                drop(sender.send(Preload { span, bytes }));
+            }
+        }
     }
 }

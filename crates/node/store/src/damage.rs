@@ -11,7 +11,7 @@ const MAX_SEGMENT_COUNT: usize = 1024;
 pub struct DamageReports {
     /// Segments whose projection is corrupt, unreadable or unexpectedly absent.
     pub segments: BTreeSet<SegmentId>,
-    /// Groups with damaged projections that did not fit into `segments`.
+    /// Groups with damaged projections that are unknown or did not fit into `segments`.
     pub groups: BTreeSet<GroupId>,
 }
 
@@ -39,6 +39,11 @@ impl DamageQueue {
         self.notify.notify_one();
     }
 
+    pub fn push_group(&self, group: GroupId) {
+        self.reports.lock().groups.insert(group);
+        self.notify.notify_one();
+    }
+
     pub fn take_reports(&self) -> DamageReports {
         std::mem::take(&mut self.reports.lock())
     }
@@ -48,7 +53,7 @@ impl DamageQueue {
     }
 
     pub async fn wait_for_reports(&self) {
-        while self.reports.lock().segments.is_empty() {
+        while *self.reports.lock() == DamageReports::default() {
             self.notify.notified().await;
         }
     }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// The file does not exist. No other failure is reported as this one.
+    /// The disk has no record of the projection. No other failure is reported as this one.
     #[error("the projection is not stored")]
     NotFound,
     #[error("the projection of segment {segment} is corrupt: {cause}")]
@@ -33,22 +33,24 @@ pub enum StoreError {
     DataDirectory { path: PathBuf, reason: String },
 }
 
-/// The check that a projection file failed.
+/// The check that a stored projection failed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Corruption {
-    #[error("the file is truncated")]
+    #[error("the record's prefix is invalid")]
+    RecordPrefix,
+    #[error("it is truncated")]
     Truncated,
-    #[error("the file does not start with the magic number")]
+    #[error("it does not start with the magic number")]
     Magic,
-    #[error("the file has unsupported format version {0}")]
+    #[error("it has unsupported format version {0}")]
     Version(u16),
     #[error(transparent)]
     Header(#[from] InvalidHeader),
     #[error("the metadata checksum does not match")]
     MetadataChecksum,
-    #[error("the file holds segment {0}")]
+    #[error("it holds segment {0}")]
     OtherSegment(SegmentId),
-    #[error("the file has {actual} bytes, expected {expected}")]
+    #[error("it has {actual} bytes, expected {expected}")]
     Size { expected: u64, actual: u64 },
     #[error("the checksum of the block of stripe {0} does not match")]
     BlockChecksum(usize),
@@ -57,6 +59,24 @@ pub enum Corruption {
 }
 
 impl StoreError {
+    /// Returns whether the error shows that a stored projection is wrong or unreadable.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt { .. }) || self.is_media_error()
+    }
+
+    /// Returns an equivalent error for another request of a failed commit.
+    pub(crate) fn duplicate(&self) -> Self {
+        match self {
+            Self::DiskFull => Self::DiskFull,
+            Self::TooManyOpenFiles => Self::TooManyOpenFiles,
+            Self::DiskFailed { reason } => Self::DiskFailed {
+                reason: reason.clone(),
+            },
+            Self::Io(error) => Self::Io(io::Error::new(error.kind(), error.to_string())),
+            error => Self::Io(io::Error::other(error.to_string())),
+        }
+    }
+
     /// Returns whether the device or the file system reported unreadable data.
     pub fn is_media_error(&self) -> bool {
         matches!(self, Self::Io(error) if matches!(
@@ -76,23 +96,24 @@ impl From<io::Error> for StoreError {
     }
 }
 
-impl From<Errno> for StoreError {
-    fn from(errno: Errno) -> Self {
-        io::Error::from(errno).into()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn convert_errno(errno: Errno) -> StoreError {
+        io::Error::from(errno).into()
+    }
+
     #[test]
     fn system_errors_are_distinct_and_never_absence() {
-        assert!(matches!(Errno::NOSPC.into(), StoreError::DiskFull));
-        assert!(matches!(Errno::MFILE.into(), StoreError::TooManyOpenFiles));
-        assert!(StoreError::from(Errno::IO).is_media_error());
+        assert!(matches!(convert_errno(Errno::NOSPC), StoreError::DiskFull));
+        assert!(matches!(
+            convert_errno(Errno::MFILE),
+            StoreError::TooManyOpenFiles
+        ));
+        assert!(convert_errno(Errno::IO).is_media_error());
         for errno in [Errno::IO, Errno::MFILE, Errno::NOENT, Errno::ACCESS] {
-            let error = StoreError::from(errno);
+            let error = convert_errno(errno);
             assert!(matches!(
                 error,
                 StoreError::Io(_) | StoreError::TooManyOpenFiles

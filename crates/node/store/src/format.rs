@@ -1,8 +1,10 @@
-//! The layout of a projection file: metadata, then the blocks. This module performs no I/O.
+//! The layout of a projection: metadata, then the blocks. It is the payload of a record, and a whole
+//! file in disk format 1. This module performs no I/O.
 
 use crate::Corruption;
-use coravel_types::{Digest, Geometry, ProjectionDigests, ProjectionHeader, SLOT_COUNT};
+use coravel_types::{Digest, Geometry, ProjectionDigests, ProjectionHeader, SLOT_COUNT, SegmentId};
 use crc_fast::CrcAlgorithm::Crc64Nvme;
+use std::ops::Range;
 
 const MAGIC: [u8; 8] = *b"CORAVELP";
 const FORMAT_VERSION: u16 = 1;
@@ -12,7 +14,7 @@ const FIXED_SIZE: usize =
 /// Blocks start at a cache line boundary.
 const METADATA_ALIGNMENT: usize = 64;
 
-/// Everything in a projection file before its first block.
+/// Everything in a projection before its first block.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Metadata {
     pub header: ProjectionHeader,
@@ -27,14 +29,30 @@ pub fn get_metadata_size(geometry: Geometry) -> usize {
         .next_multiple_of(METADATA_ALIGNMENT)
 }
 
-/// Returns the file offset of the block of `stripe_index`, which may be the stripe count.
-pub fn get_file_offset(header: ProjectionHeader, stripe_index: usize) -> u64 {
+/// Returns the payload offset of the block of `stripe_index`, which may be the stripe count.
+pub fn get_payload_offset(header: ProjectionHeader, stripe_index: usize) -> u64 {
     let block_offset = header.geometry.get_block_offset(header.slot, stripe_index);
     (get_metadata_size(header.geometry) + block_offset) as u64
 }
 
-pub fn get_file_size(header: ProjectionHeader) -> u64 {
-    get_file_offset(header, header.geometry.get_stripe_count())
+pub fn get_payload_size(header: ProjectionHeader) -> u64 {
+    get_payload_offset(header, header.geometry.get_stripe_count())
+}
+
+/// Returns the range of the payload that holds the blocks of `stripes`.
+pub fn locate_stripes(header: ProjectionHeader, stripes: &Range<usize>) -> Range<u64> {
+    get_payload_offset(header, stripes.start)..get_payload_offset(header, stripes.end)
+}
+
+/// Verifies every checksum of the whole `payload` of `segment`.
+pub fn verify_payload(payload: &[u8], segment: SegmentId) -> Result<(), Corruption> {
+    let metadata = Metadata::from_bytes(payload)?;
+    metadata.verify_identity(segment, payload.len() as u64)?;
+    let geometry = metadata.header.geometry;
+    metadata.verify_blocks(
+        0..geometry.get_stripe_count(),
+        &payload[get_metadata_size(geometry)..],
+    )
 }
 
 pub fn compute_checksum(bytes: &[u8]) -> u64 {
@@ -50,7 +68,7 @@ pub fn compute_block_checksum(header: ProjectionHeader, stripe_index: usize, blo
     checksum.finalize()
 }
 
-/// Parses the header at the start of a file. Its checksum has not been verified yet.
+/// Parses the header at the start of a payload. Its checksum has not been verified yet.
 pub fn parse_header(mut bytes: &[u8]) -> Result<ProjectionHeader, Corruption> {
     take_header(&mut bytes)
 }
@@ -65,13 +83,35 @@ fn take_header(bytes: &mut &[u8]) -> Result<ProjectionHeader, Corruption> {
     }
 }
 
-fn take_array<const SIZE: usize>(bytes: &mut &[u8]) -> Result<[u8; SIZE], Corruption> {
+pub fn take_array<const SIZE: usize>(bytes: &mut &[u8]) -> Result<[u8; SIZE], Corruption> {
     let (array, rest) = bytes.split_first_chunk().ok_or(Corruption::Truncated)?;
     *bytes = rest;
     Ok(*array)
 }
 
 impl Metadata {
+    /// Checks that this is the metadata of a payload of `segment` with `payload_size` bytes.
+    pub fn verify_identity(&self, segment: SegmentId, payload_size: u64) -> Result<(), Corruption> {
+        let (expected, actual) = (get_payload_size(self.header), payload_size);
+        match self.header.segment {
+            stored if stored != segment => Err(Corruption::OtherSegment(stored)),
+            _ if actual != expected => Err(Corruption::Size { expected, actual }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Verifies the concatenated `blocks` of `stripes`.
+    pub fn verify_blocks(&self, stripes: Range<usize>, blocks: &[u8]) -> Result<(), Corruption> {
+        let header = self.header;
+        for (index, range) in header.geometry.locate_blocks(header.slot, stripes) {
+            let block = blocks.get(range).ok_or(Corruption::Truncated)?;
+            if compute_block_checksum(header, index, block) != self.block_checksums[index] {
+                return Err(Corruption::BlockChecksum(index));
+            }
+        }
+        Ok(())
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         let size = get_metadata_size(self.header.geometry);
         let mut bytes = Vec::with_capacity(size);
@@ -89,11 +129,11 @@ impl Metadata {
         bytes
     }
 
-    /// Parses and verifies the metadata at the start of `file_prefix`.
-    pub fn from_bytes(file_prefix: &[u8]) -> Result<Self, Corruption> {
-        let mut fields = file_prefix;
+    /// Parses and verifies the metadata at the start of `payload_start`.
+    pub fn from_bytes(payload_start: &[u8]) -> Result<Self, Corruption> {
+        let mut fields = payload_start;
         let header = take_header(&mut fields)?;
-        let (covered, mut trailer) = file_prefix
+        let (covered, mut trailer) = payload_start
             .split_at_checked(get_metadata_size(header.geometry) - CHECKSUM_SIZE)
             .ok_or(Corruption::Truncated)?;
         if u64::from_be_bytes(take_array(&mut trailer)?) != compute_checksum(covered) {
@@ -115,7 +155,7 @@ impl Metadata {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coravel_types::{SegmentId, Slot};
+    use coravel_types::Slot;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     fn generate_metadata(random: &mut StdRng) -> Metadata {

@@ -1,33 +1,39 @@
 //! Durable, write-once storage of projections on one disk.
 //!
-//! Each projection is one file in the directory of its placement group. The store keeps no state
-//! per projection in memory and lists no directory at startup. `docs/node.md` describes the format.
+//! Each placement group appends its projections as records to extent files, and keeps an index
+//! that can be rebuilt from them. `docs/store.md` describes the format and the rules that make it
+//! safe against crashes.
 
 mod batch;
+mod config;
 mod damage;
 mod data_directory;
-mod disk;
 mod error;
+mod file_cache;
 mod format;
 mod group;
-mod io_budget;
-mod io_pool;
-mod listing;
+mod index_format;
+mod location;
+mod maintenance;
 mod offline;
 mod reader;
 mod record;
+mod record_buffer;
+mod small_file;
 mod store;
 #[cfg(feature = "test-support")]
 pub mod testing;
+mod volume;
 mod writer;
 
-pub use batch::{BatchReader, RecordBuffer, VerifiedRecord};
+pub use batch::BatchReader;
+pub use config::{StoreConfig, StoreLimits};
 pub use damage::DamageReports;
 pub use data_directory::Checkpoint;
-pub use disk::DiskStatus;
 pub use error::{Corruption, StoreError};
-pub use listing::SegmentListing;
-pub use offline::OfflineProjection;
+pub use offline::{OfflineLocation, OfflineProjection};
 pub use reader::ProjectionReader;
-pub use store::{Presence, ProjectionStore, StoreConfig};
+pub use record_buffer::{RecordBuffer, VerifiedRecord};
+pub use store::{Presence, ProjectionStore};
+pub use volume::DiskStatus;
 pub use writer::ProjectionWriter;

@@ -1,12 +1,16 @@
 //! Finds, reads and damages stored projections from outside a node, which may be running.
 //!
-//! Tests use this module in place of paths, so that they do not depend on the disk format.
+//! Tests use this module in place of paths, so that they do not depend on the disk format. It reads
+//! no index: a deleted projection exists until it has been erased.
 
-use crate::OfflineProjection;
-use crate::group::format_projection_path;
+use crate::OfflineLocation;
+use crate::data_directory::PROJECTIONS_DIRECTORY;
+use crate::group::{format_format1_path, format_group_directory};
+use crate::record::PREFIX_SIZE;
 use coravel_types::SegmentId;
+use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -20,21 +24,39 @@ pub struct StoredProjection {
 /// What `StoredProjection::remove` has removed.
 pub struct RemovedProjection {
     path: PathBuf,
+    offset: u64,
     bytes: Vec<u8>,
 }
 
 /// Returns the projections on the disk, sorted by segment. Files that vanish are skipped.
 pub fn list_projections(data_dir: &Path) -> Vec<StoredProjection> {
-    let list_paths = |path: PathBuf| {
-        let entries = fs::read_dir(path).into_iter().flatten().flatten();
-        entries.map(|entry| entry.path())
-    };
-    let mut projections: Vec<_> = (list_paths(data_dir.join("projections")).flat_map(list_paths))
-        .filter_map(|path| OfflineProjection::parse_segment_id(&path))
-        .map(|segment| StoredProjection::new(data_dir, segment))
-        .collect();
-    projections.sort_by_key(|projection| projection.segment);
-    projections
+    let directories = list_paths(&data_dir.join(PROJECTIONS_DIRECTORY));
+    let locations = directories.iter().flat_map(|it| list_locations(it));
+    let segments: BTreeSet<_> = locations.map(|location| location.segment).collect();
+    (segments
+        .into_iter()
+        .map(|it| StoredProjection::new(data_dir, it)))
+    .collect()
+}
+
+fn list_paths(directory: &Path) -> BTreeSet<PathBuf> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.map(|entry| entry.path()).collect()
+}
+
+/// Returns the locations in the order in which they were written.
+fn list_locations(directory: &Path) -> Vec<OfflineLocation> {
+    // A compaction may move a record to an extent that did not exist at the start.
+    loop {
+        let paths = list_paths(directory);
+        let files = paths
+            .iter()
+            .flat_map(|it| OfflineLocation::find_in_file(it));
+        let locations = files.flatten().collect();
+        if list_paths(directory).is_subset(&paths) {
+            return locations;
+        }
+    }
 }
 
 impl StoredProjection {
@@ -46,27 +68,47 @@ impl StoredProjection {
     }
 
     pub fn exists(&self) -> bool {
-        self.find_file().is_ok()
+        self.find_location().is_ok()
     }
 
     /// Returns the path of the file that contains the projection, and possibly others.
     pub fn find_file(&self) -> io::Result<PathBuf> {
-        let path = (self.data_dir.join("projections")).join(format_projection_path(self.segment));
-        fs::symlink_metadata(&path).map(|_| path)
+        Ok(self.find_location()?.path.into())
+    }
+
+    /// Returns the newest copy.
+    fn find_location(&self) -> io::Result<OfflineLocation> {
+        let format1_path = self.data_dir.join(format_format1_path(self.segment));
+        let mut locations = OfflineLocation::find_in_file(&format1_path).unwrap_or_default();
+        let directory = self
+            .data_dir
+            .join(format_group_directory(self.segment.group));
+        locations.extend(list_locations(&directory));
+        let newest = locations.into_iter().rfind(|it| it.segment == self.segment);
+        newest.ok_or_else(|| io::Error::new(ErrorKind::NotFound, format!("{self:?} is absent")))
     }
 
     /// Returns the metadata and the blocks, which are equal on every disk that stores them.
     pub fn read_contents(&self) -> io::Result<Vec<u8>> {
-        fs::read(self.find_file()?)
+        let location = self.find_location()?;
+        read_range(location.path.as_ref(), location.offset, location.size)
     }
 
-    /// Changes the result of `read_contents` in place. `change` may shorten it.
+    /// Changes the result of `read_contents` in place. `change` may shorten it, which in an extent
+    /// replaces the rest with zeros.
     pub fn change_contents(&self, change: impl FnOnce(&mut Vec<u8>)) -> io::Result<()> {
-        let mut contents = self.read_contents()?;
+        let OfflineLocation {
+            path, offset, size, ..
+        } = self.find_location()?;
+        let mut contents = read_range(path.as_ref(), offset, size)?;
         change(&mut contents);
-        let file = File::options().write(true).open(self.find_file()?)?;
-        file.write_all_at(&contents, 0)?;
-        file.set_len(contents.len() as u64)
+        let file = File::options().write(true).open(path)?;
+        if offset == 0 {
+            file.set_len(contents.len() as u64)?;
+        } else {
+            contents.resize(size as usize, 0);
+        }
+        file.write_all_at(&contents, offset)
     }
 
     /// Inverts one bit in the middle of the projection.
@@ -77,19 +119,44 @@ impl StoredProjection {
         })
     }
 
-    /// Destroys the projection without the node's knowledge.
+    /// Destroys the projection without the node's knowledge: it zeros a record with its prefix.
     pub fn remove(&self) -> io::Result<RemovedProjection> {
-        let (path, bytes) = (self.find_file()?, self.read_contents()?);
-        fs::remove_file(&path)?;
-        Ok(RemovedProjection { path, bytes })
+        let location = self.find_location()?;
+        let path = PathBuf::from(location.path);
+        let offset = location.offset.saturating_sub(PREFIX_SIZE as u64);
+        let bytes = read_range(&path, offset, location.offset + location.size - offset)?;
+        if location.offset == 0 {
+            fs::remove_file(&path)?;
+        } else {
+            let file = File::options().write(true).open(&path)?;
+            file.write_all_at(&vec![0; bytes.len()], offset)?;
+        }
+        Ok(RemovedProjection {
+            path,
+            offset,
+            bytes,
+        })
     }
 }
 
 impl RemovedProjection {
     /// Undoes the removal.
     pub fn restore(self) -> io::Result<()> {
-        let temporary_path = self.path.with_extension("restored");
-        fs::write(&temporary_path, self.bytes)?;
-        fs::rename(temporary_path, self.path)
+        let mut options = File::options();
+        let file = options
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(self.path)?;
+        file.write_all_at(&self.bytes, self.offset)
+    }
+}
+
+/// A record that is being written may end beyond its file, and then reads as zeros.
+fn read_range(path: &Path, offset: u64, size: u64) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; size as usize];
+    match File::open(path)?.read_exact_at(&mut bytes, offset) {
+        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(error),
+        _ => Ok(bytes),
     }
 }

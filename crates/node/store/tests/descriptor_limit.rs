@@ -11,14 +11,15 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[tokio::test]
 async fn exhausted_descriptors_are_neither_absence_nor_damage() {
-    for Fixture {
-        store,
-        directory: _directory,
-        ..
-    } in Fixture::create_on_disk_and_tmpfs()
-    {
+    for fixture in Fixture::create_on_disk_and_tmpfs().await {
         let [stored, new] = [1, 2].map(|counter| Projection::generate(counter, 1000, 1));
-        stored.upload_to(&store).await.unwrap();
+        stored.upload_to(&fixture.store).await.unwrap();
+        // The extent is not open after a restart.
+        let Fixture {
+            store,
+            directory: _directory,
+            ..
+        } = fixture.reopen_store().await;
         let limit = getrlimit(Resource::Nofile);
         setrlimit(
             Resource::Nofile,
@@ -38,12 +39,10 @@ async fn exhausted_descriptors_are_neither_absence_nor_damage() {
                 Err(StoreError::TooManyOpenFiles)
             ));
         }
-        let presences = store
-            .stat_projections(vec![stored.header, new.header])
-            .await
-            .unwrap();
-        assert_eq!(presences, [Presence::Stored, Presence::Absent]);
+        let stat = || store.stat_projections(vec![stored.header, new.header]);
+        assert!(matches!(stat().await, Err(StoreError::TooManyOpenFiles)));
         setrlimit(Resource::Nofile, limit).unwrap();
+        assert_eq!(stat().await.unwrap(), [Presence::Stored, Presence::Absent]);
 
         assert_eq!(store.take_damage_reports(), Default::default());
         assert_eq!(store.get_status().health, DiskHealth::Healthy);

@@ -140,6 +140,8 @@ impl Checkpointer {
             if checkpoint.is_copy {
                 tracing::warn!("the data directory is a copy; reconciling every group from 0");
                 state.clear_watermarks();
+                // The copy of an extent that was being written may lack any of its blocks.
+                state.scrub_position = Some(ScrubPosition::default());
             }
             Some((state, facts))
         });

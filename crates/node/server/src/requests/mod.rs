@@ -175,8 +175,7 @@ impl RequestServer {
             NodeRequest::StatProjections { segments } => {
                 let _token = self.transfers.token();
                 let permit = self.admit_read(caller, stream.get_priority()).await?;
-                let reply = presence::stat_projections(context, stream.get_priority(), &segments);
-                let reply = reply.await?;
+                let reply = presence::stat_projections(context, &segments).await?;
                 drop(permit);
                 send_reply(stream, reply).await
             }

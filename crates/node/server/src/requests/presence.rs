@@ -5,7 +5,6 @@ use crate::context::NodeContext;
 use crate::reconciler::add_damaged_segment;
 use coravel_protocol::node::StoredProjections;
 use coravel_protocol::query::Verdict;
-use coravel_runtime::Priority;
 use coravel_store::Presence;
 use coravel_types::{GroupId, NodeId, ProjectionHeader, SegmentId};
 use std::sync::Arc;
@@ -15,7 +14,6 @@ const STAT_BATCH_SIZE: usize = 256;
 
 pub async fn stat_projections(
     context: &NodeContext,
-    priority: Priority,
     segments: &[SegmentId],
 ) -> Result<StoredProjections, RequestError> {
     for segment in segments {
@@ -23,12 +21,7 @@ pub async fn stat_projections(
     }
     let mut presences = Vec::with_capacity(segments.len());
     for batch in segments.chunks(STAT_BATCH_SIZE) {
-        presences.extend(
-            context
-                .get_store(priority)
-                .stat_segments(batch.to_vec())
-                .await?,
-        );
+        presences.extend(context.store.stat_segments(batch.to_vec()).await?);
     }
     Ok(build_reply(context, &presences))
 }
@@ -42,7 +35,7 @@ pub async fn confirm_projections(
 ) -> Result<StoredProjections, RequestError> {
     context.release_fence.wait_for_deletion(group).await;
     let presences = context
-        .background_store
+        .maintenance_store
         .stat_projections(headers.to_vec())
         .await?;
     let reply = build_reply(context, &presences);

@@ -23,8 +23,7 @@ pub async fn receive_projection(
         .release_fence
         .wait_for_deletion(header.segment.group)
         .await;
-    let store = context.get_store(stream.get_priority());
-    let mut writer = store.create_projection(header).await?;
+    let mut writer = context.store.create_projection(header).await?;
     permit.set_caller_bound(true);
     while !writer.is_complete() {
         let blocks = timeout(IDLE_TIMEOUT, stream.receive_bytes()).await??;
@@ -47,9 +46,10 @@ pub async fn send_projection(
     ranges: &[Range<u16>],
     mut permit: TransferPermit,
 ) -> Result<(), RequestError> {
-    let store = context.get_store(stream.get_priority());
+    let store = context.store.with_class(stream.get_class());
     let mut batches = split_ranges(header, ranges)?;
-    let reader = store.open_projection(header.segment).await?;
+    let stripes = (ranges.iter()).map(|range| usize::from(range.start)..usize::from(range.end));
+    let reader = store.open_stripes(header, stripes).await?;
     // This also makes the stored slot equal to the slot that a calling node was checked against.
     if reader.get_header() != header {
         return Err(deny_request("the stored projection has another slot or geometry").into());

@@ -1,12 +1,13 @@
 //! Batched reads and verified records.
 
-use crate::fixture::{Fixture, GROUP, Projection};
-use coravel_store::{Corruption, StoreError};
+use crate::fixture::{Fixture, GROUP, Projection, SimulatedStore};
+use coravel_disk::DeviceTiming;
+use coravel_store::{Corruption, StoreError, StoreLimits};
 use coravel_types::{BatchItem, GroupId, WorkClass};
 
 #[tokio::test]
 async fn batch_yields_items_in_order_with_an_error_per_item() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::new().await;
     let projections = [3, 1, 4, 2].map(|counter| Projection::generate(counter, 100_000, 1));
     let absent = projections[2].get_id();
     let stored = projections.iter().rev().filter(|it| it.get_id() != absent);
@@ -35,7 +36,7 @@ async fn batch_yields_items_in_order_with_an_error_per_item() {
 
 #[tokio::test]
 async fn only_a_whole_record_with_the_catalogs_digest_is_verified() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::new().await;
     let [projection, forgery] = [1, 2].map(|seed| Projection::generate(1, 50_000, seed));
     let all = projection.get_stripes();
     for (source, stripes, digests, mask) in [
@@ -65,4 +66,88 @@ async fn only_a_whole_record_with_the_catalogs_digest_is_verified() {
         append.await,
         Err(StoreError::InvalidArgument { .. })
     ));
+}
+
+#[tokio::test(start_paused = true)]
+async fn batch_takes_one_write_one_sync_and_one_read_in_any_order() {
+    let mut node = SimulatedStore::new(1);
+    node.config.limits = StoreLimits::default();
+    let store = node.reopen_store().await;
+    let generate = |counter| Projection::generate(counter, 300_000, counter.into());
+    generate(99).upload_to(&store).await.unwrap();
+    let mut projections: Vec<_> = (0..40).map(generate).collect();
+    let records = projections
+        .iter()
+        .map(|it| it.build_record(&store).unwrap());
+    let earlier = node.device.get_counters();
+    (store
+        .append_batch(GROUP, records.collect(), WorkClass::Repair)
+        .await)
+        .unwrap();
+    let counters = node.device.get_counters();
+    assert_eq!(counters.write_count, earlier.write_count + 1);
+    assert_eq!(counters.flush_count, earlier.flush_count + 1);
+
+    projections.reverse();
+    let items: Vec<_> = (projections
+        .iter()
+        .map(|it| BatchItem::from_segment(it.get_descriptor())))
+    .collect();
+    for (read_ahead_size, expected_count) in [(16 << 20, 1), (1 << 20, 4), (0, 80)] {
+        let earlier_count = node.device.get_counters().read_count;
+        let mut batch = store.read_batch(&items, WorkClass::Repair, read_ahead_size);
+        for projection in &projections {
+            let reader = batch.open_next().await.unwrap().unwrap();
+            let blocks = reader.read_blocks(projection.get_stripes()).await.unwrap();
+            assert!(blocks[..] == projection.get_blocks(projection.get_stripes())[..]);
+        }
+        let read_count = node.device.get_counters().read_count - earlier_count;
+        assert_eq!(
+            read_count, expected_count,
+            "read_ahead_size={read_ahead_size}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_uploads_share_a_sync() {
+    let mut node = SimulatedStore::new(1);
+    node.config.limits = StoreLimits::default();
+    let store = node.reopen_store().await;
+    let projections: Vec<_> = (0..50)
+        .map(|it| Projection::generate(it, 1000, 1))
+        .collect();
+    projections[0].upload_to(&store).await.unwrap();
+    node.device.set_timing(Some(DeviceTiming::SPINNING_DISK));
+    let earlier_count = node.device.get_counters().flush_count;
+    let uploads = projections[1..].iter().map(|it| it.upload_to(&store));
+    futures::future::try_join_all(uploads).await.unwrap();
+    assert!(node.device.get_counters().flush_count <= earlier_count + 2);
+}
+
+#[tokio::test]
+async fn unreadable_block_fails_only_its_own_stripes_of_a_batch() {
+    let mut node = SimulatedStore::new(1);
+    let store = node.reopen_store().await;
+    let projections = [1, 2, 3].map(|counter| Projection::generate(counter, 200_000, 1));
+    for projection in &projections {
+        projection.upload_to(&store).await.unwrap();
+    }
+    let (path, offset) = node.locate_record(&projections[1]).await;
+    (node
+        .device
+        .set_unreadable(path, offset + 40_000..offset + 40_001))
+    .unwrap();
+    let items = (projections.each_ref()).map(|it| BatchItem::from_segment(it.get_descriptor()));
+    let mut batch = store.read_batch(&items, WorkClass::Repair, 1 << 20);
+    for (index, projection) in projections.iter().enumerate() {
+        let reader = batch.open_next().await.unwrap().unwrap();
+        let result = reader.read_blocks(projection.get_stripes()).await;
+        assert_eq!(result.is_err(), index == 1);
+        assert!(reader.read_blocks(0..4).await.unwrap()[..] == projection.get_blocks(0..4)[..]);
+    }
+    assert_eq!(
+        store.take_damage_reports().segments,
+        [projections[1].get_id()].into()
+    );
 }

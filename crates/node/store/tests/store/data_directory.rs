@@ -5,8 +5,12 @@ use coravel_store::{ProjectionStore, StoreConfig};
 use coravel_types::DiskHealth;
 use std::fs;
 
-fn assert_refused(config: &StoreConfig, expected_cause: &str) {
-    let message = ProjectionStore::open(config).err().unwrap().to_string();
+async fn assert_refused(config: &StoreConfig, expected_cause: &str) {
+    let message = ProjectionStore::open(config)
+        .await
+        .err()
+        .unwrap()
+        .to_string();
     assert!(message.contains(expected_cause), "{message}");
 }
 
@@ -16,32 +20,38 @@ async fn locked_foreign_or_unidentified_directory_is_refused() {
         config,
         store,
         directory: _directory,
-    } = Fixture::new();
+    } = Fixture::new().await;
     Projection::generate(1, 0, 1)
         .upload_to(&store)
         .await
         .unwrap();
-    assert_refused(&config, "another process has locked it");
+    assert_refused(&config, "another process has locked it").await;
+    store.close().await;
     drop(store);
 
     let (mut other_node, mut other_cluster) = (config.clone(), config.clone());
     other_node.node.index += 1;
     other_cluster.cluster.0[0] += 1;
-    assert_refused(&other_node, "belongs to node 4.1");
-    assert_refused(&other_cluster, "belongs to node 4.1");
+    assert_refused(&other_node, "belongs to node 4.1").await;
+    assert_refused(&other_cluster, "belongs to node 4.1").await;
     fs::write(config.data_dir.join("identity"), [0; 40]).unwrap();
-    assert_refused(&config, "corrupt");
+    assert_refused(&config, "corrupt").await;
     fs::remove_file(config.data_dir.join("identity")).unwrap();
-    assert_refused(&config, "no file identity");
+    assert_refused(&config, "no file identity").await;
 }
 
 #[tokio::test]
 async fn deleted_directory_fails_the_disk_and_gets_a_new_incarnation() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::new().await;
     let incarnation = fixture.store.get_disk_incarnation();
-    let fixture = fixture.reopen_store();
+    let fixture = fixture.reopen_store().await;
     assert_eq!(fixture.store.get_disk_incarnation(), incarnation);
     fixture.store.probe_write().await.unwrap();
+    // The next upload finds the extent open.
+    (Projection::generate(2, 0, 1)
+        .upload_to(&fixture.store)
+        .await)
+        .unwrap();
 
     fs::remove_dir_all(&fixture.config.data_dir).unwrap();
     Projection::generate(1, 0, 1)
@@ -51,17 +61,17 @@ async fn deleted_directory_fails_the_disk_and_gets_a_new_incarnation() {
     fixture.store.check_data_directory().await.unwrap_err();
     assert_eq!(fixture.store.get_status().health, DiskHealth::Failed);
     assert_ne!(
-        fixture.reopen_store().store.get_disk_incarnation(),
+        fixture.reopen_store().await.store.get_disk_incarnation(),
         incarnation
     );
 }
 
 #[tokio::test]
 async fn checkpoint_survives_a_restart_and_shows_a_copy() {
-    let fixture = Fixture::new();
+    let fixture = Fixture::new().await;
     assert_eq!(fixture.store.read_checkpoint().await.unwrap(), None);
     fixture.store.write_checkpoint(vec![1, 2]).await.unwrap();
-    let fixture = fixture.reopen_store();
+    let fixture = fixture.reopen_store().await;
     let checkpoint = fixture.store.read_checkpoint().await.unwrap().unwrap();
     assert_eq!(
         (checkpoint.payload, checkpoint.is_copy),

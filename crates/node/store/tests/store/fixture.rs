@@ -1,15 +1,28 @@
-//! Generated projections, and a store in a temporary directory.
+//! Generated projections, and stores in a temporary directory and on a simulated disk.
 
+use coravel_disk::{Disk, SimulatedDisk};
 use coravel_runtime::Buffer;
-use coravel_store::{ProjectionStore, ProjectionWriter, StoreConfig, StoreError, VerifiedRecord};
+use coravel_store::testing::StoredProjection;
+use coravel_store::{
+    Presence, ProjectionStore, ProjectionWriter, StoreConfig, StoreError, StoreLimits,
+    VerifiedRecord,
+};
 use coravel_types::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::Path;
 use tempfile::TempDir;
 
 pub const SLOT: Slot = Slot::ALL[4];
 pub const GROUP: GroupId = GroupId(0x1a);
+const CLUSTER: ClusterId = ClusterId([1; _]);
+const NODE: NodeId = NodeId {
+    operator: OperatorId(4),
+    index: 1,
+};
+const CLASS: WorkClass = WorkClass::Read;
+const PREFIX_SIZE: usize = 64;
 
 pub struct Fixture {
     pub config: StoreConfig,
@@ -18,42 +31,161 @@ pub struct Fixture {
 }
 
 impl Fixture {
-    pub fn new() -> Self {
-        Self::create_in(env!("CARGO_TARGET_TMPDIR"))
+    pub async fn new() -> Self {
+        Self::create_in(env!("CARGO_TARGET_TMPDIR")).await
     }
 
-    /// One store that uses the thread pools, unless the build is on tmpfs, and one that does not.
-    pub fn create_on_disk_and_tmpfs() -> [Self; 2] {
-        [Self::new(), Self::create_in("/dev/shm")]
+    pub async fn create_on_disk_and_tmpfs() -> [Self; 2] {
+        [Self::new().await, Self::create_in("/dev/shm").await]
     }
 
-    fn create_in(parent: &str) -> Self {
+    async fn create_in(parent: &str) -> Self {
         let directory = tempfile::tempdir_in(parent).unwrap();
-        let node = NodeId {
-            operator: OperatorId(4),
-            index: 1,
-        };
-        let config = StoreConfig::new(directory.path().join("data"), ClusterId([1; _]), node);
+        let config = StoreConfig::new(directory.path().join("data"), CLUSTER, NODE);
         Self {
-            store: ProjectionStore::open(&config).unwrap(),
+            store: ProjectionStore::open(&config).await.unwrap(),
             config,
             directory,
         }
     }
 
-    pub fn reopen_store(self) -> Self {
+    pub async fn reopen_store(self) -> Self {
+        self.store.close().await;
         drop(self.store);
         Self {
-            store: ProjectionStore::open(&self.config).unwrap(),
+            store: ProjectionStore::open(&self.config).await.unwrap(),
             ..self
         }
     }
 
-    pub fn get_path(&self, segment: SegmentId) -> PathBuf {
-        self.config
-            .data_dir
-            .join(format!("projections/001a/{segment}"))
+    pub fn find_stored(&self, projection: &Projection) -> StoredProjection {
+        StoredProjection::new(&self.config.data_dir, projection.get_id())
     }
+}
+
+/// Its limits are small, so that a few projections fill extents and start compactions.
+pub struct SimulatedStore {
+    pub device: SimulatedDisk,
+    pub config: StoreConfig,
+    /// Fails after a crash of the last process that was started.
+    process_disk: Disk,
+}
+
+impl SimulatedStore {
+    pub fn new(seed: u64) -> Self {
+        Self::from_device(SimulatedDisk::new(seed, Default::default()))
+    }
+
+    fn from_device(device: SimulatedDisk) -> Self {
+        let mut config = StoreConfig::new("/simulated", CLUSTER, NODE);
+        config.limits = StoreLimits {
+            max_extent_size: 256 << 10,
+            min_hole_size: 32 << 10,
+            step_size: 32 << 10,
+            upload_buffer_size: 64 << 10,
+            read_ahead_buffer_size: 64 << 10,
+        };
+        Self {
+            process_disk: device.open_disk(),
+            device,
+            config,
+        }
+    }
+
+    /// Returns a durable directory of format 1, or an empty disk if there is no projection.
+    pub async fn with_format1(seed: u64, projections: &[Projection]) -> Self {
+        let node = Self::new(seed);
+        if projections.is_empty() {
+            return node;
+        }
+        let disk = node.device.open_disk();
+        let slot = Some(SLOT.to_index() as u8);
+        let identity = (CLUSTER.0, NODE.operator.0, NODE.index, 77u64, slot);
+        let mut bytes = postcard::to_extend(&identity, b"CORAVELR\0\x01".to_vec()).unwrap();
+        bytes.extend(compute_checksum(&[&bytes]));
+        disk.create_directory(CLASS, "projections").await.unwrap();
+        disk.replace_file(CLASS, "identity", &bytes).await.unwrap();
+        for projection in projections {
+            let path = get_format1_path(projection);
+            drop(
+                disk.create_directory(CLASS, Path::new(&path).parent().unwrap())
+                    .await,
+            );
+            (disk
+                .replace_file(CLASS, &path, &projection.encode_payload())
+                .await)
+                .unwrap();
+        }
+        disk.sync_directory(CLASS, "projections").await.unwrap();
+        node
+    }
+
+    pub fn fork_store(&self, seed: u64) -> Self {
+        Self::from_device(self.device.fork_disk(seed))
+    }
+
+    /// Kills the previous process, and starts another.
+    pub async fn try_reopen_store(&mut self) -> Result<ProjectionStore, StoreError> {
+        self.device.crash_process();
+        self.process_disk = self.device.open_disk();
+        let _mount = self.device.mount(&self.config.data_dir);
+        ProjectionStore::open(&self.config).await
+    }
+
+    pub async fn reopen_store(&mut self) -> ProjectionStore {
+        self.try_reopen_store().await.unwrap()
+    }
+
+    pub fn has_crashed(&self) -> bool {
+        self.process_disk.get_space().is_err()
+    }
+
+    pub fn get_allocated_bytes(&self) -> u64 {
+        let space = self.device.open_disk().get_space().unwrap();
+        space.total_bytes - space.available_bytes
+    }
+
+    /// Returns the extent and the offset of the newest record of `projection`.
+    pub async fn locate_record(&self, projection: &Projection) -> (String, u64) {
+        let header = projection.header.to_bytes();
+        let is_record = |block: &[u8]| block[PREFIX_SIZE + 10..].starts_with(&header);
+        let files = read_all_files(&self.device).await.into_iter().rev();
+        let mut locations = files
+            .filter(|(path, _)| path.ends_with(".extent"))
+            .filter_map(|(path, bytes)| {
+                Some((
+                    path,
+                    bytes.chunks_exact(4096).rposition(is_record)? as u64 * 4096,
+                ))
+            });
+        locations.next().expect("the projection has a record")
+    }
+}
+
+pub fn get_format1_path(projection: &Projection) -> String {
+    let segment = projection.get_id();
+    format!("projections/{:04x}/{segment}", segment.group.0)
+}
+
+/// Returns the readable files by path.
+pub async fn read_all_files(device: &SimulatedDisk) -> BTreeMap<String, Vec<u8>> {
+    let (disk, mut files) = (device.open_disk(), BTreeMap::new());
+    let mut directories = vec![String::new()];
+    while let Some(directory) = directories.pop() {
+        for entry in disk.list_directory(CLASS, &directory).await.unwrap() {
+            let path = format!("{directory}{}", entry.name);
+            if entry.is_directory {
+                directories.push(path + "/");
+            } else if let Ok(bytes) = disk.read_file(CLASS, &path).await {
+                files.insert(path, bytes.to_vec());
+            }
+        }
+    }
+    files
+}
+
+fn compute_checksum(parts: &[&[u8]]) -> [u8; 8] {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &parts.concat()).to_be_bytes()
 }
 
 #[derive(Clone)]
@@ -65,9 +197,13 @@ pub struct Projection {
 
 impl Projection {
     pub fn generate(counter: u32, data_size: usize, seed: u64) -> Self {
+        Self::generate_in(GROUP, counter, data_size, seed)
+    }
+
+    pub fn generate_in(group: GroupId, counter: u32, data_size: usize, seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let segment = SegmentId {
-            group: GROUP,
+            group,
             counter,
             ..SegmentId::from_bytes([0; _])
         };
@@ -90,6 +226,30 @@ impl Projection {
             digests,
             blocks,
         }
+    }
+
+    /// Encodes a file of format 1, independently of the store.
+    fn encode_payload(&self) -> Vec<u8> {
+        let header = self.header.to_bytes();
+        let mut bytes = [&b"CORAVELP\0\x01"[..], &header].concat();
+        bytes.extend(self.digests.0.iter().flat_map(|digest| digest.0));
+        for (index, range) in (self.header.geometry).locate_blocks(SLOT, self.get_stripes()) {
+            let index = (index as u32).to_be_bytes();
+            bytes.extend(compute_checksum(&[&header, &index, &self.blocks[range]]));
+        }
+        bytes.resize((bytes.len() + 8).next_multiple_of(64) - 8, 0);
+        bytes.extend(compute_checksum(&[&bytes]));
+        [&bytes[..], &self.blocks].concat()
+    }
+
+    /// Changes the blocks so that the record has `bytes` at `offset`. The digest becomes wrong.
+    pub fn place_bytes_in_record(&mut self, offset: usize, bytes: &[u8]) {
+        let blocks_offset = PREFIX_SIZE + self.encode_payload().len() - self.blocks.len();
+        self.blocks[offset - blocks_offset..][..bytes.len()].copy_from_slice(bytes);
+    }
+
+    pub async fn get_presence(&self, store: &ProjectionStore) -> Presence {
+        store.stat_projections(vec![self.header]).await.unwrap()[0]
     }
 
     pub fn get_id(&self) -> SegmentId {
@@ -142,7 +302,8 @@ impl Projection {
     }
 
     pub async fn restore_to(&self, store: &ProjectionStore) -> Result<(), StoreError> {
-        self.append_to(store).await?.commit(self.digests).await
+        let records = vec![self.build_record(store)?];
+        (store.append_batch(self.get_id().group, records, WorkClass::Repair)).await
     }
 
     /// Reads the whole projection, and panics if a successful read has other bytes.

@@ -1,6 +1,8 @@
-//! The store's behaviour on real file systems.
-
 mod batches;
+mod crashes;
 mod data_directory;
+mod faults;
 mod fixture;
+mod migration;
+mod model;
 mod projections;

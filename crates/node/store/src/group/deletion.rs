@@ -1,0 +1,63 @@
+//! Durable deletion, and the end of a quarantine.
+
+use super::{Group, GroupWriter};
+use crate::StoreError;
+use crate::index_format::Entry;
+use coravel_types::{SegmentId, WorkClass};
+use std::sync::Arc;
+
+impl Group {
+    /// Deletes `segments` durably, and returns the number that existed.
+    pub async fn delete_segments(
+        self: &Arc<Self>,
+        class: WorkClass,
+        segments: Vec<SegmentId>,
+    ) -> Result<u64, StoreError> {
+        let delete = async move |mut writer: GroupWriter| writer.delete_segments(segments).await;
+        self.run_exclusively(class, delete).await
+    }
+
+    /// Lets the erasure take the blocks that a recovery could not explain.
+    pub async fn release_quarantine(self: &Arc<Self>, class: WorkClass) -> Result<(), StoreError> {
+        let release = async |mut writer: GroupWriter| {
+            let spans = writer.log.quarantined.clone();
+            writer.record_entries(spans.into_iter().map(Entry::Dead));
+            Ok(())
+        };
+        self.run_exclusively(class, release).await
+    }
+}
+
+impl GroupWriter {
+    async fn delete_segments(&mut self, mut segments: Vec<SegmentId>) -> Result<u64, StoreError> {
+        segments.sort_unstable();
+        segments.dedup();
+        let mut deleted = self.remove_format1_files(&segments).await?;
+        segments.retain(|segment| self.group.get_location(*segment).is_some());
+        deleted.extend(&segments);
+        self.record_entries(segments.into_iter().map(Entry::Delete));
+        // An earlier deletion of these segments may have failed after it changed the view.
+        if !self.log.unindexed_dead.is_empty() || self.log.index_end.is_none() {
+            self.persist_dead_spans().await?;
+        }
+        Ok(deleted.len() as u64)
+    }
+
+    /// Ensures that no recovery adopts a dead span. Needs no free space.
+    pub(super) async fn persist_dead_spans(&mut self) -> Result<(), StoreError> {
+        match self.write_index().await {
+            Err(StoreError::DiskFull) => {}
+            result => return result,
+        }
+        // Only the index records the earlier deletions, so their erasure precedes its removal.
+        self.erase_all_dead_spans().await?;
+        match self.write_index().await {
+            Err(StoreError::DiskFull) => {}
+            result => return result,
+        }
+        self.remove_index().await?;
+        self.erase_all_dead_spans().await?;
+        self.try_write_index().await;
+        Ok(())
+    }
+}

@@ -1,0 +1,269 @@
+//! What the groups of one disk share: its space, its health and the reports of damage.
+
+use crate::damage::DamageQueue;
+use crate::data_directory::DataDirectory;
+use crate::file_cache::FileCache;
+use crate::{StoreConfig, StoreError, StoreLimits};
+use coravel_disk::Disk;
+use coravel_types::{DiskHealth, WorkClass};
+use std::io::{self, ErrorKind};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64, Ordering::Relaxed};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tokio_util::task::TaskTracker;
+
+/// The disk has failed after this many write errors without a successful commit between them.
+const MAX_CONSECUTIVE_WRITE_ERROR_COUNT: u32 = 8;
+/// A disk with less space, or with less than 1% of a smaller capacity, is reported as full.
+const FULL_THRESHOLD_BYTES: u64 = 16 << 20;
+/// Space is low when less than this share of the file system is free beyond the reserve.
+const LOW_SPACE_DIVISOR: u64 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskStatus {
+    pub health: DiskHealth,
+    pub capacity_bytes: u64,
+    /// The total size of the live records. An estimate until every group is loaded and migrated.
+    pub used_bytes: u64,
+    /// What the capacity and the reserve leave for new projections.
+    pub free_bytes: u64,
+    /// Since the store was opened.
+    pub io_error_count: u64,
+    /// Since the store was opened.
+    pub corruption_count: u64,
+}
+
+pub struct Volume {
+    pub disk: Disk,
+    pub directory: DataDirectory,
+    pub limits: StoreLimits,
+    pub extent_files: FileCache,
+    pub damage: DamageQueue,
+    /// Segments that a reader did not find, which is normal unless a watermark covers them.
+    pub absences: DamageQueue,
+    /// Notified when a record becomes dead.
+    pub reclaim_wakeup: Notify,
+    pub used_bytes: AtomicI64,
+    /// The size of the records that a recovery would have to scan.
+    pub unindexed_bytes: AtomicU64,
+    pub tasks: TaskTracker,
+    /// The runtime that opened the store.
+    runtime: Handle,
+    capacity_bytes: u64,
+    reserve_bytes: u64,
+    failure: OnceLock<String>,
+    consecutive_write_error_count: AtomicU32,
+    io_error_count: AtomicU64,
+    corruption_count: AtomicU64,
+}
+
+impl Volume {
+    pub async fn open(disk: Disk, config: &StoreConfig) -> io::Result<Self> {
+        let total_bytes = disk.get_space()?.total_bytes;
+        let reserve_bytes = config.reserve_bytes.min(total_bytes / 10);
+        Ok(Self {
+            directory: DataDirectory::open(disk.clone(), config.cluster, config.node).await?,
+            disk,
+            limits: config.limits,
+            extent_files: FileCache::default(),
+            damage: DamageQueue::default(),
+            absences: DamageQueue::default(),
+            reclaim_wakeup: Notify::new(),
+            used_bytes: AtomicI64::new(0),
+            unindexed_bytes: AtomicU64::new(0),
+            tasks: TaskTracker::new(),
+            runtime: Handle::current(),
+            capacity_bytes: config.capacity_bytes.unwrap_or(total_bytes - reserve_bytes),
+            reserve_bytes,
+            failure: OnceLock::new(),
+            consecutive_write_error_count: AtomicU32::new(0),
+            io_error_count: AtomicU64::new(0),
+            corruption_count: AtomicU64::new(0),
+        })
+    }
+
+    /// Starts `task`, which runs to its end even if the result is dropped. It runs on the runtime
+    /// that opened the store, so that no thread with a low CPU priority holds a group's lock.
+    pub fn spawn_task<T, F>(
+        &self,
+        task: F,
+    ) -> impl Future<Output = Result<T, StoreError>> + use<T, F>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T, StoreError>> + Send + 'static,
+    {
+        let handle = self.tasks.spawn_on(task, &self.runtime);
+        async move {
+            match handle.await.map_err(|error| error.try_into_panic()) {
+                Ok(result) => result,
+                Err(Ok(panic)) => std::panic::resume_unwind(panic),
+                Err(Err(cancellation)) => Err(StoreError::Io(cancellation.into())),
+            }
+        }
+    }
+
+    fn get_used_bytes(&self) -> u64 {
+        self.used_bytes.load(Relaxed).max(0) as u64
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let available_bytes = self.disk.get_space()?.available_bytes;
+        let unused_capacity = self.capacity_bytes.saturating_sub(self.get_used_bytes());
+        Ok(unused_capacity.min(available_bytes.saturating_sub(self.reserve_bytes)))
+    }
+
+    /// Returns whether free space matters more than the layout of the files.
+    pub fn is_space_low(&self) -> bool {
+        self.disk.get_space().is_ok_and(|space| {
+            space.available_bytes < self.reserve_bytes + space.total_bytes / LOW_SPACE_DIVISOR
+        })
+    }
+
+    /// Fails unless the disk is usable and has `size` bytes of space beyond the reserve.
+    pub fn check_writable(&self, size: u64) -> Result<(), StoreError> {
+        self.check_not_failed()?;
+        if self.get_free_bytes()? < size {
+            return Err(StoreError::DiskFull);
+        }
+        Ok(())
+    }
+
+    pub fn get_status(&self) -> DiskStatus {
+        let free_bytes = self.get_free_bytes().unwrap_or(0);
+        let full_threshold = FULL_THRESHOLD_BYTES.min(self.capacity_bytes / 100);
+        DiskStatus {
+            health: match self.failure.get() {
+                Some(_) => DiskHealth::Failed,
+                None if free_bytes <= full_threshold => DiskHealth::Full,
+                None => DiskHealth::Healthy,
+            },
+            capacity_bytes: self.capacity_bytes,
+            used_bytes: self.get_used_bytes(),
+            free_bytes,
+            io_error_count: self.io_error_count.load(Relaxed),
+            corruption_count: self.corruption_count.load(Relaxed),
+        }
+    }
+
+    pub fn check_not_failed(&self) -> Result<(), StoreError> {
+        match self.failure.get().cloned() {
+            Some(reason) => Err(StoreError::DiskFailed { reason }),
+            None => Ok(()),
+        }
+    }
+
+    fn set_failed(&self, reason: String) -> StoreError {
+        if self.failure.set(reason.clone()).is_ok() {
+            tracing::error!(reason, "the disk has failed");
+        }
+        StoreError::DiskFailed { reason }
+    }
+
+    /// Fails the disk if the data directory no longer exists.
+    pub async fn check_attached(&self) -> Result<(), StoreError> {
+        (self.directory.check_attached().await).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => {
+                self.set_failed("the data directory was deleted or replaced".into())
+            }
+            _ => self.record_write_error(error),
+        })
+    }
+
+    pub async fn sync_directory(&self, class: WorkClass, path: &str) -> Result<(), StoreError> {
+        self.check_not_failed()?;
+        let result = self.disk.sync_directory(class, path).await;
+        self.check_unrepeatable_sync(path, result)
+    }
+
+    /// For a sync of changes that the store cannot make again. After a failure another sync could
+    /// succeed without writing them, so the first failure is permanent.
+    pub fn check_unrepeatable_sync(
+        &self,
+        path: &str,
+        result: io::Result<()>,
+    ) -> Result<(), StoreError> {
+        result.map_err(|error| match StoreError::from(error) {
+            // The sync has not started.
+            error @ StoreError::TooManyOpenFiles => error,
+            StoreError::Io(error) if error.kind() == ErrorKind::NotFound => StoreError::Io(error),
+            error => self.set_failed(format!("fsync of {path} failed: {error}")),
+        })
+    }
+
+    pub fn record_write_success(&self) {
+        self.consecutive_write_error_count.store(0, Relaxed);
+    }
+
+    pub fn record_write_error(&self, error: impl Into<StoreError>) -> StoreError {
+        let error = self.record_error(error.into());
+        if matches!(error, StoreError::Io(_)) {
+            let error_count = self.consecutive_write_error_count.fetch_add(1, Relaxed) + 1;
+            if error_count >= MAX_CONSECUTIVE_WRITE_ERROR_COUNT {
+                self.set_failed(format!(
+                    "{error_count} writes failed, the last with: {error}"
+                ));
+            }
+        }
+        error
+    }
+
+    pub fn record_error(&self, error: StoreError) -> StoreError {
+        match error {
+            StoreError::Corrupt { .. } => self.corruption_count.fetch_add(1, Relaxed),
+            StoreError::Io(_) | StoreError::TooManyOpenFiles => {
+                self.io_error_count.fetch_add(1, Relaxed)
+            }
+            _ => return error,
+        };
+        tracing::warn!(%error, "a disk operation failed");
+        error
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_disk::SimulatedDisk;
+    use coravel_types::{ClusterId, NodeId, OperatorId};
+    use rustix::io::Errno;
+
+    async fn open_volume(device: &SimulatedDisk) -> Volume {
+        let node = NodeId {
+            operator: OperatorId(0),
+            index: 0,
+        };
+        let config = StoreConfig::new("", ClusterId([0; _]), node);
+        Volume::open(device.open_disk(), &config).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn failed_directory_sync_is_not_retried_into_success() {
+        let device = SimulatedDisk::new(1, Default::default());
+        let volume = open_volume(&device).await;
+        let sync = || volume.sync_directory(WorkClass::Upload, "");
+        sync().await.unwrap();
+        device.inject_sync_failure();
+        sync().await.unwrap_err();
+        sync().await.unwrap_err();
+        volume.check_writable(1).unwrap_err();
+        assert_eq!(volume.get_status().health, DiskHealth::Failed);
+    }
+
+    #[tokio::test]
+    async fn only_consecutive_io_errors_fail_the_disk() {
+        let volume = open_volume(&SimulatedDisk::new(1, Default::default())).await;
+        let record_errno = |errno| volume.record_write_error(io::Error::from(errno));
+        for _ in 0..2 * MAX_CONSECUTIVE_WRITE_ERROR_COUNT {
+            record_errno(Errno::IO);
+            volume.record_write_success();
+        }
+        for _ in 0..MAX_CONSECUTIVE_WRITE_ERROR_COUNT {
+            record_errno(Errno::NOSPC);
+            record_errno(Errno::MFILE);
+            volume.check_not_failed().unwrap();
+            record_errno(Errno::IO);
+        }
+        assert_eq!(volume.get_status().health, DiskHealth::Failed);
+    }
+}
