@@ -58,10 +58,11 @@ async fn falsify_block(
         .get_credentials()
         .get_trust_anchor()
         .get_cluster_id();
-    let store = ProjectionStore::open(&StoreConfig::new(&process.data_dir, cluster, node)).unwrap();
+    let store = ProjectionStore::open(&StoreConfig::new(&process.data_dir, cluster, node))
+        .await
+        .unwrap();
     let reader = store.open_projection(segment).await.unwrap();
     let header = reader.get_header();
-    store.delete_projections(vec![segment]).await.unwrap();
     let mut writer = store.create_projection(header).await.unwrap();
     for index in 0..header.geometry.get_stripe_count() {
         let block = reader.read_blocks(index..index + 1).await.unwrap();
@@ -71,7 +72,9 @@ async fn falsify_block(
         }
         writer.append_blocks(block).await.unwrap();
     }
-    writer.commit(reader.get_digests()).await.unwrap();
+    store.erase_projections(vec![segment]).await.unwrap();
+    writer.commit_if_absent(reader.get_digests()).await.unwrap();
+    store.close().await;
 }
 
 fn run_coravel(arguments: &[&dyn AsRef<OsStr>]) -> Output {

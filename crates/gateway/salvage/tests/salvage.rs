@@ -3,6 +3,7 @@
 use coravel_runtime::Buffer;
 use coravel_salvage::{REPORT_FILE_NAME, SalvageError, SalvageSummary, salvage_objects};
 use coravel_segment::{Keyring, RecoveryRecord, SegmentEncoder, SegmentRole};
+use coravel_store::testing::StoredProjection;
 use coravel_store::{ProjectionStore, StoreConfig};
 use coravel_types::*;
 use serde_json::Value;
@@ -36,17 +37,18 @@ fn generate_content(size: usize, seed: u8) -> Vec<u8> {
 }
 
 impl Fixture {
-    fn new() -> Self {
+    async fn new() -> Self {
         let directory = TempDir::new().unwrap();
-        let open_store = |slot: u32| {
+        let mut stores = Vec::new();
+        for slot in 0..6 {
             let node = NodeId {
                 operator: OperatorId(slot),
                 index: 0,
             };
             let path = directory.path().join(slot.to_string());
-            ProjectionStore::open(&StoreConfig::new(path, ClusterId([0; 16]), node)).unwrap()
-        };
-        let stores = (0..6).map(open_store).collect();
+            let config = StoreConfig::new(path, ClusterId([0; 16]), node);
+            stores.push(ProjectionStore::open(&config).await.unwrap());
+        }
         Self {
             directory,
             keyring: Keyring::generate(),
@@ -136,7 +138,7 @@ impl Fixture {
                 .append_blocks(Buffer::copy_from_bytes(&projection))
                 .await
                 .unwrap();
-            writer.commit(digests).await.unwrap();
+            writer.commit_if_absent(digests).await.unwrap();
         }
         segment
     }
@@ -163,7 +165,7 @@ impl Fixture {
 
 #[tokio::test]
 async fn every_four_operators_restore_every_size_and_three_restore_nothing() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new().await;
     let sizes = [
         0,
         1,
@@ -206,16 +208,14 @@ async fn every_four_operators_restore_every_size_and_three_restore_nothing() {
 
 #[tokio::test]
 async fn every_complete_version_is_a_candidate_and_a_damaged_one_is_reported() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new().await;
     let contents = [1, 2, 3].map(|seed| generate_content(2 * SEGMENT_SIZE, seed));
     fixture.write_object("key", &contents[0]).await;
     fixture.write_object("key", &contents[1]).await;
     let newest = fixture.write_object("key", &contents[2]).await;
-    let path = fixture.get_path(format!("0/projections/0000/{}", newest[0]));
-    let mut bytes = fs::read(&path).unwrap();
-    let middle = bytes.len() / 2;
-    bytes[middle] ^= 1;
-    fs::write(&path, bytes).unwrap();
+    StoredProjection::new(&fixture.get_path(0), newest[0])
+        .flip_bit()
+        .unwrap();
 
     let (summary, lines) = fixture.salvage_slots(&[0, 1, 2, 3]);
     assert_eq!((summary.restored_count, summary.incomplete_count), (0, 1));
@@ -235,13 +235,15 @@ async fn every_complete_version_is_a_candidate_and_a_damaged_one_is_reported() {
 
 #[tokio::test]
 async fn unnamed_newer_version_is_an_error_and_another_hospitals_segment_is_not() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new().await;
     let old_keyring = fixture.keyring.clone();
     fixture.write_object("key", b"old").await;
     let id = fixture.keyring.add_key();
     fixture.keyring.activate_key(id).unwrap();
     let newest = fixture.write_object("key", b"new").await;
-    fs::remove_file(fixture.get_path(format!("0/projections/0000/{}", newest[0]))).unwrap();
+    StoredProjection::new(&fixture.get_path(0), newest[0])
+        .remove()
+        .unwrap();
     let keyring = std::mem::replace(&mut fixture.keyring, Keyring::generate());
     fixture.hospital = HospitalId(2);
     fixture.write_object("key", b"foreign").await;
@@ -264,7 +266,7 @@ async fn unnamed_newer_version_is_an_error_and_another_hospitals_segment_is_not(
 
 #[tokio::test]
 async fn multipart_object_has_exactly_the_completed_parts() {
-    let (mut fixture, upload) = (Fixture::new(), UploadId([7; 16]));
+    let (mut fixture, upload) = (Fixture::new().await, UploadId([7; 16]));
     let (mut versions, mut contents) = (Vec::new(), Vec::new());
     for (seed, part_number) in (0..).zip([5, 1, 1, 3]) {
         let (content, role) = (
@@ -302,7 +304,7 @@ async fn multipart_object_has_exactly_the_completed_parts() {
 
 #[tokio::test]
 async fn keys_that_are_not_paths_are_renamed_inside_the_output_directory() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new().await;
     let long_key = "x".repeat(300);
     let keys = [
         "../../../escape",
@@ -342,7 +344,7 @@ async fn keys_that_are_not_paths_are_renamed_inside_the_output_directory() {
 
 #[tokio::test]
 async fn version_whose_commit_may_have_been_refused_is_not_reported_as_restored() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new().await;
     fixture.write_object("other", b"only").await;
     assert!(
         fixture
@@ -372,4 +374,25 @@ async fn version_whose_commit_may_have_been_refused_is_not_reported_as_restored(
         error.to_string().contains("1 keys are ambiguous"),
         "{error}"
     );
+}
+
+#[tokio::test]
+async fn corrupt_block_in_an_extent_costs_one_record_and_no_index_is_needed() {
+    let mut fixture = Fixture::new().await;
+    let content = generate_content(SEGMENT_SIZE, 1);
+    let lost = fixture.write_object("a", &content).await;
+    for key in ["b", "c"] {
+        fixture.write_object(key, &content).await;
+    }
+    let projection = StoredProjection::new(&fixture.get_path(0), lost[0]);
+    let path = projection.find_file().unwrap();
+    assert!(!path.with_file_name("index").exists());
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[..4096].fill(0xff);
+    fs::write(&path, bytes).unwrap();
+
+    let (summary, lines) = fixture.salvage_slots(&[0, 1, 2, 3]);
+    assert_eq!(summary.insufficient_segment_count, 1);
+    let contents: Vec<_> = lines.into_iter().map(|line| line.1).collect();
+    assert_eq!(contents, [Some(content.clone()), Some(content)]);
 }

@@ -127,12 +127,12 @@ impl BatchReader {
     fn start_window(&mut self) {
         let (mut prefetches, mut window_size) = (Vec::new(), 0);
         while let Some(item) = self.later_items.front() {
-            let (segment, payload_size) = (item.segment, item.plan.find_read_end(0..0));
-            window_size += payload_size;
+            let (segment, size) = (item.segment, get_record_size(item.plan.find_read_end(0..0)));
+            window_size += size;
             if window_size > self.read_ahead_size && !self.window.is_empty() {
                 break;
             }
-            let (size, (sender, receiver)) = (get_record_size(payload_size), oneshot::channel());
+            let (sender, receiver) = oneshot::channel();
             prefetches.push(Prefetch {
                 segment,
                 size,
@@ -173,10 +173,11 @@ async fn prefetch_records(group: &Group, class: WorkClass, prefetches: Vec<Prefe
         let mut gap_allowance = run.end - run.start;
         while let Some(next) = located.next_if(|(span, range, _)| {
             span.get_sequence() == sequence
-                && range.start <= run.end + MAX_GAP_SIZE.min(gap_allowance + span.get_size())
+                && range.start
+                    <= run.end + MAX_GAP_SIZE.min(gap_allowance + range.end - range.start)
                 && range.end <= run.start + MAX_READ_SIZE
         }) {
-            gap_allowance += next.0.get_size();
+            gap_allowance += next.1.end - next.1.start;
             gap_allowance -= next.1.start.saturating_sub(run.end);
             run.end = run.end.max(next.1.end);
             members.push(next);

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// The disk has no record of the projection. No other failure is reported as this one.
+    /// The disk has no record of the projection, or only zeros in its place. No other failure is reported as this one.
     #[error("the projection is not stored")]
     NotFound,
     #[error("the projection of segment {segment} is corrupt: {cause}")]

@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 /// Overlaps the reading of one index with the sorting of another.
 const LOAD_CONCURRENCY: usize = 3;
 /// Deletions within this time share their erasure's syncs.
-const RECLAIM_DELAY: Duration = Duration::from_millis(250);
+const RECLAIM_DELAY: Duration = Duration::from_secs(1);
 /// After this time a failed pass is repeated, and low space is noticed.
 const RECLAIM_INTERVAL: Duration = Duration::from_secs(60);
 

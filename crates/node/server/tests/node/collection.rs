@@ -121,7 +121,7 @@ async fn release_keeps_uncommitted_and_superseded_segments() {
         node.get_metrics_text().contains("reason=\"released\"")
     })
     .await;
-    assert!(!node.find_stored(&live).exists());
+    wait_until("the erasure", || !node.find_stored(&live).exists()).await;
     node.assert_stored(&superseded).await;
     node.assert_stored(&uncommitted).await;
 }
@@ -208,25 +208,19 @@ async fn abandoned_upload_frees_a_full_node_without_a_sweep() {
 }
 
 #[tokio::test]
-async fn undeletable_projection_does_not_stop_the_sweep() {
+async fn group_that_cannot_be_listed_does_not_stop_the_sweep() {
     let cluster = Cluster::start();
-    let node = cluster.start_node(0, |_| {}).await;
-    for counter in 0..5 {
+    let mut node = cluster.start_node(0, |_| {}).await;
+    for counter in 0..4 {
         let projection = Projection::generate(counter, SLOT);
-        match counter {
-            2 => {
-                let name = format!("projections/0000/{}", projection.get_id());
-                std::fs::create_dir_all(node.config.data_dir.join(name)).unwrap();
-            }
-            _ => node
-                .put_projection(GATEWAY, &projection)
-                .await
-                .map(drop)
-                .unwrap(),
-        }
+        node.put_projection(GATEWAY, &projection).await.unwrap();
         (cluster.catalog)
             .update_state(|state| state.verdicts.insert(projection.get_id(), Verdict::Dead));
     }
+    node.stop_process().await;
+    std::fs::write(node.config.data_dir.join("projections/group-0001"), "").unwrap();
+    node.start_process();
+    node.wait_until_complete().await;
     node.run_scrub().await;
     assert!(node.get_metrics_text().contains("reason=\"orphan\"} 4"));
 }

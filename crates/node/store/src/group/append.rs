@@ -248,6 +248,7 @@ impl GroupWriter {
             // After a failure the write allocates its own blocks.
             drop(file.preallocate(self.get_class(), range.clone()).await);
             extent.allocated_end = range.end;
+            self.group.has_spare_blocks.store(true, Relaxed);
         }
         extent.allocated_end = extent.allocated_end.max(end);
         let mut padding_size = 0;

@@ -26,28 +26,36 @@ struct ExtentUsage {
 impl Group {
     /// Erases dead records and compacts extents. If space is low, it frees every unused block.
     pub async fn reclaim_space(self: &Arc<Self>) -> Result<(), StoreError> {
-        if !self.needs_reclaim.swap(false, Relaxed) && !self.volume.is_space_low() {
+        let is_space_low = self.volume.is_space_low();
+        let is_due = self.needs_reclaim.swap(false, Relaxed)
+            || (is_space_low && self.has_spare_blocks.load(Relaxed));
+        if !is_due {
             return Ok(());
         }
-        (self.reclaim_extents().await).inspect_err(|_| self.needs_reclaim.store(true, Relaxed))
+        self.has_spare_blocks.store(!is_space_low, Relaxed);
+        let result = self.reclaim_extents(is_space_low).await;
+        result.inspect_err(|_| self.needs_reclaim.store(true, Relaxed))
     }
 
-    async fn reclaim_extents(self: &Arc<Self>) -> Result<(), StoreError> {
+    async fn reclaim_extents(self: &Arc<Self>, is_space_low: bool) -> Result<(), StoreError> {
         self.erase_dead_spans(CLASS).await?;
-        let measure = async |mut writer: GroupWriter| writer.measure_extents().await;
+        let measure = async move |mut writer: GroupWriter| {
+            if is_space_low {
+                writer.release_preallocation().await;
+            }
+            writer.measure_extents().await
+        };
         for (sequence, usage) in self.run_exclusively(CLASS, measure).await? {
             let min_unused_bytes = (self.volume.limits.min_hole_size)
                 .max((usage.needed_bytes + usage.unused_bytes) / UNUSED_DIVISOR);
-            let mut is_full = false;
+            let mut frees_all = is_space_low;
             if usage.needed_bytes > 0 && usage.unused_bytes >= min_unused_bytes {
                 match self.compact_extent(sequence).await {
-                    Err(StoreError::DiskFull) => is_full = true,
+                    Err(StoreError::DiskFull) => frees_all = true,
                     result => result?,
                 }
             }
-            if usage.needed_bytes == 0
-                || (usage.unused_bytes > 0 && (is_full || self.volume.is_space_low()))
-            {
+            if usage.needed_bytes == 0 || (usage.unused_bytes > 0 && frees_all) {
                 let free = async move |mut writer: GroupWriter| {
                     writer.free_unused_ranges(sequence, &[], Holes::All).await
                 };
@@ -105,7 +113,9 @@ impl Group {
         };
         match read_payload.await {
             Ok(record) => Ok(Some(record)),
-            Err(error) if !error.is_damage() => Err(error),
+            Err(error) if !error.is_damage() && !matches!(error, StoreError::NotFound) => {
+                Err(error)
+            }
             Err(error) => {
                 if self.get_span(segment) == Some(span) {
                     self.mark_damaged(segment, Some(span), error).await;
@@ -135,10 +145,7 @@ impl Group {
 }
 
 impl GroupWriter {
-    async fn measure_extents(&mut self) -> Result<BTreeMap<u32, ExtentUsage>, StoreError> {
-        if self.group.volume.is_space_low() {
-            self.release_preallocation().await;
-        }
+    async fn measure_extents(&self) -> Result<BTreeMap<u32, ExtentUsage>, StoreError> {
         let (group, log) = (&self.group, &self.log);
         let (extents, live) = {
             let view = group.view.read();

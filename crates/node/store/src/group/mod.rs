@@ -51,6 +51,8 @@ pub struct Group {
     recovery: OnceCell<()>,
     /// Whether the group may have spans to erase or extents to compact.
     needs_reclaim: AtomicBool,
+    /// Whether it may have allocated blocks that it would free if space were low.
+    has_spare_blocks: AtomicBool,
 }
 
 /// What the data directory and the checkpoint show about a group before it is loaded.
@@ -124,6 +126,7 @@ impl Group {
             log: Arc::new(log.into()),
             appends: Mutex::default(),
             recovery: OnceCell::new_with(is_new.then_some(())),
+            has_spare_blocks: AtomicBool::new(false),
             needs_reclaim: AtomicBool::new(summary.has_directory),
         };
         group.update_view(|view| {

@@ -4,9 +4,9 @@ use super::{Group, GroupWriter, format_format1_path};
 use crate::data_directory::allow_absence;
 use crate::index_format::Entry;
 use crate::location::{Location, Span};
-use crate::record::{ExtentName, PREFIX_SIZE, Prefix, get_record_size};
+use crate::record::{ExtentName, PREFIX_SIZE, Prefix, get_record_size, is_zero};
 use crate::{Corruption, Presence, StoreError};
-use coravel_disk::DiskFile;
+use coravel_disk::{BLOCK_SIZE, DiskFile};
 use coravel_runtime::Buffer;
 use coravel_types::{SegmentId, WorkClass};
 use std::ops::Range;
@@ -61,7 +61,11 @@ impl Source {
         StoreError::Corrupt { segment, cause }
     }
 
+    /// A record whose first block is zeros has been erased, whatever the index says.
     fn parse_prefix(&self, bytes: &[u8]) -> Result<Prefix, StoreError> {
+        if bytes.len() > PREFIX_SIZE && is_zero(&bytes[..bytes.len().min(BLOCK_SIZE as usize)]) {
+            return Err(StoreError::NotFound);
+        }
         let prefix = self.record.and_then(|(name, span)| {
             let (prefix, stored_span) = Prefix::parse(bytes, name, span.get_range().start)?;
             (stored_span == span && prefix.segment == self.segment).then_some(prefix)
@@ -162,6 +166,7 @@ impl Group {
         span: Option<Span>,
         error: StoreError,
     ) -> StoreError {
+        let is_erased = matches!(error, StoreError::NotFound);
         let mark = async move |mut writer: GroupWriter| {
             match (writer.group.get_location(segment), span) {
                 (Some(location), Some(span)) if location.span == span && !location.is_damaged => {
@@ -176,7 +181,13 @@ impl Group {
                 _ => {}
             }
             // A report starts a repair only if the mark precedes it.
-            writer.group.volume.damage.push_segment(segment);
+            let volume = &writer.group.volume;
+            let reports = if is_erased {
+                &volume.absences
+            } else {
+                &volume.damage
+            };
+            reports.push_segment(segment);
             Ok(())
         };
         // Only a failed disk refuses, which reports no projection as stored.

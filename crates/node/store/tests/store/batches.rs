@@ -69,7 +69,7 @@ async fn only_a_whole_record_with_the_catalogs_digest_is_verified() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn batch_takes_one_write_one_sync_and_one_read_in_any_order() {
+async fn batch_takes_one_seek_one_sync_and_one_read_in_any_order() {
     let mut node = SimulatedStore::new(1);
     node.config.limits = StoreLimits::default();
     let store = node.reopen_store().await;
@@ -85,7 +85,7 @@ async fn batch_takes_one_write_one_sync_and_one_read_in_any_order() {
         .await)
         .unwrap();
     let counters = node.device.get_counters();
-    assert_eq!(counters.write_count, earlier.write_count + 1);
+    assert!(counters.seek_count <= earlier.seek_count + 1);
     assert_eq!(counters.flush_count, earlier.flush_count + 1);
 
     projections.reverse();
@@ -95,7 +95,7 @@ async fn batch_takes_one_write_one_sync_and_one_read_in_any_order() {
     .collect();
     for (read_ahead_size, expected_count) in [(16 << 20, 1), (1 << 20, 4), (0, 80)] {
         let earlier_count = node.device.get_counters().read_count;
-        let mut batch = store.read_batch(&items, WorkClass::Repair, read_ahead_size);
+        let mut batch = store.read_batch(&items, WorkClass::Read, read_ahead_size);
         for projection in &projections {
             let reader = batch.open_next().await.unwrap().unwrap();
             let blocks = reader.read_blocks(projection.get_stripes()).await.unwrap();

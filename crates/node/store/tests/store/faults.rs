@@ -145,6 +145,7 @@ async fn truncated_or_missing_extent_is_damage_at_the_next_start() {
             2
         };
         let store = node.reopen_store().await;
+        store.load_groups().await;
         assert_readable(&store, &projections[..intact_count]).await;
         assert!(store.list_damaged_groups().contains(&GROUP));
         for projection in &projections[intact_count..] {
