@@ -161,21 +161,29 @@ async fn audit_finds_a_discarded_projection_and_the_node_restores_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn node_that_refuses_every_audit_ends_full_redundancy() {
-    let fixture = Fixture::start(1, |config| {
-        config.audit.interval = Duration::from_millis(100)
-    })
-    .await;
+    let mut fixture = Fixture::start(1, |config| config.audit.segment_count = 0).await;
     let segment = store_object(&fixture, &generate_content(STRIPE_SIZE, 4))
         .await
         .id;
-    // The node answers "unavailable" for a directory, and keeps its watermark.
+    // After a restart the extent is not open. The node answers "unavailable" for a directory in its
+    // place, and keeps its watermark.
+    let names = fixture.list_nodes(&[4]);
+    fixture.cluster.stop_processes(&names).unwrap();
+    fixture.cluster.start_processes(&names).unwrap();
+    fixture.cluster.wait_until_ready(&names).await.unwrap();
+    let redundancy = fixture.cluster.wait_for_redundancy(CONDITION_TIMEOUT);
+    redundancy.await.unwrap();
     let projection = StoredProjection::new(&get_data_dir(&fixture, 4), segment);
     let path = projection.find_file().unwrap();
     let moved_path = path.with_file_name("moved");
     fs::rename(&path, &moved_path).unwrap();
     fs::create_dir(&path).unwrap();
-    // Gives the directory a size on every file system.
-    fs::write(path.join("file"), []).unwrap();
+    let mut gateway = fixture.gateway.clone();
+    gateway.client.audit = Default::default();
+    gateway.client.audit.interval = Duration::from_millis(100);
+    let _auditor = coravel_s3::start_client(&fixture.context, &gateway)
+        .await
+        .unwrap();
     wait_until("the finding", async || {
         let status = fixture.cluster.get_administrator().get_status().await;
         status.is_ok_and(|status| {

@@ -181,6 +181,7 @@ impl<'a> Scrub<'a> {
         if position.cursor == IndexCursor::default() {
             self.earlier_damaged_count = Some(self.summary.damaged_count);
         }
+        self.context.store.close_extents(position.group);
         let page = changes.pages.pop();
         for entry in page.iter().flat_map(|page| &page.entries) {
             if let IndexEntry::Live(segment) = entry {

@@ -40,6 +40,10 @@ impl FileCache {
         }
     }
 
+    pub fn remove_group(&self, group: GroupId) {
+        self.0.lock().files.retain(|key, _| key.0 != group);
+    }
+
     pub fn remove_file(&self, key: Key) {
         self.0.lock().files.remove(&key);
     }

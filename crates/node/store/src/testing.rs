@@ -3,11 +3,13 @@
 //! Tests use this module in place of paths, so that they do not depend on the disk format. It reads
 //! no index: a deleted projection exists until it has been erased.
 
-use crate::OfflineLocation;
 use crate::data_directory::PROJECTIONS_DIRECTORY;
-use crate::group::{format_format1_path, format_group_directory};
-use crate::record::PREFIX_SIZE;
-use coravel_types::SegmentId;
+use crate::group::{INDEX_NAME, format_format1_path, format_group_directory};
+use crate::index_format::{Entry, encode_frame};
+use crate::location::{Location, Position, Span};
+use crate::record::{ExtentName, PREFIX_SIZE};
+use crate::{OfflineLocation, StoreLimits};
+use coravel_types::{GroupId, SegmentId};
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -37,6 +39,47 @@ pub fn list_projections(data_dir: &Path) -> Vec<StoredProjection> {
         .into_iter()
         .map(|it| StoredProjection::new(data_dir, it)))
     .collect()
+}
+
+/// Writes the index of a new group whose records of `record_size` bytes are holes, so that a start
+/// with any number of projections can be measured.
+pub fn create_sparse_group(
+    data_dir: &Path,
+    group: GroupId,
+    segments: impl Iterator<Item = SegmentId>,
+    record_size: u64,
+) -> io::Result<()> {
+    let directory = data_dir.join(format_group_directory(group));
+    fs::create_dir(&directory)?;
+    let records_per_extent = StoreLimits::default().max_extent_size / record_size;
+    let (mut entries, mut tail) = (Vec::new(), Position::default());
+    for (index, segment) in (0..).zip(segments) {
+        if index % records_per_extent == 0 {
+            tail = Position {
+                sequence: tail.sequence + 1,
+                offset: 0,
+            };
+            let name = ExtentName {
+                sequence: tail.sequence,
+                salt: rand::random(),
+            };
+            File::create(directory.join(name.to_string()))?
+                .set_len(records_per_extent * record_size)?;
+        }
+        let span = Span::new(tail.sequence, tail.offset..tail.offset + record_size);
+        let span = span.ok_or(ErrorKind::InvalidInput)?;
+        entries.push(Entry::Put(
+            segment,
+            Location {
+                span,
+                is_damaged: false,
+            },
+        ));
+        tail.offset += record_size;
+    }
+    let file = File::create(directory.join(INDEX_NAME))?;
+    file.write_all_at(&encode_frame(group, 0, &entries, tail), 0)?;
+    file.sync_all()
 }
 
 fn list_paths(directory: &Path) -> BTreeSet<PathBuf> {

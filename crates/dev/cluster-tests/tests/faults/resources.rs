@@ -7,6 +7,7 @@ use coravel_cluster_tests::{SEGMENT_SIZE, TestCluster, TestOptions, generate_con
 use coravel_devcluster::Role;
 use coravel_types::DiskHealth;
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+use std::collections::BTreeSet;
 use std::fs;
 
 const TWO_NODES: [&str; 2] = ["op0-node0", "op1-node0"];
@@ -53,18 +54,18 @@ async fn full_disks_refuse_writes_serve_reads_and_recover_after_deletions() -> R
 async fn read_errors_are_bypassed_and_delete_nothing() -> Result<()> {
     let cluster = TestCluster::start(&TestOptions::default()).await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
-    // Opening a symbolic link to itself fails with ELOOP.
-    let mut paths = Vec::new();
+    // Opening a symbolic link to itself fails with ELOOP. The scrub opens each extent again.
+    let (mut paths, mut projection_count) = (BTreeSet::new(), 0);
     for name in TWO_NODES {
         for projection in list_projections(&cluster.get_process(name)?.data_dir) {
-            paths.push(projection.find_file()?);
+            paths.insert(projection.find_file()?);
+            projection_count += 1;
         }
     }
     for path in &paths {
         fs::remove_file(path)?;
         std::os::unix::fs::symlink(path, path)?;
     }
-    cluster.check_objects(&objects).await?;
     let scrub_arguments = ["scrub", "start", "--wait"];
     let message = cluster
         .run_command(&scrub_arguments)
@@ -72,9 +73,10 @@ async fn read_errors_are_bypassed_and_delete_nothing() -> Result<()> {
         .unwrap_err()
         .to_string();
     assert!(
-        message.contains(&format!("{} projections remain damaged", paths.len())),
+        message.contains(&format!("{projection_count} projections remain damaged")),
         "{message}"
     );
+    cluster.check_objects(&objects).await?;
     paths.iter().try_for_each(fs::remove_file)?;
     cluster.run_command(&scrub_arguments).await?;
     for name in cluster.list_names(Role::Node) {
@@ -143,8 +145,14 @@ fn limit_descriptors(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn nodes_without_descriptors_refuse_writes_and_recover_without_a_restart() -> Result<()> {
-    let cluster = TestCluster::start(&TestOptions::default()).await?;
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
     let mut objects = preload_objects(&cluster, "before", 8).await?;
+    // A write to an open extent needs no descriptor. A restart closes the extents, and a deletion
+    // makes the gateway connect without opening one.
+    cluster.stop_processes(&TWO_NODES)?;
+    cluster.start_and_wait(&TWO_NODES).await?;
+    cluster.wait_until_repaired().await?;
+    cluster.s3[0].delete_object("absent").await?;
     limit_descriptors(&cluster, &TWO_NODES, Some(3))?;
     for _ in 0..10 {
         check_refusal(cluster.s3[0].put_object("refused", vec![1; 1000]).await)?;

@@ -1,6 +1,6 @@
 //! Writes the index file, and reads the segment IDs from it, which are not in memory.
 
-use super::{Group, GroupWriter};
+use super::{Group, GroupWriter, INDEX_NAME, Log};
 use crate::StoreError;
 use crate::data_directory::allow_absence;
 use crate::index_format::{Entry, IndexContents, encode_frame, get_frame_size, parse_index};
@@ -12,7 +12,6 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-pub const INDEX_NAME: &str = "index";
 const TEMPORARY_INDEX_NAME: &str = "index.new";
 /// An index is rewritten when it exceeds twice its necessary size by this much.
 const MAX_INDEX_SLACK: u64 = 64 << 10;
@@ -38,7 +37,7 @@ impl Group {
     }
 }
 
-impl super::Log {
+impl Log {
     fn is_indexed(&self) -> bool {
         let has_no_index = self.tail.sequence == 0;
         self.unindexed_entries.is_empty() && (self.index_end.is_some() || has_no_index)

@@ -166,9 +166,13 @@ impl GroupWriter {
                 continue;
             };
             record.prefix.is_damaged |= file.is_damaged;
-            segments.push(segment);
             let existing = group.get_location(segment);
-            if existing.is_none_or(|it| it.is_damaged && !record.prefix.is_damaged) {
+            // Two damaged copies may have different intact blocks, so both await the repair.
+            if record.prefix.is_damaged && existing.is_some_and(|it| it.is_damaged) {
+                continue;
+            }
+            segments.push(segment);
+            if existing.is_none_or(|it| it.is_damaged) {
                 damaged.extend(record.prefix.is_damaged.then_some(segment));
                 records.push(record);
             }

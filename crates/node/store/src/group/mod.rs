@@ -40,6 +40,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tokio::sync::{OnceCell, OwnedMutexGuard};
 
+pub const INDEX_NAME: &str = "index";
 const DIRECTORY_PREFIX: &str = "group-";
 
 pub struct Group {

@@ -3,10 +3,9 @@
 //! Recovery only reads and syncs, so it needs no free space, and it can be repeated after an error.
 
 use super::append::OpenExtent;
-use super::index::INDEX_NAME;
 use super::migration::format_format1_directory;
 use super::scan::{ExtentScanner, Finding};
-use super::{GroupWriter, Log, format_group_directory};
+use super::{GroupWriter, INDEX_NAME, Log, format_group_directory};
 use crate::StoreError;
 use crate::data_directory::allow_absence;
 use crate::index_format::{Entry, IndexContents};
