@@ -2,7 +2,7 @@
 
 use super::{Group, GroupWriter, format_group_directory};
 use crate::StoreError;
-use crate::data_directory::{PROJECTIONS_DIRECTORY, create_directory};
+use crate::data_directory::{PROJECTIONS_DIRECTORY, allow_absence, create_directory};
 use crate::index_format::Entry;
 use crate::location::{Location, MAX_SEQUENCE, Position, Span};
 use crate::record::{ExtentName, Record, list_zero_parts};
@@ -188,7 +188,12 @@ impl GroupWriter {
         }
         if self.log.open_extent.is_some() {
             let result = self.group.open_extent(self.get_class(), sequence).await;
-            return Ok(result.inspect_err(|_| self.log.open_extent = None)?);
+            if result.is_err() {
+                self.log.open_extent = None;
+            }
+            if let Some(extent) = allow_absence(result)? {
+                return Ok(extent);
+            }
         }
         self.create_extent().await
     }

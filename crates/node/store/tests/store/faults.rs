@@ -225,7 +225,7 @@ async fn large_writes_succeed_after_the_small_records_of_a_full_disk_are_deleted
         let mut node = SimulatedStore::new(6);
         node.device.set_capacity(CAPACITY);
         let store = node.reopen_store().await;
-        let is_small = |index: usize| index % (small_count + 1) != 0;
+        let is_small = |index: usize| !index.is_multiple_of(small_count + 1);
         let mut projections = Vec::new();
         for counter in 0.. {
             let size = [300_000, 20_000][usize::from(is_small(counter as usize))];
