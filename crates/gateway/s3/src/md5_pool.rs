@@ -10,6 +10,7 @@ use md5_many::{Md5Many, Md5State};
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 use tokio::sync::Notify;
 
@@ -26,6 +27,8 @@ const MAX_STEP_SIZE: usize = 128 * 1024;
 const MAX_PENDING_BYTES: usize = 1024 * 1024;
 /// Smaller chunks are charged this much, which bounds the number of pending chunks.
 const MIN_CHUNK_CHARGE: usize = 16 * 1024;
+/// How long a thread waits for more streams to fill its lanes, while it delays no producer.
+const MAX_FILL_DELAY: Duration = Duration::from_micros(1500);
 
 pub(crate) struct Md5Pool(Arc<Scheduler>);
 
@@ -33,6 +36,8 @@ pub(crate) struct Md5Pool(Arc<Scheduler>);
 struct Scheduler {
     queue: Mutex<Queue>,
     work_available: Condvar,
+    /// Notified when `Queue::should_wait_for_streams` becomes false.
+    lanes_filled: Condvar,
 }
 
 #[derive(Default)]
@@ -40,6 +45,8 @@ struct Queue {
     /// Streams that have pending chunks and that no thread holds.
     ready: VecDeque<Arc<StreamState>>,
     stream_count: usize,
+    /// Streams whose producers wait for space or for the digest.
+    blocked_stream_count: usize,
     busy_thread_count: usize,
     is_closed: bool,
 }
@@ -64,6 +71,11 @@ impl Queue {
             true => (MIN_STREAMS_FOR_LANES, 1),
             false => (self.stream_count.div_ceil(LANE_COUNT), LANE_COUNT),
         }
+    }
+
+    fn should_wait_for_streams(&self) -> bool {
+        self.blocked_stream_count == 0
+            && self.ready.len() < self.get_limits().1.min(self.stream_count * 7 / 8)
     }
 
     fn has_work(&self) -> bool {
@@ -109,9 +121,17 @@ impl Scheduler {
                 self.work_available.wait(&mut queue);
                 continue;
             }
+            queue.busy_thread_count += 1;
+            if queue.busy_thread_count == 1 {
+                let deadline = Instant::now() + MAX_FILL_DELAY;
+                self.lanes_filled.wait_while_until(
+                    &mut queue,
+                    |queue| queue.should_wait_for_streams(),
+                    deadline,
+                );
+            }
             let batch_size = queue.get_limits().1.min(queue.ready.len());
             batch.extend(queue.ready.drain(..batch_size));
-            queue.busy_thread_count += 1;
             if queue.has_work() {
                 self.work_available.notify_one();
             }
@@ -188,6 +208,23 @@ fn hash_step(engine: Md5Many, hashers: &mut [Md5State], chunks: &mut [Bytes]) {
     }
 }
 
+/// Counts a stream in `Queue::blocked_stream_count` until it is dropped.
+struct BlockedStream<'a>(&'a Scheduler);
+
+impl<'a> BlockedStream<'a> {
+    fn new(scheduler: &'a Scheduler) -> Self {
+        scheduler.queue.lock().blocked_stream_count += 1;
+        scheduler.lanes_filled.notify_one();
+        Self(scheduler)
+    }
+}
+
+impl Drop for BlockedStream<'_> {
+    fn drop(&mut self) {
+        self.0.queue.lock().blocked_stream_count -= 1;
+    }
+}
+
 pub(crate) struct Md5Stream<'a> {
     scheduler: &'a Scheduler,
     state: Arc<StreamState>,
@@ -200,6 +237,10 @@ impl Md5Stream<'_> {
             let sizes = pending.chunks.iter().map(Bytes::len);
             sizes.map(|size| size.max(MIN_CHUNK_CHARGE)).sum()
         };
+        if count_bytes() <= max_bytes {
+            return;
+        }
+        let _blocked = BlockedStream::new(self.scheduler);
         while count_bytes() > max_bytes {
             self.state.progress.notified().await;
         }
@@ -214,6 +255,9 @@ impl Md5Stream<'_> {
             drop(pending);
             let mut queue = self.scheduler.queue.lock();
             queue.ready.push_back(self.state.clone());
+            if !queue.should_wait_for_streams() {
+                self.scheduler.lanes_filled.notify_one();
+            }
             if queue.has_work() {
                 self.scheduler.work_available.notify_one();
             }
