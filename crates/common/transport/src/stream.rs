@@ -13,6 +13,8 @@ use tokio::time::Instant;
 
 /// A receive window that covers the largest projection, so that its sender never waits for credit.
 pub const BULK_WINDOW: u32 = 4608 << 10;
+/// A stream of this many bytes should set `is_bulk`. Smaller ones gain more by sharing system calls.
+pub const MIN_BULK_SIZE: usize = 256 << 10;
 /// A message up to this size is copied, and written together with other small frames.
 const MAX_STAGED_MESSAGE_SIZE: usize = 8 << 10;
 /// The chunk size of a message that needs several.

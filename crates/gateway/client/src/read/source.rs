@@ -8,7 +8,7 @@ use super::subset_decoder::SourceBlocks;
 use crate::health::{NodeMonitor, SlotNode, TransferError};
 use bytes::Bytes;
 use coravel_peers::TransferSample;
-use coravel_transport::StreamOptions;
+use coravel_transport::{MIN_BULK_SIZE, StreamOptions};
 use coravel_types::{Geometry, SegmentDescriptor};
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::{self, BoxStream, StreamExt};
@@ -71,7 +71,7 @@ impl Source {
         let options = StreamOptions {
             // The range bounds the memory. Credit is due at half of the window, so none is sent.
             receive_window: u32::try_from(2 * size + WINDOW_MARGIN).unwrap_or(u32::MAX),
-            is_bulk: true,
+            is_bulk: size >= MIN_BULK_SIZE,
             ..monitor.get_options()
         };
         monitor

@@ -1,5 +1,6 @@
 //! Streaming writes of objects and parts.
 
+mod inline_task;
 mod placement;
 mod segment_writer;
 mod transfer;

@@ -1,5 +1,9 @@
-//! The transfers of one segment's projections, each in its own task, and their quorum.
+//! The transfers of one segment's projections, and their quorum.
+//!
+//! The encoding task sends each batch itself, while it is in cache. One other task continues the
+//! transfers that have to wait.
 
+use super::inline_task::InlineTask;
 use crate::health::{NodeMonitor, Observation, SlotNode, TransferError, limit_transfer};
 use crate::{Client, ClientError, Result};
 use coravel_admission::Tenant;
@@ -7,15 +11,19 @@ use coravel_protocol::command::Acknowledgement;
 use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_rpc::receive_reply;
 use coravel_runtime::Buffer;
-use coravel_transport::{Stream, TransportError};
+use coravel_transport::{MIN_BULK_SIZE, Stream, StreamOptions, TransportError};
 use coravel_types::{
     DiskIncarnation, Geometry, ProjectionDigests, ProjectionHeader, SLOT_COUNT, SegmentId,
-    WRITE_QUORUM,
+    WRITE_QUORUM, WorkClass,
 };
+use futures::FutureExt;
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 use tokio::time::timeout;
-use tokio_util::task::AbortOnDropHandle;
 
 /// The encoder waits until five transfers have at most this many unsent batches.
 const MAX_BACKLOG_COUNT: usize = 2;
@@ -25,6 +33,31 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 enum Message {
     Blocks(Buffer),
     Digests(ProjectionDigests),
+}
+
+/// Wakes nobody: the transfers are polled after each addition. `None` once the transfer has ended.
+#[derive(Clone)]
+struct MessageQueue(Arc<Mutex<Option<VecDeque<Message>>>>);
+
+impl MessageQueue {
+    fn new() -> Self {
+        Self(Arc::new(Mutex::new(Some(VecDeque::new()))))
+    }
+
+    fn push_message(&self, message: Message) {
+        if let Some(messages) = &mut *self.0.lock() {
+            messages.push_back(message);
+        }
+    }
+
+    async fn pop_message(&self) -> Message {
+        let pop_front = || self.0.lock().as_mut()?.pop_front();
+        std::future::poll_fn(|_| pop_front().map_or(Poll::Pending, Poll::Ready)).await
+    }
+
+    fn close(&self) {
+        *self.0.lock() = None;
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,8 +105,7 @@ fn decide_quorum(states: &[TransferState], min_sent_count: usize) -> Option<bool
 struct Transfer {
     target: SlotNode,
     /// Holds at most the segment's projection.
-    queue: mpsc::UnboundedSender<Message>,
-    task: AbortOnDropHandle<()>,
+    queue: MessageQueue,
 }
 
 /// Dropping the set before its quorum cancels the transfers, and the nodes discard their data.
@@ -82,6 +114,7 @@ pub(super) struct TransferSet {
     segment: SegmentId,
     geometry: Geometry,
     transfers: Vec<Transfer>,
+    task: InlineTask,
     progress: TransferProgress,
     batch_count: usize,
 }
@@ -96,7 +129,7 @@ impl TransferSet {
         let initial_state = TransferState::Sending { sent_count: 0 };
         let (progress_sender, progress) = watch::channel(vec![initial_state; targets.len()]);
         let start_transfer = |(index, &target): (usize, &SlotNode)| {
-            let (queue, messages) = mpsc::unbounded_channel();
+            let queue = MessageQueue::new();
             let sender = ProjectionSender {
                 monitor: client.0.monitor.clone(),
                 target,
@@ -107,21 +140,28 @@ impl TransferSet {
                 },
                 progress: progress_sender.clone(),
                 index,
+                queue: queue.clone(),
             };
-            let task = AbortOnDropHandle::new(tokio::spawn(sender.run_transfer(messages)));
-            Transfer {
-                target,
-                queue,
-                task,
-            }
+            (Transfer { target, queue }, Box::pin(sender.run_transfer()))
         };
-        let transfers = targets.iter().enumerate().map(start_transfer).collect();
+        let (transfers, mut senders): (_, Vec<_>) =
+            targets.iter().enumerate().map(start_transfer).unzip();
+        // Polls every sender each time, as `MessageQueue` requires.
+        let task = InlineTask::spawn(std::future::poll_fn(move |context| {
+            senders.retain_mut(|sender| sender.poll_unpin(context).is_pending());
+            if senders.is_empty() {
+                Poll::Ready(())
+            } else {
+                Poll::Pending
+            }
+        }));
         let progress = TransferProgress(progress);
         Self {
             client,
             segment,
             geometry,
             transfers,
+            task,
             progress,
             batch_count: 0,
         }
@@ -132,11 +172,14 @@ impl TransferSet {
         let mut batch = batch.map(Some);
         for transfer in &self.transfers {
             if let Some(blocks) = batch[transfer.target.slot.to_index()].take() {
-                // A transfer that has failed has dropped its queue.
-                let _ = transfer.queue.send(Message::Blocks(blocks));
+                transfer.queue.push_message(Message::Blocks(blocks));
             }
         }
         self.batch_count += 1;
+        self.task.poll_now();
+        if self.batch_count > 1 {
+            tokio::task::yield_now().await;
+        }
         self.wait_for_quorum(self.batch_count.saturating_sub(MAX_BACKLOG_COUNT))
             .await
     }
@@ -154,8 +197,9 @@ impl TransferSet {
     /// Returns when five projections are durable. The sixth transfer continues.
     pub async fn finish(mut self, digests: ProjectionDigests) -> Result<TransferProgress> {
         for transfer in &self.transfers {
-            let _ = transfer.queue.send(Message::Digests(digests));
+            transfer.queue.push_message(Message::Digests(digests));
         }
+        self.task.poll_now();
         self.wait_for_quorum(usize::MAX).await?;
         let progress = self.progress.clone();
         self.detach_last_transfer();
@@ -235,7 +279,7 @@ impl TransferSet {
             let unsent_size = projection_size * (self.batch_count - sent_count) / self.batch_count;
             let pool = &state.admission.memory.borrowed;
             let reservation = pool.try_reserve(&Tenant::Internal, unsent_size).ok()?;
-            Some((transfer.task, reservation))
+            Some((self.task.into_handle(), reservation))
         });
         let incomplete_transfers = state.metrics.incomplete_transfers.clone();
         state.stragglers.spawn(async move {
@@ -254,17 +298,15 @@ struct ProjectionSender {
     header: ProjectionHeader,
     progress: watch::Sender<Vec<TransferState>>,
     index: usize,
+    queue: MessageQueue,
 }
 
 impl ProjectionSender {
-    async fn run_transfer(self, mut messages: mpsc::UnboundedReceiver<Message>) {
-        // The stream opens with the first batch, so a slow body holds nothing on the node.
-        let Some(first_message) = messages.recv().await else {
-            return;
-        };
-        let (observation, state) = match self.send_projection(first_message, messages).await {
-            Ok(None) => return,
-            Ok(Some(disk_incarnation)) => {
+    async fn run_transfer(self) {
+        let result = self.send_projection().await;
+        self.queue.close();
+        let (observation, state) = match result {
+            Ok(disk_incarnation) => {
                 let acknowledgement = Acknowledgement {
                     node: self.target.node,
                     disk_incarnation,
@@ -290,37 +332,38 @@ impl ProjectionSender {
             .send_modify(|states| states[self.index] = state);
     }
 
-    /// Returns `None` if the write was abandoned.
-    async fn send_projection(
-        &self,
-        first_message: Message,
-        mut messages: mpsc::UnboundedReceiver<Message>,
-    ) -> Result<Option<DiskIncarnation>, TransferError> {
+    async fn send_projection(&self) -> Result<DiskIncarnation, TransferError> {
+        // The stream opens with the first batch, so a slow body holds nothing on the node.
+        let mut message = self.queue.pop_message().await;
         let map_version = self.monitor.get_view().get_map().version;
         let request = NodeRequest::PutProjection {
             header: self.header,
             map_version,
         };
-        let options = self.monitor.get_options();
+        let size = self.header.geometry.get_projection_size(self.header.slot);
+        let options = StreamOptions {
+            class: WorkClass::Upload,
+            is_bulk: size >= MIN_BULK_SIZE,
+            ..self.monitor.get_options()
+        };
         let mut stream = self
             .monitor
             .send_request(self.target, &request, options)
             .await?;
-        let (mut next_message, mut sent_count) = (Some(first_message), 0);
+        let mut sent_count = 0;
         let result = loop {
-            match next_message {
-                None => return Ok(None),
-                Some(Message::Digests(digests)) => break stream.send_message(&digests).await,
-                Some(Message::Blocks(blocks)) => match stream.send_bytes(&blocks).await {
+            match message {
+                Message::Digests(digests) => break stream.send_message(&digests).await,
+                Message::Blocks(blocks) => match stream.send_bytes(&blocks).await {
                     Ok(()) => sent_count += 1,
                     Err(error) => break Err(error),
                 },
             }
             self.publish_state(TransferState::Sending { sent_count });
-            next_message = messages.recv().await;
+            message = self.queue.pop_message().await;
         };
         match result {
-            Ok(()) => Ok(Some(receive_reply(&mut stream).await?)),
+            Ok(()) => Ok(receive_reply(&mut stream).await?),
             Err(error) => Err(find_cause(&mut stream, error, options.silence_timeout).await),
         }
     }
