@@ -25,7 +25,7 @@ pub(super) enum SendPolicy {
 }
 
 impl SendPolicy {
-    pub fn new(priority: Priority, socket: &Socket, now: Instant) -> Self {
+    pub fn new(priority: Priority, socket: &Socket, link: &Link, now: Instant) -> Self {
         if priority != Priority::Background {
             let (class, blocked_at) = (WorkClass::Read, now);
             return Self::Foreground { class, blocked_at };
@@ -34,7 +34,7 @@ impl SendPolicy {
         if round_trips.min <= MAX_LOCAL_ROUND_TRIP {
             return Self::LocalBackground;
         }
-        let window = DelayWindow::new(round_trips.min, now);
+        let window = DelayWindow::new(round_trips.min, &link.background_start_rate.lock(), now);
         let max_rate = window.compute_max_rate(round_trips);
         socket.set_max_pacing_rate(max_rate);
         Self::Background { window, max_rate }
@@ -62,7 +62,7 @@ impl SendPolicy {
                 if window.record_write(size, now)
                     && let Some(round_trips) = socket.read_round_trips()
                 {
-                    window.update_size(round_trips, now);
+                    window.update_size(round_trips, &mut link.background_start_rate.lock(), now);
                     let rate = window.compute_max_rate(round_trips);
                     if mem::replace(max_rate, rate) != rate {
                         tracing::debug!(?rate, ?round_trips, "changed a pacing rate");

@@ -17,9 +17,23 @@ const MIN_FACTOR: f64 = 0.5;
 const ADDITIVE_INCREASE: f64 = (8 << 10) as f64;
 /// In bytes per second. The minimum window yields this rate without a queue.
 const MIN_RATE: f64 = 4e6;
+const MAX_START_RATE: f64 = 64e6;
+const START_RATE_LIFETIME: Duration = Duration::from_secs(10);
 const MIN_SIZE: f64 = (16 << 10) as f64;
 /// A window of this size is not enforced.
 const MAX_SIZE: f64 = crate::BULK_WINDOW as f64;
+
+/// The rate at which a process's new windows start: that of the window that changed last. A node
+/// talks to hundreds of others, so most batches would otherwise end before their windows open.
+#[derive(Default)]
+pub(crate) struct StartRate(Option<(Instant, f64)>);
+
+impl StartRate {
+    fn get_rate(&self, now: Instant) -> f64 {
+        let recent = self.0.filter(|(time, _)| now < *time + START_RATE_LIFETIME);
+        recent.map_or(0.0, |(_, rate)| rate.min(MAX_START_RATE))
+    }
+}
 
 pub(crate) struct DelayWindow {
     size: f64,
@@ -32,9 +46,10 @@ pub(crate) struct DelayWindow {
 }
 
 impl DelayWindow {
-    pub fn new(min_round_trip: Duration, now: Instant) -> Self {
+    pub fn new(min_round_trip: Duration, start_rate: &StartRate, now: Instant) -> Self {
+        let size = start_rate.get_rate(now) * min_round_trip.as_secs_f64();
         Self {
-            size: compute_min_size(min_round_trip),
+            size: size.max(compute_min_size(min_round_trip)),
             is_starting: true,
             previous_delay: Duration::ZERO,
             updated_at: now,
@@ -48,7 +63,12 @@ impl DelayWindow {
         now >= self.updated_at + UPDATE_INTERVAL
     }
 
-    pub fn update_size(&mut self, round_trips: RoundTrips, now: Instant) {
+    pub fn update_size(
+        &mut self,
+        round_trips: RoundTrips,
+        start_rate: &mut StartRate,
+        now: Instant,
+    ) {
         let interval = now - mem::replace(&mut self.updated_at, now);
         let rate = mem::take(&mut self.written_size) as f64 / interval.as_secs_f64();
         let used_size = rate * round_trips.smoothed.as_secs_f64();
@@ -63,13 +83,14 @@ impl DelayWindow {
         let size = if factor < 1.0 {
             self.size.min(2.0 * used_size) * factor + ADDITIVE_INCREASE
         } else if 2.0 * used_size < self.size || latest_delay > TARGET_DELAY {
-            self.size
+            return;
         } else if self.is_starting {
             2.0 * self.size
         } else {
             self.size * factor + ADDITIVE_INCREASE
         };
         self.size = size.max(compute_min_size(round_trips.min)).min(MAX_SIZE);
+        start_rate.0 = Some((now, self.size / round_trips.smoothed.as_secs_f64()));
     }
 
     /// Returns bytes per second, or `None` for no limit.
@@ -92,7 +113,9 @@ mod tests {
     /// 10 s. Returns the total rate and the queueing delay of each interval of the last 5 s.
     fn simulate_queue(count: usize, capacity: f64) -> Vec<(f64, Duration)> {
         let mut now = Instant::now();
-        let mut windows = Vec::from_iter((0..count).map(|_| DelayWindow::new(MIN_ROUND_TRIP, now)));
+        let mut windows = Vec::from_iter(
+            (0..count).map(|_| DelayWindow::new(MIN_ROUND_TRIP, &StartRate::default(), now)),
+        );
         let run_interval = |_| {
             let total_size: f64 = windows.iter().map(|window| window.size).sum();
             let smoothed = Duration::from_secs_f64(total_size / capacity).max(MIN_ROUND_TRIP);
@@ -106,6 +129,7 @@ mod tests {
                         deviation: Duration::ZERO,
                         smoothed,
                     },
+                    &mut StartRate::default(),
                     now,
                 );
             }
@@ -136,7 +160,7 @@ mod tests {
     #[test]
     fn only_a_steady_and_persistent_delay_shrinks_the_window() {
         let mut now = Instant::now();
-        let mut window = DelayWindow::new(MIN_ROUND_TRIP, now);
+        let mut window = DelayWindow::new(MIN_ROUND_TRIP, &StartRate::default(), now);
         let samples = [
             (0, 0),
             (30, 0),
@@ -155,9 +179,27 @@ mod tests {
             };
             let previous_size = window.size;
             window.record_write(1 << 20, now);
-            window.update_size(round_trips, now);
+            window.update_size(round_trips, &mut StartRate::default(), now);
             window.size < previous_size
         });
         assert_eq!(has_shrunk, [false, false, false, false, false, false, true]);
+    }
+
+    #[test]
+    fn new_window_starts_at_the_recent_rate_of_another() {
+        let (mut start_rate, start) = (StartRate::default(), Instant::now());
+        let mut window = DelayWindow::new(MIN_ROUND_TRIP, &start_rate, start);
+        let now = start + UPDATE_INTERVAL;
+        let round_trips = RoundTrips {
+            min: MIN_ROUND_TRIP,
+            smoothed: MIN_ROUND_TRIP,
+            deviation: Duration::ZERO,
+        };
+        window.record_write(1 << 20, now);
+        window.update_size(round_trips, &mut start_rate, now);
+        for (time, expected) in [(now, 8_000_000), (now + START_RATE_LIFETIME, 4_000_000)] {
+            let window = DelayWindow::new(MIN_ROUND_TRIP, &start_rate, time);
+            assert_eq!(window.compute_max_rate(round_trips), Some(expected));
+        }
     }
 }

@@ -5,7 +5,7 @@ mod delay_window;
 mod queue_monitor;
 
 pub(crate) use class_gate::{ClassGate, compute_hold_duration};
-pub(crate) use delay_window::DelayWindow;
+pub(crate) use delay_window::{DelayWindow, StartRate};
 pub(crate) use queue_monitor::QueueMonitor;
 
 use parking_lot::Mutex;
@@ -13,5 +13,6 @@ use parking_lot::Mutex;
 #[derive(Default)]
 pub(crate) struct Link {
     pub outbound_gate: ClassGate,
+    pub background_start_rate: Mutex<StartRate>,
     pub inbound_queue: Mutex<QueueMonitor>,
 }
