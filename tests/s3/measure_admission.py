@@ -133,8 +133,10 @@ def measure_overload(cluster, options):
         cores = sorted(os.sched_getaffinity(0))[-options.cores :]
         run_command("taskset", "-apc", ",".join(map(str, cores)), cluster.get_gateway()["pid"])
     seconds, client_count = options.seconds, 8 if options.size > 10_000_000 else 128
+    cpu_seconds = read_cpu_seconds(cluster)
     outcomes = workload.start_load(seconds=CAPACITY_DURATION_S, client_count=client_count).collect_outcomes()
     capacity = compute_goodput(outcomes, CAPACITY_DURATION_S)
+    capacity_cores = (read_cpu_seconds(cluster) - cpu_seconds) / CAPACITY_DURATION_S
     for factor in options.factors:
         other.start_load(seconds=seconds, rates=20)
         workload.start_load(seconds=f"{seconds},6", rates=f"{factor * capacity},{0.3 * capacity}")
@@ -149,6 +151,7 @@ def measure_overload(cluster, options):
         yield {
             "factor": factor,
             "capacity_per_s": round(capacity, 1),
+            "capacity_cores": round(capacity_cores, 2),
             "goodput_percent": round(100 * compute_goodput(outcomes, seconds) / capacity),
             "gateway_cores": round(cpu_seconds / seconds, 2),
             "refused": len(refusals),

@@ -28,6 +28,8 @@ const REQUEST_LIMITS: QueueLimits = QueueLimits {
     max_age: Duration::from_millis(50),
     min_waiting_count: 256,
 };
+/// Bounds the bytes of small transfers that wait for the link, whatever the number of threads.
+const MAX_RUNNING_REQUEST_COUNT: usize = 512;
 /// A transfer weighs its size, up to `MAX_TRANSFER_WEIGHT`.
 const TRANSFER_LIMITS: QueueLimits = QueueLimits {
     capacity: 32 * MAX_TRANSFER_WEIGHT,
@@ -63,7 +65,7 @@ impl Admission {
     pub fn new(memory_bytes: usize, endpoint: Endpoint) -> Self {
         let thread_count = endpoint.get_executors().get_thread_count(CpuClass::Read);
         let request_limits = QueueLimits {
-            capacity: thread_count * REQUEST_LIMITS.capacity,
+            capacity: MAX_RUNNING_REQUEST_COUNT.min(thread_count * REQUEST_LIMITS.capacity),
             ..REQUEST_LIMITS
         };
         Self {

@@ -1,0 +1,86 @@
+# Admission
+
+## The problem
+
+A gateway admitted requests by memory: one FIFO budget, reserved at each request's peak. It kept starting work that
+it could not finish, 44 slow uploads blocked all writes, and nodes counted a slow client's streams against its whole
+hospital. An overloaded gateway also turned unready: requests that found the access keys stale took one lock in turn,
+and the periodic refresh waited behind them.
+
+## The options, modelled
+
+A discrete-event model of one gateway, with a second tenant at 10% load:
+
+| Policy | Goodput at 1.5; 5 times | Refusal, ms | The other tenant's errors at 5 times; with 5,000 slow downloads |
+|---|---|---|---|
+| Memory | 45%; 20% | 20,000 | 95%; 99% |
+| Gradient limit, no fair queue | 99%; 99% | 0 | 78%; 100% |
+| CoDel, fair queue | 98%; 100% | 250 | 0; 0 |
+| **Queue age, fair queue** | 99%; 100% | 0 | 0; 0 |
+
+By their descriptions, `tower`, `governor` and the adaptive limiters limit requests, and none queues bytes fairly.
+
+## Where the product differs from the model
+
+- **A weight per request, not a grant per stripe.** The reader keeps its own window and takes no queue lock per stripe.
+  The cost: running transfers share the capacity, instead of finishing oldest first.
+- **An old queue must also be long.** A client with a fixed number of threads has an old queue on any slow link, and
+  refusing it gains nothing. So 32 large transfers run and 16 wait at any speed. That backlog, 2.9 GB of 60 MB objects,
+  sets the recovery time: 2 s needs about 10 Gbit/s. We preferred it to refusing a default `aws s3 cp`.
+- **A slow client is found by sampling** (`wait_sampler.rs`). Summing its waits would misjudge every client of an
+  overloaded gateway, whose tasks are polled late, and so admit still more. That was reasoned, not measured.
+- **A slow upload keeps no plaintext once its key's share is used.** Smaller segments would keep its retry, but the
+  segment count is in every recovery record from the start.
+- **A queue delay dates a write at its start** (I11), like a stall of the process.
+
+## Measured
+
+`tests/s3/measure_admission.py`: real processes, tmpfs, loopback, open loop, a client timeout of 20 s, every byte
+checked. **The 32 cores had a load average of 60 to 200**, and the cluster ran with a raised scheduling weight. Capacity
+is a closed-loop run before the overload, and varied by a factor of two, so goodput is rough; above 100% that run was
+disturbed. Each figure is one run. "Old" is 82b8094, so it also has the old reader and transport. Recovery is observed
+for 6 s. No readiness probe failed in any run, old or new, so these runs do not show the lock's gain.
+
+| Limit, request, load | Goodput, old | New | Refusal p99, ms: old | New | Recovery, s: old | New |
+|---|---|---|---|---|---|---|
+| One core, 60 MB GET, 1.5 | 80% | 67%, 121% | none | 148, 419 | 1.6 | 5.8, 1.1 |
+| The same, 5 | 5% | 102%, 53%, 199% | timeouts | 186, 230, 177 | over 6 | 1.4, 4.4, 1.2 |
+| One core, 0.3 MB GET, 1.5 | 33% | 119% | 5,837 | 62 | over 6 | 0 |
+| The same, 5 | 41% | 124% | 4,852 | 5,662 | 5.4 | 3.2 |
+| One core, 4 KiB GET, 1.5; 5 | | 74%; 54% | | 57; 19,836 | | 0; over 6 |
+| One core, 0.3 MB; 16 MB PUT, 3 | | 76%; 77% | | 106; 208 | | 0.6; 5.1 |
+| 1 Gbit/s, 0.3 MB GET, 1.5; 5 | 100%; 81% | 112%; 112% | 974; 5,480 | 42; 46 | 4.1; over 6 | 1.8; 1.9 |
+| 4 Gbit/s, 60 MB GET, 3; 5 | 17%; not run | 96%; 133% | timeouts | 37; 43 | over 6 | 4.5; 5.8 |
+
+Another key on the same gateway had no error in any of the new runs. With the old code and small objects it lost 8 to
+80% of its requests. Its p99 under overload is still 0.1 to 1.6 s, and 4.6 s at 1 Gbit/s: admitted requests share the
+runtime and the link without regard to their key.
+
+| 500 uploads at 100 kB/s and 5,000 downloads at 50 kB/s | Old | New, two runs |
+|---|---|---|
+| Slow clients that run | 44 and 523 | all |
+| Other keys' failed requests | 61% | 0 |
+| Their p50, ms: 1 KiB GET; 1 KiB PUT; 60 MB GET (before: 4; 7; 57) | errors | 3, 4; 7, 7; 51, 67 |
+| Their p99 (before: 14; 17; 87 to 107) | errors | 16, 106; 30, 272; 242, 475 |
+| Another hospital: errors; p99 (before: 16) | 0; 16 | 0; 13, 19 |
+| The gateway's peak memory, GB | 2.1 | 7.1, 7.4 |
+
+The p99 misses the target of twice its value, and was not profiled. While the slow clients connect, 500 a second,
+2,000 to 4,400 attempts fail and are retried.
+
+32 closed-loop clients of one gateway, 60 MB GETs, alternating: nothing is refused or queued. 121, 84 and 79 a second
+against 84, 89 and 84; p99 1,031, 1,364 and 1,172 ms against 823, 651 and 598. The reader changed too, and the cause of
+the longer tail was not isolated.
+
+## What failed, and what each correction gained
+
+| First version | Correction | Before; after |
+|---|---|---|
+| A full link blocks client sockets too, so fast clients counted as slow and more were admitted | A fast client is not the limit while the gateway's link has a queue | 4 Gbit/s at 3 times: goodput 66% with timeouts; 96% with none (the reader changed in between) |
+| Refusals were assumed free. One costs about 55 µs, a fifth of a small read | Pace them at 2,000 a second per thread | 4 KiB at 5 times: goodput 7%, the other key's p99 7.1 s; 59%, 0.5 s |
+| 256 running requests on one core made refusals wait in the runtime's queue | 64 per thread | 0.3 MB at 1.5 times: refusal p99 600 ms; 62 |
+| Every slow download borrowed 16 MiB, discarded it after 0.5 s, and so freed it for the next | Cancelled read-ahead stays charged | 435 of 5,000 running, other keys' p50 8 s; 4,925 and 4 ms (the first run had no raised weight) |
+
+**Small requests at 5 times a CPU's capacity cannot have both 90% goodput and refusals within 100 ms.** Four refusals per
+success cost as much as the success. Pacing chooses goodput and the other keys, and the excess then waits for its refusal.
+About a fifth of that time is glibc's allocator, which is the next thing to try.
