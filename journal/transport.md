@@ -44,8 +44,20 @@ congestion, so loopback sockets now use Reno, which an unprivileged process may 
 | Fan-in of 4 | 1.28, 1.24, 1.28 | 0.90, 0.91, 0.85 |
 
 We attribute the difference to BBR's pacing timers, but did not isolate that. The gain applies to one
-machine only, and a comparison with a system that keeps BBR should say so. Other addresses keep the
-system's choice.
+machine only, and a comparison with a system that keeps BBR should say so.
+
+That was a branch on the address, and other sockets kept the system's choice, usually CUBIC, which loses half
+of its rate at 0.1% loss. The choice now follows the measured minimum round trip: Reno up to 0.5 ms, which
+covers a site's own network, and BBR above. BBR on every path was measured again, and rejected:
+
+| 4.5 MiB windows, load average 45 to 60 | BBR | Reno |
+|---|---|---|
+| Chain | 1.00, 0.89, 1.04 | 0.64, 0.63, 0.69 |
+| Fan-in | 0.96, 0.95, 0.82 | 0.77, 0.78, 0.71 |
+
+So **figures from one machine omit about 0.3 CPU-s per GB and link** that a link between sites may cost.
+With 1,500-byte packets, 12 ms and 400 Mbit/s, a 3 MB read took 80 ms at the median without loss and 82 ms
+with 0.1% (maxima 94 and 95; 18 reads each).
 
 ## Thread model
 
@@ -85,6 +97,89 @@ One connection per thread for every peer was rejected on arithmetic: a gateway w
 nodes would need 32,000 descriptors. Pools start with one connection and grow only under load. The test
 of 10,000 streams then found more connections than threads. A caller could decide to dial just before
 another dial finished, so the decision now carries the count of finished dials.
+
+## The consumer reads the socket
+
+Each message woke the connection's driver and then its consumer, often on another core, and each credit
+woke the driver again. A throwaway patch on a quiet machine gave, each by itself:
+
+| Change | Read | Restore | Write |
+|---|---|---|---|
+| The consumer reads a connection of its own | -10% | -3% | |
+| It sends its own credits | -3% | -1% | |
+| 4.5 MiB windows | -7% | -7% | |
+| Uploads sent from the encoding task | | | -8% |
+| Waiting up to 1.5 ms to fill MD5 lanes | | | -7% |
+
+The patch left a stalled consumer's `Ping` and `Close` frames unread, and a stalled encoder's transfers
+unpolled. In the product the read lease expires after 100 ms, a second task continues blocked transfers, and
+MD5 waits only while no upload is blocked on it. Pools now grow for bulk streams instead of per thread.
+
+**The product's own gain is not established.** At load averages of 60 to 135 the noise exceeded it:
+
+| CPU-s per GB, all processes, 60 objects, alternating | Read | Restore | Write |
+|---|---|---|---|
+| With the lease and full lanes | 2.19, 2.33, 1.42 | 16.2, 16.4, 10.0 | 6.1, 5.6, 5.2 |
+| Without | 1.54, 1.78, 1.48 | 13.1, 11.5, 8.6 | 5.4, 6.2, 5.1 |
+
+Restore was worse with the lease in all three pairs, in each of which it ran first. `link_benchmark chain` with
+4.5 MiB windows gave 0.64, 0.72, 0.66 before and 0.64, 0.63, 0.69 after; `fan-in` 0.70, 0.68, 0.75 and 0.77,
+0.78, 0.71. To compare on a quiet machine, make `State::can_lease` return false.
+
+Receiving into a caller's buffer was not built: records are already opened into the buffer that the caller gets.
+
+`many_peers` runs 996 endpoints in one process, on loopback (one run, busy machine). Sizes include both ends.
+
+| Phase | Most connections of one endpoint | Resident MiB |
+|---|---|---|
+| A first read from four nodes, p50 4.1 ms and p99 10.8; a second, 0.9 and 3.0 | 996 | 42 |
+| 2,000 projections, 100 at a time | 997 | 128 |
+| 20,086 open repair streams, 166 targets with 40 helpers each | 41 | 210 |
+
+Connections, and so handshakes, follow the number of peers and not of streams. Each repair stream had moved one
+message and then stayed open, so this does not measure full windows.
+
+## Classes at the link
+
+The first plan was that background writers wait while any foreground socket is full. A socket is also full
+when its peer is paused or its path is slow, which would reserve an idle link. The gate therefore asks
+`SO_MEMINFO` whether the socket has packets in this host's own queue. `SO_PRIORITY` was rejected because
+`fq_codel` ignores it, and `pfifo_fast` would starve a background connection's `Pong`.
+
+The delay window was modelled as a limit on unacknowledged bytes. A process gets no event for an
+acknowledgement and would have to poll, and `SO_SNDBUF` stops at `wmem_max`. So the window becomes a pacing
+rate (`SO_MAX_PACING_RATE`), which cost 6% of the rate in the model.
+
+`link_priority` on real TCP in a network namespace: two TUN devices joined by a user-space delay line of 10 ms,
+9,000-byte packets, BBR, a busy machine. Ten 3 MB reads a second (38 ms alone) compete with eight saturating
+streams. Two runs of 6 s; rates omit the first second, in which the window opens.
+
+| 1 Gbit/s bottleneck | | Read p50, ms | Read maximum | Other MB/s |
+|---|---|---|---|---|
+| In the path, repair | Neither mechanism | 67, 75 | 339, 434 | 84, 82 |
+| | Window | 47, 48 | 66, 69 | 73, 74 |
+| The sender's own (`tbf`), repair | Neither | 113, 120 | 269, 308 | 89, 91 |
+| | Window alone (one run) | 77 | 126 | 84 |
+| | Window and gate | 63, 61 | 78, 81 | 90, 84 |
+| The sender's own, uploads | Neither | 114, 150 | 423, 533 | 92, 91 |
+| | Gate | 75, 74 | 150, 173 | 90, 91 |
+| None; one repair stream, no reads | Neither | | | 183, 156 |
+| | Window | | | 130, 141 |
+
+The last rows miss the goal that a link without a queue is not slowed. The delay line itself limited them, and
+may have queued.
+
+What failed:
+
+- **A window on every connection.** On a saturated host a receiver's acknowledgements are late, which looks like
+  a queue, and a paced sender's small writes then keep them late. Loopback connections were paced at 0.6 to 2.3 MB/s,
+  and an idle rebuild ran at 0.05 to 0.07 GB/s against 0.43 (one run) without the window. The delay now excludes
+  the round trip's deviation, and paths within a site have no window. A starved receiver on a long path was not tried.
+- **Every window starting at the minimum.** Most repair connections are new. A simulated rebuild of 3 GB, which
+  lasts about 2 s, ran at 145 MB/s per node against 231 without a window. Starting at the recent rate of the process's
+  other windows gives 182; the first 0.5 s still goes to opening them.
+- **A minimum share per upload stream**, as a wait of at most 20 ms per chunk. Eight streams then took the whole link
+  (read p50 100 ms against 125 without the gate). The share is now counted in bytes for the whole process.
 
 ## What gained nothing
 
@@ -140,5 +235,5 @@ late timer; and an off-by-one in the bound for direct decryption.
 
 ## Not measured
 
-SCHED_IDLE against nice 19 (`lower_thread_priority` is the one place to change), links with a real round
+SCHED_IDLE against nice 19 (`lower_thread_priority` is the one place to change), physical links with a real round
 trip, and a real partition: the tests strand connections in a proxy.
