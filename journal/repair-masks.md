@@ -19,9 +19,45 @@ Wrong guess: I took the `aes` crate's 9 GB/s for ECB to mean that VAES was not d
 the VAES-512 backend running, with its `load` helper out of line and passing 1 KiB through the stack. With
 one codegen unit it inlines and is four times faster. The workspace sets that for the repair crate.
 
-Not tried: VAES intrinsics of our own would approach the ECB figure and save about 0.3 CPU-s per GB, but
-that is writing a cipher. AEGIS-128X would be faster still, and is a much younger primitive. A test
-compares the output with the `ctr` crate, so the keystream is standard CTR on every backend.
+That kernel remains as the portable one. AEGIS-128X was not tried: it is a much younger primitive, and release 0.2
+must derive the same masks.
+
+## Kernels of our own
+
+At first we declined to write a cipher for 0.3 CPU-s per GB. Once the rebuild under load was bound by CPU time, that
+was 5% of it. The kernels keep the counters and round keys in registers, and are selected at run time. A test compares
+each with the `ctr` crate, at offsets that cross the counter's carries.
+
+One core of a busy Zen 5, 16 KiB in cache, the best of 301 samples. The medians are up to a third lower when the
+sibling thread is busy. The 256-bit kernel is for Zen 3, but was measured only here.
+
+    cargo test --release -p coravel-chain measure_kernels -- --ignored --nocapture
+
+| Kernel | GB/s | CPU-s per restored GB, calculated |
+|---|---|---|
+| Portable, on the `aes` crate's VAES-512 backend | 14 to 15 | 0.80 to 0.85 |
+| **VAES, 256 bits** | 21 | 0.58 |
+| **VAES, 512 bits** | 43 | 0.28 |
+| 256 bits, first two rounds cached | 23.5 | 0.51 |
+| 512 bits, first two rounds cached | 48 | 0.25 |
+
+In profiles of whole rebuilds on the busy machine, the 512-bit kernel takes 0.38 to 0.44.
+
+Rejected:
+
+- **Caching the first two rounds** (commit 9642a79). It removes two of ten AES instructions, but gained only 12%:
+  0.03 CPU-s per GB, or 0.6% of a repair. A key with its 4 KiB table takes 420 ns to set up, which for projections of
+  78 KB is 0.07 per GB. It also adds an argument about AES to the code that an auditor must read.
+- **Unmasking while copying into the target's record.** In a microbenchmark the copy and three masks ran at 8.0 to
+  8.9 GB/s instead of 6.7 to 6.9. That is 0.03 CPU-s per GB, for a second form of each kernel.
+
+## Offsets
+
+The keystream has no position of its own: every call names the offset in the target's projection. A stateful stream
+would start a range of stripes at counter 0. A target that repeats its nonce could then XOR two ranges, and the masks
+would cancel.
+
+## Key size
 
 AES-128 and not 256: the masks hide projections of data that is already sealed with AES-256, and the TLS
 links around them have the same strength.
