@@ -64,4 +64,5 @@ label on the stack; that change was not measured by itself.
 ## The tests can fail
 
 Three faults were planted in a helper, and `privacy/batches.rs` reported each: a keystream that restarts at each range,
-the unprocessed bytes of a failed item sent on, and a copy without the check of its caller.
+the unprocessed bytes of a failed item sent on, and a copy without the check of its caller. The second passed at
+first: the capture merged two requests that differed only in their window, and kept the later one.

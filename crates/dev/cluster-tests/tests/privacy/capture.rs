@@ -5,7 +5,7 @@ use crate::masks::{PAIRS, derive_mask};
 use crate::relay::Exchange;
 use anyhow::{Context, Result};
 use coravel_mojette::{decode_grid, encode_grid};
-use coravel_protocol::node::{NodeRequest, RepairPlan};
+use coravel_protocol::node::{BatchRequest, NodeRequest, RepairPlan};
 use coravel_reprojection::TermFilter;
 use coravel_types::*;
 use std::collections::BTreeMap;
@@ -69,8 +69,8 @@ pub fn compute_terms(
 pub struct Attempt {
     pub plan: RepairPlan,
     pub slots: [Slot; 5],
-    /// The items of the whole batch, and this attempt's index in them.
-    batch: (Vec<BatchItem>, usize),
+    /// The whole request, and the index of this attempt's item.
+    batch: (BatchRequest, usize),
     /// The offset of `links` in the target's projection.
     pub offset: usize,
     /// The bytes that each helper sent to its successor. Short if the attempt was aborted.
@@ -83,7 +83,7 @@ impl Attempt {
     fn new(
         fixture: &RelayedCluster,
         plan: RepairPlan,
-        batch: (Vec<BatchItem>, usize),
+        batch: (BatchRequest, usize),
     ) -> Result<Self> {
         let (mut slots, mut credentials) = ([Slot::ALL[0]; 5], Vec::new());
         for (slot, party) in slots.iter_mut().zip(plan.parties) {
@@ -95,7 +95,7 @@ impl Attempt {
             plan,
             slots,
             offset: (plan.segment.geometry)
-                .get_block_offset(slots[4], batch.0[batch.1].get_stripes().start),
+                .get_block_offset(slots[4], batch.0.items[batch.1].get_stripes().start),
             batch,
             links: Default::default(),
             masks: masks.into_iter().collect::<Result<_>>()?,
@@ -126,7 +126,7 @@ pub fn list_repaired_segments(
             .get_certified_slot(plans[0].parties[4].operator)?;
         let outputs = exchange.split_replies(target_slot);
         for (item_index, (plan, output)) in plans.into_iter().zip(outputs).enumerate() {
-            let batch = (request.items.clone(), item_index);
+            let batch = (request.clone(), item_index);
             let attempts = attempts_by_segment.entry(plan.segment.id).or_default();
             let index = attempts
                 .iter()
