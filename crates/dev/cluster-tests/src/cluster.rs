@@ -13,6 +13,7 @@ use coravel_types::Identity;
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use std::{fs, thread};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -32,6 +33,8 @@ pub struct TestOptions {
     pub gateway_count: u16,
     /// Routes internal connections through `TestCluster::network`.
     pub has_proxies: bool,
+    /// Returns the round trip that a proxy adds before the process of the given name.
+    pub get_round_trip: fn(&str) -> Duration,
     /// `KEY=VALUE`, as for `dev up --set`. A later one overrides an earlier one.
     pub settings: Vec<String>,
     /// Creates the cluster, and runs its processes.
@@ -45,6 +48,7 @@ impl Default for TestOptions {
             nodes_per_operator: 1,
             gateway_count: 1,
             has_proxies: false,
+            get_round_trip: |_| Duration::ZERO,
             release: Release::Current,
             settings: vec![
                 format!("gateway.client.stripe_data_size={STRIPE_SIZE}"),
@@ -96,6 +100,7 @@ pub struct TestCluster {
     directory: TempDir,
     pub network: Network,
     has_proxies: bool,
+    get_round_trip: fn(&str) -> Duration,
     /// One client of `BUCKET` for each gateway.
     pub s3: Vec<S3Client>,
     _permit: OwnedSemaphorePermit,
@@ -133,6 +138,7 @@ impl TestCluster {
             directory,
             network: Network::default(),
             has_proxies: options.has_proxies,
+            get_round_trip: options.get_round_trip,
             _permit: permit,
         };
         cluster.s3[0].create_bucket().await?;
@@ -340,15 +346,23 @@ impl TestCluster {
                 let Identity::Catalog(host) = replica.identity else {
                     continue;
                 };
-                let proxy =
-                    self.network
-                        .add_proxy(Some(name), &replica.name, replica.listen_address);
+                let proxy = self.network.add_proxy(
+                    Some(name),
+                    &replica.name,
+                    replica.listen_address,
+                    (self.get_round_trip)(&replica.name),
+                );
                 let key = format!("catalog_addresses.{host}");
                 self.set_config_value(name, &key, proxy.await?.to_string())?;
             }
             let process = self.get_process(name)?;
             if process.role == Role::Node {
-                let proxy = self.network.add_proxy(None, name, process.listen_address);
+                let proxy = self.network.add_proxy(
+                    None,
+                    name,
+                    process.listen_address,
+                    (self.get_round_trip)(name),
+                );
                 self.set_config_value(name, "node.advertised_address", proxy.await?.to_string())?;
             }
         }

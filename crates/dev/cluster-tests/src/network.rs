@@ -1,4 +1,4 @@
-//! Partitions, through TCP proxies on loopback.
+//! Partitions and delays, through TCP proxies on loopback.
 //!
 //! A blocked link holds its bytes and its close, as a network that drops packets does. Healing
 //! delivers them late, as retransmission does.
@@ -7,13 +7,18 @@ use parking_lot::Mutex;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
 
 const BUFFER_SIZE: usize = 32 << 10;
+/// A delayed link holds at most 6 MiB, like the largest TCP window of a default kernel.
+const DELAYED_CHUNK_SIZE: usize = 256 << 10;
+const DELAYED_CHUNK_COUNT: usize = 24;
 
 /// The traffic that a partition blocks, as seen from the isolated processes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,11 +79,13 @@ impl Network {
     }
 
     /// Returns an address at which `caller` reaches `callee`, which listens on `target`.
+    /// Partitions do not affect the established connections of a link with a `round_trip`.
     pub(crate) async fn add_proxy(
         &self,
         caller: Option<&str>,
         callee: &str,
         target: SocketAddr,
+        round_trip: Duration,
     ) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
         let address = listener.local_addr()?;
@@ -86,6 +93,7 @@ impl Network {
             caller: caller.map(str::to_owned),
             callee: Some(callee.to_owned()),
             target,
+            delay: round_trip / 2,
             partitions: self.partitions.subscribe(),
         });
         self.proxies.lock().spawn(async move {
@@ -104,6 +112,7 @@ struct Link {
     caller: LinkEnd,
     callee: LinkEnd,
     target: SocketAddr,
+    delay: Duration,
     partitions: watch::Receiver<Vec<Partition>>,
 }
 
@@ -128,6 +137,9 @@ impl Link {
         (sender, mut reader): (&LinkEnd, ReadHalf<'_>),
         (receiver, mut writer): (&LinkEnd, WriteHalf<'_>),
     ) {
+        if !self.delay.is_zero() {
+            return forward_with_delay(reader, writer, self.delay).await;
+        }
         let mut buffer = vec![0; BUFFER_SIZE];
         loop {
             let size = reader.read(&mut buffer).await.unwrap_or(0);
@@ -148,17 +160,42 @@ impl Link {
     }
 }
 
+async fn forward_with_delay(mut reader: ReadHalf<'_>, mut writer: WriteHalf<'_>, delay: Duration) {
+    let (sender, mut receiver) = mpsc::channel(DELAYED_CHUNK_COUNT);
+    let receive_chunks = async move {
+        loop {
+            let mut chunk = Vec::with_capacity(DELAYED_CHUNK_SIZE);
+            if reader.read_buf(&mut chunk).await.unwrap_or(0) == 0
+                || sender.send((Instant::now() + delay, chunk)).await.is_err()
+            {
+                return;
+            }
+        }
+    };
+    let send_chunks = async move {
+        while let Some((due_at, chunk)) = receiver.recv().await {
+            if due_at > Instant::now() {
+                sleep_until(due_at).await;
+            }
+            writer.write_all(&chunk).await?;
+        }
+        writer.shutdown().await
+    };
+    // An error means that the receiver has closed the connection.
+    let _ = tokio::join!(receive_chunks, send_chunks);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::time::Duration;
     use tokio::time::timeout;
 
     #[tokio::test]
     async fn one_way_partition_holds_bytes_until_it_is_healed() -> io::Result<()> {
         let network = Network::default();
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-        let address = (network.add_proxy(Some("a"), "b", listener.local_addr()?)).await?;
+        let address =
+            (network.add_proxy(Some("a"), "b", listener.local_addr()?, Duration::ZERO)).await?;
         let mut caller = TcpStream::connect(address).await?;
         let (mut callee, _) = listener.accept().await?;
 
