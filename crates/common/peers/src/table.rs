@@ -1,5 +1,6 @@
 //! The observations of each node and each operator.
 
+use crate::ESTIMATE_LIFETIME;
 use crate::latency::{Latency, LatencyEstimate};
 use crate::speed::{SpeedEstimate, TransferSample};
 use coravel_types::{NodeId, OperatorId};
@@ -39,6 +40,8 @@ struct NodeEntry {
 struct OperatorEntry {
     speed: SpeedEstimate,
     latency: LatencyEstimate,
+    /// The shortest recent round trip, and its expiry.
+    min_round_trip: Option<(Duration, Instant)>,
     suspect_until: Option<Instant>,
 }
 
@@ -47,6 +50,7 @@ struct OperatorEntry {
 pub struct PeerTable {
     nodes: BTreeMap<NodeId, NodeEntry>,
     operators: BTreeMap<OperatorId, OperatorEntry>,
+    open_transfer_count: u32,
 }
 
 fn is_in_effect(end: Option<Instant>, now: Instant) -> bool {
@@ -92,6 +96,19 @@ impl PeerTable {
         entry.latency.add_sample(sample, now);
     }
 
+    /// Adds the time in which a node of `operator` answered. Unlike a latency, only the minimum
+    /// is kept, which load does not raise.
+    pub fn record_round_trip(&mut self, operator: OperatorId, sample: Duration, now: Instant) {
+        let minimum = &mut self.operators.entry(operator).or_default().min_round_trip;
+        if minimum.is_none_or(|(value, expires_at)| sample <= value || now >= expires_at) {
+            *minimum = Some((sample, now + ESTIMATE_LIFETIME));
+        }
+    }
+
+    pub fn get_min_round_trip(&self, operator: OperatorId) -> Option<Duration> {
+        Some(self.operators.get(&operator)?.min_round_trip?.0)
+    }
+
     pub fn get_operator_latency(&self, operator: OperatorId, now: Instant) -> Option<Latency> {
         self.operators.get(&operator)?.latency.get_latency(now)
     }
@@ -112,6 +129,11 @@ impl PeerTable {
     pub fn add_open_transfers(&mut self, node: NodeId, difference: i32) {
         let count = &mut self.nodes.entry(node).or_default().open_transfer_count;
         *count = count.saturating_add_signed(difference);
+        self.open_transfer_count = self.open_transfer_count.saturating_add_signed(difference);
+    }
+
+    pub fn count_all_open_transfers(&self) -> u32 {
+        self.open_transfer_count
     }
 
     pub fn count_open_transfers(&self, node: NodeId) -> u32 {
@@ -248,6 +270,15 @@ mod tests {
         table.set_writable(nodes[0], false, now);
         assert!(!table.is_writable(nodes[0], now));
         assert!(table.is_writable(nodes[0], now + UNWRITABLE_LIFETIME));
+    }
+
+    #[test]
+    fn longer_round_trip_replaces_the_minimum_only_after_its_expiry() {
+        let (mut table, operator, now) = (PeerTable::default(), OperatorId(0), Instant::now());
+        for (seconds, sample, expected) in [(0, 2, 2), (1, 1, 1), (30, 3, 1), (31, 3, 3)] {
+            table.record_round_trip(operator, sample * SECOND, now + seconds * SECOND);
+            assert_eq!(table.get_min_round_trip(operator), Some(expected * SECOND));
+        }
     }
 
     #[test]

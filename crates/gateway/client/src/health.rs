@@ -29,7 +29,8 @@ const LACKED_DATA_AVOIDANCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Observation {
-    Answered,
+    /// The node answered a request within this time.
+    Answered(Duration),
     /// The node made a projection durable, or stated that it can.
     Writable,
     /// The node sent nothing while a hedge overtook it.
@@ -163,6 +164,7 @@ impl NodeMonitor {
         request: &NodeRequest,
         limit: Duration,
     ) -> Result<T, TransferError> {
+        let started_at = Instant::now();
         let call = self
             .0
             .nodes
@@ -170,7 +172,7 @@ impl NodeMonitor {
         let result = limit_transfer(limit, async { Ok(call.await?) }).await;
         let observation = match &result {
             Err(error) if error.is_unreachable() => Observation::Unreachable,
-            _ => Observation::Answered,
+            _ => Observation::Answered(started_at.elapsed()),
         };
         self.record_observation(target, observation);
         result
@@ -180,7 +182,7 @@ impl NodeMonitor {
         let (mut table, node, now) = (self.0.table.lock(), target.node, Instant::now());
         let has_answered = !matches!(observation, Observation::Silent | Observation::Unreachable);
         match observation {
-            Observation::Answered => {}
+            Observation::Answered(time) => table.record_round_trip(node.operator, time, now),
             Observation::Writable => table.set_writable(node, true, now),
             Observation::RefusedWrite => table.set_writable(node, false, now),
             Observation::LackedData => table.avoid_node(node, now + LACKED_DATA_AVOIDANCE),

@@ -77,7 +77,7 @@ pub(super) fn compute_timeout(latency: Option<Latency>) -> Duration {
 pub(super) struct Lag {
     pub timeout: Duration,
     pub silence: Duration,
-    /// The time since the source's reply.
+    /// The time spent waiting for the received bytes.
     pub transfer_time: Duration,
     pub received_size: usize,
     pub remaining_size: usize,

@@ -8,6 +8,7 @@ use coravel_transport::{Stream, StreamOptions};
 use coravel_types::{ProjectionDigests, ProjectionHeader, SegmentDescriptor};
 use std::collections::VecDeque;
 use std::ops::Range;
+use tokio::time::Instant;
 
 /// Block sizes come from the authenticated geometry, never from the node.
 pub(crate) struct ProjectionStream {
@@ -39,9 +40,10 @@ impl ProjectionStream {
                 .collect(),
             map_version: monitor.get_view().get_map().version,
         };
+        let started_at = Instant::now();
         let mut stream = monitor.send_request(target, &request, options).await?;
         let digests = receive_reply(&mut stream).await?;
-        monitor.record_observation(target, Observation::Answered);
+        monitor.record_observation(target, Observation::Answered(started_at.elapsed()));
         Ok(Self {
             stream,
             header,

@@ -28,6 +28,7 @@ const LAG_SIZE: usize = 1 << 20;
 const MIN_LEADING_COUNT: usize = ROW_COUNT - 2;
 /// The blocks that one call of `receive_ahead` takes from a source: one data message.
 const RECEIVE_BATCH_COUNT: usize = 4;
+const MIN_DISTANT_ROUND_TRIP: Duration = Duration::from_millis(2);
 
 pub(super) struct SegmentReader {
     client: Client,
@@ -38,6 +39,8 @@ pub(super) struct SegmentReader {
     wait_time: Duration,
     /// The time that the slowest of the first sources was expected to need.
     fetch_time: Duration,
+    /// Whether a source would be idle for a long round trip once its socket's buffer is full.
+    pub is_distant: bool,
     /// The part of the hedge budget that this reader holds.
     charged_size: usize,
     sources: Vec<Source>,
@@ -66,6 +69,7 @@ impl SegmentReader {
             stripes,
             wait_time,
             fetch_time: Duration::ZERO,
+            is_distant: false,
             charged_size: 0,
             sources: Vec::with_capacity(ROW_COUNT + 1),
             failure_counts: BTreeMap::new(),
@@ -94,15 +98,22 @@ impl SegmentReader {
             }
         }
         let (state, size) = (&self.client.0, self.get_request_size());
+        let table = state.monitor.get_table().lock();
+        self.is_distant = self.sources.iter().any(|source| {
+            table.get_min_round_trip(source.target.node.operator) >= Some(MIN_DISTANT_ROUND_TRIP)
+        });
+        let spare = spares
+            .into_iter()
+            .min_by_key(|target| table.get_sample_time(target.node));
+        drop(table);
         let mut budget = state.hedge_budget.lock();
         budget.record_read(ROW_COUNT * size);
-        if !spares.is_empty() && budget.start_exploration(size, Instant::now()) {
+        if let Some(spare) = spare
+            && budget.start_exploration(size, Instant::now())
+        {
             drop(budget);
             state.metrics.explorations.inc();
-            let table = state.monitor.get_table().lock();
-            spares.sort_by_key(|target| table.get_sample_time(target.node));
-            drop(table);
-            self.start_source(spares[0], Duration::ZERO);
+            self.start_source(spare, Duration::ZERO);
             self.sources[ROW_COUNT].is_exploration = true;
         }
     }
@@ -120,10 +131,16 @@ impl SegmentReader {
         })
     }
 
-    /// Receives blocks beyond the current stripe, and returns whether anything changed.
+    /// Receives blocks beyond the current stripe, and returns whether anything changed. From near
+    /// sources it takes only enough to compare them, since blocks that wait leave the CPU's cache.
     pub fn receive_ahead(&mut self, context: &mut Context<'_>, wait_time: Duration) -> bool {
+        let max_end = if self.is_distant {
+            self.stripes.end
+        } else {
+            self.stripes.start + self.get_lag_stripe_count()
+        };
         self.receive_blocks(context, wait_time, |missing| {
-            missing.start + RECEIVE_BATCH_COUNT
+            max_end.min(missing.start + RECEIVE_BATCH_COUNT)
         })
     }
 

@@ -50,6 +50,9 @@ pub(super) struct Source {
     requested_at: Duration,
     replied_at: Option<Duration>,
     progressed_at: Duration,
+    /// The time after the reply during which a block was needed from this source, and missing.
+    transfer_time: Duration,
+    pending_since: Option<Duration>,
     monitor: NodeMonitor,
 }
 
@@ -100,6 +103,8 @@ impl Source {
             requested_at: wait_time + delay,
             replied_at: None,
             progressed_at: wait_time + delay,
+            transfer_time: Duration::ZERO,
+            pending_since: None,
             monitor,
         }
     }
@@ -137,6 +142,7 @@ impl Source {
         let (index, block) = match &mut self.transfer {
             Transfer::Opening(_) => return Poll::Pending,
             Transfer::Receiving(blocks) => {
+                self.pending_since.get_or_insert(wait_time);
                 match ready!(blocks.poll_next_unpin(context)).unwrap_or(Err(truncation)) {
                     Ok(block) => block,
                     Err(error) => {
@@ -151,7 +157,8 @@ impl Source {
                 _ => return Poll::Ready(Err(truncation)),
             },
         };
-        self.progressed_at = wait_time;
+        self.transfer_time = self.get_transfer_time(wait_time);
+        (self.progressed_at, self.pending_since) = (wait_time, None);
         if index == 0 {
             // The copy releases the data message that holds the key block.
             self.key_block = Bytes::copy_from_slice(&block);
@@ -183,10 +190,14 @@ impl Source {
         if self.received_size > 0 {
             let sample = TransferSample {
                 size: self.received_size as u64,
-                duration: (wait_time - replied_at).min(MAX_SAMPLE_DURATION),
+                duration: self.get_transfer_time(wait_time).min(MAX_SAMPLE_DURATION),
             };
             table.record_transfer(node, sample, now);
         }
+    }
+
+    fn get_transfer_time(&self, wait_time: Duration) -> Duration {
+        self.transfer_time + (wait_time - self.pending_since.unwrap_or(wait_time))
     }
 
     pub fn get_missing_stripes(&self) -> Range<usize> {
@@ -206,7 +217,7 @@ impl Source {
         Lag {
             timeout,
             silence: wait_time.saturating_sub(self.progressed_at),
-            transfer_time: wait_time - self.replied_at.unwrap_or(wait_time),
+            transfer_time: self.get_transfer_time(wait_time),
             received_size: self.received_size,
             remaining_size: self.get_missing_size(),
         }

@@ -28,12 +28,10 @@ impl WaitClock {
     }
 
     pub fn get_time(&self) -> Duration {
-        self.earlier_waits + self.get_current_wait()
-    }
-
-    pub fn get_current_wait(&self) -> Duration {
-        self.wait_started_at
-            .map_or(Duration::ZERO, |it| it.elapsed())
+        self.earlier_waits
+            + self
+                .wait_started_at
+                .map_or(Duration::ZERO, |it| it.elapsed())
     }
 
     /// Starts a wait, and completes when `get_time` reaches `time`. Most waits are short, so an

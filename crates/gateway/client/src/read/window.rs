@@ -2,7 +2,7 @@
 //!
 //! The consumer's task receives, decodes and authenticates. While the first range has data it
 //! reads nothing else, so blocks are decoded while they are in the CPU's cache. While it waits, it
-//! periodically receives everything that has arrived, and only then compares the sources.
+//! periodically receives what has arrived, and only then compares the sources.
 
 use super::cursor::SegmentCursor;
 use super::segment_reader::SegmentReader;
@@ -19,7 +19,7 @@ use tokio::task::coop::has_budget_remaining;
 
 /// A range of this size arrives as one message per source, and then holds no connection.
 pub(super) const SMALL_WINDOW_SIZE: usize = 1 << 20;
-pub(super) const TRIM_INTERVAL: Duration = Duration::from_millis(500);
+pub(super) const TRIM_INTERVAL: Duration = Duration::from_secs(1);
 /// A window is cancelled if its consumer needs more trim intervals than this for it.
 const MAX_BUFFERED_INTERVAL_COUNT: usize = 8;
 const MAX_WINDOW_SIZE: usize = 64 << 20;
@@ -30,7 +30,10 @@ const UNCHARGED_WINDOW_SIZE: usize = 4 << 20;
 /// second that a fetch is expected to take or that the read has waited.
 const MIN_LOOKAHEAD_SIZE: usize = 2 << 20;
 const LOOKAHEAD_RATE: f64 = 3e9;
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(5);
+const MAX_NEAR_TRANSFER_COUNT: u32 = 16;
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(2);
+const MIN_STALL_TIME: Duration = Duration::from_millis(20);
 /// The least wait for one stripe after which every other node is tried.
 const MIN_LONG_WAIT: Duration = Duration::from_millis(200);
 const MAX_LONG_WAIT: Duration = Duration::from_secs(3);
@@ -58,6 +61,7 @@ pub(super) struct ReadWindow {
     clock: WaitClock,
     /// Readings of `clock`.
     next_check_at: Duration,
+    stripe_started_at: Duration,
     last_long_hedge_at: Duration,
     has_failed: bool,
 }
@@ -74,6 +78,7 @@ impl ReadWindow {
             max_size: MAX_WINDOW_SIZE,
             clock: WaitClock::default(),
             next_check_at: MIN_CHECK_INTERVAL,
+            stripe_started_at: Duration::ZERO,
             last_long_hedge_at: Duration::ZERO,
             has_failed: false,
         }
@@ -114,16 +119,33 @@ impl ReadWindow {
         }
     }
 
+    /// Returns whether to open a range beyond `MIN_LOOKAHEAD_SIZE`. That hides the nodes' latency,
+    /// but only delays older requests if this process's link or CPU is the limit.
+    fn should_widen(&self, wait_time: Duration) -> bool {
+        let Some(OpenRange { reader, .. }) = self.ranges.back() else {
+            return true;
+        };
+        let lookahead_size = reader.get_fetch_time().max(wait_time).as_secs_f64() * LOOKAHEAD_RATE;
+        let count_transfers = || {
+            self.client
+                .0
+                .monitor
+                .get_table()
+                .lock()
+                .count_all_open_transfers()
+        };
+        self.get_open_size() as f64 <= MIN_LOOKAHEAD_SIZE as f64 + lookahead_size
+            && (reader.is_distant || count_transfers() < MAX_NEAR_TRANSFER_COUNT)
+            && self.client.get_endpoint().get_queueing_delay() < MAX_QUEUEING_DELAY
+    }
+
     /// Opens the ranges that the lookahead needs and the permit allows.
     fn open_ranges(&mut self, wait_time: Duration) {
         while self.ranges.len() < MAX_RANGE_COUNT
             && let Some((segment, mut bytes)) = self.request_cursor.peek_range()
         {
             let open_size = self.get_open_size();
-            let fetch_time = self.ranges.back().map(|it| it.reader.get_fetch_time());
-            let lookahead_time = fetch_time.unwrap_or_default().max(wait_time);
-            let lookahead_size = (lookahead_time.as_secs_f64() * LOOKAHEAD_RATE) as usize;
-            if open_size.saturating_sub(MIN_LOOKAHEAD_SIZE) > lookahead_size {
+            if open_size > MIN_LOOKAHEAD_SIZE && !self.should_widen(wait_time) {
                 return;
             }
             let granted_size = self.resize_window(open_size + bytes.len());
@@ -168,7 +190,8 @@ impl ReadWindow {
         }
         let result = ready!(self.poll_stripe(context)).map(|stripe| self.take_chunk(stripe));
         self.clock.end_wait();
-        self.last_long_hedge_at = self.clock.get_time();
+        self.stripe_started_at = self.clock.get_time();
+        self.last_long_hedge_at = self.stripe_started_at;
         self.next_check_at = (self.next_check_at).min(self.clock.get_time() + MIN_CHECK_INTERVAL);
         self.has_failed = result.is_err();
         if self.has_failed || self.return_cursor.get_remaining_size() == 0 {
@@ -209,7 +232,7 @@ impl ReadWindow {
             }
             ready!(poll_budget(context));
             ready!(self.clock.poll_time(context, self.next_check_at));
-            let ranges = self.ranges.iter_mut();
+            let ranges = self.list_checked_ranges(wait_time);
             if !ranges.fold(false, |has_changed, range| {
                 range.reader.receive_ahead(context, wait_time) | has_changed
             }) {
@@ -219,14 +242,21 @@ impl ReadWindow {
         }
     }
 
+    /// Later ranges from near sources stay in the sockets unless the first range has stalled.
+    fn list_checked_ranges(&mut self, wait_time: Duration) -> impl Iterator<Item = &mut OpenRange> {
+        let has_stalled = wait_time - self.stripe_started_at >= MIN_STALL_TIME;
+        let ranges = self.ranges.iter_mut().enumerate();
+        ranges
+            .filter(move |(index, range)| *index == 0 || has_stalled || range.reader.is_distant)
+            .map(|(_, range)| range)
+    }
+
     /// Starts the hedges that are due.
     fn check_sources(&mut self, wait_time: Duration) -> Result<()> {
-        let (stripe_wait, limit) = (
-            self.clock.get_current_wait(),
-            self.client.0.config.stall_timeout,
-        );
+        let stripe_wait = wait_time - self.stripe_started_at;
+        let limit = self.client.0.config.stall_timeout;
         self.next_check_at = wait_time + MIN_CHECK_INTERVAL.max(stripe_wait / 8);
-        for range in &mut self.ranges {
+        for range in self.list_checked_ranges(wait_time) {
             range.reader.hedge_lagging_sources();
         }
         let reader = &mut self.ranges[0].reader;
