@@ -8,9 +8,9 @@ use coravel_cluster_tests::{TestCluster, TestOptions, generate_content};
 use coravel_s3_client::S3Client;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::time::Duration;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
-use tokio_util::sync::CancellationToken;
 
 const OBJECT_SIZE: usize = 60_000_000;
 const OBJECT_COUNT: usize = 12;
@@ -27,11 +27,11 @@ fn get_round_trip(name: &str) -> Duration {
 async fn run_reads(
     s3: S3Client,
     contents: Vec<Bytes>,
-    stop: CancellationToken,
+    stop: oneshot::Sender<()>,
 ) -> Result<Vec<Duration>> {
     let (mut reads, mut start_time) = (JoinSet::new(), Instant::now());
     let mut random = StdRng::seed_from_u64(1);
-    while !stop.is_cancelled() {
+    while !stop.is_closed() {
         start_time +=
             Duration::from_secs_f64(-(1.0 - random.random::<f64>()).ln() / READS_PER_SECOND);
         sleep_until(start_time).await;
@@ -56,10 +56,10 @@ async fn measure_reads(
     contents: &[Bytes],
     activity: impl Future<Output = Result<()>>,
 ) -> Result<()> {
-    let stop = CancellationToken::new();
-    let reads = tokio::spawn(run_reads(s3, contents.to_vec(), stop.clone()));
+    let (stop, guard) = oneshot::channel();
+    let reads = tokio::spawn(run_reads(s3, contents.to_vec(), stop));
     activity.await?;
-    stop.cancel();
+    drop(guard);
     let mut latencies = reads.await??;
     latencies.sort();
     let count = latencies.len();
