@@ -1,6 +1,8 @@
 # Reads: sources, windows and hedging
 
-All figures: 60 MB objects on tmpfs, 2 nodes per operator, 2 gateways, plain HTTP from `s3load`, which
+The first sections describe the design up to 82b8094. "The second design" describes today's.
+
+Figures of the first design: 60 MB objects on tmpfs, 2 nodes per operator, 2 gateways, plain HTTP from `s3load`, which
 checks every byte. The 32-core machine was shared with compilers and other clusters, at a **load average
 of 45 to 180**. Latencies therefore vary by a factor of three between identical runs. CPU per byte and
 event counts are steadier, and decided most choices.
@@ -83,7 +85,89 @@ idle one. Open loop, 485 reads per run, alternating, load average 78 to 113, no 
 
 At a load average of 149 to 179, p99 was 1 to 3.3 s. A single reader's p50 was 53 ms.
 
+## The second design
+
+The first design needed about nine round trips for 60 MB, ranked sources by a hash, and kept hedge debt after an
+outage. Its last commit is d891ae9.
+
+- **The window is a list of requested ranges, not of credits.** A node sends its range and is done, so a slow consumer
+  holds no stream, and no credit frame is sent. A timer cancels the ranges of a consumer that has stopped polling.
+- **Every measurement and timeout uses a clock that runs only while the read waits for nodes.** A source is charged
+  only for the time in which its own block was missing. Wall time would measure the consumer.
+- **A source and its hedge both continue until one is 1 MiB behind.** Dropping the source at the hedge's first block
+  would move a read to a slow spare for good. So no node is avoided for losing a hedge; its measured speed decides.
+- **The budget stops at zero,** and one short sample resets a latency estimate of 100 ms or more. Otherwise the
+  samples of an outage would be the same debt in another form.
+
+### Simulated
+
+`coravel-simulation table`, seed 1, 200 to 240 reads per row, no errors; 60 MB objects, sites 5 to 20 ms apart,
+10 Gbit/s. "Before" also has the earlier link and repair scheduler, and both columns predate the packed store.
+
+| Read p50; p99, ms | Before | After |
+|---|---|---|
+| Healthy | 111; 184 | 58; 156 |
+| One operator paused | 114; 199 | 58; 159 |
+| The same, directly after an outage | 114; 1,033 | 58; 136 |
+| During a rebuild | 106; 174 | 62; 140 |
+| 16 MB, 500 Mbit/s nodes, a rebuild: one operator stopped | 824; 2,129 | 440; 1,203 |
+| The same, with that operator at a fifth of the speed | 259; 2,913 | 281; 774 |
+
+The last two rows were measured before the new link. With 40 ms between all hosts, a lookup takes two round trips,
+one of them for the catalog's quorum. Whole reads, median and maximum:
+
+| Round trips | Manifest not cached | Cached |
+|---|---|---|
+| 60 MB | 4.3, 5.1 (4.0 after 20 more reads) | 2.0, 3.0 |
+| 0.3 MB | 3.0, 3.5 | 2.0, 2.9 |
+
+The 60 MB take two round trips where one is possible. The likely cause is that projections share a connection and its
+6 MiB TCP window.
+
+The lookahead while the link has a queue of 5 ms, by itself; p99 of 400 reads, seeds 1 and 2:
+
+| Lookahead | p99, ms |
+|---|---|
+| Not limited | 149, 116 |
+| 18 MiB | 147, 114 |
+| **2 MiB** | 127, 113 |
+
+A first-come window for the whole gateway, which the model preferred, was not built.
+
+### Real processes
+
+Loopback, tmpfs with huge pages, 12 nodes, 2 gateways, 30 reads of 60 MB a second, at a **load average of 80 to 180**.
+Latencies varied tenfold between identical runs, so only CPU time is given. The baseline has the earlier link too.
+
+| CPU-s per GB, gateway + node | Runs |
+|---|---|
+| Before | 0.83 + 0.63, 0.90 + 0.72, 0.91 + 0.74, 0.91 + 0.73 |
+| First version: widen while waiting, and then receive everything | 1.05 + 0.67 |
+| The same without widening; without receiving ahead; without both | 0.77 + 0.58; 0.74 + 0.56; 0.73 + 0.57 |
+| Receive only 1 MiB ahead from near sources | 0.71 + 0.56, 0.98 + 0.66, 1.13 + 0.64 |
+| **And widen for near sources only below 16 open transfers** | 0.77 + 0.55, 1.02 + 0.68 |
+
+The high figures are of runs in which the cluster fell behind its arrivals, so these few runs do not separate the last
+two rows from the first version. In six pairs that ran at the same time, at 15 or 20 reads a second, the last row cost
+23%, 22%, 13%, 6%, 10% and 8% less than the baseline. One of them had 29 errors in 91 reads. That is the share of its most popular
+key, whose upload was not checked; no later run repeated it.
+
+**Wrong guess:** that a read which waits may as well receive its later segments. On a busy CPU it waits because of other
+reads, and blocks that are received early leave the cache and need new pages. A round trip's minimum tells the two
+cases apart, and its mean does not.
+
+In the gateway's profile AES-GCM has 19% of the samples, socket copies and their pages 15%, wakeups 11% and decoding 10%.
+
+`stress::distant_sites` adds 5 to 20 ms with proxies: 6 nodes, 8 reads a second, every byte checked, load average 60 to 95.
+Its median is lower in five of six comparisons, but it does **not** confirm a p99 of 200 ms. It needs an idle machine.
+
+| p50; p99, ms | Before | After, two runs |
+|---|---|---|
+| Healthy | 205; 337 | 249; 586 and 185; 345 |
+| Nearest operator paused | 212; 295 | 133; 320 and 164; 237 |
+| Rebuild (25 to 55 reads) | 293; 750 | 265; 363 and 194; 322 |
+
 ## Not done
 
-- Fetching from a cached manifest before the lookup confirms it would hide one catalog round trip.
 - A 64 KiB range fetches a whole 256 KiB stripe, and the key stripe again for every request.
+- One read uses one core, which bounds a 60 MB read at about 40 ms.

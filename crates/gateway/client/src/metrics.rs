@@ -24,7 +24,7 @@ macro_rules! define_counters {
 
 define_counters! {
     read_bytes: "Object bytes decoded and authenticated",
-    segment_reads: "Segments that were read in whole or in part",
+    segment_reads: "Ranges of segments that were requested",
     hedges: "Projections requested in place of a source that lagged",
     hedge_wins: "Sources that were still lagging when their hedge caught up",
     explorations: "Projections requested as a fifth source, to measure a node that is not in use",

@@ -22,8 +22,6 @@ use tokio::time::Instant;
 const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(2);
 /// Covers the reply, the key block and the framing.
 const WINDOW_MARGIN: usize = 64 << 10;
-/// A smaller transfer shares a connection.
-const MIN_BULK_SIZE: usize = 256 << 10;
 
 enum Transfer {
     Opening(BoxFuture<'static, Result<ProjectionStream, TransferError>>),
