@@ -142,6 +142,7 @@ mod tests {
         assert!(serde_json::from_str::<LimitsConfig>(r#"{"max_request_count": 4}"#).is_ok());
         let config = serde_json::from_str(
             r#"{"placement": "per_object", "memory_timeout": "10s",
+                "hedge": {"min_delay": "12ms"}, "min_read_window_bytes": 1, "max_read_window_bytes": 1,
                 "read_memory_bytes": 1048576, "write_memory_bytes": 1048576}"#,
         );
         assert_eq!(config.ok(), Some(ClientConfig::default()));
