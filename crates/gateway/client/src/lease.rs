@@ -230,7 +230,7 @@ impl LeaseManager {
     async fn run_lease_command(&self, lease: &Lease, command: Command) -> Result<(), CatalogError> {
         match self.view.get_catalog().run_command(command).await {
             Err(CatalogError::Refused(Refusal::LeaseClosed | Refusal::WrongIncarnation)) => {
-                lease.is_invalid.store(true, Relaxed);
+                self.invalidate_lease(lease);
                 Ok(())
             }
             result => result,
