@@ -1,10 +1,124 @@
-# Repair scheduling under stress
+# Repair scheduling
 
-The tests are in `crates/cluster-tests/tests/stress`. Every figure is from one run of a release binary
+## The problem
+
+Release 0.2 ran a task and a chain per projection, and chose helpers by a hash. On separate machines one
+helper operator at a fifth of the others' speed gave 31 MB/s per node, and the same operator stopped gave 82.
+A slow previous owner was always preferred to a chain. 0.3 MB objects rebuilt at 1.5 MB/s on 150 IOPS.
+Three pacers, a starvation promotion and a delay controller had each been added for one benchmark, and with
+readers their result was the fixed minimum rate.
+
+One scheduler without I/O replaced them in "Schedule repairs in batches, by measured speed and without a
+rate controller". That commit's parent has the old policy on the new chain interface.
+
+## Options, in a throwaway model
+
+Medians of three seeds for 996 nodes at the design load: MB/s per target; p99 of a 60 MB read in ms.
+
+| Rate control | Result |
+|---|---|
+| The old policy | 58; 358 |
+| The old controller alone | 60; 183 |
+| A central controller on the p99 | 63; 197 |
+| Priority at each resource, with a fixed window of 1 MiB | 74; 204 |
+| **Priority, with a delay window in the transport** | **69; 156** |
+| The same on 40 Gbit/s uplinks; with a minimum rate | 26; 163 and 28; 463 |
+
+So repair has no controller and no minimum rate, and an alert replaces the guarantee.
+
+| MB/s per target, 24 nodes at 1 Gbit/s | Operator at a fifth | Node at a fifth |
+|---|---|---|
+| That party stopped | 89 | 103 |
+| A hash, as before | 27 | 30 |
+| Two choices | 22 | 20 |
+| Credits from helpers | 33 | 92 |
+| Two chains per subset | 60 | 57 |
+| Average speed per node and operator | 85 | 69 |
+| **The same, and restarting slow chains** | **86** | **100** |
+
+Duplicating or splitting the last repairs gained nothing (67 and 68, against 69), and batches sized by
+measured speed lost (57). Ordering a chain by site gained only with two operators per uplink (60 against
+47). It is not built, because the map has no sites.
+
+## Tuning the real scheduler against a fluid model
+
+The model is in `scheduler/tests`: one target at 125 MB/s, and 20 helpers that each give it 31. Figures are
+simulated seconds for 4.5 GB, means of eight seeds; the target's link allows 36.
+
+| Batch; policy | Healthy | Operator slow; stopped | Node slow; stopped | Previous owner slow; stopped |
+|---|---|---|---|---|
+| 16 MiB; helpers not omitted by speed | 60 | 112; 66 | 97; 66 | 62; 61 |
+| 16 MiB; omission and restarts | 59 | 72; 66 | 63; 66 | 62; 60 |
+| 8 MiB; helpers not omitted by speed | 48 | 88; 60 | 79; 58 | 50; 48 |
+| 8 MiB; omission, no restarts | 46 | 61; 60 | 48; 57 | 53; 46 |
+| 8 MiB; omission and restarts | 46 | 60; 60 | 49; 57 | 49; 46 |
+| The same, with capacity kept for one chain | 46 | 60; 60 | 48; 56 | 46; 46 |
+
+- **16 MiB was a wrong guess.** It leaves eight chains in the buffer budget, and each runs at the speed of its
+  busiest helper. The limit is now 8.5 MiB, because a full segment's projection is just over 4 MiB.
+- **Checking operators before nodes was wrong.** With a threshold of 0.85, an operator that noise had marked hid
+  the slow node, and the worst seed fell to 0.56 of the stopped rate. The lower of the two ratios now decides.
+- **Slow copies filled every slot**, so no chain was measured until the first had ended, 5 s later.
+- A sample weight of 1/32 in place of 1/8 changed nothing.
+- Choosing, of the next 4 or 16 groups, the one with the least busy helpers gave 48.3 and 48.8 s against 47.4.
+  The busiest helper's total work bounds the time, and this postpones it.
+- A stopped node costs more than a slow one, because its groups become urgent and all run first.
+
+## The real processes in the deterministic simulation
+
+`coravel-simulation table`, with 500 Mbit/s links and readers. A rebuild lasts only 4 to 5 s, so the first half
+second, in which speeds are unknown, is a tenth of it. Each cell is the rate relative to the same run with that party
+stopped. The chain and the read path also changed between the second and third rows.
+
+| Scheduler | Operator slow | Node slow | Previous owner slow |
+|---|---|---|---|
+| Old | 0.21 | 0.28 | 0.19 |
+| New, 32 batches | 0.96 | 0.88 | 0.82 |
+| 16 batches; simultaneous samples summed; a slow node remembered | 0.86 | 0.84 | 0.95 |
+| Busy preferred to slow; no restart in the first 450 ms | 0.91 | 0.99 | 0.90 |
+
+The logs showed four faults that the fluid model had not:
+
+- 32 samples arrived in one tick, and an average with weight 1/8 kept only the last few.
+- A slow node with one chain looks fast, got a burst of new ones, and was slow again.
+- A chain that was still in its handshakes looked slow at the first tick.
+- A "busy" answer ranked its node below the slow one, and used up the attempts that follow speed.
+
+32 batches per target were 26 per helper with two nodes per operator, more than a helper's memory admits: 56 to
+139 "busy" answers per 120 restored projections, and none with 16.
+
+## What the minimum rate was good for
+
+`SCHED_IDLE` threads yield to other programs too. On a machine that compilers kept at a load of 44 to 149 on 32 cores,
+`bench rebuild` on tmpfs gave 165, 72 and 89 MB/s with the old policy, and 43, 37 and 47 with the new one, in
+alternating runs. The read p99 was 450, 2,224 and 1,079 ms against 1,185, 721 and 1,051, which is noise. A node
+needs spare CPU time. Segments with four projections keep their guarantee, because they run as reads.
+
+## Repair by stripes
+
+A helper's failure names no stripe, and a message holds several. The target therefore asks for single stripes, and
+passes those that failed to the next subset: at most five requests per 256 stripes, with no search and no trusted
+report. The target's own damaged copy is not a source. Three projections that are damaged in pairs (A and B in one
+stripe, B and C in another, A and C in a third) thus stay unrepaired, although every stripe can be read.
+
+## Planted faults in the scheduler
+
+| Fault | Test that failed |
+|---|---|
+| No helper counts as slow | a party at a fifth of the speed |
+| A helper's report excludes the named node | the Byzantine helper |
+| Twice the buffer budget | the model's limit check |
+| Stripes below the feature level | one whole projection per batch |
+| Starved urgent batches are not restarted | the saturated cluster |
+| No delay after "busy" | busy helpers |
+
+## Release 0.2 under stress
+
+The tests are in `crates/dev/cluster-tests/tests/stress`. Every figure is from one run of a release binary
 on tmpfs, on 20 cores shared with compilers and other clusters. The load average is given with each in
 the early sections. Current figures are in [docs/repair.md](../docs/repair.md#measurements).
 
-## Holding repairs in flight
+### Holding repairs in flight
 
 The targets get `max_bytes_per_second = 1`, so each repair stops after its first block. An 8 KiB window
 and projections of 24 blocks keep all four helpers' streams open: the counters showed 21,000 attempts
@@ -19,14 +133,14 @@ Reading the code for this test showed three faults, fixed before the first run a
   of the queue is charged.
 - Throttled repairs commit together, so the status had no rate until the end. It now counts received bytes.
 
-## Overwrites
+### Overwrites
 
 3,000 repairs are held. 1,200 objects are overwritten with equal length or deleted, and their attempts
 drain. 1,200 more change around the moment at which the rest are released. In one run (load 45), 579
 repairs committed a superseded version; every repaired file equalled the gateway's own file of that
 segment. With a 200 ms grace period every node ended with exactly the live segments. No fault was found.
 
-## Paused helpers
+### Paused helpers
 
 Times are from the signal, polled from the targets' counters. A segment with four live helpers ignores
 the ceiling, so restarts compete with commits at full speed. The goal is 2 s.
@@ -51,7 +165,7 @@ Peak memory per repair was 124 to 127 KiB resident, over all nodes and above the
 to 2.6 KiB queued in sockets (`/proc/net/tcp`: payload, without the kernel's overhead). That is with 4 KiB
 blocks.
 
-## Failure: live helpers looked silent
+### Failure: live helpers looked silent
 
 The first full run failed before its third pause, with nothing paused: after 60 s only 16,671 of 21,000
 repairs had a block, and 89,892 attempts had blamed a live helper. The likely cause is that nice-19
@@ -62,7 +176,7 @@ lock that it must wait for, so a thread that is preempted during a write can sti
 run reached 20,993 held repairs at load 250 with 623 such attempts. It was stopped for lack of time after
 its first pause.
 
-## Why the last repair is late
+### Why the last repair is late
 
 The full form then passed in all six runs on a less loaded machine, one of them without the 30 s waits. It
 asserts progress, not times. The targets' logs showed all paused nodes excluded within 0.2 s of each other,
@@ -92,7 +206,7 @@ Letting running attempts sleep while more than 64 others had no block still miss
 sooner. Making the first helper wait after its first block would probably meet the figure, for the same reason
 without a benefit, and was not built. **The 2 s goal is missed for the last of 4,000 or more restarts on one machine.**
 
-## Memory with default blocks
+### Memory with default blocks
 
 | Window | Repairs | Resident | TCP memory of the machine |
 |---|---|---|---|
@@ -104,7 +218,7 @@ The second row reached 1,097 KiB in one of its three pauses, and the third misse
 holds one computed message while it waits for credit. Waiting for credit before computing would save about
 270 KiB, at the cost of overlap; it was not tried.
 
-## The floor on a saturated host
+### The floor on a saturated host
 
 A cluster and eight spinning threads share two cores; the floor is 20 MB/s (load 191, with keepalives).
 The mean rate was 22.5 MB/s at half of the bytes, 22.2 at 90% and 17.2 at the end; 68 attempts blamed a
@@ -123,7 +237,7 @@ Starved attempts now restart at foreground priority. With `SCHED_IDLE` threads, 
 bytes. A target whose link carries less than a quarter of the floor restarts its last attempts once for nothing.
 The cost for reads is in [thousand-processes.md](thousand-processes.md).
 
-## Planted faults
+### Planted faults
 
 Each was a temporary edit, and each made its test fail.
 

@@ -210,7 +210,8 @@ impl<Host: RepairHost> Driver<Host> {
     fn run_step(&mut self, events: impl Iterator<Item = RepairEvent>, now: Instant) {
         self.refresh_cluster(now);
         for event in events {
-            if let RepairEvent::BatchFinished { batch, .. } = event {
+            if let RepairEvent::BatchFinished { batch, failure } = event {
+                tracing::debug!(batch = batch.0, ?failure, "a batch ended");
                 self.batches.remove(&batch);
             }
             self.scheduler.handle_event(event, now);
