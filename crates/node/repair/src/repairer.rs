@@ -293,7 +293,7 @@ impl<Host: RepairHost> Driver<Host> {
 /// Returns when `node` answers. A node with a full disk answers with a failure and can help.
 async fn probe_node(context: Arc<RepairContext>, node: NodeId) {
     let Ok(slot) = context.nodes.get_view().get_certified_slot(node.operator) else {
-        return;
+        return context.send_event(RepairEvent::ProbeFailed(node));
     };
     let options = StreamOptions {
         silence_timeout: context.config.silence_timeout,
@@ -306,6 +306,7 @@ async fn probe_node(context: Arc<RepairContext>, node: NodeId) {
         if let Ok(DiskIncarnation(_)) | Err(NodeError::Failed(_)) = probe.await {
             return context.send_event(RepairEvent::NodeAnswered(node));
         }
+        context.send_event(RepairEvent::ProbeFailed(node));
         sleep(PROBE_INTERVAL).await;
     }
 }

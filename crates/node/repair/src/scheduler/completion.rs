@@ -223,7 +223,7 @@ impl Scheduler {
         match fault {
             HelperFault::Unreachable if self.peers.mark_unreachable(node, now) => {
                 self.actions.push_back(RepairAction::ProbeNode(node));
-                self.is_urgency_stale = true;
+                self.unprobed_nodes.insert(node);
                 // The fault may be in the link between two healthy helpers.
                 if is_reported {
                     self.slot_order.shuffle(&mut self.rng);

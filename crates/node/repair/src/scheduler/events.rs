@@ -52,6 +52,7 @@ pub enum RepairEvent {
         failure: Option<AttemptFailure>,
     },
     NodeAnswered(NodeId),
+    ProbeFailed(NodeId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +75,7 @@ pub enum RepairAction {
     },
     /// Exempts a running batch from `max_bytes_per_second`.
     LiftRateLimit(BatchId),
-    /// Asks for a `NodeAnswered` as soon as the node answers.
+    /// Asks for probes until `NodeAnswered`, and for a `ProbeFailed` after each that fails.
     ProbeNode(NodeId),
     ReportOutcome(SegmentId, RepairOutcome),
 }

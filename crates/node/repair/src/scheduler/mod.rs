@@ -47,6 +47,9 @@ pub struct Scheduler {
     /// The progress since the last `poll_action`, by node, and the batches that it is from.
     new_samples: BTreeMap<NodeId, TransferSample>,
     sampled_batches: Vec<BatchId>,
+    /// Unreachable nodes whose first probe has not ended. The report may be false, or the node's
+    /// background threads starved.
+    unprobed_nodes: BTreeSet<NodeId>,
     slow_nodes: BTreeMap<NodeId, Instant>,
     busy_nodes: BTreeMap<NodeId, Instant>,
     offered_sources: BTreeMap<GroupId, NodeId>,
@@ -72,6 +75,7 @@ impl Scheduler {
             actions: VecDeque::new(),
             new_samples: BTreeMap::new(),
             sampled_batches: Vec::new(),
+            unprobed_nodes: BTreeSet::new(),
             slow_nodes: BTreeMap::new(),
             busy_nodes: BTreeMap::new(),
             offered_sources: BTreeMap::new(),
@@ -127,7 +131,11 @@ impl Scheduler {
                 result,
             } => self.finish_item(batch, segment, result, now),
             RepairEvent::BatchFinished { batch, failure } => self.finish_batch(batch, failure, now),
+            RepairEvent::ProbeFailed(node) => {
+                self.is_urgency_stale |= self.unprobed_nodes.remove(&node)
+            }
             RepairEvent::NodeAnswered(node) => {
+                self.unprobed_nodes.remove(&node);
                 self.peers.mark_reachable(node);
                 self.queue.shorten_waits();
                 self.is_urgency_stale = true;
@@ -197,7 +205,14 @@ impl Scheduler {
 
     fn list_group_sources(&self, group: GroupId, now: Instant) -> GroupSources<'_> {
         let offered_source = self.offered_sources.get(&group).copied();
-        GroupSources::new(&self.cluster, &self.peers, group, offered_source, now)
+        GroupSources::new(
+            &self.cluster,
+            &self.peers,
+            group,
+            offered_source,
+            &self.unprobed_nodes,
+            now,
+        )
     }
 
     fn build_preferences(&self, now: Instant) -> Preferences<'_> {

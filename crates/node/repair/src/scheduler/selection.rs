@@ -5,10 +5,10 @@ use super::history::AttemptHistory;
 use coravel_chain::{HELPER_COUNT, Source};
 use coravel_peers::{PeerTable, Reachability};
 use coravel_protocol::query::LiveSegment;
-use coravel_types::{GroupId, Identity, NodeId, ROW_COUNT, SLOT_COUNT, Slot};
+use coravel_types::{GroupId, Identity, NodeId, ROW_COUNT, SLOT_COUNT, Slot, SlotSet};
 use rand::Rng;
 use rand::seq::SliceRandom;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::time::Instant;
 
 /// A party below this share of the others' speed is slow.
@@ -73,15 +73,19 @@ pub(super) struct GroupSources<'a> {
     now: Instant,
     /// In slot order, each slot's owner first.
     candidates: Vec<Candidate>,
+    /// The slots with a node that is not known to be down.
+    reachable_slots: SlotSet,
 }
 
 impl<'a> GroupSources<'a> {
     /// `offered_source` is a released node that claims to have projections of `group`.
+    /// `unprobed_nodes` are left out of chains, but do not make a segment urgent.
     pub fn new(
         cluster: &'a ClusterState,
         peers: &'a PeerTable,
         group: GroupId,
         offered_source: Option<NodeId>,
+        unprobed_nodes: &BTreeSet<NodeId>,
         now: Instant,
     ) -> Self {
         let listed = Slot::ALL.into_iter().flat_map(|slot| {
@@ -89,13 +93,21 @@ impl<'a> GroupSources<'a> {
             nodes.map(move |node| (node, slot, Rank::Healthy))
         });
         let offer = offered_source.map(|node| (node, cluster.slot, Rank::Unconfirmed));
+        let mut reachable_slots = SlotSet::default();
         let candidates = listed.chain(offer).filter_map(|(node, slot, best_rank)| {
             if node == cluster.target || cluster.map.is_revoked(Identity::Node(node)) {
                 return None;
             }
-            let rank = match peers.get_reachability(node, now) {
+            let reachability = peers.get_reachability(node, now);
+            let is_reported_down = cluster.hints.down_nodes.contains(&node);
+            if !is_reported_down
+                && (reachability != Reachability::Unreachable || unprobed_nodes.contains(&node))
+            {
+                reachable_slots.insert(slot);
+            }
+            let rank = match reachability {
                 Reachability::Unreachable => return None,
-                _ if cluster.hints.down_nodes.contains(&node) => Rank::ReportedDown,
+                _ if is_reported_down => Rank::ReportedDown,
                 Reachability::Avoided => Rank::Avoided,
                 Reachability::OperatorSuspect => Rank::OperatorSuspect,
                 Reachability::Reachable => Rank::Healthy,
@@ -108,6 +120,7 @@ impl<'a> GroupSources<'a> {
             peers,
             now,
             candidates: candidates.collect(),
+            reachable_slots,
         }
     }
 
@@ -119,12 +132,11 @@ impl<'a> GroupSources<'a> {
 
     /// Returns whether `segment` is known to have no more than four reachable projections.
     pub fn is_urgent(&self, segment: &LiveSegment) -> bool {
-        let is_reachable = |slot: &Slot| {
-            let mut candidates = self.candidates.iter();
-            self.is_confirmed(segment, *slot)
-                && candidates.any(|it| it.slot == *slot && it.rank < Rank::ReportedDown)
-        };
-        Slot::ALL.into_iter().filter(is_reachable).count() <= ROW_COUNT
+        let slots = self.reachable_slots.iter();
+        slots
+            .filter(|&slot| self.is_confirmed(segment, slot))
+            .count()
+            <= ROW_COUNT
     }
 
     /// Yields the candidates that `history` does not exclude, ranked for `segment`.

@@ -67,6 +67,22 @@ fn byzantine_helper_cannot_block_repairs_even_if_the_spare_is_slow() {
 }
 
 #[test]
+fn false_report_of_an_unreachable_helper_makes_no_segment_urgent() {
+    let config = RepairConfig {
+        max_bytes_per_second: 1,
+        ..RepairConfig::default()
+    };
+    let mut model = Model::new(config, 0);
+    model.set_behavior(
+        &list_nodes(3),
+        Behavior::ReportsFalsely(HelperFault::Unreachable),
+    );
+    model.add_segments(100, LARGE_SIZE, GROUP_COUNT);
+    model.run_for(5.0);
+    assert!(model.plans.len() > 16 && model.received_bytes == 0.0);
+}
+
+#[test]
 fn helper_that_sends_wrong_bytes_is_avoided_after_a_success_without_it() {
     let mut model = build_model(0);
     model.set_behavior(&list_nodes(3), Behavior::SendsWrongBytes);

@@ -74,7 +74,8 @@ pub struct Model {
     pub received_bytes: f64,
     config: RepairConfig,
     running: BTreeMap<BatchId, RunningBatch>,
-    probed_nodes: BTreeSet<NodeId>,
+    /// When the probing of each node began.
+    probed_nodes: BTreeMap<NodeId, Instant>,
     next_tick: Instant,
     segment_count: u32,
 }
@@ -115,7 +116,7 @@ impl Model {
             received_bytes: 0.0,
             config,
             running: BTreeMap::new(),
-            probed_nodes: BTreeSet::new(),
+            probed_nodes: BTreeMap::new(),
             next_tick: now,
             segment_count: 0,
         }
@@ -240,10 +241,16 @@ impl Model {
         if is_tick {
             self.next_tick = self.now + PROGRESS_INTERVAL;
         }
-        for node in self.probed_nodes.clone() {
-            if !matches!(self.get_behavior(node), Behavior::Paused | Behavior::Dead) {
-                self.probed_nodes.remove(&node);
-                self.send_event(RepairEvent::NodeAnswered(node));
+        for (node, probed_at) in self.probed_nodes.clone() {
+            match self.get_behavior(node) {
+                Behavior::Paused if self.now < probed_at + SILENCE_TIMEOUT => {}
+                Behavior::Paused | Behavior::Dead => {
+                    self.send_event(RepairEvent::ProbeFailed(node))
+                }
+                _ => {
+                    self.probed_nodes.remove(&node);
+                    self.send_event(RepairEvent::NodeAnswered(node));
+                }
             }
         }
     }
@@ -257,7 +264,7 @@ impl Model {
                     batch.plan.is_rate_limited = false;
                 }
             }
-            RepairAction::ProbeNode(node) => drop(self.probed_nodes.insert(node)),
+            RepairAction::ProbeNode(node) => self.probed_nodes.extend([(node, self.now)]),
             RepairAction::ReportOutcome(segment, RepairOutcome::Stored) => {
                 assert!(
                     self.pending.remove(&segment).is_some(),
