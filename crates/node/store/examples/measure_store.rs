@@ -8,7 +8,7 @@ use coravel_store::{ProjectionStore, StoreConfig, testing};
 use coravel_types::*;
 use futures::{StreamExt, stream};
 use std::error::Error;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const SLOT: Slot = Slot::ALL[2];
 const MESSAGE_SIZE: usize = 256 << 10;
@@ -60,6 +60,8 @@ async fn measure_load(config: &StoreConfig, projection_count: u32) -> Result {
     store.load_groups().await;
     println!("every group loaded: {:.2?}", started_at.elapsed());
     println!("used_bytes: {}", store.get_status().used_bytes);
+    // The buffer pool releases its memory within this time.
+    tokio::time::sleep(Duration::from_secs(11)).await;
     let status = std::fs::read_to_string("/proc/self/status")?;
     let is_memory_size = |line: &&str| line.starts_with("VmRSS") || line.starts_with("VmHWM");
     status

@@ -1,6 +1,7 @@
 //! The store's background work: loading, erasure, compaction and migration.
 
 use crate::group::Group;
+use crate::volume::MAX_REPLAY_COUNT;
 use crate::{ProjectionStore, StoreError};
 use coravel_types::{GroupId, SegmentId};
 use futures::{StreamExt, stream};
@@ -9,8 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// Overlaps the reading of one index with the sorting of another.
-const LOAD_CONCURRENCY: usize = 3;
 /// Deletions within this time share their erasure's syncs.
 const RECLAIM_DELAY: Duration = Duration::from_secs(1);
 /// After this time a failed pass is repeated, and low space is noticed.
@@ -37,7 +36,7 @@ impl ProjectionStore {
             drop(group.load().await);
         }
         let loads = stream::iter(self.list_group_states()).map(load_group);
-        loads.buffer_unordered(LOAD_CONCURRENCY).count().await;
+        loads.buffer_unordered(MAX_REPLAY_COUNT).count().await;
     }
 
     /// Erases every dead record and compacts extents. An error in one group does not stop the

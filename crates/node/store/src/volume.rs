@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI64, AtomicU32, AtomicU64, Ordering::Relaxed};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 use tokio_util::task::TaskTracker;
 
 /// The disk has failed after this many write errors without a successful commit between them.
@@ -19,6 +19,8 @@ const MAX_CONSECUTIVE_WRITE_ERROR_COUNT: u32 = 8;
 const FULL_THRESHOLD_BYTES: u64 = 16 << 20;
 /// Space is low when less than this share of the file system is free beyond the reserve.
 const LOW_SPACE_DIVISOR: u64 = 20;
+/// Overlaps the reading of one index with the replay of another.
+pub const MAX_REPLAY_COUNT: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DiskStatus {
@@ -47,6 +49,8 @@ pub struct Volume {
     pub used_bytes: AtomicI64,
     /// The size of the records that a recovery would have to scan.
     pub unindexed_bytes: AtomicU64,
+    /// A replay needs ten times the memory of its result.
+    pub replay_permits: Semaphore,
     pub tasks: TaskTracker,
     /// The runtime that opened the store.
     runtime: Handle,
@@ -72,6 +76,7 @@ impl Volume {
             reclaim_wakeup: Notify::new(),
             used_bytes: AtomicI64::new(0),
             unindexed_bytes: AtomicU64::new(0),
+            replay_permits: Semaphore::new(MAX_REPLAY_COUNT),
             tasks: TaskTracker::new(),
             runtime: Handle::current(),
             capacity_bytes: config.capacity_bytes.unwrap_or(total_bytes - reserve_bytes),

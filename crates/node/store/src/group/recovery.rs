@@ -82,7 +82,9 @@ impl GroupWriter {
         if let Some(file) = allow_absence(disk.open_file(class, &index_path).await)? {
             self.sync_file_for_recovery(&index_path, &file).await?;
         }
+        let permit = group.volume.replay_permits.acquire().await;
         let scan_start = recovery.replay_index(self.read_index().await?);
+        drop(permit);
         let extents = recovery.extents.range(scan_start.sequence..);
         for (name, size) in Vec::from_iter(extents.map(|(_, extent)| *extent)) {
             let is_first = name.sequence == scan_start.sequence;
@@ -174,6 +176,7 @@ impl Recovery {
         for entry in contents.entries {
             self.log.apply_entry(&mut self.locations, entry);
         }
+        self.locations.merge_changes();
         self.log.permit_erasure();
         (self.log.tail, self.log.index_end) = (contents.tail, contents.end);
         if contents.end.is_some() {

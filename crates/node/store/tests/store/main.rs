@@ -3,6 +3,7 @@ mod crashes;
 mod data_directory;
 mod faults;
 mod fixture;
+mod format_fixture;
 mod migration;
 mod model;
 mod projections;
