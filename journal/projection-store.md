@@ -1,13 +1,91 @@
 # The projection store
 
-A node holds up to 2 million write-once projections of 75 KB to 4 MB, must acknowledge only what survives
-a power loss, and must start without reading them.
+A node holds up to 40 million write-once projections of 78 KB to 4 MB, must acknowledge only what survives a power loss,
+and must be rebuilt at 70 MB/s. The first design, a file per projection, is described at the end.
+
+## Why pack
+
+On disks capped at 150 IOPS, a file per projection rebuilt 0.3 MB objects at 1.5 MB/s per node: each 78 KB projection cost
+5.7 requests, 2 flushes and 5 seeks.
+
+The options were compared before the store was written. [M] is measured with prototypes on virtual disks, [S] simulated
+(996 disks, 8 ms seeks, 180 MB/s, design load) and [C] calculated. No spinning disk was tested.
+
+| Option | Result; pairs are MB/s for 4.2 MB / 78 KB projections |
+|---|---|
+| File per projection | Rebuild at 64 / 2 [S] |
+| One log per disk | 101 / 9 [S]: a group's projections are scattered |
+| **Extents per group, 16 MiB batches** | 119 / 127 [S] |
+| Reused extents, like a raw device | Saves 0.01 CPU-s per GB on ext4. Its gain of 0.6 to 0.8 exists only on tmpfs [M] |
+| Fixed 16 or 64 MiB extents | Waste 25% or 6% [C] |
+| Small commit into preallocated space; **after zero padding** | 2 seeks and 2 flushes; 1.1 of each [M] |
+| Write-ahead log | p99 of 22 against 25 ms at the design load, for twice the writes [S] |
+| Hash map of 40 million IDs; **sorted 16-byte entries** | 1,785 MB; 658 MB [M] |
+| redb, fjall | 143 MB, but 0.9 reads per lookup [M] |
+| Footers in place of an index | A six-minute start at 3 TB [C] |
+| Migrating group by group | Free space fragments into 85 KiB runs [M], so the groups take turns |
+
+## Where the store differs from that plan
+
+| Plan | Built | Why |
+|---|---|---|
+| A new `groups/` directory | `projections/group-GGGG` | The incarnation and the guards depend on `projections/`, and need no change |
+| A preallocated index, so that a full disk can delete | The group removes its index, erases, and writes it again | It also works on copy-on-write file systems, and for a group that has no index yet |
+| A torn last frame is dropped | Any invalid frame causes a scan of the group | A flipped bit in an acknowledged deletion looks the same, and would leave an erased record reported as stored. The cost is minutes for that group after an unlucky power loss |
+| 80-bit keys | 64-bit keys | The location gets 27 bits of sequence number, so extents need no slot table |
+| Erasure waits for readers | A reader that fails a check looks the segment up again | No reference counts, and a stalled client holds no space |
+| Migration in windows of 800 MiB | 128 index entries per group in turn | Simpler. Its fragmentation has not been measured |
+
+## Measurements
+
+`measure_store`, release build, one run each, on a 32-core VM with a load average of 60 to 100. The rates mean little.
+
+With 40 million index entries in 100 groups of sparse extents on virtual ext4, the first answer took 0.3 s and all groups
+5.2 s, with a peak of 961 MB resident. That run replayed three indexes at once. The limit is now two, and also covers loads on
+demand, which could have replayed all 100 at once; I have not measured it again. A spinning disk adds 9 s of reading [C].
+
+| CPU-s per GB, the store alone | Upload | Restore, with BLAKE3 | First read | Read | Helper's read |
+|---|---|---|---|---|---|
+| tmpfs with 4 KiB pages, 4.2 MB | 0.89 | 0.98 | 0.43 | 0.29 | 0.34 |
+| The same, 78 KB | 1.58 | 1.21 | 0.68 | 0.74 | 0.59 |
+| ext4, 4.2 MB | 0.27 | 0.55 | 0.09 | 0.09 | 0.38 |
+| ext4, 78 KB | 4.79 | 0.63 | 1.06 | 1.55 | 0.31 |
+
+Preallocation, padding and the read size have not been measured by themselves in the product.
+
+## What the tests found
+
+Each of these changes to the store was planted by itself.
+
+| Planted fault | Caught by |
+|---|---|
+| No sync of an extent, of its directory, of a frame, before the index's rename, or in a recovery | The faults at each step, and the random histories |
+| A failed commit's records are not marked dead; a torn copy replaces another; erasure precedes the frame | The same |
+| A file of format 1 is removed before its copy is written | The same |
+| The valid frames of a corrupt index are trusted; no salt; quarantined blocks are erased at once | One directed test each |
+| Compaction does not check again that a record is live | **Nothing at first.** Concurrent operations all started together, so a deletion always preceded the copy. A test now starts it at each moment of a compaction |
+| No sync after an erasure's zeros | The faults at each step, and the random histories |
+
+Real faults:
+
+- A batch counted a record's whole size as allowance for gaps although it read only the metadata, so a batch without a
+  memory grant read everything.
+- A scrub passed on an extent that had been deleted, through its open descriptor. It now opens the extents again.
+- After their open extents were deleted, each group failed one commit, and eight of them failed the disk.
+- One of 20,000 random histories left a deleted key stripe on the disk. An erasure got `ENOSPC`, punched a hole instead, and its sync
+  failed. The next attempt skipped the hole, which a power loss then undid. Holes are now punched again.
+
+The model restarts a process without a power loss only if no sync has failed. The simulated disk otherwise keeps serving
+bytes that will never be durable, and recovery would adopt them. Direct I/O does not do that; rewriting the adopted records
+would close the gap on other file systems, at the price of overwriting acknowledged data in place.
+
+## The first design: a file per projection
 
 All figures are from a 32-core VM that eight other builds shared (load average 25 to 73), with
-`crates/projection-store/examples/measure_store.rs`. The disk is virtio with ext4 **without a journal**.
+the `measure_store` example of commit 82b8094. The disk is virtio with ext4 **without a journal**.
 The same binary varied up to tenfold between runs, so only the alternating runs are comparable.
 
-## One file each, or packed
+### One file each, or packed
 
 I chose one file per projection in a directory per group. The file system is then the index: no memory
 per projection, no recovery at startup, no compaction after deletion. Packing small projections into
@@ -16,7 +94,7 @@ that becomes worth it: a disk commits about 4,000 small projections a second, an
 fewer than one per node in the foreground, but 470 a second to rebuild 0.3 MB objects at 35 MB/s.
 A spinning disk, which I could not measure, will not reach that with two fsyncs each.
 
-## The commit: my first order was wrong
+### The commit: my first order was wrong
 
 | Order | Fsyncs | Fault |
 |---|---|---|
@@ -40,7 +118,7 @@ Commits per second of 75 KB projections in 100 groups, three alternating runs:
 So the safe order costs about a tenth. Directory syncs are shared within a group only, which gains little
 with 100 groups; I did not measure that by itself.
 
-## Two million files
+### Two million files
 
 200,000 real projections of 1 KB objects and 1.8 million empty files with valid names, which give the
 directories and the inode table their full size in little space. Inodes and directories were cached.
@@ -57,14 +135,14 @@ A real node on that directory was ready 93 to 148 ms after a restart, with 17.5 
 anonymous (load average 97). Only 6,000 of its files were live in the catalog, but a restart reads neither
 the directories nor the index before its watermarks.
 
-## Remembering damage
+### Remembering damage
 
 A lowered watermark alone forgets a corrupt block: after a restart the file exists and has the right size.
 Deleting it would discard its good blocks, and violates I13. Renaming it races with the repair that replaces
 it, and a list in the checkpoint needs a bound. The sticky bit is on the inode that was read, costs nothing
 extra in `stat`, and disappears with the replacement.
 
-## Priority inversion
+### Priority inversion
 
 Found by reading, not measured. My first version held a per-group mutex around the link and the directory
 sync. On tmpfs those run on network threads, so a preempted low-priority repair thread would have stalled a

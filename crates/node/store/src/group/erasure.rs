@@ -110,15 +110,16 @@ impl GroupWriter {
         file.sync_data(self.get_class()).await
     }
 
-    /// Skips holes, whose zeros would need space.
+    /// Zeros in a hole would need space. It is punched again instead, because it may come from an
+    /// attempt whose sync failed.
     async fn write_zeros(&self, file: &DiskFile, ranges: &[Range<u64>]) -> io::Result<()> {
         for range in ranges {
             let mut offset = range.start;
-            while offset < range.end
-                && let Some(data) = file.find_data(self.get_class(), offset).await?
-                && data.start < range.end
-            {
-                let start = data.start - data.start % BLOCK_SIZE;
+            while offset < range.end {
+                let data = file.find_data(self.get_class(), offset).await?;
+                let data = data.unwrap_or(range.end..range.end);
+                let start = range.end.min(data.start - data.start % BLOCK_SIZE);
+                file.punch_hole(self.get_class(), offset..start).await?;
                 offset = range.end.min(data.end.next_multiple_of(BLOCK_SIZE));
                 let zeros = list_zero_parts(offset - start).collect();
                 file.write_blocks(self.get_class(), start, zeros).await?;

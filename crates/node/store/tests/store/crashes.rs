@@ -196,7 +196,8 @@ async fn random_histories_with_faults_lose_nothing() {
     let seeds = std::env::var("CORAVEL_STORE_SEEDS").unwrap_or("0..300".into());
     let (first, end) = seeds.split_once("..").expect("seeds are FIRST..END");
     let projections = model::generate_projections(PROJECTION_COUNT);
-    for seed in first.parse().unwrap()..end.parse().unwrap() {
+    // In seed 8880 an erasure is repeated after ENOSPC and a failed sync.
+    for seed in (first.parse().unwrap()..end.parse().unwrap()).chain([8880]) {
         if let Err(violation) = run_random_history(seed, &projections, false).await {
             panic!("seed={seed}: {violation}");
         }

@@ -1,9 +1,11 @@
 //! Corrupt media, full disks and lost files, on the simulated disk.
 
 use crate::fixture::{GROUP, Projection, SimulatedStore, read_all_files};
-use coravel_disk::Fault;
+use coravel_disk::{DeviceTiming, Fault};
 use coravel_store::{Presence, ProjectionStore, StoreError};
 use coravel_types::{DiskHealth, WorkClass};
+use std::time::Duration;
+use tokio::time::{Instant, sleep};
 
 const CLASS: WorkClass = WorkClass::Read;
 const INDEX_PATH: &str = "projections/group-001a/index";
@@ -291,4 +293,37 @@ async fn record_of_another_disk_inside_a_projection_is_not_adopted() {
     node.device.corrupt_byte(&path, 0).unwrap();
     let store = node.reopen_store().await;
     assert_eq!(store.list_segments(GROUP).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_at_each_moment_of_a_compaction_stays_deleted() {
+    let mut original = SimulatedStore::new(10);
+    let store = original.reopen_store().await;
+    let projections = upload_projections(&store, &[20_000; 12]).await;
+    let kept = delete_some(&store, projections, |index| index % 2 == 0).await;
+    for delay_ms in (0..).step_by(4) {
+        let mut node = original.fork_store(delay_ms);
+        let store = node.reopen_store().await;
+        store.load_groups().await;
+        node.device.set_timing(Some(DeviceTiming::SPINNING_DISK));
+        let (started_at, delay) = (Instant::now(), Duration::from_millis(delay_ms));
+        let compact = async {
+            store.reclaim_space().await.unwrap();
+            started_at.elapsed()
+        };
+        let delete = async {
+            sleep(delay).await;
+            delete_some(&store, kept.clone(), |index| index == 1).await
+        };
+        let (duration, remaining) = tokio::join!(compact, delete);
+        assert_eq!(
+            kept[1].get_presence(&store).await,
+            Presence::Absent,
+            "delay_ms={delay_ms}"
+        );
+        assert_readable_after_restart(&mut node, &remaining).await;
+        if delay > duration {
+            break;
+        }
+    }
 }
