@@ -77,6 +77,13 @@ stopped. The chain and the read path also changed between the second and third r
 | 16 batches; simultaneous samples summed; a slow node remembered | 0.86 | 0.84 | 0.95 |
 | Busy preferred to slow; no restart in the first 450 ms | 0.91 | 0.99 | 0.90 |
 
+With 200 reads per run in place of 100, and the next changes to the chain, the last row became 0.90, 1.15 and 0.97. So a
+cell is uncertain by about 0.1. An operator paused half a second into the rebuild gave 0.82, which is one second lost.
+
+**On 10 Gbit/s links the short simulated rebuild became slower** while the layers changed together: one round gave 306 MB/s
+per node with 32 batches on the old chain, 188 with 16 on the batched chain, and 95 later. A batch of 4 MB then took
+0.55 s without any "busy" answer, so the limit is per chain. Its cause was not isolated.
+
 The logs showed four faults that the fluid model had not:
 
 - 32 samples arrived in one tick, and an average with weight 1/8 kept only the last few.
@@ -93,6 +100,14 @@ The logs showed four faults that the fluid model had not:
 `bench rebuild` on tmpfs gave 165, 72 and 89 MB/s with the old policy, and 43, 37 and 47 with the new one, in
 alternating runs. The read p99 was 450, 2,224 and 1,079 ms against 1,185, 721 and 1,051, which is noise. A node
 needs spare CPU time. Segments with four projections keep their guarantee, because they run as reads.
+
+## Starved helpers look unreachable
+
+At a load of 90 the stress tests failed: live helpers were reported unreachable, and answered a probe within
+milliseconds. Each report made every segment urgent for that moment, which lifted the rate limit for good. A segment
+now becomes urgent only after a probe has failed. The long form, with a development build at a load of 100, still failed
+before its first pause: of 20,149 attempts in flight 10,806 had a block after 60 s, and 6,263 had been interrupted.
+It moved from 4 to 24 nodes per operator, because a target now holds its batches in memory.
 
 ## Repair by stripes
 
