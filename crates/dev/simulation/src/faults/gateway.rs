@@ -9,8 +9,8 @@ use crate::cluster::{BUCKET, SharedClient};
 use crate::engine::{HostId, spawn_remote_task, wake_process};
 use bytes::Bytes;
 use coravel_client::{
-    Client, ClientError, ETag, ErrorKind, ListRange, ObjectAttributes, ObjectName, Precondition,
-    Refusal, Requester, StoredObject, run_for_requester,
+    Client, ClientError, ETag, ErrorKind, ListRange, ObjectAttributes, ObjectInfo, ObjectName,
+    Precondition, Refusal, Requester, StoredObject, run_for_requester,
 };
 use coravel_history::{Condition, ObjectClient, OpenObject};
 use coravel_s3_client::{ListedObject, ObjectPage, S3Error};
@@ -40,7 +40,7 @@ pub struct Gateway {
     pub hides_disconnects: bool,
     pub planted_bug: Option<PlantedBug>,
     /// Only for `PlantedBug::StaleLookups`.
-    pub first_lookups: Arc<Mutex<BTreeMap<String, StoredObject>>>,
+    pub first_etags: Arc<Mutex<BTreeMap<String, String>>>,
 }
 
 struct Request {
@@ -159,39 +159,39 @@ impl Gateway {
         })?;
         response.map_err(|_| S3Error::Transport { reason: reason() })?
     }
+}
 
-    async fn lookup_object(&self, key: &str) -> Result<StoredObject> {
-        let name = build_object_name(key);
-        let object = self
-            .send_request(|client| async move {
-                client.lookup_object(&name).await.map_err(convert_error)
-            })
-            .await?;
-        if self.planted_bug == Some(PlantedBug::StaleLookups) {
-            return Ok(self
-                .first_lookups
-                .lock()
-                .entry(key.to_owned())
-                .or_insert(object)
-                .clone());
+/// What has reached the requester of a GET.
+#[derive(Default)]
+struct PartialResponse {
+    etag: Option<String>,
+    body: Vec<u8>,
+}
+
+async fn serve_read(
+    client: Client,
+    name: ObjectName,
+    range: Option<Range<usize>>,
+    response: Arc<Mutex<PartialResponse>>,
+) -> Result<()> {
+    let resolve_range = |info: &ObjectInfo| match &range {
+        None => Some(0..info.size),
+        Some(range) => {
+            Some(range.start as u64..info.size.min(range.end as u64)).filter(|it| !it.is_empty())
         }
-        Ok(object)
+    };
+    let object = client
+        .open_object(&name, resolve_range)
+        .await
+        .map_err(convert_error)?;
+    let range = resolve_range(object.get_object().get_info());
+    let range = range.ok_or_else(|| build_error(416, "InvalidRange", String::new()))?;
+    response.lock().etag = Some(format_etag(object.get_object()));
+    let mut reader = object.into_reader(range).map_err(convert_error)?;
+    while let Some(chunk) = reader.read_chunk().await.map_err(convert_error)? {
+        response.lock().body.extend_from_slice(&chunk);
     }
-
-    async fn read_body(self, object: StoredObject, range: Range<u64>) -> (Vec<u8>, Result<()>) {
-        let body = Arc::new(Mutex::new(Vec::new()));
-        let output = body.clone();
-        let result = self
-            .send_request(|client| async move {
-                let mut reader = client.read_object(&object, range).map_err(convert_error)?;
-                while let Some(chunk) = reader.read_chunk().await.map_err(convert_error)? {
-                    output.lock().extend_from_slice(&chunk);
-                }
-                Ok(())
-            })
-            .await;
-        (std::mem::take(&mut *body.lock()), result)
-    }
+    Ok(())
 }
 
 impl ObjectClient for Gateway {
@@ -290,27 +290,35 @@ impl ObjectClient for Gateway {
     }
 
     async fn open_object(&self, key: &str, range: Option<Range<usize>>) -> Result<OpenObject> {
-        let object = self.lookup_object(key).await?;
-        let size = object.get_info().size;
-        let range = match range {
-            None => 0..size,
-            Some(range) if range.start as u64 >= size => {
-                return Err(build_error(
-                    416,
-                    "InvalidRange",
-                    format!("{range:?} of {size} bytes"),
-                ));
-            }
-            Some(range) => range.start as u64..size.min(range.end as u64),
-        };
-        Ok(OpenObject {
-            etag: format_etag(&object),
-            body: Box::pin(self.clone().read_body(object, range)),
-        })
+        let (name, response) = (build_object_name(key), Arc::<Mutex<_>>::default());
+        let result = self
+            .send_request(|client| serve_read(client, name, range, response.clone()))
+            .await;
+        let PartialResponse { etag, body } = std::mem::take(&mut *response.lock());
+        match etag {
+            Some(etag) => Ok(OpenObject {
+                etag,
+                body: Box::pin(async { (body, result) }),
+            }),
+            None => Err(result.expect_err("a successful response has an ETag")),
+        }
     }
 
     async fn head_object(&self, key: &str) -> Result<String> {
-        Ok(format_etag(&self.lookup_object(key).await?))
+        let name = build_object_name(key);
+        let lookup = self.send_request(|client| async move {
+            client.lookup_object(&name).await.map_err(convert_error)
+        });
+        let etag = format_etag(&lookup.await?);
+        if self.planted_bug == Some(PlantedBug::StaleLookups) {
+            return Ok(self
+                .first_etags
+                .lock()
+                .entry(key.to_owned())
+                .or_insert(etag)
+                .clone());
+        }
+        Ok(etag)
     }
 
     async fn list_objects(

@@ -42,7 +42,7 @@ pub struct SeedOptions {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum PlantedBug {
-    /// A gateway serves the first version of a key that it has seen.
+    /// A gateway answers HEAD with the first version of a key that it has seen.
     StaleLookups,
     /// The disks of the initial nodes ignore syncs.
     NoNodeSyncs,
@@ -128,7 +128,7 @@ impl Run {
             client: cluster.get_client(host),
             hides_disconnects: random.random(),
             planted_bug: options.plant,
-            first_lookups: Arc::default(),
+            first_etags: Arc::default(),
         });
         let recorder = Arc::new(Recorder::new(gateways.collect()));
         let workload_options = WorkloadOptions {
