@@ -127,12 +127,16 @@ that byte, so the delayed write may be ordered before it and succeed. The histor
 503 remains for a gateway or a catalog that stalls during those 100 ms. Using such a position in place of a late *start*
 was wrong: a tagging request that was repeated after its version had been replaced then tagged the newer version.
 
-The simulation then failed 4 of 330 seeds on one exception. An idle catalog stays at one index, so a write that was abandoned
+The simulation then failed 4 of 370 seeds, and there were two exceptions. An idle catalog stays at one index, so a write that was abandoned
 seconds ago can have the same position as a new one. If it commits first, as when a partition heals, the new write was ordered
 before it, and acknowledged without effect. A write now lets itself be overtaken only at an index that the catalog is known to
 have reached within 100 ms of its last byte. That alone refused one of two simultaneous slow writes of a key on an idle catalog, so
 a write that is still running 25 ms after its last byte, and has seen no commit, renews its lease to advance the index. That renewal
 alone would not suffice: it fails in the outages that cause the case.
+
+We took that for the only cause, but one of the failing seeds failed again. A backdated write stores its current position, so it also
+overtook newer writes that were in progress, which were then acknowledged without effect. It now counts as conditional, so that
+such a write is refused. A part can still be overtaken in this way; its completion then fails on the part's ETag.
 
 A copy's last byte is that of its header. So a copy no longer supersedes a write that commits while it runs: that test
 described the fault.

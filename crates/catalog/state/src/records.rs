@@ -95,6 +95,7 @@ pub(crate) struct BucketRecord {
 pub(crate) struct WriteOrder {
     #[n(0)]
     pub start: CommitIndex,
+    /// Also set if it was backdated. A mutation that it would overtake is refused.
     #[n(1)]
     pub is_conditional: bool,
 }

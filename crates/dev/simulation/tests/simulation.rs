@@ -56,6 +56,11 @@ fn stale_lookups_are_detected() {
 }
 
 #[test]
+fn missing_node_syncs_are_detected() {
+    assert_bug_is_detected("no-node-syncs", &["for full redundancy", "is not intact"]);
+}
+
+#[test]
 fn missing_catalog_syncs_are_detected() {
     assert_bug_is_detected("no-catalog-syncs", &["is corrupt", "for five voters"]);
 }

@@ -66,6 +66,7 @@ impl Client {
         mut ordering: MutationOrdering,
         operation: Operation,
     ) -> Result<()> {
+        ordering.may_be_overtaken = !matches!(operation, Operation::SetTags { .. });
         let mut has_replaced_lease = false;
         loop {
             let lease = self.0.leases.acquire_lease().await?;

@@ -32,6 +32,8 @@ pub(crate) struct MutationOrdering {
     arrival: Option<Range<Instant>>,
     /// Whether the attempt's position comes from the history, so that no later one is allowed.
     is_backdated: bool,
+    /// False for tags, whose record does not show whether a backdated mutation wrote them.
+    pub may_be_overtaken: bool,
 }
 
 impl Client {
@@ -66,6 +68,7 @@ impl MutationOrdering {
             order: MutationOrder::StartOrConflict,
             arrival: get_arrival_interval(),
             is_backdated: false,
+            may_be_overtaken: true,
         };
         if let Some(deadline) = ordering.find_missed_deadline(start.received_at) {
             // The operation may rest on a lookup that was late too, so it is never merely overtaken.
@@ -126,7 +129,9 @@ impl MutationOrdering {
             let earliest_time = arrival.end - ORDERING_TOLERANCE;
             client.0.positions.is_reached_after(index, earliest_time)
         });
-        if is_recent || (index > self.start.index && !supports_backdating(client)) {
+        if (is_recent && self.may_be_overtaken)
+            || (index > self.start.index && !supports_backdating(client))
+        {
             self.order = MutationOrder::Index(index);
             return Ok(());
         }

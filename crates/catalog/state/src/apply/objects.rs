@@ -152,7 +152,8 @@ impl Batch<'_> {
         };
         let order = WriteOrder {
             start: request.order_index,
-            is_conditional: precondition != Precondition::None,
+            // A backdated mutation may be older than those that it would overtake.
+            is_conditional: precondition != Precondition::None || request.backdated_index.is_some(),
         };
         let overtaking_order = match last_order {
             Some(last) if request.check_overtaken(last.start)? => Some(last),

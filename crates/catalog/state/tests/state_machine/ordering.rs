@@ -101,8 +101,14 @@ fn backdated_mutation_is_checked_at_its_index_and_ordered_at_its_start() {
         mutate_in_order(&mut harness, stalled_start, first_attempt, stalled),
         Err(Refusal::Conflict)
     );
-    let start = harness.machine.get_position();
+    // A second attempt may be newer than the backdated mutation, so it is not acknowledged either.
+    let second_attempt = MutationOrder::Index(stalled_start.index);
     let delete = build_delete("a", Precondition::None);
+    assert_eq!(
+        mutate_in_order(&mut harness, stalled_start, second_attempt, delete.clone()),
+        Err(Refusal::Conflict)
+    );
+    let start = harness.machine.get_position();
     for operation in [refused, delete, build_set_tags(&objects[0], "stalled")] {
         let outcome = mutate_in_order(&mut harness, start, order, operation);
         assert_eq!(outcome, Err(Refusal::Conflict));

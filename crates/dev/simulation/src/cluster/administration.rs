@@ -9,13 +9,13 @@ use coravel_history::retry_until_ok;
 use coravel_protocol::command::{AdminCommand, Command};
 use coravel_protocol::node::{NodeRequest, ScrubSummary};
 use coravel_protocol::status::{ClusterStatus, OperatorStatus};
-use coravel_rpc::receive_reply;
+use coravel_rpc::{CatalogError, receive_reply};
 use coravel_types::{CatalogHostId, Identity, OperatorId, Slot};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 /// In simulated time. It detects a cluster that does not recover.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(600);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(180);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub fn build_object_name(key: &str) -> ObjectName {
@@ -32,6 +32,18 @@ fn format_operator_name(id: OperatorId) -> String {
 pub fn find_operator(status: &ClusterStatus, id: OperatorId) -> Option<&OperatorStatus> {
     let name = format_operator_name(id);
     status.operators.iter().find(|it| it.name == name)
+}
+
+fn describe_status(result: Result<ClusterStatus, CatalogError>) -> String {
+    match result {
+        Ok(ClusterStatus {
+            repair,
+            catalog,
+            nodes,
+            ..
+        }) => format!("{repair:?}\n{catalog:?}\n{nodes:?}"),
+        Err(error) => error.to_string(),
+    }
 }
 
 /// Whether a node did not answer, and no projection is known to be absent or wrong.
@@ -59,7 +71,10 @@ impl Cluster {
                 match catalog.get_status().await {
                     Ok(status) if is_expected(&status) => return Ok(status),
                     result if start_time.elapsed() > STATUS_TIMEOUT => {
-                        bail!("waited {STATUS_TIMEOUT:?} for {condition}; status: {result:?}")
+                        bail!(
+                            "waited {STATUS_TIMEOUT:?} for {condition}; status: {}",
+                            describe_status(result)
+                        )
                     }
                     _ => sleep(POLL_INTERVAL.max(start_time.elapsed() / 200)).await,
                 }
