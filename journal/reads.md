@@ -113,7 +113,11 @@ outage. Its last commit is d891ae9.
 | 16 MB, 500 Mbit/s nodes, a rebuild: one operator stopped | 824; 2,129 | 440; 1,203 |
 | The same, with that operator at a fifth of the speed | 259; 2,913 | 281; 774 |
 
-The last two rows were measured before the new link. With 40 ms between all hosts, a lookup takes two round trips,
+The last two rows were measured before the new link and the batched chain. With them, the p99 is 1,899 to 2,331 ms
+stopped and 1,255 to 3,053 slow, over three versions of the read path: ratios of 1.61, 0.62 and, in the last, 1.27. The rebuild
+with the slow operator also fell from 40 to 19 MB/s per node in all three. The cause was not found.
+
+With 40 ms between all hosts, a lookup takes two round trips,
 one of them for the catalog's quorum. Whole reads, median and maximum:
 
 | Round trips | Manifest not cached | Cached |
@@ -155,6 +159,9 @@ key, whose upload was not checked; no later run repeated it.
 **Wrong guess:** that a read which waits may as well receive its later segments. On a busy CPU it waits because of other
 reads, and blocks that are received early leave the cache and need new pages. A round trip's minimum tells the two
 cases apart, and its mean does not.
+
+Two such pairs at 500 reads of 0.3 MB a second cost the same CPU time within 4%, with medians of 7.3 and 6.9 ms against
+8.9 and 8.2.
 
 In the gateway's profile AES-GCM has 19% of the samples, socket copies and their pages 15%, wakeups 11% and decoding 10%.
 
