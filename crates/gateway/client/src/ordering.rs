@@ -44,6 +44,29 @@ impl Client {
         })
     }
 
+    /// Reads the catalog's position, so that a write whose preparation takes long can still be
+    /// ordered by its arrival. A failure can only cause that write's refusal.
+    pub async fn sample_position(&self) {
+        drop(self.query_position().await);
+    }
+
+    /// Replaces a late `start` with a position that was read between the request's arrival and its
+    /// deadline. Only for writes of a whole version: the catalog orders those by the start alone.
+    pub(crate) fn select_timely_start(&self, start: MutationStart) -> MutationStart {
+        let find_start = |arrival: Range<Instant>| {
+            let deadline = arrival.start + ORDERING_TOLERANCE;
+            let known = self.0.positions.find_position(deadline)?;
+            let is_usable = deadline < start.received_at
+                && known.queried_at >= Some(arrival.end)
+                && known.position.incarnation == start.position.incarnation;
+            is_usable.then_some(MutationStart {
+                position: known.position,
+                received_at: deadline,
+            })
+        };
+        get_arrival_interval().and_then(find_start).unwrap_or(start)
+    }
+
     /// Call when a request's last byte has been read. If the request takes long and nothing else
     /// commits, this renews the lease, so that the request does not tie with an older one.
     pub(crate) async fn advance_idle_catalog(&self) -> Option<()> {

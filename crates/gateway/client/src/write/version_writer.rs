@@ -198,7 +198,9 @@ impl VersionWriter {
         }
         let segment_count = version.template.segment_count;
         check_segment_count(part_segments.len() as u64 + u64::from(segment_count))?;
-        let start = join_task(self.start).await?;
+        let start = version
+            .client
+            .select_timely_start(join_task(self.start).await?);
         let ordering = MutationOrdering::new(&version.client, start)?;
         version.set_record_position(ordering.get_position())?;
         let record_attributes = &mut version.template.attributes;

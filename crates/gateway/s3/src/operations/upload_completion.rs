@@ -71,7 +71,11 @@ async fn commit_upload(
     requested: &[CompletedPart],
     request: &S3Request<CompleteMultipartUploadInput>,
 ) -> S3Result<ObjectInfo> {
-    let listing = client.list_all_parts(name, upload).await.into_s3()?;
+    let (listing, ()) = tokio::join!(
+        client.list_all_parts(name, upload),
+        client.sample_position()
+    );
+    let listing = listing.into_s3()?;
     let parts = select_parts(&listing.parts, requested)?;
     let mut attributes = combine_attributes(listing.upload.attributes, &parts)?;
     attributes
