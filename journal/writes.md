@@ -138,6 +138,10 @@ We took that for the only cause, but one of the failing seeds failed again. A ba
 overtook newer writes that were in progress, which were then acknowledged without effect. It now counts as conditional, so that
 such a write is refused. A part can still be overtaken in this way; its completion then fails on the part's ETag.
 
+The tests that allow no failed request use a few hot keys, and met that 503 about once per run of the whole suite on a
+starved machine. They predate the rule that a write in doubt is refused, so they now accept it, and nothing else, for at most
+1 write in 100. The history checker still proves that a refused write never appears.
+
 A copy's last byte is that of its header. So a copy no longer supersedes a write that commits while it runs: that test
 described the fault.
 

@@ -3,7 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coravel_cluster_tests::disk::list_projections;
-use coravel_cluster_tests::history::{Recorder, Workload, WorkloadOptions, check_history};
+use coravel_cluster_tests::history::{
+    Recorder, Workload, WorkloadOptions, check_history, find_failure,
+};
 use coravel_cluster_tests::{Objects, SEGMENT_SIZE, STRIPE_SIZE, TestCluster};
 use coravel_protocol::status::{ClusterStatus, NodeStatus, OperatorStatus};
 use coravel_s3_client::{RequestBody, S3Client, S3Error};
@@ -90,7 +92,7 @@ impl Load {
         let keys = self.workload.read_all_keys().await?;
         let events = self.recorder.list_events();
         assert_eq!(check_history(&events), []);
-        let failure = events.iter().find(|event| event.is_unavailable());
+        let failure = find_failure(&events);
         ensure!(failure.is_none(), "a request failed: {failure:?}");
         cluster.wait_until_repaired().await?;
         cluster.verify_objects(&keys).await

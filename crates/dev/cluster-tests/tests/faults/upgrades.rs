@@ -2,7 +2,9 @@
 
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
-use coravel_cluster_tests::history::{Recorder, Workload, WorkloadOptions, check_history};
+use coravel_cluster_tests::history::{
+    Recorder, Workload, WorkloadOptions, check_history, find_failure,
+};
 use coravel_cluster_tests::{Release, TestCluster, TestOptions, wait_until};
 use coravel_devcluster::Role;
 use coravel_protocol::catalog::CatalogReply;
@@ -59,7 +61,7 @@ async fn cluster_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Resu
         .await?;
     check_blockers(&cluster, &gateways).await?;
     let events = recorder.list_events();
-    let failure = events.iter().find(|event| event.is_unavailable());
+    let failure = find_failure(&events);
     ensure!(failure.is_none(), "a request failed: {failure:?}");
     // The workload has no load balancer, so the requests to a stopped gateway fail.
     cluster.install_release(&gateways, Release::Current).await?;
