@@ -68,8 +68,15 @@ pub struct Network {
 }
 
 impl Pipe {
+    /// As in Linux, a writer is woken at half of the limit.
     pub fn is_writable(&self) -> bool {
-        self.backlogs[Egress as usize].size < MAX_UNSENT_SIZE
+        self.backlogs[Egress as usize].size < MAX_UNSENT_SIZE / 2
+    }
+
+    /// Returns how many bytes a write accepts. Its last packet may exceed the limit.
+    pub fn get_free_size(&self) -> usize {
+        let free_size = MAX_UNSENT_SIZE.saturating_sub(self.backlogs[Egress as usize].size);
+        free_size.next_multiple_of(*BURST_SIZES.end())
     }
 
     pub fn is_waiting_for_link(&self) -> bool {

@@ -104,10 +104,15 @@ impl SimulatedSocket for Socket {
             if pipe.is_closed || has_peer_closed || world.hosts[pipe.sender].is_crashing {
                 return Err(ErrorKind::BrokenPipe.into());
             }
-            if !pipe.is_writable() {
+            let free_size = pipe.get_free_size();
+            if free_size == 0 {
                 return Err(ErrorKind::WouldBlock.into());
             }
-            let bytes = Vec::from_iter(slices.iter().map(|slice| &**slice)).concat();
+            let total_size: usize = slices.iter().map(|slice| slice.len()).sum();
+            let mut bytes = Vec::with_capacity(total_size.min(free_size));
+            for slice in slices {
+                bytes.extend_from_slice(&slice[..slice.len().min(free_size - bytes.len())]);
+            }
             let size = bytes.len();
             if size > 0 {
                 world.send_chunk(self.0, bytes.into());
