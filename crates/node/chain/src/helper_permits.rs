@@ -18,9 +18,17 @@ const MESSAGE_BUDGETS: [usize; 2] = [18 << 20, 34 << 20];
 /// `MESSAGE_BUDGETS` grow in proportion to a stream limit above this one.
 const DEFAULT_STREAM_COUNT: usize = 512;
 /// The memory for receive windows and read-ahead. Without any, a stream is only slower.
-const PREFETCH_BUDGET: usize = 44 << 20;
-/// A stream takes at most one part in this many of what is free in `PREFETCH_BUDGET`.
+/// A sixteenth of it is the Trust's reserve in a `FairQuota`, which no batch uses.
+const PREFETCH_BUDGET: usize = 64 << 20;
+/// What a `FairQuota` grants one calling operator. Chains share one order, so it is often alone.
+const LONE_CALLER_BUDGET: usize = PREFETCH_BUDGET / 4 * 3;
+/// Equal shares, because a chain runs at the pace of its helper with the smallest one
+/// (journal/simulation.md).
+const MAX_PREFETCH_SIZE: usize = 3 << 20;
+/// A stream takes at most one part in this many of what is free in `LONE_CALLER_BUDGET`.
 const PREFETCH_DIVISOR: usize = 4;
+/// What another operator's stream asks for once `LONE_CALLER_BUDGET` is spent.
+const MIN_PREFETCH_SIZE: usize = 256 << 10;
 /// The receive window is at most one part in this many of a stream's prefetch memory.
 const WINDOW_DIVISOR: usize = 3;
 
@@ -94,8 +102,8 @@ impl HelperPermits {
             omitted_slot,
             message_bytes,
         )?;
-        let free_size = PREFETCH_BUDGET.saturating_sub(self.prefetch_bytes.get_total_usage());
-        let share = free_size / PREFETCH_DIVISOR;
+        let free_size = LONE_CALLER_BUDGET.saturating_sub(self.prefetch_bytes.get_total_usage());
+        let share = (free_size / PREFETCH_DIVISOR).clamp(MIN_PREFETCH_SIZE, MAX_PREFETCH_SIZE);
         let window_size = (share / WINDOW_DIVISOR)
             .min(sizes.total_size)
             .min(max_window_size as usize);
@@ -172,7 +180,27 @@ mod tests {
     }
 
     #[test]
-    fn granted_memory_stays_within_96_mib() {
+    fn sixteen_streams_of_one_caller_all_prefetch() {
+        let permits = HelperPermits::new(512);
+        let held = [(); 16].map(|()| {
+            try_acquire(&permits, [0, 1, 2, 3, 5], Priority::Background, 8 << 20).unwrap()
+        });
+        for permit in held {
+            assert!(
+                permit.window_size >= 256 << 10,
+                "window_size={}",
+                permit.window_size
+            );
+            assert!(
+                permit.read_ahead_size >= 512 << 10,
+                "read_ahead_size={}",
+                permit.read_ahead_size
+            );
+        }
+    }
+
+    #[test]
+    fn granted_memory_stays_within_112_mib() {
         let permits = HelperPermits::new(512);
         let held = [Priority::Foreground, Priority::Background]
             .map(|it| acquire_all(&permits, it, 16 << 20));
@@ -182,6 +210,6 @@ mod tests {
                 + permit.read_ahead_size
         };
         let size: usize = held.iter().flatten().map(get_size).sum();
-        assert!((64 << 20..=96 << 20).contains(&size), "size={size}");
+        assert!((64 << 20..=112 << 20).contains(&size), "size={size}");
     }
 }

@@ -9,6 +9,8 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(50);
+/// A window that still doubles is updated every two round trips, but not more often than this.
+const MIN_START_INTERVAL: Duration = Duration::from_millis(10);
 const TARGET_DELAY: Duration = Duration::from_millis(5);
 /// The relative growth per update without a queue.
 const GAIN: f64 = 0.25;
@@ -39,6 +41,7 @@ pub(crate) struct DelayWindow {
     size: f64,
     /// Whether the window still doubles, because the path has not had a queue yet.
     is_starting: bool,
+    start_interval: Duration,
     previous_delay: Duration,
     updated_at: Instant,
     /// Bytes written since `updated_at`.
@@ -51,6 +54,7 @@ impl DelayWindow {
         Self {
             size: size.max(compute_min_size(min_round_trip)),
             is_starting: true,
+            start_interval: (2 * min_round_trip).clamp(MIN_START_INTERVAL, UPDATE_INTERVAL),
             previous_delay: Duration::ZERO,
             updated_at: now,
             written_size: 0,
@@ -60,7 +64,12 @@ impl DelayWindow {
     /// Returns whether `update_size` is due.
     pub fn record_write(&mut self, size: usize, now: Instant) -> bool {
         self.written_size += size;
-        now >= self.updated_at + UPDATE_INTERVAL
+        let interval = if self.is_starting {
+            self.start_interval
+        } else {
+            UPDATE_INTERVAL
+        };
+        now >= self.updated_at + interval
     }
 
     pub fn update_size(
