@@ -46,7 +46,9 @@ async fn hedges_replace_any_two_operators_that_pause_during_a_read() {
         config.silence_timeout = Duration::from_secs(600);
     })
     .await;
-    let content = generate_content(4 * SEGMENT_SIZE, 2);
+    // More segments than a window holds, so that a pause precedes some of the requests.
+    let content = generate_content(12 * SEGMENT_SIZE, 2);
+    let mut hedge_win_count = 0;
     fixture.put_object("key", &content).await.unwrap();
     fixture.wait_until_intact("key").await;
     let object = fixture
@@ -64,18 +66,19 @@ async fn hedges_replace_any_two_operators_that_pause_during_a_read() {
             .cluster
             .pause_processes(&fixture.list_nodes(&pair))
             .unwrap();
+        let earlier_count = fixture.get_counter("hedge_wins");
         while let Some(chunk) = reader.read_chunk().await.unwrap() {
             actual.extend_from_slice(&chunk);
         }
         assert!(actual == content, "paused={pair:?}");
-        // The first read may have been buffered before the nodes stopped.
+        hedge_win_count += fixture.get_counter("hedge_wins") - earlier_count;
         fixture.assert_content("key", &content).await;
         fixture
             .cluster
             .resume_processes(&fixture.list_nodes(&pair))
             .unwrap();
     }
-    assert!(fixture.get_counter("hedge_wins") > 0);
+    assert!(hedge_win_count > 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

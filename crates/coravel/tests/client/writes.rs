@@ -68,24 +68,26 @@ async fn every_object_mutation_is_refused_at_four_operators_and_accepted_at_five
 async fn dropped_short_and_long_bodies_commit_nothing() {
     let fixture = Fixture::start(1, |config| config.memory_bytes = 16 << 20).await;
     let (name, content) = (build_name("key"), generate_content(2 * SEGMENT_SIZE, 2));
-    drop(fixture.start_object("key", &content).await.unwrap());
-    for declared_size in [content.len() - 1, content.len() + 1] {
-        let mut writer = fixture
-            .client
-            .start_put(&name, declared_size as u64, &Default::default())
-            .await
-            .unwrap();
-        let is_accepted = writer.write_chunk(content.clone()).await.is_ok();
-        assert_eq!(is_accepted, declared_size > content.len());
-        assert!(commit_object(writer).await.is_err());
-    }
-    assert_absent(&fixture, "key").await;
-    // These exhaust the memory unless every abandoned write returns its reservation.
+    // The iterations exhaust the memory unless each kind of failure returns its reservation.
     for _ in 0..20 {
+        drop(fixture.start_object("key", &content).await.unwrap());
+        for declared_size in [content.len() - 1, content.len() + 1] {
+            let mut writer = fixture
+                .client
+                .start_put(&name, declared_size as u64, &Default::default())
+                .await
+                .unwrap();
+            let is_accepted = writer.write_chunk(content.clone()).await.is_ok();
+            assert_eq!(is_accepted, declared_size > content.len());
+            assert!(commit_object(writer).await.is_err());
+        }
         let metadata = Default::default();
         let start = fixture.client.start_put(&name, 1 << 30, &metadata);
         drop(start.await.unwrap());
     }
+    assert_absent(&fixture, "key").await;
+    let writes = (0..4).map(|_| fixture.put_object("key", &content));
+    futures::future::try_join_all(writes).await.unwrap();
 }
 
 /// No timeout ends the paused transfer, so the write finishes only if it never waits for it.

@@ -52,9 +52,12 @@ async fn full_disks_refuse_writes_serve_reads_and_recover_after_deletions() -> R
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn read_errors_are_bypassed_and_delete_nothing() -> Result<()> {
-    let cluster = TestCluster::start(&TestOptions::default()).await?;
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
-    // Opening a symbolic link to itself fails with ELOOP. The scrub opens each extent again.
+    // Opening a symbolic link to itself fails with ELOOP. After a restart no extent is open.
+    cluster.stop_processes(&TWO_NODES)?;
+    cluster.start_and_wait(&TWO_NODES).await?;
+    cluster.wait_until_repaired().await?;
     let (mut paths, mut projection_count) = (BTreeSet::new(), 0);
     for name in TWO_NODES {
         for projection in list_projections(&cluster.get_process(name)?.data_dir) {
@@ -66,6 +69,9 @@ async fn read_errors_are_bypassed_and_delete_nothing() -> Result<()> {
         fs::remove_file(path)?;
         std::os::unix::fs::symlink(path, path)?;
     }
+    cluster.check_objects(&objects).await?;
+    let failure_count = cluster.read_metric("gateway0", "client_source_failures");
+    assert!(failure_count.await? > 0.0, "no read got an I/O error");
     let scrub_arguments = ["scrub", "start", "--wait"];
     let message = cluster
         .run_command(&scrub_arguments)

@@ -105,6 +105,12 @@ async fn cluster_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Resu
         let text = cluster.run_command(&FINALIZE).await?;
         assert!(text.contains(expected), "{text}");
     }
+    let process_count = cluster.get_description().processes.len() as u32;
+    let condition = "a health report of every process";
+    (cluster.wait_for(condition, |it| {
+        it.processes.health_report_count == process_count
+    }))
+    .await?;
     cluster.wipe_processes(&cluster.list_node_names("op1")?)?;
     cluster.replace_operator("op1", "op6").await?;
 
@@ -158,22 +164,33 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
             .await?
             .contains("level 3 is already on")
     );
-    let names = ["catalog2", "op1-node0", "gateway0"];
+    let names = ["catalog2", "op1-node0", "op2-node0", "gateway0"];
     cluster.stop_processes(&names)?;
-    // The previous release would refuse the node's disk format before it learns the level.
+    // The previous release refuses a node's disk format before it learns the level.
     cluster.wipe_processes(&["op1-node0"])?;
+    let projection_count = count_projections(&cluster, &["op2-node0"])?;
     cluster.set_binary(&names, &Release::Previous.find_binary()?)?;
     cluster.start_processes(&names)?;
     wait_until("the exits", async || Ok(!cluster.is_any_running(&names)?)).await?;
     for name in names {
         let log = cluster.read_log(name)?;
         let last_line = log.lines().last().unwrap_or_default();
+        let expected = match name {
+            "op2-node0" => ["format", "2"],
+            _ => ["feature level 3 is required", "1 to 2"],
+        };
+        eprintln!("{name}: {last_line}");
         ensure!(
-            last_line.contains("feature level 3 is required") && last_line.contains("1 to 2"),
+            expected.iter().all(|it| last_line.contains(it)),
             "{name}: {last_line}"
         );
     }
-    cluster.install_release(&names, Release::Current).await?;
+    assert_eq!(
+        count_projections(&cluster, &["op2-node0"])?,
+        projection_count
+    );
+    cluster.set_binary(&names, &Release::Current.find_binary()?)?;
+    cluster.start_and_wait(&names).await?;
     finish_with_objects(cluster, &objects).await
 }
 

@@ -25,6 +25,17 @@ impl NodeMemory {
         }
     }
 
+    pub fn check_size_per_node(self) -> Result<()> {
+        let node_mebibytes = self.largest_node_bytes >> 20;
+        eprintln!("  peak memory of a node: {node_mebibytes} MiB resident");
+        ensure!(
+            self.largest_node_bytes <= MAX_NODE_BYTES,
+            "a node takes {node_mebibytes} MiB, expected at most {}",
+            MAX_NODE_BYTES >> 20
+        );
+        Ok(())
+    }
+
     pub fn check_size_per_repair(self, idle_bytes: u64, repair_count: usize) -> Result<()> {
         let [resident, sockets] = [
             self.resident_bytes.saturating_sub(idle_bytes),
@@ -33,13 +44,6 @@ impl NodeMemory {
         .map(|size| size as f64 / 1024.0 / repair_count as f64);
         eprintln!(
             "  peak memory per repair: {resident:.0} KiB resident and {sockets:.1} KiB in sockets"
-        );
-        let node_mebibytes = self.largest_node_bytes >> 20;
-        eprintln!("  peak memory of a node: {node_mebibytes} MiB resident");
-        ensure!(
-            self.largest_node_bytes <= MAX_NODE_BYTES,
-            "a node takes {node_mebibytes} MiB, expected at most {}",
-            MAX_NODE_BYTES >> 20
         );
         // `sockets` also counts other tests that run at the same time.
         ensure!(

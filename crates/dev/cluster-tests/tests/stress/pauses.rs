@@ -18,6 +18,9 @@ struct Scale {
     stripe_size: usize,
     nodes_per_operator: u16,
     min_pause_duration: Duration,
+    /// Whether each target's share fits in the default `max_buffer_bytes`. Otherwise that setting is
+    /// raised, and only the memory per repair has a limit.
+    has_default_buffers: bool,
 }
 
 impl Scale {
@@ -35,6 +38,7 @@ async fn hundreds_of_repairs_survive_paused_helpers() -> Result<()> {
         stripe_size: STRIPE_SIZE,
         nodes_per_operator: 2,
         min_pause_duration: Duration::ZERO,
+        has_default_buffers: true,
     })
     .await
 }
@@ -46,9 +50,23 @@ async fn twenty_thousand_repairs_survive_paused_helpers() -> Result<()> {
         repair_count: 20_000,
         object_size: 384 << 10,
         stripe_size: STRIPE_SIZE,
-        // Each target's share must fit in the default `max_buffer_bytes`.
         nodes_per_operator: 24,
         min_pause_duration: Duration::from_secs(30),
+        has_default_buffers: true,
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "long form: 13 GB of projections"]
+async fn five_thousand_repairs_per_target_survive_paused_helpers() -> Result<()> {
+    run_scenarios(Scale {
+        repair_count: 20_000,
+        object_size: 384 << 10,
+        stripe_size: STRIPE_SIZE,
+        nodes_per_operator: 4,
+        min_pause_duration: Duration::from_secs(30),
+        has_default_buffers: false,
     })
     .await
 }
@@ -61,8 +79,9 @@ async fn repairs_of_default_stripes_survive_paused_helpers() -> Result<()> {
         repair_count: 1000,
         object_size: 4 << 20,
         stripe_size: 256 << 10,
-        nodes_per_operator: 12,
+        nodes_per_operator: 2,
         min_pause_duration: Duration::ZERO,
+        has_default_buffers: false,
     })
     .await
 }
@@ -113,12 +132,15 @@ struct HeldRebuild {
 
 impl HeldRebuild {
     async fn start(scale: Scale) -> Result<Self> {
-        let options = build_holding_options(scale.get_object_count(), scale.object_size)
+        let mut options = build_holding_options(scale.get_object_count(), scale.object_size)
             .with_nodes_per_operator(scale.nodes_per_operator)
             .with_settings(&[&format!(
                 "gateway.client.stripe_data_size={}",
                 scale.stripe_size
             )]);
+        if !scale.has_default_buffers {
+            options = options.with_settings(&["node.repair.max_buffer_bytes=4000000000"]);
+        }
         let mut cluster = TestCluster::start(&options).await?;
         let idle_bytes = measure_node_memory(&cluster)?.resident_bytes;
         preload_objects(&cluster, scale.get_object_count(), scale.object_size).await?;
@@ -246,6 +268,9 @@ impl HeldRebuild {
             self.scale.get_object_count() - blocked_count,
         );
         peak_memory.check_size_per_repair(self.idle_bytes, held.receiving_count)?;
+        if self.scale.has_default_buffers {
+            peak_memory.check_size_per_node()?;
+        }
 
         sleep_until(paused_at + self.scale.min_pause_duration).await;
         self.cluster.resume_processes(paused)?;

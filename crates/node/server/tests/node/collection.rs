@@ -208,6 +208,29 @@ async fn abandoned_upload_frees_a_full_node_without_a_sweep() {
 }
 
 #[tokio::test]
+async fn undeletable_projection_does_not_stop_the_sweep() {
+    let cluster = Cluster::start();
+    cluster.catalog.update_state(|state| {
+        state.map.groups.push(state.map.groups[0]);
+        state.advance_map_version();
+    });
+    let node = cluster.start_node(0, |_| {}).await;
+    let mut segments = Vec::new();
+    for counter in 0..5 {
+        let mut projection = Projection::generate(counter, SLOT);
+        projection.header.segment.group = coravel_types::GroupId(u16::from(counter > 0));
+        node.put_projection(GATEWAY, &projection).await.unwrap();
+        segments.push(projection.get_id());
+    }
+    // A deletion writes the group's first index file.
+    std::fs::create_dir(node.config.data_dir.join("projections/group-0000/index")).unwrap();
+    let verdicts = segments.into_iter().map(|it| (it, Verdict::Dead));
+    (cluster.catalog).update_state(|state| state.verdicts.extend(verdicts));
+    node.run_scrub().await;
+    assert!(node.get_metrics_text().contains("reason=\"orphan\"} 4"));
+}
+
+#[tokio::test]
 async fn group_that_cannot_be_listed_does_not_stop_the_sweep() {
     let cluster = Cluster::start();
     let mut node = cluster.start_node(0, |_| {}).await;
