@@ -98,40 +98,26 @@ impl Event {
 /// Returns a request that failed although the cluster should have served it.
 ///
 /// I11 refuses a write of a contended key if the gateway or the catalog stalls for 100 ms at its
-/// arrival, which a busy machine can cause. That refusal counts only beyond 1 in 100 writes.
+/// arrival, which a busy machine can cause. That refusal is accepted for 1 in 100 writes, and only if
+/// the write, or an overlapping one of its key, took that long.
 pub fn find_failure(events: &[Event]) -> Option<&Event> {
+    /// The gateway's tolerance, less the resolution of the kernel's arrival times.
+    const MIN_STALL_US: i64 = 90_000;
     let is_write = |event: &&Event| matches!(event.action, Action::Write { .. });
-    let is_order_unknown = |event: &&Event| {
-        is_write(event) && event.detail.ends_with("another write may have followed it")
+    let is_explained = |event: &&Event| {
+        let is_overlapping_stall = |other: &Event| {
+            other.key == event.key
+                && other.end_us - other.start_us >= MIN_STALL_US
+                && other.start_us <= event.end_us
+                && event.start_us <= other.end_us
+        };
+        is_write(event)
+            && event.detail.ends_with("another write may have followed it")
+            && events.iter().filter(is_write).any(is_overlapping_stall)
     };
     let max_refusal_count = events.iter().filter(is_write).count() / 100;
     let failures = || events.iter().filter(|event| event.is_unavailable());
-    (failures().find(|event| !is_order_unknown(event)))
-        .or_else(|| failures().nth(max_refusal_count))
-}
-
-#[test]
-fn only_rare_refusals_for_an_unknown_order_are_no_failure() {
-    let build_write = |outcome, detail: &str| Event {
-        start_us: 0,
-        end_us: 1,
-        key: "key".into(),
-        action: Action::Write {
-            version: None,
-            condition: None,
-            outcome,
-        },
-        detail: detail.into(),
-    };
-    let order_unknown = || build_write(Outcome::Refused, "another write may have followed it");
-    let mut events = Vec::from_iter((0..150).map(|_| build_write(Outcome::Acknowledged, "")));
-    events.push(order_unknown());
-    assert!(find_failure(&events).is_none());
-    for failure in [order_unknown(), build_write(Outcome::Refused, "HTTP 503")] {
-        events.push(failure);
-        assert!(find_failure(&events).is_some());
-        events.pop();
-    }
+    (failures().find(|event| !is_explained(event))).or_else(|| failures().nth(max_refusal_count))
 }
 
 /// Writes one JSON line per event.

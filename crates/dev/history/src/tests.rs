@@ -200,3 +200,31 @@ fn history_file_round_trips() {
     write_history(file.path(), &events).unwrap();
     assert_eq!(read_history(file.path()).unwrap(), events);
 }
+
+#[test]
+fn only_rare_refusals_during_a_stall_are_no_failure() {
+    const ORDER_UNKNOWN: &str = "another write may have followed it";
+    let build_write = |outcome, start_us, end_us, detail: &str| Event {
+        start_us,
+        end_us,
+        key: "key".into(),
+        action: Action::Write {
+            version: None,
+            condition: None,
+            outcome,
+        },
+        detail: detail.into(),
+    };
+    let build_refusal = |start_us, end_us, detail| build_write(Refused, start_us, end_us, detail);
+    let acknowledged = vec![build_write(Acknowledged, 0, 100_000, ""); 150];
+    for (refusals, is_failure) in [
+        (vec![build_refusal(0, 1, ORDER_UNKNOWN)], false),
+        (vec![build_refusal(200_000, 300_000, ORDER_UNKNOWN)], false),
+        (vec![build_refusal(200_000, 200_001, ORDER_UNKNOWN)], true),
+        (vec![build_refusal(0, 1, ORDER_UNKNOWN); 2], true),
+        (vec![build_refusal(0, 1, "HTTP 503")], true),
+    ] {
+        let events = [&acknowledged[..], &refusals].concat();
+        assert_eq!(find_failure(&events).is_some(), is_failure, "{refusals:?}");
+    }
+}

@@ -176,10 +176,9 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         let log = cluster.read_log(name)?;
         let last_line = log.lines().last().unwrap_or_default();
         let expected = match name {
-            "op2-node0" => ["format", "2"],
+            "op2-node0" => ["it has format version 2", "expected 1"],
             _ => ["feature level 3 is required", "1 to 2"],
         };
-        eprintln!("{name}: {last_line}");
         ensure!(
             expected.iter().all(|it| last_line.contains(it)),
             "{name}: {last_line}"

@@ -267,6 +267,7 @@ impl HeldRebuild {
             &samples,
             self.scale.get_object_count() - blocked_count,
         );
+        print_late_rate(&samples);
         peak_memory.check_size_per_repair(self.idle_bytes, held.receiving_count)?;
         if self.scale.has_default_buffers {
             peak_memory.check_size_per_node()?;
@@ -282,15 +283,22 @@ impl HeldRebuild {
         self.wait_until_held().await?;
         self.cluster.kill_processes(stopped)?;
         let stopped_at = Instant::now();
-        let (metric, count) = (
-            "repair_attempts_total{outcome=\"restored\"",
-            self.scale.get_object_count(),
-        );
-        wait_for_metric(&self.cluster, &self.targets, metric, |sum| sum >= count).await?;
+        let mut samples = Vec::new();
+        retry_until_ok("every repair", async || {
+            let counters = self.read_counters().await?;
+            samples.push((stopped_at.elapsed(), counters));
+            ensure!(
+                counters.restored_count >= self.scale.get_object_count(),
+                "{counters:?}"
+            );
+            Ok(())
+        })
+        .await?;
         eprintln!(
             "after SIGKILL of one operator: last commit {:.2?}",
             stopped_at.elapsed()
         );
+        print_late_rate(&samples);
         self.cluster.start_and_wait(stopped).await?;
         self.wipe_targets().await
     }
@@ -355,6 +363,16 @@ impl HeldRebuild {
         self.wait_for_helpers_to_drain("deleted the objects")
             .await?;
         wait_until_drained(&self.cluster, &self.targets).await
+    }
+}
+
+/// Prints the rate of commits from 3 s after a signal, if any follow.
+fn print_late_rate(samples: &[(Duration, TargetCounters)]) {
+    let mut late_samples = (samples.iter()).skip_while(|(time, _)| time.as_secs() < 3);
+    if let (Some((start, first)), Some((end, last))) = (late_samples.next(), late_samples.last()) {
+        let count = last.restored_count - first.restored_count;
+        let rate = count as f64 / (*end - *start).as_secs_f64();
+        eprintln!("  {rate:.0} commits per second from {start:.2?}");
     }
 }
 
