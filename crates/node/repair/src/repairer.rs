@@ -145,6 +145,11 @@ impl Repairer {
         self.0.send_event(RepairEvent::DelayEnded(segment));
     }
 
+    /// Ends and resets the backoff of `segment`.
+    pub fn request_retry(&self, segment: SegmentId) {
+        self.0.send_event(RepairEvent::RetryRequested(segment));
+    }
+
     /// Runs the repairs. Dropping the future cancels them at every hop.
     pub async fn run_repairs(&self, host: Arc<impl RepairHost>) -> Infallible {
         let context = self.0.clone();

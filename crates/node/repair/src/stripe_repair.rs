@@ -5,13 +5,15 @@ use coravel_chain::{
     BatchError, BatchEvent, ItemOutcome, MAX_BATCH_ITEM_COUNT, MAX_BATCH_SIZE, ReceiveCallback,
     Source,
 };
+use coravel_protocol::node::HelperFault;
 use coravel_types::{BatchItem, SegmentDescriptor, Slot, WorkClass};
 use futures::StreamExt;
 use std::collections::BTreeSet;
 use std::pin::pin;
 
 /// Takes each stripe from the first of `sources` that has it, and commits the projection. Returns
-/// `None` if no source has some stripe.
+/// `None` if no source has some stripe, and the fault if a source that may have it was busy or
+/// unreachable.
 pub(crate) async fn restore_by_stripes(
     context: &RepairContext,
     segment: SegmentDescriptor,
@@ -31,6 +33,7 @@ pub(crate) async fn restore_by_stripes(
     let mut ranges = Vec::new();
     for chunk in chunks {
         let mut missing: BTreeSet<u16> = chunk.iter().copied().collect();
+        let mut transient_fault = None;
         for &source in sources {
             if missing.is_empty() {
                 break;
@@ -55,6 +58,11 @@ pub(crate) async fn restore_by_stripes(
                         missing.remove(&stripes[index]);
                         ranges.push(range);
                     }
+                    BatchEvent::Aborted(BatchError::Source(fault))
+                        if matches!(fault.fault, HelperFault::Busy | HelperFault::Unreachable) =>
+                    {
+                        transient_fault = Some(BatchError::Source(fault))
+                    }
                     BatchEvent::ItemFinished { .. }
                     | BatchEvent::Aborted(BatchError::Source(_)) => {}
                     BatchEvent::Aborted(error) => return Err(error),
@@ -62,7 +70,7 @@ pub(crate) async fn restore_by_stripes(
             }
         }
         if !missing.is_empty() {
-            return Ok(None);
+            return transient_fault.map_or(Ok(None), Err);
         }
     }
     context

@@ -21,7 +21,8 @@ const MIN_CHARGED_BYTES: u64 = 256 << 10;
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Damaged segments beyond this number count as unrepaired while the node has any backlog.
 const MAX_TRACKED_DAMAGE_COUNT: usize = 16_384;
-/// A requested scrub stops waiting for its repairs after this long without a restored byte.
+/// A requested scrub stops waiting after this long without a restored byte, once each of its
+/// remaining repairs has failed. A repair that other work starves has not failed.
 const REPAIR_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -242,11 +243,16 @@ impl<'a> Scrub<'a> {
         let context = self.context;
         let untracked_count =
             self.summary.damaged_count - self.summary.unrepaired_count - self.damaged.len() as u64;
+        // A parked repair's backoff can be as long as `REPAIR_STALL_TIMEOUT`.
+        for id in self.damaged.iter().map(|segment| segment.descriptor.id) {
+            context.planner.lock().expect_outcome(id);
+            context.repairer.request_retry(id);
+        }
         let mut progress = (context.repairer.get_restored_bytes(), Instant::now());
         let untracked_backlog = loop {
             let backlog_count = self.forget_covered_segments().min(untracked_count);
             let restored_bytes = context.repairer.get_restored_bytes();
-            if restored_bytes != progress.0 {
+            if restored_bytes != progress.0 || self.awaits_any_outcome() {
                 progress = (restored_bytes, Instant::now());
             }
             let is_done = self.damaged.is_empty() && backlog_count == 0;
@@ -260,6 +266,11 @@ impl<'a> Scrub<'a> {
             remaining = find_missing(&context.maintenance_store, slot, remaining).await?;
         }
         Ok(remaining.len() as u64 + untracked_backlog)
+    }
+
+    fn awaits_any_outcome(&self) -> bool {
+        let planner = self.context.planner.lock();
+        (self.damaged.iter()).any(|segment| planner.awaits_outcome(segment.descriptor.id))
     }
 
     /// Forgets the damaged segments that a watermark covers again. Returns the node's backlog.

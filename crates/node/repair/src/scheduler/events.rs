@@ -30,6 +30,8 @@ pub enum RepairEvent {
         delay: Duration,
     },
     DelayEnded(SegmentId),
+    /// Resets the segment's backoff, and starts it at once if it is parked.
+    RetryRequested(SegmentId),
     SegmentCancelled(SegmentId),
     /// `node`, which the map no longer lists as a source, claims to have projections of `group`.
     SourceOffered {

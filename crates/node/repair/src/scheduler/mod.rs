@@ -115,6 +115,14 @@ impl Scheduler {
                     self.make_ready(id, now);
                 }
             }
+            RepairEvent::RetryRequested(id) => {
+                if let Some(entry) = self.queue.get_segment_mut(id)
+                    && std::mem::take(&mut entry.failure_count) > 0
+                    && matches!(entry.get_state(), SegmentState::Waiting { .. })
+                {
+                    self.make_ready(id, now);
+                }
+            }
             RepairEvent::SegmentCancelled(id) => self.cancel_segment(id),
             RepairEvent::SourceOffered { group, node } => {
                 if self.offered_sources.insert(group, node) != Some(node) {

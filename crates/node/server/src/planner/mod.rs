@@ -83,6 +83,8 @@ struct PendingRepair<Handle> {
     size: u64,
     /// `Some` if the segment is parked.
     failure: Option<RepairFailure>,
+    /// Whether no repair has failed since the admission or the last `expect_outcome`.
+    awaits_outcome: bool,
     /// The verdict round in which the segment was admitted.
     admitted_in_round: u64,
     /// Dropping it cancels the repair.
@@ -286,6 +288,7 @@ impl<Handle> Planner<Handle> {
         let Some(repair) = self.pending.get_mut(&segment) else {
             return;
         };
+        repair.awaits_outcome = false;
         if repair.failure.is_none() && self.parked_count >= self.limits.parked_count {
             let (floor, size) = (get_index_before(repair.committed_at), repair.size);
             return self.defer_segment(segment, floor, size, failure);
@@ -300,6 +303,17 @@ impl<Handle> Planner<Handle> {
             RepairFailure::Unrecoverable => self.unrecoverable.insert(segment),
             RepairFailure::Other => self.unrecoverable.remove(&segment),
         };
+    }
+
+    /// Makes `awaits_outcome` true for a pending `segment` until its next success or failure.
+    pub fn expect_outcome(&mut self, segment: SegmentId) {
+        if let Some(repair) = self.pending.get_mut(&segment) {
+            repair.awaits_outcome = true;
+        }
+    }
+
+    pub fn awaits_outcome(&self, segment: SegmentId) -> bool {
+        (self.pending.get(&segment)).is_some_and(|repair| repair.awaits_outcome)
     }
 
     fn defer_segment(
@@ -380,6 +394,7 @@ impl<Handle> Planner<Handle> {
             committed_at: segment.committed_at,
             size: segment.descriptor.geometry.get_projection_size(slot) as u64,
             failure: None,
+            awaits_outcome: true,
             admitted_in_round: self.verdict_round,
             _handle: start(segment),
         };

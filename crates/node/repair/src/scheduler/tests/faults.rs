@@ -116,6 +116,25 @@ fn irreparable_segment_stops_no_batch_and_disjoint_damage_is_repaired_by_stripes
 }
 
 #[test]
+fn requested_retry_ends_and_resets_the_backoff() {
+    for seed in SEEDS {
+        let mut model = build_model(seed);
+        let segment = model.add_segments(1, SMALL_SIZE, 1)[0];
+        for slot_index in 0..2 {
+            let node = model.get_helper(segment, slot_index);
+            model.damage.insert((segment, node), [1].into());
+        }
+        model.run_for(60.0);
+        let plan_count = model.plans.len();
+        model.send_event(RepairEvent::RetryRequested(segment));
+        model.run_for(0.1);
+        assert!(model.plans.len() > plan_count, "seed={seed}");
+        model.damage.clear();
+        assert!(model.run_to_completion() < 1.0, "seed={seed}");
+    }
+}
+
+#[test]
 fn every_segment_is_stored_after_random_faults_end() {
     for seed in 0..20 {
         let (mut model, mut rng) = (build_model(seed), SmallRng::seed_from_u64(seed));
