@@ -5,7 +5,6 @@ use crate::memory::measure_node_memory;
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
 use coravel_cluster_tests::{STRIPE_SIZE, TestCluster, retry_until_ok};
-use coravel_protocol::status::ClusterStatus;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
@@ -335,12 +334,7 @@ impl HeldRebuild {
     }
 
     async fn wipe_targets(&mut self) -> Result<()> {
-        // A node that the catalog reports as down would exempt segments from the ceiling.
-        let helpers_are_up = |status: &ClusterStatus| {
-            let up_counts = status.operators.iter().map(|it| it.up_node_count as usize);
-            up_counts.sum::<usize>() == self.helpers.len() + self.targets.len()
-        };
-        self.cluster.wait_for("every node", helpers_are_up).await?;
+        wait_for_helper_hints(&self.cluster).await?;
         self.cluster.wipe_processes(&self.targets)?;
         self.wait_for_helpers_to_drain("killed the targets").await?;
         self.cluster.start_and_wait(&self.targets).await

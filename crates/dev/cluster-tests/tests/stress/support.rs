@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use coravel_cluster_tests::disk::{StoredProjection, list_projections};
 use coravel_cluster_tests::{TestCluster, TestOptions, generate_content, retry_until_ok};
 use coravel_devcluster::Role;
+use coravel_protocol::query::GetPosition;
 use coravel_types::SegmentId;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,6 +16,8 @@ pub const NEW_OPERATOR: &str = "op6";
 /// In bytes per second. It stops each repair after its first block.
 pub const HOLDING_CEILING: i64 = 1;
 const CEILING_KEY: &str = "node.repair.max_bytes_per_second";
+/// `OLD_OPERATOR` has the last slot.
+const HELPER_SLOT_COUNT: usize = 5;
 const REQUEST_CONCURRENCY: usize = 32;
 
 /// Lets each node run `repair_count` repairs at once, as a target and as a helper.
@@ -71,9 +74,37 @@ pub async fn replace_with_ceiling(cluster: &mut TestCluster, ceiling: i64) -> Re
         cluster.set_config_value(name, CEILING_KEY, ceiling)?;
     }
     cluster.start_and_wait(&names).await?;
+    wait_for_helper_hints(cluster).await?;
     cluster.wipe_processes(&cluster.list_node_names(OLD_OPERATOR)?)?;
     sign_slot_over(cluster).await?;
     Ok(names)
+}
+
+/// Waits until the hints show that the five helping operators are up and have every segment. Until
+/// then a target takes some segments for urgent, and exempts them from the ceiling.
+pub async fn wait_for_helper_hints(cluster: &TestCluster) -> Result<()> {
+    let (view, position) = retry_until_ok("the catalog's position", async || {
+        let view = cluster.get_administrator().open_view().await?;
+        let response = view.get_catalog().run_query(GetPosition {}).await?;
+        Ok((view, response.position))
+    })
+    .await?;
+    let slot_operators = view.get_map().membership.slot_operators;
+    retry_until_ok("hints that confirm every helper", async || {
+        let hints = view.get_hints();
+        for (operator, watermark) in slot_operators[..HELPER_SLOT_COUNT]
+            .iter()
+            .zip(hints.slot_watermarks)
+        {
+            let mut down_operators = hints.down_nodes.iter().map(|node| node.operator);
+            ensure!(
+                watermark >= position.index && !down_operators.any(|it| Some(it) == *operator),
+                "{hints:?} at {position:?}"
+            );
+        }
+        Ok(())
+    })
+    .await
 }
 
 pub async fn sign_slot_over(cluster: &TestCluster) -> Result<()> {
