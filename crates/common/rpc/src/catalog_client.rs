@@ -192,6 +192,9 @@ impl CatalogClient {
 
     /// Tries replicas until one answers, with at most one attempt in flight per replica. Returns
     /// the last error's text after `REQUEST_TIMEOUT`.
+    ///
+    /// A redirect adds one attempt and leaves the rotation where it is. A replica that is cut off
+    /// names its last leader indefinitely, and must not keep the request from the other replicas.
     async fn send_request<T: Tagged>(
         &self,
         route: Route,
@@ -201,6 +204,7 @@ impl CatalogClient {
         let mut next_attempt_at = Instant::now();
         let deadline = next_attempt_at + REQUEST_TIMEOUT;
         let mut next_host = self.router.lock().get_first_host(route);
+        let mut redirect = None;
         let mut attempts = FuturesUnordered::new();
         let mut hosts_in_flight = Vec::from_iter(route.get_excluded_host());
         let mut failure_count = 0;
@@ -212,20 +216,21 @@ impl CatalogClient {
             }
             if now >= next_attempt_at {
                 next_attempt_at = now + HEDGE_DELAY;
-                let replica = self.router.lock().find_host(next_host, &hosts_in_flight);
+                let is_redirected = redirect.is_some();
+                let start = redirect.take().unwrap_or(next_host);
+                let replica = self.router.lock().find_host(start, &hosts_in_flight);
                 if let Some((host, address)) = replica {
                     hosts_in_flight.push(host);
-                    next_host = CatalogHostId(host.0.wrapping_add(1));
+                    if !is_redirected {
+                        next_host = CatalogHostId(host.0.wrapping_add(1));
+                    }
                     attempts.push(async move {
-                        (
-                            host,
-                            self.run_attempt(host, &address, request, undecided_count)
-                                .await,
-                        )
+                        let attempt = self.run_attempt(host, &address, request, undecided_count);
+                        (host, is_redirected, attempt.await)
                     });
                 }
             }
-            let (host, result) = tokio::select! {
+            let (host, is_redirected, result) = tokio::select! {
                 biased;
                 Some(finished) = attempts.next() => finished,
                 () = sleep_until(next_attempt_at.min(deadline)) => continue,
@@ -248,8 +253,8 @@ impl CatalogClient {
                     // The leader is slow or about to be replaced. If it is overloaded, frequent
                     // attempts by every waiting request would keep it so.
                     retry_delay = (Instant::now() - (deadline - REQUEST_TIMEOUT)) / 4;
-                } else {
-                    next_host = leader;
+                } else if !is_redirected {
+                    redirect = Some(leader);
                 }
             }
             last_error = format!("catalog {host}: {error}");

@@ -1,0 +1,61 @@
+//! Failover between mock catalog replicas with fixed replies.
+
+use coravel_pki::TestCluster;
+use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest};
+use coravel_rpc::CatalogClient;
+use coravel_runtime::Executors;
+use coravel_transport::{Endpoint, Stream};
+use coravel_types::{CatalogHostId, Identity};
+use std::collections::BTreeMap;
+use std::net::TcpListener;
+
+/// Each client starts at a random replica.
+const CLIENT_COUNT: usize = 40;
+
+fn build_redirect(leader: u32) -> CatalogReply<()> {
+    let leader = Some(CatalogHostId(leader));
+    Err(CatalogFailure::NotLeader { leader })
+}
+
+/// Host `i` answers every request with `replies[i]`.
+async fn check_leader_is_found(replies: [CatalogReply<()>; 5]) {
+    let pki = TestCluster::new();
+    let create_endpoint = |identity| {
+        let credentials = pki.issue_credentials(identity);
+        Endpoint::new(credentials, Executors::from_current_runtime()).unwrap()
+    };
+    let mut addresses = BTreeMap::new();
+    for (host, reply) in (0..).map(CatalogHostId).zip(replies) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        addresses.insert(host, listener.local_addr().unwrap().to_string());
+        let endpoint = create_endpoint(Identity::Catalog(host));
+        let handle_stream = move |mut stream: Stream| {
+            let reply = reply.clone();
+            async move {
+                if stream.receive_message::<CatalogRequest>().await.is_ok() {
+                    drop(stream.send_message(&reply).await);
+                }
+            }
+        };
+        tokio::spawn(async move { endpoint.serve_streams(listener, handle_stream).await });
+    }
+    let endpoint = create_endpoint(Identity::Admin);
+    for _ in 0..CLIENT_COUNT {
+        let client = CatalogClient::new(endpoint.clone(), addresses.clone());
+        client.open_report_stream().await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn replica_that_names_a_restarted_leader_does_not_hide_the_new_one() {
+    let reason = "it has not caught up since its restart".to_owned();
+    let restarted = Err(CatalogFailure::Unavailable { reason });
+    let [current, stale] = [4, 1].map(build_redirect);
+    check_leader_is_found([current.clone(), restarted, stale, current, Ok(())]).await;
+}
+
+#[tokio::test]
+async fn replicas_that_name_each_other_do_not_hide_the_leader() {
+    let [first, second, third, fourth] = [1, 0, 3, 2].map(build_redirect);
+    check_leader_is_found([first, second, third, fourth, Ok(())]).await;
+}
