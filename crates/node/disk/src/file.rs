@@ -12,6 +12,8 @@ use std::sync::Arc;
 
 /// The kernel's offsets are signed.
 const MAX_OFFSET: u64 = i64::MAX as u64;
+/// 128 pages, the fewest that common devices accept in one request (`max_segments`).
+const MAX_FRAGMENT_SIZE: usize = 512 << 10;
 
 /// An open file. It is closed when the last clone is dropped.
 #[derive(Clone)]
@@ -84,7 +86,11 @@ impl DiskFile {
         let first_request = Request::Write(plan_transfer(&*handle, class, range.clone()));
         let write_part = move |request: Request| {
             let part_size = request.get_transfer().map_or(0, |transfer| transfer.size);
-            handle.write_blocks(range.start, &take_prefix(&mut parts, part_size as usize))?;
+            let mut request_parts = take_prefix(&mut parts, part_size as usize);
+            if is_fragmented(&request_parts) {
+                request_parts = vec![copy_to_blocks(&request_parts)];
+            }
+            handle.write_blocks(range.start, &request_parts)?;
             range.start += part_size;
             if range.is_empty() {
                 return Ok(ControlFlow::Break(()));
@@ -217,6 +223,13 @@ fn check_range(range: &Range<u64>, alignment: u64) -> io::Result<()> {
     ))
 }
 
+/// Small buffers have 4 KiB pages, and the kernel splits a request that has too many of those.
+fn is_fragmented(parts: &[Bytes]) -> bool {
+    let sizes = parts.iter().map(Bytes::len);
+    let small_size: usize = sizes.filter(|size| *size <= MAX_FRAGMENT_SIZE).sum();
+    parts.len() > 2 && small_size > MAX_FRAGMENT_SIZE
+}
+
 fn is_block_aligned(bytes: &[u8]) -> bool {
     (bytes.as_ptr().addr() | bytes.len()).is_multiple_of(BLOCK_SIZE as usize)
 }
@@ -233,4 +246,18 @@ pub(crate) fn copy_to_blocks(parts: &[impl AsRef<[u8]>]) -> Bytes {
     }
     remainder.fill(0);
     buffer.into_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_many_small_parts_are_fragmented() {
+        let create_parts = |count, size| vec![Bytes::from(vec![0; size]); count];
+        assert!(is_fragmented(&create_parts(16, 80 << 10)));
+        assert!(!is_fragmented(&create_parts(6, 80 << 10)));
+        assert!(!is_fragmented(&create_parts(2, 512 << 10)));
+        assert!(!is_fragmented(&create_parts(3, 1 << 20)));
+    }
 }

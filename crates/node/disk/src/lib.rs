@@ -25,3 +25,6 @@ pub use simulated::{
 
 /// The alignment of writes, in the file and in memory.
 pub const BLOCK_SIZE: u64 = 4096;
+/// Repair and maintenance transfers are split into requests of this size. It is the largest that
+/// Linux sends to most devices unsplit (`max_sectors_kb`).
+pub const BACKGROUND_REQUEST_SIZE: u64 = 1280 << 10;

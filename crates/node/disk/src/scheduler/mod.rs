@@ -13,13 +13,17 @@ use pacer::Pacer;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// A request costs one unit for each started MiB, and at least one.
-const COST_UNIT_SIZE: u64 = 1 << 20;
+/// A request costs one unit for each started multiple of this size, and at least one.
+const COST_UNIT_SIZE: u64 = crate::BACKGROUND_REQUEST_SIZE;
+/// A repair's flush waits until its class is idle, or has started transfers of this cost.
+const MAX_FLUSH_DELAY_COST: u64 = 32;
+/// After a faster flush, the next is not worth delaying.
+const MIN_SLOW_FLUSH_TIME: Duration = Duration::from_micros(100);
 /// The device time of the background requests that a read may find ahead of it.
 const BACKGROUND_TIME_BUDGET: Duration = Duration::from_millis(6);
 const MAX_DEPTH: usize = 8;
 /// By class: the most requests at the device.
-const MAX_RUNNING_COUNTS: [usize; 4] = [32, 8, MAX_DEPTH, 2];
+const MAX_RUNNING_COUNTS: [usize; 4] = [32, 8, 2 * MAX_DEPTH, 2];
 /// By class: a waiting request starts once higher classes have started this many times its cost.
 const SHARE_DIVISORS: [u64; 4] = [0, 4, 32, 32];
 /// A request has stalled if it took this much longer than twice the work that the device had.
@@ -55,8 +59,34 @@ pub(crate) struct SchedulerStatus {
 struct ClassQueue {
     jobs: VecDeque<Job>,
     running_count: usize,
+    running_flush_count: usize,
     /// The cost that higher classes have started while this one was waiting.
     overtaken_cost: u64,
+    delayed_flushes: Vec<Job>,
+    /// The cost of the transfers that have started since the first of `delayed_flushes` arrived.
+    flush_delay_cost: u64,
+}
+
+impl ClassQueue {
+    fn insert_before_transfers(&mut self, job: Job) {
+        let is_not_transfer = |job: &&Job| job.request.get_transfer().is_none();
+        let index = self.jobs.iter().take_while(is_not_transfer).count();
+        self.jobs.insert(index, job);
+    }
+
+    fn release_due_flushes(&mut self) {
+        let is_idle = self.running_count == 0 && self.jobs.is_empty();
+        if is_idle || self.flush_delay_cost >= MAX_FLUSH_DELAY_COST {
+            self.flush_delay_cost = 0;
+            for job in std::mem::take(&mut self.delayed_flushes) {
+                self.insert_before_transfers(job);
+            }
+        }
+    }
+
+    fn get_queued_count(&self) -> usize {
+        self.jobs.len() + self.delayed_flushes.len()
+    }
 }
 
 pub(crate) struct Scheduler {
@@ -65,6 +95,7 @@ pub(crate) struct Scheduler {
     completed_cost: u64,
     /// An estimate of the median device time of one unit of cost.
     unit_time: Duration,
+    was_last_flush_slow: bool,
     pacer: Pacer,
 }
 
@@ -75,6 +106,7 @@ impl Default for Scheduler {
             started_cost: 0,
             completed_cost: 0,
             unit_time: BACKGROUND_TIME_BUDGET,
+            was_last_flush_slow: false,
             pacer: Pacer::default(),
         }
     }
@@ -82,22 +114,23 @@ impl Default for Scheduler {
 
 impl Scheduler {
     /// Flushes and metadata operations precede the transfers of their class, because they finish
-    /// commits that other requests wait for.
+    /// commits that other requests wait for. Slow flushes of repairs instead wait for each other
+    /// and start together, so that they share one commit of the file system's journal.
     pub fn push_job(&mut self, class: WorkClass, job: Job) {
-        let jobs = &mut self.queues[class as usize].jobs;
-        let index = match job.request.get_transfer() {
-            Some(_) => jobs.len(),
-            None => jobs
-                .iter()
-                .take_while(|job| job.request.get_transfer().is_none())
-                .count(),
-        };
-        jobs.insert(index, job);
+        let queue = &mut self.queues[class as usize];
+        match job.request {
+            Request::Read(_) | Request::Write(_) => queue.jobs.push_back(job),
+            Request::Flush if class == WorkClass::Repair && self.was_last_flush_slow => {
+                queue.delayed_flushes.push(job)
+            }
+            Request::Flush | Request::Metadata => queue.insert_before_transfers(job),
+        }
     }
 
     /// Returns the next job that may run one step. Call it after every other method until it
     /// returns `None`.
     pub fn pop_job(&mut self, now: Instant) -> Option<(Ticket, Job)> {
+        self.queues[WorkClass::Repair as usize].release_due_flushes();
         let find_class = |is_eligible: fn(&Self, WorkClass) -> bool| {
             WorkClass::ALL.into_iter().find(|class| {
                 let queue = &self.queues[*class as usize];
@@ -106,12 +139,18 @@ impl Scheduler {
                     && is_eligible(self, *class)
             })
         };
-        let class = find_class(Self::is_share_due).or_else(|| find_class(Self::has_free_depth))?;
+        let class = find_class(Self::is_share_due)
+            .or_else(|| find_class(Self::has_free_depth))
+            .or_else(|| find_class(Self::can_join_flush))?;
         let queue = &mut self.queues[class as usize];
         let job = queue.jobs.pop_front()?;
         queue.running_count += 1;
+        queue.running_flush_count += usize::from(matches!(job.request, Request::Flush));
         queue.overtaken_cost = 0;
         let cost = get_cost(job.request);
+        if !queue.delayed_flushes.is_empty() && job.request.get_transfer().is_some() {
+            queue.flush_delay_cost += cost;
+        }
         self.started_cost += cost;
         for lower_queue in &mut self.queues[class as usize + 1..] {
             if !lower_queue.jobs.is_empty() {
@@ -119,7 +158,7 @@ impl Scheduler {
             }
         }
         let start_time = match (class, job.request) {
-            (_, Request::Metadata) | (WorkClass::Upload, _) => None,
+            (_, Request::Metadata | Request::Flush) | (WorkClass::Upload, _) => None,
             (WorkClass::Read, _) => {
                 self.pacer.record_read(now);
                 None
@@ -146,6 +185,10 @@ impl Scheduler {
     ) {
         let queue = &mut self.queues[ticket.class as usize];
         queue.running_count -= 1;
+        if matches!(ticket.request, Request::Flush) {
+            queue.running_flush_count -= 1;
+            self.was_last_flush_slow = device_time >= MIN_SLOW_FLUSH_TIME;
+        }
         if let Some(job) = remainder {
             queue.jobs.push_front(job);
         }
@@ -167,12 +210,14 @@ impl Scheduler {
     }
 
     pub fn is_queue_empty(&self) -> bool {
-        self.queues.iter().all(|queue| queue.jobs.is_empty())
+        self.queues
+            .iter()
+            .all(|queue| queue.get_queued_count() == 0)
     }
 
     pub fn get_status(&self, now: Instant) -> SchedulerStatus {
         SchedulerStatus {
-            queued_counts: self.queues.each_ref().map(|queue| queue.jobs.len()),
+            queued_counts: self.queues.each_ref().map(ClassQueue::get_queued_count),
             depth: self.get_depth(),
             paced_requests_per_second: self.pacer.get_rate_limit(now),
         }
@@ -188,6 +233,13 @@ impl Scheduler {
         let queue = &self.queues[class as usize];
         let required_cost = SHARE_DIVISORS[class as usize] * get_cost(queue.jobs[0].request);
         class != WorkClass::Read && queue.overtaken_cost >= required_cost
+    }
+
+    fn can_join_flush(&self, class: WorkClass) -> bool {
+        let queue = &self.queues[class as usize];
+        class == WorkClass::Repair
+            && queue.running_flush_count > 0
+            && matches!(queue.jobs[0].request, Request::Flush)
     }
 
     fn has_free_depth(&self, class: WorkClass) -> bool {

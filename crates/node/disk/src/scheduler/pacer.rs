@@ -6,7 +6,7 @@
 use coravel_types::WorkClass;
 use std::time::{Duration, Instant};
 
-/// With 1 MiB requests, this rebuilds an operator in 12 hours.
+/// With whole requests, this rebuilds an operator in 12 hours.
 const MIN_REQUESTS_PER_SECOND: f64 = 70.0;
 /// After a stall, the limit is this fraction of the rate that caused it.
 const DECREASE_FACTOR: f64 = 0.85;

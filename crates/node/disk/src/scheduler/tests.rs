@@ -116,6 +116,40 @@ fn flush_precedes_the_queued_transfers_of_its_class() {
     assert!(matches!(job.request, Request::Flush));
 }
 
+/// Returns a model whose device has taken 10 ms for a flush.
+fn create_model_with_slow_flushes() -> Model {
+    let mut model = Model::new();
+    model.scheduler.push_job(Upload, create_job(Request::Flush));
+    model.serve_slow_requests(1);
+    model
+}
+
+#[test]
+fn slow_repair_flushes_start_together_once_the_class_is_idle() {
+    let mut model = create_model_with_slow_flushes();
+    model.push_transfers(Repair, 3);
+    for _ in 0..3 {
+        model.scheduler.push_job(Repair, create_job(Request::Flush));
+        model.serve_slow_requests(1);
+    }
+    assert_eq!(model.scheduler.get_depth(), 1);
+    for _ in 0..3 {
+        let (_, job) = model.scheduler.pop_job(model.now).unwrap();
+        assert!(matches!(job.request, Request::Flush));
+    }
+    assert!(model.scheduler.is_queue_empty());
+}
+
+#[test]
+fn continuous_transfers_delay_a_repair_flush_by_a_bounded_cost() {
+    let mut model = create_model_with_slow_flushes();
+    model.push_transfers(Repair, 1000);
+    model.scheduler.push_job(Repair, create_job(Request::Flush));
+    model.serve_slow_requests(MAX_FLUSH_DELAY_COST as usize);
+    let (_, job) = model.scheduler.pop_job(model.now).unwrap();
+    assert!(matches!(job.request, Request::Flush));
+}
+
 #[test]
 fn depth_follows_the_speed_of_the_device() {
     let mut model = Model::new();

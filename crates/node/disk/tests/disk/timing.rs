@@ -43,7 +43,7 @@ async fn requests_cost_seeks_transfer_time_and_iops() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn background_transfers_run_one_after_another_and_yield_to_a_read_after_1_mib() {
+async fn background_transfers_run_one_after_another_and_yield_to_a_read_after_one_request() {
     const SIZE: u64 = 16 << 20;
     let device = create_device(0);
     let disk = device.open_disk();
@@ -69,14 +69,14 @@ async fn background_transfers_run_one_after_another_and_yield_to_a_read_after_1_
     );
     assert!(latency <= Duration::from_millis(6 + 9), "{latency:?}");
     let counters = device.get_counters();
-    assert_eq!((counters.read_count, counters.seek_count), (49, 5));
+    assert_eq!((counters.read_count, counters.seek_count), (40, 5));
 
     let mut registry = prometheus_client::registry::Registry::default();
     registry.register_collector(Box::new(disk.get_metrics()));
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).unwrap();
     for expected in [
-        r#"coravel_disk_requests_total{class="repair",operation="read"} 48"#,
+        r#"coravel_disk_requests_total{class="repair",operation="read"} 39"#,
         r#"coravel_disk_requests_total{class="upload",operation="metadata"} 2"#,
         r#"coravel_disk_bytes_total{class="read",operation="read"} 4096"#,
         "coravel_disk_background_depth 1.0",
