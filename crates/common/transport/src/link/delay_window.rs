@@ -98,7 +98,11 @@ impl DelayWindow {
         } else {
             self.size * factor + ADDITIVE_INCREASE
         };
-        self.size = size.max(compute_min_size(round_trips.min)).min(MAX_SIZE);
+        // A receiver delays the acknowledgement of a single packet, which looks like a queue.
+        let packet_pair_size = 2.0 * f64::from(round_trips.max_segment_size);
+        self.size = size
+            .max(compute_min_size(round_trips.min).max(packet_pair_size))
+            .min(MAX_SIZE);
         start_rate.0 = Some((now, self.size / round_trips.smoothed.as_secs_f64()));
     }
 
@@ -136,6 +140,7 @@ mod tests {
                     RoundTrips {
                         min: MIN_ROUND_TRIP,
                         deviation: Duration::ZERO,
+                        max_segment_size: 1448,
                         smoothed,
                     },
                     &mut StartRate::default(),
@@ -185,6 +190,7 @@ mod tests {
                 min: MIN_ROUND_TRIP,
                 smoothed: MIN_ROUND_TRIP + Duration::from_millis(delay_ms),
                 deviation: Duration::from_millis(deviation_ms),
+                max_segment_size: 1448,
             };
             let previous_size = window.size;
             window.record_write(1 << 20, now);
@@ -192,6 +198,23 @@ mod tests {
             window.size < previous_size
         });
         assert_eq!(has_shrunk, [false, false, false, false, false, false, true]);
+    }
+
+    #[test]
+    fn window_holds_two_packets_at_any_delay() {
+        let mut now = Instant::now();
+        let mut window = DelayWindow::new(MIN_ROUND_TRIP, &StartRate::default(), now);
+        let round_trips = RoundTrips {
+            min: MIN_ROUND_TRIP,
+            smoothed: 10 * MIN_ROUND_TRIP,
+            deviation: Duration::ZERO,
+            max_segment_size: 60_000,
+        };
+        for _ in 0..10 {
+            now += UPDATE_INTERVAL;
+            window.update_size(round_trips, &mut StartRate::default(), now);
+        }
+        assert_eq!(window.size, 120_000.0);
     }
 
     #[test]
@@ -203,6 +226,7 @@ mod tests {
             min: MIN_ROUND_TRIP,
             smoothed: MIN_ROUND_TRIP,
             deviation: Duration::ZERO,
+            max_segment_size: 1448,
         };
         window.record_write(1 << 20, now);
         window.update_size(round_trips, &mut start_rate, now);

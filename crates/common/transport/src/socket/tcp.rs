@@ -53,6 +53,7 @@ pub(super) fn read_round_trips(socket: &SockRef<'_>) -> Option<RoundTrips> {
         min: Duration::from_micros(info.tcpi_min_rtt.min(info.tcpi_rtt).into()),
         deviation: Duration::from_micros(info.tcpi_rttvar.into()),
         smoothed: Duration::from_micros(info.tcpi_rtt.into()),
+        max_segment_size: info.tcpi_snd_mss,
     })
 }
 

@@ -138,6 +138,7 @@ impl World {
                 sender,
                 receiver,
                 round_trips: RoundTrips {
+                    max_segment_size: 0,
                     min,
                     smoothed: min,
                     deviation: min / 2,
