@@ -6,8 +6,8 @@
 use coravel_types::WorkClass;
 use std::time::{Duration, Instant};
 
-/// With whole requests, this rebuilds an operator in 12 hours.
-const MIN_REQUESTS_PER_SECOND: f64 = 70.0;
+/// A helper reads about 1 MB per request, so this rebuilds an operator in 12 hours.
+const MIN_REQUESTS_PER_SECOND: f64 = 80.0;
 /// After a stall, the limit is this fraction of the rate that caused it.
 const DECREASE_FACTOR: f64 = 0.85;
 /// The limit grows by a factor of 2^((t / `DOUBLING_TIME`)²), so it stays near the last stall's rate
