@@ -164,13 +164,13 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(*arguments: object) -> Iterator[Cluster]:
+def start_cluster(*arguments: object, nodes_per_operator: int = 1) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="coravel-s3-") as directory:
         cluster = Cluster(Path(directory) / "cluster")
         try:
             run_command(
                 *(BINARY, "dev", "up", "--dir", cluster.directory, "--detach"),
-                *("--nodes-per-operator", 1, *arguments),
+                *("--nodes-per-operator", nodes_per_operator, *arguments),
             )
             yield cluster
         finally:
