@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 /// A directory tree. Paths are relative to its root, which is `""`.
 #[derive(Clone)]
 pub struct Disk {
-    file_system: Arc<dyn FileSystem>,
+    pub(crate) file_system: Arc<dyn FileSystem>,
     dispatcher: Arc<dyn Dispatcher>,
     counters: Arc<RequestCounters>,
 }
@@ -260,7 +260,7 @@ impl Disk {
     }
 }
 
-fn check_path(path: impl AsRef<Path>) -> io::Result<PathBuf> {
+pub(crate) fn check_path(path: impl AsRef<Path>) -> io::Result<PathBuf> {
     let path = path.as_ref();
     if path
         .components()

@@ -1,6 +1,7 @@
 //! The contents of a file.
 
 use crate::backend::{FileHandle, Request, Transfer};
+use crate::disk::check_path;
 use crate::scheduler::get_max_request_size;
 use crate::{BLOCK_SIZE, Disk, Metadata};
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use coravel_runtime::Buffer;
 use coravel_types::WorkClass;
 use std::io::{self, ErrorKind};
 use std::ops::{ControlFlow, Range};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 /// The kernel's offsets are signed.
@@ -71,7 +73,31 @@ impl DiskFile {
         &self,
         class: WorkClass,
         offset: u64,
+        parts: Vec<Bytes>,
+    ) -> io::Result<()> {
+        self.run_write(class, offset, parts, None).await
+    }
+
+    /// Like `write_blocks` and then `sync_data`, but in one job, which saves their thread wakeups
+    /// (journal/small-objects.md). Finally fails with `NotFound` if `path` does not exist: an open
+    /// file accepts writes after its name has been deleted. Does nothing if `parts` has no bytes.
+    pub async fn commit_blocks(
+        &self,
+        class: WorkClass,
+        offset: u64,
+        parts: Vec<Bytes>,
+        path: impl AsRef<Path>,
+    ) -> io::Result<()> {
+        self.run_write(class, offset, parts, Some(check_path(path)?))
+            .await
+    }
+
+    async fn run_write(
+        &self,
+        class: WorkClass,
+        offset: u64,
         mut parts: Vec<Bytes>,
+        commit_path: Option<PathBuf>,
     ) -> io::Result<()> {
         parts.retain(|part| !part.is_empty());
         let size: usize = parts.iter().map(Bytes::len).sum();
@@ -84,7 +110,7 @@ impl DiskFile {
         }
         let (handle, mut range) = (self.handle.clone(), offset..offset + size as u64);
         let first_request = Request::Write(plan_transfer(&*handle, class, range.clone()));
-        let write_part = move |request: Request| {
+        let mut write_part = move |request: Request| {
             let part_size = request.get_transfer().map_or(0, |transfer| transfer.size);
             let mut request_parts = take_prefix(&mut parts, part_size as usize);
             if is_fragmented(&request_parts) {
@@ -101,9 +127,23 @@ impl DiskFile {
                 range.clone(),
             ))))
         };
-        self.disk
-            .run_requests(class, first_request, write_part)
-            .await
+        let (handle, file_system) = (self.handle.clone(), self.disk.file_system.clone());
+        let run_step = move |request| match (request, &commit_path) {
+            (_, None) => write_part(request),
+            (Request::Flush, _) => {
+                handle.sync_data()?;
+                Ok(ControlFlow::Continue(Request::Metadata))
+            }
+            (Request::Metadata, Some(path)) => {
+                file_system.get_metadata(path)?;
+                Ok(ControlFlow::Break(()))
+            }
+            _ => {
+                let next_write = write_part(request)?.continue_value();
+                Ok(ControlFlow::Continue(next_write.unwrap_or(Request::Flush)))
+            }
+        };
+        self.disk.run_requests(class, first_request, run_step).await
     }
 
     /// Replaces the contents of the file, not atomically. `contents` may have any size.

@@ -123,7 +123,11 @@ impl RequestHandler {
             record.bucket = target.get_bucket_name().map(str::to_owned);
             record.key = target.get_object_key().map(str::to_owned);
         }
-        let (head, result) = match self.parse_head(parts, &mut record, now) {
+        let direction = match parts.method {
+            Method::GET | Method::HEAD => Direction::Read,
+            _ => Direction::Write,
+        };
+        let (head, result) = match self.parse_head(parts, direction, &mut record, now) {
             Ok(head) => (head, Ok(())),
             Err(error) => (RequestHead::default(), Err(error)),
         };
@@ -138,15 +142,12 @@ impl RequestHandler {
             started_at: Instant::now(),
             record: Mutex::new(record),
             audit_permit: self.audit_log.reserve_record(),
-            direction: match parts.method {
-                Method::GET | Method::HEAD => Direction::Read,
-                _ => Direction::Write,
-            },
+            direction,
             permit: OnceLock::new(),
             current_permit: current_permit.clone(),
             body: Mutex::new(BodySource::new(body, guard)),
         });
-        let result = self.check_permits(&state).and(result);
+        let result = self.check_audit_permit(&state).and(result);
         (state, result)
     }
 
@@ -155,6 +156,7 @@ impl RequestHandler {
     fn parse_head(
         &self,
         parts: &mut Parts,
+        direction: Direction,
         record: &mut AuditRecord,
         now: OffsetDateTime,
     ) -> S3Result<RequestHead> {
@@ -163,6 +165,11 @@ impl RequestHandler {
         let claim = SignatureClaim::parse(&parts.headers, &query)?;
         let access_key = claim.as_ref().map(SignatureClaim::get_access_key_id);
         record.access_key = access_key.map(|id| truncate_text(id, MAX_CLAIM_SIZE));
+        if let Some(access_key) = access_key {
+            // A refusal at this point costs neither the canonical request nor routing.
+            let admission = self.client.check_admission(access_key, direction);
+            admission.into_s3()?;
+        }
         check_headers(&parts.method, &parts.headers)?;
         let (mut signature, mut framing) = (None, None);
         if let Some(claim) = claim {
@@ -178,7 +185,7 @@ impl RequestHandler {
         })
     }
 
-    fn check_permits(&self, state: &RequestState) -> S3Result {
+    fn check_audit_permit(&self, state: &RequestState) -> S3Result {
         if state.audit_permit.is_none() {
             self.metrics.unaudited_refusals.inc();
             return Err(s3_error!(
@@ -186,14 +193,7 @@ impl RequestHandler {
                 "the audit log cannot be written"
             ));
         }
-        // A refusal at this point costs neither routing nor the signature's verification.
-        let Some(signature) = &state.head.signature else {
-            return Ok(());
-        };
-        let access_key = &signature.access_key_id;
-        self.client
-            .check_admission(access_key, state.direction)
-            .into_s3()
+        Ok(())
     }
 
     async fn route_request(

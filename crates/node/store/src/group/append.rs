@@ -6,7 +6,6 @@ use crate::data_directory::{PROJECTIONS_DIRECTORY, allow_absence, create_directo
 use crate::index_format::Entry;
 use crate::location::{Location, MAX_SEQUENCE, Position, Span};
 use crate::record::{ExtentName, Record, list_zero_parts};
-use bytes::Bytes;
 use coravel_disk::{BLOCK_SIZE, DiskFile};
 use coravel_types::WorkClass;
 use std::io;
@@ -152,7 +151,8 @@ impl GroupWriter {
         self.log.tail.offset = end;
         self.log.unindexed_bytes += size;
         self.group.volume.unindexed_bytes.fetch_add(size, Relaxed);
-        if let Err(error) = self.write_and_sync(name, &file, start, parts).await {
+        let (class, path) = (self.get_class(), self.group.format_path(name));
+        if let Err(error) = file.commit_blocks(class, start, parts, path).await {
             self.log.open_extent = None;
             self.record_entries(locations.iter().map(|(_, it)| Entry::Dead(it.span)));
             // The records may be readable and not durable, so a recovery should not adopt them.
@@ -163,21 +163,6 @@ impl GroupWriter {
         self.record_entries(entries.map(|(segment, location)| Entry::Put(segment, location)));
         self.group.volume.record_write_success();
         Ok(())
-    }
-
-    async fn write_and_sync(
-        &self,
-        name: ExtentName,
-        file: &DiskFile,
-        offset: u64,
-        parts: Vec<Bytes>,
-    ) -> io::Result<()> {
-        file.write_blocks(self.get_class(), offset, parts).await?;
-        // An open file accepts writes after its name has been deleted.
-        let (class, path) = (self.get_class(), self.group.format_path(name));
-        let lookup = self.group.volume.disk.get_metadata(class, path);
-        let (sync_result, lookup_result) = tokio::join!(file.sync_data(class), lookup);
-        sync_result.and(lookup_result.map(drop))
     }
 
     /// Returns the open extent, which is a new one unless the last has room for `size` bytes.
