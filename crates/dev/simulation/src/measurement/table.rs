@@ -82,7 +82,7 @@ const SCENARIOS: &[Scenario] = &[
         name: "rebuild",
         target: "p99 of a 60 MB read under 200 ms; sites 5 to 20 ms apart, 10 Gbit/s",
         common_arguments: "",
-        runs: &[("no rebuild", "read --objects 12"), ("rebuild", "rebuild")],
+        runs: &[("no rebuild", "read --objects 12"), ("rebuild", "rebuild --gateways 8")],
         summary: Summary::Ratios,
     },
     Scenario {
