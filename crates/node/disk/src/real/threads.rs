@@ -128,14 +128,13 @@ fn run_thread(pool: &Arc<Mutex<PoolState>>, cpu_class: CpuClass) {
         if let Some(start_time) = ticket.start_time {
             thread::sleep(start_time.saturating_duration_since(Instant::now()));
         }
-        let (start_time, start_sleep_count) = (Instant::now(), get_sleep_count());
+        let (start_time, start_usage) = (Instant::now(), ThreadUsage::read_current());
         let remainder = job.run_step();
         let elapsed = start_time.elapsed();
-        // A thread that never slept spent its time on the CPU or waiting for it, not on the device.
-        let device_time = if get_sleep_count() == start_sleep_count {
-            Duration::ZERO
-        } else {
+        let device_time = if ThreadUsage::read_current().has_waited_for_device(start_usage) {
             elapsed
+        } else {
+            Duration::ZERO
         };
         state = pool.lock();
         state.groups[cpu_class as usize].available_count += 1;
@@ -177,14 +176,32 @@ fn wait_for_job(
     }
 }
 
-/// Returns the calling thread's number of voluntary context switches.
-#[allow(unsafe_code)]
-fn get_sleep_count() -> libc::c_long {
-    // SAFETY: `rusage` consists of integers, and getrusage writes only to it.
-    unsafe {
-        let mut usage: libc::rusage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_THREAD, &raw mut usage);
-        usage.ru_nvcsw
+#[derive(Clone, Copy)]
+struct ThreadUsage {
+    /// Voluntary context switches.
+    sleep_count: libc::c_long,
+    page_fault_count: libc::c_long,
+}
+
+impl ThreadUsage {
+    #[allow(unsafe_code)]
+    fn read_current() -> Self {
+        // SAFETY: `rusage` consists of integers, and getrusage writes only to it.
+        let usage = unsafe {
+            let mut usage: libc::rusage = std::mem::zeroed();
+            libc::getrusage(libc::RUSAGE_THREAD, &raw mut usage);
+            usage
+        };
+        Self {
+            sleep_count: usage.ru_nvcsw,
+            page_fault_count: usage.ru_minflt + usage.ru_majflt,
+        }
+    }
+
+    /// A thread that never slept spent its time on the CPU or waiting for it. A page fault in a new
+    /// buffer can sleep for compaction or for the hypervisor (journal/performance.md).
+    fn has_waited_for_device(self, start: Self) -> bool {
+        self.sleep_count != start.sleep_count && self.page_fault_count == start.page_fault_count
     }
 }
 
