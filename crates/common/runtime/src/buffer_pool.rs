@@ -16,9 +16,12 @@ const MIN_POOLED_SIZE: usize = 16 << 10;
 const MIN_CAPACITY: usize = 40 << 10;
 const CLASS_COUNT: usize = 12;
 const SHARD_COUNT: usize = 64;
+/// All threads share one shard from this size on. Such a region exceeds a core's cache, and a stock
+/// for each thread would multiply the page faults (journal/performance.md).
+const MIN_SHARED_SIZE: usize = 1 << 20;
 const MAX_FREE_BYTES: usize = 1 << 30;
 /// A region that stays free for a whole interval is released.
-const TRIM_INTERVAL: Duration = Duration::from_secs(5);
+const TRIM_INTERVAL: Duration = Duration::from_secs(20);
 /// Start offsets vary within this range, so that equal indexes of several buffers do not compete
 /// for one cache set.
 const OFFSET_RANGE: usize = 4096;
@@ -142,7 +145,12 @@ impl Region {
             return None;
         }
         let class = size.div_ceil(MIN_CAPACITY).next_power_of_two().ilog2() as usize;
-        let shard = &POOLS[pool as usize][SHARD_INDEX.with(|index| *index)];
+        let shard_index = if size < MIN_SHARED_SIZE {
+            SHARD_INDEX.with(|index| *index)
+        } else {
+            0
+        };
+        let shard = &POOLS[pool as usize][shard_index];
         let free_list = shard.0.get(class)?;
         let reused = free_list.lock().pop_mapping();
         let mapping = match reused {
@@ -239,6 +247,15 @@ mod tests {
         assert!(!Buffer::allocate(SIZE).contains(&MARKER));
         assert!(!Buffer::allocate_page_aligned(SIZE).contains(&MARKER));
         assert!(PlaintextBuffer::allocate(SIZE).contains(&MARKER));
+    }
+
+    #[test]
+    fn large_region_is_reused_by_another_thread() {
+        const SIZE: usize = 7 << 20;
+        const MARKER: u8 = 0x5c;
+        PlaintextBuffer::allocate(SIZE).fill(MARKER);
+        let other_thread = thread::spawn(|| PlaintextBuffer::allocate(SIZE)[0]);
+        assert_eq!(other_thread.join().unwrap(), MARKER);
     }
 
     #[test]
