@@ -26,9 +26,11 @@ const BYTES_PER_BUDGET_UNIT: usize = 16 << 10;
 pub struct StreamOptions {
     /// Selects the connections and threads, and the stream's rank at this process's link.
     pub class: WorkClass,
-    /// Set for a stream of large messages. It takes an idle connection if there is one, and the task that
-    /// receives from it then reads the socket itself.
+    /// Set for a stream of large messages. It takes an idle connection if there is one.
     pub is_bulk: bool,
+    /// The task that receives from a connection's only bulk stream reads the socket itself. That
+    /// saves CPU time, but then one core both decrypts and consumes.
+    pub allows_lease: bool,
     /// The peer may start a message while fewer bytes than this are in transit or unread.
     pub receive_window: u32,
     /// The stream fails with `PeerSilent` when the peer's process sends nothing at all for this
@@ -44,6 +46,7 @@ impl Default for StreamOptions {
         Self {
             class: WorkClass::Read,
             is_bulk: false,
+            allows_lease: true,
             receive_window: INITIAL_WINDOW,
             silence_timeout: Duration::from_secs(10),
             max_message_size: MAX_MESSAGE_SIZE,

@@ -28,6 +28,7 @@ pub(super) struct StreamState {
     receive_window: u32,
     pub max_message_size: usize,
     pub is_bulk: bool,
+    pub allows_lease: bool,
     /// The cost of the messages that have started and that the application has not taken.
     unconsumed_cost: i64,
     partial_message: Option<PartialMessage>,
@@ -52,6 +53,7 @@ impl StreamState {
             receive_window,
             max_message_size: options.max_message_size,
             is_bulk: options.is_bulk,
+            allows_lease: options.allows_lease,
             unconsumed_cost: 0,
             partial_message: None,
             messages: VecDeque::new(),

@@ -22,6 +22,9 @@ use tokio::time::Instant;
 const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(2);
 /// Covers the reply, the key block and the framing.
 const WINDOW_MARGIN: usize = 64 << 10;
+/// With fewer open transfers, other threads decrypt while a read decodes, which shortens it. With
+/// more, the lease's lower CPU time is worth more (journal/performance.md).
+const MIN_LEASING_TRANSFER_COUNT: u32 = 24;
 
 enum Transfer {
     Opening(BoxFuture<'static, Result<ProjectionStream, TransferError>>),
@@ -71,16 +74,18 @@ impl Source {
         let size = descriptor
             .geometry
             .get_range_size(target.slot, stripes.clone());
+        let open_count = {
+            let mut table = monitor.get_table().lock();
+            table.add_open_transfers(target.node, 1);
+            table.count_all_open_transfers()
+        };
         let options = StreamOptions {
             // The range bounds the memory. Credit is due at half of the window, so none is sent.
             receive_window: u32::try_from(2 * size + WINDOW_MARGIN).unwrap_or(u32::MAX),
             is_bulk: size >= MIN_BULK_SIZE,
+            allows_lease: open_count >= MIN_LEASING_TRANSFER_COUNT,
             ..monitor.get_options()
         };
-        monitor
-            .get_table()
-            .lock()
-            .add_open_transfers(target.node, 1);
         let opening_monitor = monitor.clone();
         let opening = async move {
             if !delay.is_zero() {

@@ -31,7 +31,10 @@ impl State {
     pub fn can_lease(&self) -> bool {
         self.role == Role::Dialer
             && self.streams.len() == 1
-            && self.has_bulk_stream()
+            && self
+                .streams
+                .values()
+                .all(|it| it.is_bulk && it.allows_lease)
             && self.probe_sent_at.is_none()
     }
 
