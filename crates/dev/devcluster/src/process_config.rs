@@ -13,7 +13,7 @@ use std::{fs, thread};
 use toml::{Table, Value, toml};
 
 /// A role's processes together get this many threads per core and priority.
-const THREADS_PER_CORE: usize = 4;
+const THREADS_PER_CORE: usize = 2;
 const MAX_CATALOG_THREAD_COUNT: usize = 8;
 
 pub(crate) fn build_catalog_addresses(ports: &[u16]) -> CatalogAddresses {
