@@ -180,7 +180,8 @@ fn wait_for_job(
 struct ThreadUsage {
     /// Voluntary context switches.
     sleep_count: libc::c_long,
-    page_fault_count: libc::c_long,
+    /// Blocks read from a device or written to one.
+    block_count: libc::c_long,
 }
 
 impl ThreadUsage {
@@ -194,14 +195,14 @@ impl ThreadUsage {
         };
         Self {
             sleep_count: usage.ru_nvcsw,
-            page_fault_count: usage.ru_minflt + usage.ru_majflt,
+            block_count: usage.ru_inblock + usage.ru_oublock,
         }
     }
 
-    /// A thread that never slept spent its time on the CPU or waiting for it. A page fault in a new
-    /// buffer can sleep for compaction or for the hypervisor (journal/performance.md).
+    /// A thread that never slept spent its time on the CPU or waiting for it. One that transferred
+    /// no block slept on a lock or in a page fault (journal/performance.md).
     fn has_waited_for_device(self, start: Self) -> bool {
-        self.sleep_count != start.sleep_count && self.page_fault_count == start.page_fault_count
+        self.sleep_count != start.sleep_count && self.block_count != start.block_count
     }
 }
 
