@@ -3,7 +3,7 @@
 //! A thread that finishes a step asks the scheduler for the next itself, so a job of any number of
 //! steps costs two wakeups, and a busy disk one per job.
 
-use crate::backend::{Dispatcher, Job};
+use crate::backend::{Dispatcher, Job, Request};
 use crate::scheduler::{Scheduler, SchedulerStatus, Ticket};
 use coravel_runtime::CpuClass;
 use coravel_types::WorkClass;
@@ -129,9 +129,11 @@ fn run_thread(pool: &Arc<Mutex<PoolState>>, cpu_class: CpuClass) {
             thread::sleep(start_time.saturating_duration_since(Instant::now()));
         }
         let (start_time, start_usage) = (Instant::now(), ThreadUsage::read_current());
+        let request = job.request;
         let remainder = job.run_step();
         let elapsed = start_time.elapsed();
-        let device_time = if ThreadUsage::read_current().has_waited_for_device(start_usage) {
+        let device_time = if ThreadUsage::read_current().has_waited_for_device(start_usage, request)
+        {
             elapsed
         } else {
             Duration::ZERO
@@ -200,9 +202,11 @@ impl ThreadUsage {
     }
 
     /// A thread that never slept spent its time on the CPU or waiting for it. One that transferred
-    /// no block slept on a lock or in a page fault (journal/performance.md).
-    fn has_waited_for_device(self, start: Self) -> bool {
-        self.sleep_count != start.sleep_count && self.block_count != start.block_count
+    /// no block slept on a lock or in a page fault (journal/performance.md), except in a flush,
+    /// whose blocks the journal's thread writes.
+    fn has_waited_for_device(self, start: Self, request: Request) -> bool {
+        self.sleep_count != start.sleep_count
+            && (self.block_count != start.block_count || matches!(request, Request::Flush))
     }
 }
 

@@ -117,12 +117,11 @@ impl Scheduler {
     /// commits that other requests wait for. Slow flushes of repairs instead wait for each other
     /// and start together, so that they share one commit of the file system's journal.
     pub fn push_job(&mut self, class: WorkClass, job: Job) {
+        let is_delayed = self.is_delayed_flush(class, job.request);
         let queue = &mut self.queues[class as usize];
         match job.request {
+            _ if is_delayed => queue.delayed_flushes.push(job),
             Request::Read(_) | Request::Write(_) => queue.jobs.push_back(job),
-            Request::Flush if class == WorkClass::Repair && self.was_last_flush_slow => {
-                queue.delayed_flushes.push(job)
-            }
             Request::Flush | Request::Metadata => queue.insert_before_transfers(job),
         }
     }
@@ -189,8 +188,12 @@ impl Scheduler {
             queue.running_flush_count -= 1;
             self.was_last_flush_slow = device_time >= MIN_SLOW_FLUSH_TIME;
         }
-        if let Some(job) = remainder {
-            queue.jobs.push_front(job);
+        match remainder {
+            Some(job) if self.is_delayed_flush(ticket.class, job.request) => {
+                self.push_job(ticket.class, job)
+            }
+            Some(job) => self.queues[ticket.class as usize].jobs.push_front(job),
+            None => {}
         }
         let cost = get_cost(ticket.request);
         self.completed_cost += cost;
@@ -233,6 +236,10 @@ impl Scheduler {
         let queue = &self.queues[class as usize];
         let required_cost = SHARE_DIVISORS[class as usize] * get_cost(queue.jobs[0].request);
         class != WorkClass::Read && queue.overtaken_cost >= required_cost
+    }
+
+    fn is_delayed_flush(&self, class: WorkClass, request: Request) -> bool {
+        class == WorkClass::Repair && matches!(request, Request::Flush) && self.was_last_flush_slow
     }
 
     fn can_join_flush(&self, class: WorkClass) -> bool {

@@ -141,6 +141,20 @@ fn slow_repair_flushes_start_together_once_the_class_is_idle() {
 }
 
 #[test]
+fn slow_flush_that_continues_a_repair_job_waits_for_queued_transfers() {
+    let mut model = create_model_with_slow_flushes();
+    model.push_transfers(Repair, 2);
+    let (ticket, _) = model.scheduler.pop_job(model.now).unwrap();
+    let remainder = Some(create_job(Request::Flush));
+    model
+        .scheduler
+        .complete_request(ticket, 10 * MILLISECOND, remainder, model.now);
+    let (_, job) = model.scheduler.pop_job(model.now).unwrap();
+    assert!(matches!(job.request, Request::Read(_)));
+    assert!(!model.scheduler.is_queue_empty());
+}
+
+#[test]
 fn continuous_transfers_delay_a_repair_flush_by_a_bounded_cost() {
     let mut model = create_model_with_slow_flushes();
     model.push_transfers(Repair, 1000);
