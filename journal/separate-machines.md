@@ -1,7 +1,8 @@
 # Separate machines
 
 Current figures and their method are in [docs/capacity.md](../docs/capacity.md). The first three sections
-are the first series, with 12 storage machines; the second series starts at [Scaling out](#scaling-out).
+are the first series, with 12 storage machines; the second series starts at [Scaling out](#scaling-out). Both are of
+release 0.1.0. The third, on the rewritten data path, starts at [Release 0.3.0](#release-030).
 
 ## Setup
 
@@ -181,3 +182,150 @@ applying a committed entry: one stall of 1.6 s. The regression test occupies the
 The repeat of the fault list on cf2a677 is in docs/capacity.md. I interrupted the scrub after it by restarting nodes:
 eight of twelve had finished, with 0 of 8,264 projections damaged. With `fstat` in place of the projection's `fsync`,
 a power loss on the storage machines left acknowledged objects unreadable, and the checker failed.
+
+## The figures that release 0.1.0 published
+
+### Summary: Method
+
+| | |
+|---|---|
+| Machines | Virtual, on shared AMD EPYC hosts, whose speed varies by up to a factor of 2. One core and 4 GiB per storage node, three to eight cores per gateway, five catalog machines |
+| Disks | ext4 on virtual disks. The guests' page caches were dropped every 5 s; the hosts' could not be |
+| Network | A user-space tunnel on the machines' own cores, with a 2 ms round trip and 60,000-byte packets. It carries 220 to 320 MB/s per gateway, so **it cannot carry 60 MB in 200 ms**; 4 MB reads stand in. Above 256 machines, it also delays the first packet to a peer after 30 s of silence |
+| Data | 60 MB objects, 2 to 3.3 GB per node, about 100 groups per node |
+| Load | Open loop (Poisson, Zipf 0.9) over plain HTTP on each gateway, every byte checked. The full load is 83 reads and 15 writes of 60 MB a second, scaled by the machine count, plus 10 to 80 reads of 4 MB. Latency counts from the scheduled time, and a failure as infinite |
+| A round | Load for 30 to 45 s, SIGKILL to one operator's nodes, and `operator replace` a second later, with empty nodes on the same machines. It ends when `status` reports the last segment |
+
+Settings are the defaults. Each row is one round. No round had the limit on
+[background disk I/O](../docs/node.md), and the smaller clusters also lacked a change that raises the rate of paced targets;
+the tables above have every round.
+
+### Summary: Rebuild under load
+
+| Storage machines | Restored | Aggregate | Per replacement node | First byte, median node | Busiest helper to the mean | Catalog leader |
+|---|---|---|---|---|---|---|
+| 12 | 4.1 GB in 43 s | 0.095 GB/s | 47.7 MB/s | 0.2 s | 1.12 | 0.05 cores |
+| 48 | 17.6 GB in 58 s | 0.30 GB/s | 38.1 MB/s | 0.2 s | 1.11 | 0.06 cores |
+| 252 | 139 GB in 83 s | 1.67 GB/s | 39.7 MB/s | 0.4 s | 1.14 | 0.27 cores |
+| 948 | 507 GB in 87 s | **5.85 GB/s** | 37.0 MB/s | 1.2 s | 1.18 | 0.69 cores |
+| 948, half the load | 528 GB in 89 s | 5.93 GB/s | 37.5 MB/s | 1.7 s | 1.20 | 0.80 cores |
+
+Helpers sent 4.00 bytes per restored byte at every size. The 158 targets of the largest cluster held
+6.4 to 6.9 GB/s until the first of them finished; the fullest had 8 to 9% more data than the mean, which
+is sampling noise at this data size. The rate per node there is 78% of that at 12 machines, whose targets
+ran above the minimum rate, and 97% of that at 48. The leader also answered three status requests a second.
+
+| Storage machines | 4 MB reads, healthy; rebuild | First-byte p99, ms | Whole p50, ms | Whole p99, ms | Ratio | 60 MB p99, s | Failed requests |
+|---|---|---|---|---|---|---|---|
+| 12 | 324; 460 | 61; 74 | 31; 32 | 85; 90 | 1.06 | 0.57; 0.59 | 0 of 1,162 |
+| 48 | 783; 1,186 | 63; 78 | 30; 35 | 95; 117 | 1.23 | 0.52; 0.67 | 0 of 2,821 |
+| 252, ten gateways | 1,192; 3,034 | 132; 154 | 42; 45 | 205; 238 | 1.16 | 1.4; 2.0 | 0 of 8,024 |
+| 948 | 1,630; 7,026 | 893; 1,254 | 219; 187 | 1,544; 1,926 | 1.25 | 10; 15 | 32 of 21,350 |
+| 948, half the load | 1,704; 7,142 | 291; 582 | 93; 85 | 331; 616 | 1.86 | 1.3; 1.8 | 0 of 15,681 |
+
+**From 252 machines on, reads miss 200 ms with or without a rebuild.** At the full load the tunnels of
+the 40 gateways were nearly saturated, and the failures are 20 s timeouts on three of them. At half the
+load, reads took up to 2 s in the two seconds after the replacement; after that the p99 was 320 ms.
+The row for 252 omits an eleventh gateway, which lost 44% of its CPU time to other tenants: 156 of its reads
+timed out. In the largest cluster, the 40 gateways were the fastest of 46.
+
+### Summary: Rebuild without readers
+
+| Storage machines | Aggregate | Per replacement node |
+|---|---|---|
+| 12 | 0.16 GB/s | 79 MB/s |
+| 48 | 0.53 GB/s | 66 MB/s |
+| 252 | 2.5 GB/s | 60 MB/s |
+| 948 | 8.2 to 9.7 GB/s for 45 s; at most 6.7 GB/s to the last segment | at most 42 MB/s |
+
+The slowest helpers' cores limit these rates, and the tunnel uses most of their time. A slow helper keeps its
+share of the work, so the last repairs wait for it: the largest round was stopped after 79 s, with 8 of
+149,000 segments left. The 11.6 GB/s of a 12-hour rebuild were not reached.
+
+### Summary: Paused helpers
+
+With 948 machines, the full load and `max_in_flight = 160`, all 158 nodes of a second operator got SIGSTOP for
+30 s. This round used an earlier build.
+
+| Measure | Result |
+|---|---|
+| Repairs in flight throughout, by the nodes' counters | at least 25,870 |
+| Rate during the pause | 4.4 to 5.7 GB/s |
+| Peak resident memory | 45 MB per target, 80 MB per helper |
+| To the last segment | 149 s, or 3.1 GB/s; the last 16% of the segments took 52 s |
+| Failed requests | 169 of 27,310, nearly all on one saturated gateway |
+| Afterwards, with two operators stopped, reading only rebuilt projections | all 38,279 preloaded objects (1.5 TB) were right |
+
+## Release 0.3.0
+
+The method is in docs/capacity.md. Three clusters of 34 machines ran side by side on different hosts, so compare
+rounds within a row. Figures are MB/s per node, one round each unless several are listed.
+
+### What each change gained
+
+The changes are cumulative, from top to bottom.
+
+| Build | 150 IOPS, large objects | 150 IOPS, 0.3 MB | 1 Gbit/s, an operator at a fifth |
+|---|---|---|---|
+| The packed store as it landed | 30, 32 | 8.7 | 31 |
+| At least one disk request of read-ahead per helper stream; 1.25 MiB requests; flushes wait behind queued writes | 55 | 31 | 33 |
+| Flushes start together and are not paced; small buffers are copied into one | 60 | 48 | |
+| Flushes also wait for running requests | 66 | 61, also without pacing and the delay window | |
+| Two packets in the smallest delay window | | 64, 66 with 24 groups per node | 51; without writes 53, 52, 51 against 58, 63, 62 stopped |
+| Released: equal 3 MiB shares in place of that read-ahead; pacing floor 80, not 70 | 58, 56, 62 | 49, 49, 56 | 51, 52 against 66, 61 stopped |
+
+Three changes share the second row and two the third, so their separate gains follow only from counters. The large objects' second to fourth rows
+had 2.6 GB per node, a quarter of it in small objects, and the small objects' first two rows 1.5 GB. More data per group
+raises the rate, so **the last row is not comparable with the fourth**, and I did not show that the released build is slower.
+Fast disks gave 113 as the store landed, 104, 109 and 108 in the fifth row's build, and 73 in the second row's on another cluster's hosts.
+
+**Helpers without read-ahead.** Their repair reads averaged 450 KB, and 150 KB with small objects, although a batch is
+contiguous. The first five streams took all that the quota grants one operator. The simulation found the same fault at
+the same time ([simulation.md](simulation.md)), and its fix was kept, because it had been tested on long links. Its
+2 MiB do not fill whole requests: helpers issue 35,400 reads per 7.3 GB, against 29,000 with one request per
+read-ahead, but seek less (3.0 against 3.6 per projection). Rounding the share to whole requests was not tried.
+
+**Syncs.** A target's sync cost about five operations: two journals, because the file system is on a loop device, and their flushes. Delaying
+flushes behind queued writes saved a tenth of that, because the pacer then spaced them 14 ms apart and each made
+its own commit. Started together they saved another tenth. Waiting until the class is idle lowered the device's flushes
+from 4,197 to 2,822 for the same data. A batch still pays about one index frame, because the target takes its 96
+groups in rotation and the store indexes at 512 MiB per disk. Several consecutive batches per group would be the next step.
+
+**Split writes.** A batch of 78 KB records is a list of buffers with 4 KiB pages, and the device takes 128 segments. Copying each request
+into one huge page lowered a target's device writes from 4.2 to 2.7 per restored MB.
+
+**Fragmented groups.** Helpers still need two device requests per read of small records. With 24 groups per node it is 1.4, so the cause is
+probably the small preallocations of young groups. A full group preallocates 32 MiB.
+
+### The delay window on a jittery path
+
+Nodes at 1 Gbit/s, none slower. The tunnel's smoothed round trip was 10 to 25 ms against a minimum of 2, and repair
+connections were paced at 1 to 20 MB/s on a link that was a third full.
+
+| Window | MB/s | 4 MB read p50; p99, ms |
+|---|---|---|
+| As designed | 39 | 44; 223 |
+| None (three of four targets recorded) | 86 | 77; 348 |
+| **At least two packets** | 63 | 49; 301 |
+| Not cut to twice the used size on a decrease (other hosts) | 56 | 40; 288 |
+| Both | 67 | 48; 160 |
+| A target delay of 15 ms (other hosts) | 72 | 51; 230 |
+
+The minimum was below one 60,000-byte packet, whose acknowledgement the receiver delays. **That gain exists only with such packets.**
+The other two changes might help real paths, but single rounds on a tunnel do not justify a weaker protection of reads.
+The window also explains most of the slow operator's row: with all operators at 1 Gbit/s the rate was 63, and with one
+stopped four batches bypass it. The slow operator still sent 3 to 5% of the bytes, as targets measured it again.
+
+### Failures and open questions
+
+- No request failed in a rebuild round, and no byte was wrong. Two runs of two power losses each lost none of 9,192 and 19,458 acknowledged
+  objects. In the first, my script's unsynced PID file kept nodes from restarting. After the second, one node reconciled one group. No
+  planted fault confirmed that these runs expose a missing sync.
+- With 1,500-byte packets and the full load, the gateways' tunnels saturated: 26 MB/s and a read p99 of 1.9 s without loss, and 26 and 3.2 s
+  with it. Neither rebuild ended within 60 s. The packet size was set on the route. The inspected sockets all used BBR.
+- The healthy p99 of 4 MB reads was 135 ms in the one round of 0.2.0, and 145 to 330 here, while the median of 60 MB reads fell from
+  396 ms to between 210 and 330. A large read's wider window may queue ahead of small ones in the gateway's tunnel. Not isolated.
+- On a saturated link a gateway starts 0.6 to 0.8 hedges per segment and receives 10 to 12% extra bytes; 0.2.0 had 0.13 and 2%. That may be why
+  reads cost more CPU time.
+- Two rounds were void: a barrier in my script failed, and a test disk was too full for `operator replace`, which refused correctly.
+  One catalog machine was lost during the rounds with small objects and 24 groups, without a failed request.
