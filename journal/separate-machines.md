@@ -272,11 +272,11 @@ The changes are cumulative, from top to bottom.
 | Flushes start together and are not paced; small buffers are copied into one | 60 | 48 | |
 | Flushes also wait for running requests | 66 | 61, also without pacing and the delay window | |
 | Two packets in the smallest delay window | | 64, 66 with 24 groups per node | 51; without writes 53, 52, 51 against 58, 63, 62 stopped |
-| Released: equal 3 MiB shares in place of that read-ahead; pacing floor 80, not 70 | 58, 56, 62 | 49, 49, 56 | 51, 52 against 66, 61 stopped |
+| Published: equal 3 MiB shares in place of that read-ahead; pacing floor 80, not 70 | 58, 56, 62 | 49, 49, 56 | 51, 52 against 66, 61 stopped |
 
 Three changes share the second row and two the third, so their separate gains follow only from counters. The large objects' second to fourth rows
 had 2.6 GB per node, a quarter of it in small objects, and the small objects' first two rows 1.5 GB. More data per group
-raises the rate, so **the last row is not comparable with the fourth**, and I did not show that the released build is slower.
+raises the rate, so **the last row is not comparable with the fourth**, and I did not show that the published build is slower.
 Fast disks gave 113 as the store landed, 104, 109 and 108 in the fifth row's build, and 73 in the second row's on another cluster's hosts.
 
 **Helpers without read-ahead.** Their repair reads averaged 450 KB, and 150 KB with small objects, although a batch is
@@ -296,6 +296,10 @@ into one huge page lowered a target's device writes from 4.2 to 2.7 per restored
 
 **Fragmented groups.** Helpers still need two device requests per read of small records. With 24 groups per node it is 1.4, so the cause is
 probably the small preallocations of young groups. A full group preallocates 32 MiB.
+
+**Later changes.** The published rounds precede the commits that made a record's commit one job and counted device time only for
+transferred blocks. By the code, each of those disabled the shared flushes, so the scheduler now handles both. One round
+after that, with 24 groups per node at 150 IOPS, gave 74 MB/s and a read p99 of 301 ms healthy and 248 during it, against 61 and 68 MB/s before.
 
 ### The delay window on a jittery path
 
