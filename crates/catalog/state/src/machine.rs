@@ -169,7 +169,15 @@ impl StateMachine {
         raft_metadata: &[u8],
         durability: Durability,
     ) -> Result<Vec<CommandOutcome>, StateError> {
-        self.run_guarded(|| self.commit_batch(commands, raft_metadata, durability))
+        self.run_guarded(|| {
+            let result = self.commit_batch(commands, raft_metadata, durability);
+            // Every restart would apply the same command, and fail before any other check runs.
+            if let Err(error @ StateError::Corrupt { .. }) = &result {
+                let fault = StorageFault::Corrupt(error.to_string());
+                self.0.faults.record_fault(fault);
+            }
+            result
+        })
     }
 
     fn commit_batch(

@@ -6,6 +6,7 @@ use coravel_catalog_state::tampering::{StoredHash, remove_all_rows};
 use coravel_catalog_state::{
     Durability, InternalCommand, LogCommand, StateError, StateMachine, StorageFault,
 };
+use coravel_protocol::command::Precondition;
 use coravel_protocol::query::{GetPosition, LookupObject, Query};
 use coravel_types::CommitIndex;
 use std::fs::{self, File};
@@ -28,13 +29,13 @@ fn scrub_rows(machine: &StateMachine, mut between_steps: impl FnMut()) -> Result
     Ok(step_count)
 }
 
-fn open_tampered_copy(harness: &Harness, stored_hash: StoredHash) -> StateMachine {
+fn open_tampered_copy(harness: &Harness, table: &str, stored_hash: StoredHash) -> StateMachine {
     let path = harness.get_path(&format!("copy-{}", rand::random::<u64>()));
     let copy = StateMachine::open(&path, 0).unwrap();
     copy.import_snapshot(&harness.export_snapshot()[..])
         .unwrap();
     drop(copy);
-    remove_all_rows(&path, "OBJECTS", stored_hash).unwrap();
+    remove_all_rows(&path, table, stored_hash).unwrap();
     StateMachine::open(&path, 0).unwrap()
 }
 
@@ -113,10 +114,10 @@ fn scrub_follows_concurrent_writes() {
 fn rows_without_the_stored_hash_fail_the_scrub_and_the_export() {
     let mut harness = Harness::new();
     harness.put_object("a");
-    let machine = open_tampered_copy(&harness, StoredHash::Stale);
+    let machine = open_tampered_copy(&harness, "OBJECTS", StoredHash::Stale);
     assert_corrupt(scrub_rows(&machine, || ()), "have the hash");
 
-    let machine = open_tampered_copy(&harness, StoredHash::Stale);
+    let machine = open_tampered_copy(&harness, "OBJECTS", StoredHash::Stale);
     let mut bytes = Vec::new();
     let result = machine
         .open_snapshot()
@@ -126,7 +127,7 @@ fn rows_without_the_stored_hash_fail_the_scrub_and_the_export() {
     let error = harness.machine.import_snapshot(&bytes[..]).unwrap_err();
     assert!(error.to_string().contains("truncated"), "{error}");
 
-    let machine = open_tampered_copy(&harness, StoredHash::Updated);
+    let machine = open_tampered_copy(&harness, "OBJECTS", StoredHash::Updated);
     scrub_rows(&machine, || ()).unwrap();
     assert_ne!(machine.get_state_hash(), harness.machine.get_state_hash());
 }
@@ -181,4 +182,22 @@ fn hash_of_each_command_does_not_depend_on_batch_boundaries() {
     let hashes = list_hashes(1);
     assert_eq!(hashes, list_hashes(3));
     assert!(hashes.windows(2).all(|pair| pair[0] != pair[1]));
+}
+
+#[test]
+fn absent_row_that_a_command_needs_is_a_fault() {
+    let mut harness = Harness::new();
+    harness.put_object("key");
+    let machine = open_tampered_copy(&harness, "SEGMENTS", StoredHash::Updated);
+    let deletion = build_delete("key", Precondition::None);
+    let command = LogCommand::Client {
+        caller: CALLER,
+        command: harness
+            .writer
+            .build_mutation(machine.get_position(), deletion),
+        unix_ms: harness.unix_ms,
+    };
+    let result = machine.apply_batch(&[command], &[], Durability::Deferred);
+    assert_corrupt(result, "a referenced row is absent");
+    assert_corrupt(machine.get_faults().check_faults(), "table SEGMENTS");
 }
