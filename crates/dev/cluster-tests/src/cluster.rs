@@ -25,7 +25,8 @@ use toml::Value;
 
 /// Exists once `TestCluster::start` returns.
 pub const BUCKET: &str = "tests";
-const CORES_PER_CLUSTER: usize = 2;
+/// A seeded history uses three cores on average. Without idle CPU time, repairs and scrubs stop.
+const CORES_PER_CLUSTER: usize = 4;
 
 #[derive(Clone, Debug)]
 pub struct TestOptions {
