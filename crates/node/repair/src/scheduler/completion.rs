@@ -122,7 +122,8 @@ impl Scheduler {
             .batches
             .get_batch(id)
             .filter(|it| it.source.is_some())?;
-        let segment = &self.queue.get_segment(*batch.segments.first()?)?.segment;
+        let first = self.queue.get_segment(*batch.segments.first()?)?;
+        let (segment, history) = (&first.segment, &first.history);
         let group = segment.descriptor.id.group;
         Some(
             batch.class == WorkClass::Repair
@@ -130,7 +131,9 @@ impl Scheduler {
                 && batch.last_sample.1 < batch.size / 2
                 && self.batches.get_usage(WorkClass::Read).batch_count < MAX_READ_BATCH_COUNT
                 && !matches!(self.queue.find_next_group(group), Some((_, true)))
-                && self.list_group_sources(group, now).is_urgent(segment),
+                && self
+                    .list_group_sources(group, now)
+                    .is_urgent(segment, history),
         )
     }
 

@@ -136,12 +136,14 @@ impl Scheduler {
         let Some(choice) =
             sources.select_source(segment, history, self.build_preferences(now), rng)
         else {
-            return (history.has_missing_blocks && self.has_batches()).then(|| BatchContents {
-                method: RepairMethod::Stripes(sources.list_stripe_sources(rng)),
-                omitted_slot: None,
-                segments,
-                // The stripes are copied into the record.
-                size: 2 * size,
+            return (!history.incomplete_nodes.is_empty() && self.has_batches()).then(|| {
+                BatchContents {
+                    method: RepairMethod::Stripes(sources.list_stripe_sources(rng)),
+                    omitted_slot: None,
+                    segments,
+                    // The stripes are copied into the record.
+                    size: 2 * size,
+                }
             });
         };
         for entry in ready.take(MAX_BATCH_ITEM_COUNT - 1) {

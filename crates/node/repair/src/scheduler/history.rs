@@ -9,8 +9,8 @@ pub(super) struct AttemptHistory {
     pub attempt_count: u32,
     /// Refusals as "busy", of which only some count as attempts.
     pub busy_count: u32,
-    /// Whether a node lacked a block, so that it may still have the others.
-    pub has_missing_blocks: bool,
+    /// Nodes that lacked a block, by their own or another helper's report. They may have the others.
+    pub incomplete_nodes: Vec<NodeId>,
     /// Nodes that cannot serve this segment.
     excluded_nodes: Vec<NodeId>,
     /// Sources whose result had the wrong digest.
@@ -23,7 +23,9 @@ impl AttemptHistory {
     /// On another helper's report alone, only the chain is ruled out: excluding the named node
     /// would put a Byzantine reporter in every other chain.
     pub fn record_fault(&mut self, source: Source, fault: AttributedFault) {
-        self.has_missing_blocks |= fault.fault == HelperFault::NoProjection;
+        if fault.fault == HelperFault::NoProjection {
+            self.incomplete_nodes.push(fault.node);
+        }
         if matches!(fault.fault, HelperFault::Unreachable | HelperFault::Busy) {
             return;
         }

@@ -21,6 +21,7 @@ use batches::BatchTable;
 use coravel_peers::{PeerTable, TransferSample};
 use coravel_protocol::query::LiveSegment;
 use coravel_types::{GroupId, NodeId, SLOT_COUNT, SegmentId, Slot};
+use history::AttemptHistory;
 use queue::{SegmentQueue, SegmentState};
 use rand::{SeedableRng, rngs::SmallRng};
 use selection::{GroupSources, Preferences};
@@ -184,7 +185,7 @@ impl Scheduler {
         }
         let size = descriptor.geometry.get_projection_size(self.cluster.slot) as u64;
         let state = if delay.is_zero() {
-            self.build_ready_state(&segment, now)
+            self.build_ready_state(&segment, &AttemptHistory::default(), now)
         } else {
             let due_at = now + delay;
             SegmentState::Waiting {
@@ -237,15 +238,20 @@ impl Scheduler {
         }
     }
 
-    fn build_ready_state(&self, segment: &LiveSegment, now: Instant) -> SegmentState {
+    fn build_ready_state(
+        &self,
+        segment: &LiveSegment,
+        history: &AttemptHistory,
+        now: Instant,
+    ) -> SegmentState {
         let sources = self.list_group_sources(segment.descriptor.id.group, now);
-        let is_urgent = sources.is_urgent(segment);
+        let is_urgent = sources.is_urgent(segment, history);
         SegmentState::Ready { is_urgent }
     }
 
     fn make_ready(&mut self, id: SegmentId, now: Instant) {
         if let Some(entry) = self.queue.get_segment(id) {
-            let state = self.build_ready_state(&entry.segment, now);
+            let state = self.build_ready_state(&entry.segment, &entry.history, now);
             self.queue.set_state(id, state);
         }
     }
@@ -258,7 +264,7 @@ impl Scheduler {
             let id = entry.segment.descriptor.id;
             let sources = sources_by_group.entry(id.group);
             let sources = sources.or_insert_with(|| self.list_group_sources(id.group, now));
-            let is_urgent = sources.is_urgent(&entry.segment);
+            let is_urgent = sources.is_urgent(&entry.segment, &entry.history);
             match entry.get_state() {
                 SegmentState::Ready {
                     is_urgent: previous,

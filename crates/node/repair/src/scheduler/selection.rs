@@ -131,10 +131,20 @@ impl<'a> GroupSources<'a> {
     }
 
     /// Returns whether `segment` is known to have no more than four reachable projections.
-    pub fn is_urgent(&self, segment: &LiveSegment) -> bool {
+    pub fn is_urgent(&self, segment: &LiveSegment, history: &AttemptHistory) -> bool {
+        // A false report gains a helper nothing: it can make the segment urgent by stopping.
+        let is_incomplete = |slot| {
+            let mut candidates = self
+                .candidates
+                .iter()
+                .filter(|it| it.slot == slot)
+                .peekable();
+            candidates.peek().is_some()
+                && candidates.all(|it| history.incomplete_nodes.contains(&it.node))
+        };
         let slots = self.reachable_slots.iter();
         slots
-            .filter(|&slot| self.is_confirmed(segment, slot))
+            .filter(|&slot| self.is_confirmed(segment, slot) && !is_incomplete(slot))
             .count()
             <= ROW_COUNT
     }

@@ -116,6 +116,24 @@ fn irreparable_segment_stops_no_batch_and_disjoint_damage_is_repaired_by_stripes
 }
 
 #[test]
+fn segment_is_urgent_once_a_helper_lacks_a_block() {
+    let mut model = build_model(0);
+    let segment = model.add_segments(1, SMALL_SIZE, 1)[0];
+    for slot_index in 0..5 {
+        let node = model.get_helper(segment, slot_index);
+        model.damage.insert((segment, node), [slot_index].into());
+    }
+    model.run_for(0.1);
+    let classes: Vec<_> = model.plans.iter().map(|plan| plan.class).collect();
+    assert_eq!(
+        classes[..3],
+        [WorkClass::Repair, WorkClass::Read, WorkClass::Read]
+    );
+    let by_stripes = (model.plans.iter()).find(|it| matches!(it.method, RepairMethod::Stripes(_)));
+    assert_eq!(by_stripes.unwrap().class, WorkClass::Read);
+}
+
+#[test]
 fn requested_retry_ends_and_resets_the_backoff() {
     for seed in SEEDS {
         let mut model = build_model(seed);
