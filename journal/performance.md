@@ -9,7 +9,84 @@ stated, objects are 60 MB on tmpfs, with 2 nodes per operator and 4 gateways, an
 | 12 cores | The same, confined to 12 reserved cores, at 3/8 of the load | Memory bandwidth and the host's threads are still shared |
 | Zen 3 | 32 vCPUs, AVX2 with VAES, idle | The foreground load alone fills about 80% of it |
 
-## Where the time goes
+## Release 0.3: tuning the new data path
+
+Each variant ran once, in its own cluster, with 160 to 240 objects, huge pages and 4 to 6 s of load. The host
+was about a quarter slower than on the day the targets were set: 82b8094 gave 0.70 GB/s under load at a p99 of
+203 ms, where it had given 1.3 at 113. Equal settings varied by 10% in CPU time and by 20% in p99, so a smaller
+difference below is not shown to be real.
+
+### The false pacer
+
+Two loaded rebuilds ran at 0.33 and 0.34 GB/s, the others at 0.6 to 0.7. In the slow ones three quarters of the
+machine were idle after the load had ended, and repair used three cores. The first ended about 10 s after the
+last read, which is when the disk's pacer expires. The pacer starts after two reads that slept for over 30 ms,
+and on tmpfs a read can sleep in a page fault or on a page's lock. This cause is inferred: the pacer's metric
+was not recorded in either run.
+
+Ignoring requests with page faults (6d9b228) was a wrong guess: the second slow run had that change. A request
+now has device time only if the kernel also counted blocks for it. On a file system that counts none, such as
+FUSE, the scheduler therefore sees a fast device. Both slow runs had the per-thread buffer pools, and none of
+the 17 runs with shared pools was slow.
+
+### Kept
+
+| Change, by itself | Measure | Before | After |
+|---|---|---|---|
+| One free list for buffers from 1 MiB, trimmed later (30 s when measured, now 20) | CPU-s per GB read | 2.34 | 2.24 |
+| | Loaded rate, GB/s; read p99, ms | 0.34; 235 | 0.67; 129 |
+| A node collects an upload on the thread that decrypts it | The nodes' runtime threads, CPU-s per GB written | 2.2, 2.3, 2.4 | 1.6 to 1.9 |
+| No read lease, now only while a gateway has under 24 open transfers | Read p50 under load, ms | 78, 83, 91 | 67, 64 |
+| | p99 | 129, 150, 153 | 130, 119 |
+| | CPU-s per GB with 32 readers, the reason to keep the lease there | 2.09 to 2.24 | 2.36, 2.48 |
+| `dev up`: 2 threads per core and role, not 4 | GET with 32 readers, GB/s | 8.1 to 9.7 | 11.1 |
+
+The upload change's figures come from different series; within one series it was 2.0 against 2.2 to 2.4.
+
+### Rejected
+
+| Change | Result |
+|---|---|
+| 1 thread per core and role | GET 11.9 to 13.9 GB/s, but a loaded p99 of 129 to 189 ms against 122 to 153 |
+| 32 batches in flight, with 2 to 4 times the buffers | Idle 2.38 against 2.76 GB/s; loaded 0.58 at 216 ms |
+| 24 background threads per node | Idle 2.16 GB/s |
+| Nice 19 in place of `SCHED_IDLE` | Idle 2.22 GB/s; loaded 0.58 at 183 ms |
+| Repair threads at normal priority, with 1 MB of unsent bytes per socket | Loaded 0.85 GB/s, at 263 ms |
+| Polling sockets after every 2 tasks, not 61 | No change |
+| Repair requests of 5 MiB; upload requests of 1 MiB | No change under load |
+| Disk reads of at most 0.5 MB | p99 96 against 122 ms, but 9.9 against 8.1 CPU-s per restored GB |
+| Disk reads of at most 1.1 MB, without the lease | p50 55 and p99 106 against 67 and 130 ms. It quadruples the requests, which a disk with an IOPS limit cannot afford |
+
+Not tried: another allocator (all of libc, with its copies, is 3% of a rebuild), link-time optimization (no gain
+on the earlier path), and `grow_receive_buffer` by itself. The lease's effect on restore was within the noise
+(9.6 CPU-s per GB without it, 9.1 to 9.5 with it).
+
+### Why the loaded rate stays far from 5 times MinIO's
+
+[The manual](../docs/performance.md#the-limit) has the shares. No setting moved the rate out of 0.58 to 0.70 GB/s
+except taking CPU time from reads. Three things fix it:
+
+- The load itself takes over half of the machine.
+- The VM returns free memory to its host after 2 s, so the first write to a tmpfs page faults in the host. The
+  nodes' disk threads spend 0.4 to 0.5 CPU-s per stored GB on pages that were freed a moment ago, and 2 to 4 on
+  the others. A disk has no such cost. I guessed that the buffer pools were most of `post_alloc_hook`; they were
+  the smaller part.
+- The kernel leaves 8 to 14% of each CPU idle with about 100 runnable threads. More chains did not lower that.
+  Without `SCHED_IDLE` it is 5%.
+
+### The next design
+
+1. Masks between adjacent parties in place of GCM on repair links. GCM is 15% of a restore, and the earlier
+   experiment gained 8 to 11%. It needs a feature level and a privacy review.
+2. Submit disk reads from the consumer's thread with io_uring, in 1 MiB parts of one sequential run. Today one
+   thread reads a whole projection and another checks it, so the CRC pass misses the cache, and the first byte waits
+   for the last. Choose the part size from the device's measured time, so that a slow disk keeps one request.
+3. Measure on NVMe drives. On tmpfs, the copy that DMA would do is 9% of a restore, and the page faults above
+   take about as much of the machine as repair gets.
+
+## Release 0.2
+
+### Where the time goes
 
 A rebuild without load on 12 cores, as shares of 7 to 8 CPU-s per restored GB: kernel networking 23%,
 AES-GCM 15%, the user-space remainder 12%, masks 10%, the tmpfs write 9%, the page LRU lock 8%, `pread` 7%,
@@ -19,7 +96,7 @@ page-cache reads and a page-cache write, about 2.3 here. So one core runs within
 On all 32 cores the same work costs 9 to 11, and the LRU lock is 30% of it: tmpfs has 4 KiB pages, the first
 read of a page activates it, and all nodes share one lock. Separate machines do not share it.
 
-## Kept
+### Kept
 
 | Change | Machine | Before | After |
 |---|---|---|---|
@@ -45,7 +122,7 @@ helper, half a second of a spinning disk. No spinning disk was measured. My firs
 files while they were being read ahead, which multiplied the device's reads and gave a p99 of 2 to 4 s for
 both versions.
 
-## Tried and rejected
+### Tried and rejected
 
 These were settings or temporary switches, unless a commit is named.
 
@@ -67,7 +144,7 @@ Not built: `vmsplice` for sending, which would save about 9% of a read on loopba
 peer has consumed a page; huge tmpfs pages through `MADV_COLLAPSE`, which no disk would gain from; and a third
 priority class that puts uploads behind reads.
 
-## Wrong guesses
+### Wrong guesses
 
 - That the final code had regressed, when reads cost 2.3 CPU-s per GB and had cost 1.9 ninety minutes earlier. The earlier
   binary cost 2.2 when it ran again. Only alternating runs on this host compare.
@@ -77,7 +154,7 @@ priority class that puts uploads behind reads.
 - That a run on a fresh machine is representative. The first one on Zen 5 wrote at 1.6 GB/s for 19.6 CPU-s per GB
   and had a loaded p99 of **3.5 s**, because every new page was a fault in the host. The next gave 5.0 GB/s and 102 ms.
 
-## Results that the manual omits
+### Results that the manual omits
 
 - The rebuild without load is no faster than the baseline's. Every gain that was kept is on the read path or in
   how repair yields.
@@ -86,7 +163,7 @@ priority class that puts uploads behind reads.
 - On 12 cores, 0.3 MB PUTs ran at 2.1 times MinIO's rate, against 1.6 on 32, where 32 clients leave a third of
   the machine idle.
 
-## The final code against the baseline on Zen 3
+### The final code against the baseline on Zen 3
 
 200 objects, 18 s of load, three alternating runs. The VM waited 112 to 441 s per run for its host's CPUs, so
 the offered 5 GB/s of reads were close to its whole capacity, and only the CPU time is comparable with other runs.
