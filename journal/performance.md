@@ -27,7 +27,7 @@ was not recorded in either run.
 Ignoring requests with page faults (6d9b228) was a wrong guess: the second slow run had that change. A request
 now has device time only if the kernel also counted blocks for it. On a file system that counts none, such as
 FUSE, the scheduler therefore sees a fast device. Both slow runs had the per-thread buffer pools, and none of
-the 17 runs with shared pools was slow.
+the runs with shared pools fell below 0.45 GB/s.
 
 ### Kept
 
@@ -57,7 +57,7 @@ The upload change's figures come from different series; within one series it was
 | Disk reads of at most 0.5 MB | p99 96 against 122 ms, but 9.9 against 8.1 CPU-s per restored GB |
 | Disk reads of at most 1.1 MB, without the lease | p50 55 and p99 106 against 67 and 130 ms. It quadruples the requests, which a disk with an IOPS limit cannot afford |
 
-Not tried: another allocator (all of libc, with its copies, is 3% of a rebuild), link-time optimization (no gain
+Not tried: another allocator (all of libc, with its copies, is 4% of a rebuild), link-time optimization (no gain
 on the earlier path), and `grow_receive_buffer` by itself. The lease's effect on restore was within the noise
 (9.6 CPU-s per GB without it, 9.1 to 9.5 with it).
 
@@ -74,6 +74,16 @@ except taking CPU time from reads. Three things fix it:
 - The kernel leaves 8 to 14% of each CPU idle with about 100 runnable threads. More chains did not lower that.
   Without `SCHED_IDLE` it is 5%.
 
+### The loss against 82b8094
+
+The short runs showed the two at the same loaded rate. The full runs did not: 0.45 to 0.84 GB/s against 1.02 to 1.09,
+with a lower read p99 and a higher upload p99. I had run the old binary only once while tuning, and so saw this too late.
+
+Two causes are likely, and neither was isolated. A node now writes a whole projection at once, which takes new huge
+pages, and those are the pages that the VM has returned; with memory kept resident the rate rose from about 0.5 to 0.9.
+And each disk request now passes through a thread, where 82b8094 read and wrote tmpfs on the calling thread. That
+shortcut existed only on tmpfs, so this comparison says little about disks.
+
 ### The next design
 
 1. Masks between adjacent parties in place of GCM on repair links. GCM is 15% of a restore, and the earlier
@@ -82,7 +92,7 @@ except taking CPU time from reads. Three things fix it:
    thread reads a whole projection and another checks it, so the CRC pass misses the cache, and the first byte waits
    for the last. Choose the part size from the device's measured time, so that a slow disk keeps one request.
 3. Measure on NVMe drives. On tmpfs, the copy that DMA would do is 9% of a restore, and the page faults above
-   take about as much of the machine as repair gets.
+   take 13% of the machine.
 
 ## Release 0.2
 
