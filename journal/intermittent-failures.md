@@ -20,3 +20,7 @@ One seeded history uses 3.1 cores on average, and the tests allowed two per clus
 helpers were urgent. In four of ten histories a killed process did not exit within 30 s, probably because its
 `SCHED_IDLE` threads must run to exit. A session per process would end the starvation, but would leave the test's
 own proxies one share among 200, and was not tried. A machine with fewer than eight cores still runs two clusters.
+
+The simulation's replay failed only on ext4. Replicas exchange their state file's block count, which changes with the
+kernel's writeback, and so changed the ciphertext. With a `sync` every 2 s, three runs of each of four scenarios gave
+twelve trace hashes. With the file's length in its place, they gave four.

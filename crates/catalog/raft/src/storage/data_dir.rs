@@ -131,7 +131,14 @@ impl DataDir {
 
     /// Returns the allocated bytes of the state file, or 0 if it is absent.
     pub fn get_state_size(&self) -> u64 {
-        fs::metadata(self.0.join(STATE_NAME)).map_or(0, |metadata| metadata.blocks() * 512)
+        let Ok(metadata) = fs::metadata(self.0.join(STATE_NAME)) else {
+            return 0;
+        };
+        // The block count changes with the kernel's writeback, which a simulation cannot replay.
+        if coravel_runtime::simulator::is_simulated() {
+            return metadata.len();
+        }
+        metadata.blocks() * 512
     }
 
     /// Local file systems answer `statvfs` from memory, so this does not block.
