@@ -84,3 +84,22 @@ the longer tail was not isolated.
 **Small requests at 5 times a CPU's capacity cannot have both 90% goodput and refusals within 100 ms.** Four refusals per
 success cost as much as the success. Pacing chooses goodput and the other keys, and the excess then waits for its refusal.
 About a fifth of that time is glibc's allocator, which is the next thing to try.
+
+## On an idle machine
+
+The same script on 32 idle vCPUs of a Zen 3; [docs/admission.md](../docs/admission.md#measured) has the last run, whose
+three overloads ran at once on separate cores. So the 17-fold p99 beside slow clients came mostly from the busy machine: in
+two runs it went from 17 to 39 and from 8 to 8 ms for a small GET, from 27 to 27 and 15 to 13 for a small PUT, and from 87 to
+207 and 71 to 203 for the slowest of 32 large GETs, which still misses the target.
+
+The overload misses are real. From the lost goodput, a refusal costs 130 to 180 µs here with thousands of open connections,
+where a 4 KiB read costs 200. The pacer's 2,000 refusals a second therefore take a third of the core, not a tenth.
+
+| Change | 4 KiB at 1.5 times, goodput | 0.3 MB at 1.5; 5 times |
+|---|---|---|
+| None | 67% | 85%; 64% |
+| Refuse before the canonical request is built and hashed (kept) | 80%, 69% | 94%; 50% |
+
+Each figure is from another VM or build, so **no gain is shown**. A wrong guess was a wakeup of the audit thread per request:
+it already batches. The core's profile is flat: thread wakeups 12% of its busy time, glibc's allocator 13%, and no function of
+the gateway above 1.2%. Next: pace refusals by their measured CPU time, and stop reading from a refused key's connections.

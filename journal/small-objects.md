@@ -56,3 +56,24 @@ These were temporary switches and were not committed.
 
 Pipelined appends, link-time optimization, fewer tasks per small PUT, and requesting a cached version's
 blocks during its lookup.
+
+## With the packed store
+
+On an idle Zen 3 VM, `tests/s3/measure_operations.py` showed the worst regression against `82b8094` in the nodes' CPU time
+per request: 3.2 against 1.65 ms for a 0.3 MB PUT, 2.6 against 1.0 for 700 bytes, and 1.17 against 0.80 for a GET. Waking and
+switching threads took 22% of all busy time. A commit was three disk jobs: the write, the sync, and the check that the extent
+still has its name. Each woke a disk thread and then a runtime thread. They are now three steps of one job.
+
+| Alternating, 32 clients | Three jobs | One job |
+|---|---|---|
+| 0.3 MB PUTs a second | 3,311, 3,252 | 3,488, 3,435 |
+| The nodes' CPU ms per PUT | 3.0, 3.1 | 2.6, 2.6 |
+| 700-byte PUTs a second | 4,868, 4,736 | 4,766, 4,970 |
+| The nodes' CPU ms per PUT | 1.9, 1.9 | 1.5, 1.5 |
+
+A quarter of the runtime threads changed nothing (3,439 a second). The result is 1.4 times MinIO, against a target of 2.5:
+a PUT takes 2.6 ms in the nodes, 2.5 in the gateway and 1.2 in the catalog, so 32 cores allow at most 5,000 a second, and the
+target needs 6,600. On tmpfs the nodes still cost more than in `82b8094`, which had a path of its own for tmpfs.
+
+Not tried: preallocation in the same job, `io_uring` in place of disk threads, one position sampler for all writes, and
+one position query for concurrent writes.

@@ -41,3 +41,45 @@ Slowest request in ms, under 20 and 300 GET/s and 3 and 100 PUT/s, at a load ave
 | Paused | 61.1 | 120.7 | 18.3 | 13.1 |
 
 An earlier run beside a compilation gave 975 ms killed and 691 ms paused for the 60 MB GET.
+
+## Beside MinIO
+
+`tests/s3/measure_operations.py` was written after the packed store; [docs/performance.md](../docs/performance.md#other-workloads)
+has its figures. The worst regression was the CPU time of small commits ([small-objects.md](small-objects.md#with-the-packed-store)).
+Large copies (15% slower than `82b8094`) and serial 8 MiB parts (18%) remain. The likely cause, not isolated, is that a node now
+writes a projection only after its last byte. Why space after churn stays at 1.92 bytes per live byte was not isolated either;
+the groups were small, and each may preallocate an eighth of its size and keep a fifth as dead space.
+
+## Zen 3
+
+The first reading, 15.3 CPU-s per GB written and a read median of 3.5 s under load, was on memory that the VM had never touched.
+After touching it first, one switch at a time, with 150 objects of 60 MB, 32 closed-loop clients and huge pages, one run each:
+
+| CPU-s per GB | Written | Read |
+|---|---|---|
+| `82b8094`, two runs | 7.4, 7.4 | 3.0, 3.0 |
+| The new path, two runs | 8.9, 8.6 | 3.5, 3.5 |
+| A node collects an upload on the thread that decrypts it (kept) | 8.0 | 3.3 |
+| Disk reads of 256 KiB; of 1 MiB, not 4.5 | 8.9; 8.9 | 3.5; 3.8 |
+| No socket leases | 9.0 | 3.6 |
+| 4 MB of unsent bytes per socket | 8.7 | 3.4 |
+| Large buffers pooled per thread | 8.8 | 3.4 |
+| Uploads at normal CPU priority | 8.7 | 3.5 |
+| glibc without `rep movsb` | 8.8 | 3.6 |
+
+Under load, 4, 2 and 1 threads per core and role gave read medians of 467, 385 and 273 ms, and 168, 0 and 0 failed requests.
+The guess that smaller disk reads would stay in the cache and gain was wrong.
+
+| Share of the machine during GETs | New | `82b8094` |
+|---|---|---|
+| The servers' kernel copies | 25% | 22% |
+| The client's kernel copy | 12% | 11% |
+| AES-GCM | 12% | 14% |
+| `memmove` | 7% | 10% |
+| CRC64 | 6% | 3% |
+
+Two costs are specific to this processor. Its fastest AES-GCM is ring's, which works only in place, so `seal_into` and
+`open_into` copy first: that is nearly all of the `memmove`. And `crc-fast` uses 128-bit instructions without AVX-512. Its share
+doubled, probably because it now reads a buffer that a disk thread filled on another core. Next: out-of-place GCM and a
+256-bit CRC, at most 13% together. That would not reach the target: twice MinIO's rebuild needs 14 cores at today's cost, and
+the load leaves 3.
