@@ -5,7 +5,8 @@
 The fault tests share their author's assumptions, their S3 client and their checker with the product.
 They use small objects and short timeouts. The first check was written by a model that wrote none of the
 code, from the manual alone, and is not in the repository, so that it shares no code with it. A second
-check, by another model with a new harness, repeated it after the last fixes and on separate machines.
+check, by another model with a new harness, repeated it after the last fixes and on separate machines. A third
+followed the rewrite of the data path.
 
 ## First check
 
@@ -165,3 +166,77 @@ AES-CTR and X25519 are secure, and the solver uses the product's own term filter
 
 Clock skew, HTTPS, copies and conditional writes, a modified node, directory syncs (the simulated power loss keeps renames once any
 file is synced), and more than 24 nodes with a slot. The three limits that the first check found remain.
+
+## Third check
+
+Release 0.3 replaced the store, the chain, the link, reads, admission and the repair scheduler. A model that wrote none
+of it reviewed the code and the changed tests, and ran new seeds. Unlike the first two checks it used the project's own
+recorder and checker, so it shares their assumptions.
+
+### Review
+
+| Subject | Question | Result |
+|---|---|---|
+| Batches, ranges, repeated nonces | Can one keystream byte mask two different bytes? | No. The label has the item's segment and geometry, and the offset is that in the target's projection |
+| Geometry check after the call to the predecessor | Can a helper send before its check? | No. A message is sent only as far as its fragments were processed, and each helper checks for itself. The predecessor learns only the request |
+| Pooled buffers, padding | Can stale bytes leave a process? | No. The first helper zeroes each block, a copy overwrites it, and records zero their padding |
+| Batched copies | Is each item authorized? | Yes: one group, its current owner, the same certified slot, and the stored header |
+| Mask kernels | Do they equal AES-CTR at any offset? | Yes, by reading and by the test against the `ctr` crate |
+| Reads from a cached manifest | Can a byte precede the lookup? | No. The reader is handed out only for the confirmed version and range |
+| Ordering by arrival | Is a position ever recorded before the catalog has reached it? | No. A refused renewal also advances the index |
+| The store's later fixes | Can one lose a record? | Nothing found |
+
+### Changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `helpers_refuse_invalid_plans` | A false geometry is forwarded, and no helper may send blocks | As strict: all four positions and both formats are checked |
+| `read_errors_are_bypassed…` | Its reads came after the scrub, which had already found the errors | **Restored**, and a read must now meet the error |
+| `undeletable_projection…` | Replaced by a group that cannot be listed | **Restored** beside it |
+| `dropped_short_and_long_bodies…` | Only writes without data had to return their memory | **Restored** |
+| `hedges_replace_any_two_operators…` | The object fitted in the window, so the pause could miss the read | **Restored** with a longer object |
+| Upgrades | Lost the health reports, and the old binary on a used disk | **Restored**. A node no longer rolls back with its data, by design |
+| Pauses | Six times as many nodes, so a sixth of the streams on each | **Restored** as `five_thousand_repairs_per_target…` and in `repairs_of_default_stripes…` |
+| Loads that allowed no failure | Accept I11's refusal for 1 write in 100 | Weaker, because the product now refuses in doubt. **Tightened**: a write of that key must have stalled for 90 ms |
+| The rate floor | Only segments with four projections must progress on saturated cores | Weaker by design: other repairs have no minimum rate, and `docs/promises.md` says so |
+| `test_stalled_copy…` | The newer write must survive | Right: the old expectation contradicted I11 |
+| `nodes_without_descriptors…`, `node_that_refuses_every_audit…`, `lost_gateway…` | Restart first, or expect "not ready" | As strict |
+
+### Findings
+
+**A corrupt replica that never refilled.** In seed 7100009 a replica lost the rows of one table. The next command that
+needed a row stopped it with an error that was not a recorded fault, so it wrote no marker. Each restart replayed that
+command within 50 ms, before the hash comparison. It gave no wrong answer, but the catalog would have stayed at four
+replicas. That error is now a fault when a command meets it. A query's is not: a bug that any caller could trigger on
+every replica must not stop them.
+
+**Memory per repair has grown.** `repairs_of_default_stripes…` measures 4.0 to 4.4 MiB against its limit of 1 MiB. A
+target now holds a whole projection, which alone reaches the limit, and a huge page doubles it. The limit was left as it is, so
+the test fails. A wrong guess: that restarted repairs kept their old record in another thread's pool. Reusing other threads'
+regions changed nothing (4,049 and 4,427 KiB), and was dropped.
+
+### Runs
+
+Real processes and tmpfs on one busy machine, and the simulation. The seeds had not been run before.
+
+| Code | Kind | Seeds | Result |
+|---|---|---|---|
+| 851e281 | Real, release build | 7100001 to 7100010 | 9 passed, with 45,979 reads and 14,099 acknowledged writes. 7100009 **failed**, as above |
+| 851e281 | Simulated | From 9100001, for 40 s | The 13 that finished passed |
+| Main with the fix | Real, development build | 7100009; 7200001 to 7200005 | 5 passed, 7100009 among them, but its timing does not replay. 7200003 **failed**, as below |
+| Main with the fix | Simulated | From 9200001, for 40 s | The 3 that finished passed |
+
+No completed history violated P1, P2, P4 or P5. The histories of the two failed seeds were not checked.
+
+In seed 7200003 a requested scrub exceeded the harness's 60 s, at a load average of up to 130 on 32 cores. Ten of twelve
+nodes had finished their 10 MB after 45 to 59 s, and had repaired all damage. The likely cause is that scrub and repair run
+under `SCHED_IDLE` without a minimum rate. It is not fixed, and the seed was not repeated.
+
+`five_thousand_repairs_per_target…` held its 21,000 repairs at a load of 375, and was stopped after 150 s. It has not passed yet.
+
+[The 20,000 repairs](../docs/repair.md#paused-helpers) passed on 3a740c7.
+
+### Not covered
+
+Separate machines, real disks, and a harness that shares no code with the product. P3 rests on the review and on the
+project's privacy tests.
