@@ -222,8 +222,11 @@ async fn undeletable_projection_does_not_stop_the_sweep() {
         node.put_projection(GATEWAY, &projection).await.unwrap();
         segments.push(projection.get_id());
     }
-    // A deletion writes the group's first index file.
-    std::fs::create_dir(node.config.data_dir.join("projections/group-0000/index")).unwrap();
+    // A deletion writes the group's index, which a checkpoint may have created already.
+    let index_path = node.config.data_dir.join("projections/group-0000/index");
+    while std::fs::create_dir(&index_path).is_err() {
+        std::fs::remove_file(&index_path).unwrap();
+    }
     let verdicts = segments.into_iter().map(|it| (it, Verdict::Dead));
     (cluster.catalog).update_state(|state| state.verdicts.extend(verdicts));
     node.run_scrub().await;
