@@ -35,7 +35,7 @@ the runs with shared pools fell below 0.45 GB/s.
 |---|---|---|---|
 | One free list for buffers from 1 MiB, trimmed later (30 s when measured, now 20) | CPU-s per GB read | 2.34 | 2.24 |
 | | Loaded rate, GB/s; read p99, ms | 0.34; 235 | 0.67; 129 |
-| A node collects an upload on the thread that decrypts it | The nodes' runtime threads, CPU-s per GB written | 2.2, 2.3, 2.4 | 1.6 to 1.9 |
+| A node collects an upload on the thread that decrypts it. Reverted after the published runs: it put that work in the class of reads, which the test of the CPU classes refuses | The nodes' runtime threads, CPU-s per GB written | 2.2, 2.3, 2.4 | 1.6 to 1.9 |
 | No read lease, now only while a gateway has under 24 open transfers | Read p50 under load, ms | 78, 83, 91 | 67, 64 |
 | | p99 | 129, 150, 153 | 130, 119 |
 | | CPU-s per GB with 32 readers, the reason to keep the lease there | 2.09 to 2.24 | 2.36, 2.48 |
