@@ -74,3 +74,13 @@ It is a field of `Geometry`, which already travels in the descriptor, the catalo
 header, and reaches the cipher. A field in each of those types would have allowed them to disagree.
 The segment list tag hashed `ManifestSegment` through serde, so an added field would have invalidated
 every stored manifest. It now lists its inputs.
+
+## Two rules that were false
+
+The module said that an unknown variant is an error, and that any field can be added with a default. minicbor's derive
+turns an unknown variant inside an `Option` into `None`, so a map delta with a new kind of revocation could lose its
+membership. It also writes `null` for a skipped field number, which `#[cbor(default)]` rejects. The three optional fields that
+contain an enum now use `decode_strictly`, and a new field takes the highest number. Nothing enforces either rule for a new field.
+
+The mask label was the serde encoding of the live plan, so an added field would have broken chains that mix releases. It is now
+built from primitive fields, and a test has a known answer from the code of 0.2.0.
