@@ -20,6 +20,8 @@ impl FeatureLevel {
     pub const BATCHED_REPAIR: Self = Self(3);
     /// The level of release 0.4: stricter checks of logged commands (docs/protocol.md).
     pub const STRICT_ORDERING: Self = Self(4);
+    /// The level of release 0.5 (docs/protocol.md).
+    pub const STRICT_RECOVERY: Self = Self(5);
 }
 
 impl Default for FeatureLevel {
@@ -48,7 +50,7 @@ impl FeatureRange {
     /// The levels that this release supports.
     pub const SUPPORTED: Self = Self {
         min: FeatureLevel::INITIAL,
-        max: FeatureLevel::STRICT_ORDERING,
+        max: FeatureLevel::STRICT_RECOVERY,
     };
 
     pub fn contains_level(self, level: FeatureLevel) -> bool {

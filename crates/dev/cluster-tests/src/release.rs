@@ -15,6 +15,7 @@ pub enum Release {
     /// Release 0.2.0.
     Previous,
     Version0_3,
+    Version0_4,
 }
 
 impl Release {
@@ -31,6 +32,11 @@ impl Release {
             Self::Version0_3 => (
                 "CORAVEL_0_3_BINARY",
                 "tools/release-0.3/coravel",
+                "scripts/build-previous-release",
+            ),
+            Self::Version0_4 => (
+                "CORAVEL_0_4_BINARY",
+                "tools/release-0.4/coravel",
                 "scripts/build-previous-release",
             ),
         };
