@@ -5,7 +5,7 @@ use coravel_admin::Role;
 use coravel_client::{ErrorKind, ObjectWriter};
 use coravel_protocol::query::{GetVerdicts, Verdict};
 use coravel_rpc::CatalogClient;
-use coravel_types::SegmentId;
+use coravel_types::{SegmentId, Slot};
 use futures::StreamExt;
 use std::process::Command;
 
@@ -127,4 +127,34 @@ async fn write_that_spans_a_restore_is_refused_and_the_client_continues() {
     assert_ne!(error.get_kind(), ErrorKind::Refused, "{error}");
     assert_absent(&fixture, "key").await;
     fixture.assert_content("other", &content).await;
+}
+
+async fn get_verdict(fixture: &Fixture, segment: SegmentId) -> Verdict {
+    let context = &fixture.context;
+    let catalog = CatalogClient::new(context.endpoint.clone(), context.catalog_addresses.clone());
+    let segments = vec![segment];
+    catalog.run_query(GetVerdicts { segments }).await.unwrap()[0]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn old_acknowledgement_of_an_unreachable_node_does_not_count() {
+    let mut fixture = Fixture::start(1, |_| {}).await;
+    let [first, second] = [0, 1].map(|index| fixture.list_nodes(&[index]));
+    fixture.cluster.kill_processes(&first).unwrap();
+    let content = generate_content(4 * SEGMENT_SIZE, 5);
+    let writer = fixture.start_object("key", &content).await.unwrap();
+    fixture.cluster.start_processes(&first).unwrap();
+    fixture.cluster.wait_until_ready(&first).await.unwrap();
+    fixture.cluster.kill_processes(&second).unwrap();
+    commit_object(writer).await.unwrap();
+
+    let object = fixture.client.lookup_object(&build_name("key")).await;
+    for segment in object.unwrap().get_segments() {
+        let verdict = get_verdict(&fixture, segment.descriptor.id).await;
+        assert!(
+            matches!(verdict, Verdict::Live(live) if !live.acknowledged_slots.contains(Slot::ALL[1])),
+            "{verdict:?}"
+        );
+    }
+    fixture.assert_content("key", &content).await;
 }

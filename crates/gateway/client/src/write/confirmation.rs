@@ -36,22 +36,27 @@ struct StatReply {
 }
 
 impl Client {
-    /// Discards each acknowledgement that its node now denies, until every segment has five recent
-    /// or confirmed ones. A restored disk can keep its incarnation, so the catalog cannot tell. An
-    /// unreachable node keeps its acknowledgement, as it would if it failed just after the commit.
+    /// Asks the nodes until every segment has five recent or confirmed acknowledgements of current
+    /// owners. A segment with fewer keeps only those for the commit, because a restored disk can
+    /// keep its incarnation, so that neither the catalog nor an unreachable node reveals the loss.
     pub(super) async fn confirm_old_acknowledgements(&self, segments: &mut [StoredSegment]) {
+        let map = self.0.monitor.get_view().get_map();
+        let is_owner = |target: SlotNode, id: SegmentId| {
+            map.get_owner(id.group, target.slot) == Some(target.node)
+        };
         let (mut requests, mut missing_counts) = (StatRequests::new(), BTreeMap::new());
-        for (index, stored) in segments.iter().enumerate() {
-            let transfers = stored.progress.list_durable_transfers().into_iter();
-            let (old, recent): (Vec<_>, Vec<_>) =
-                transfers.partition(|(.., time)| time.elapsed() > MAX_ACKNOWLEDGEMENT_AGE);
+        for (index, stored) in segments.iter_mut().enumerate() {
+            let (id, progress) = (stored.segment.descriptor.id, &mut stored.progress);
+            progress.unconfirmed_targets.clear();
+            let transfers = progress.list_durable_transfers().into_iter();
+            let (old, recent): (Vec<_>, Vec<_>) = transfers
+                .filter(|&(target, ..)| is_owner(target, id))
+                .partition(|(.., time)| time.elapsed() > MAX_ACKNOWLEDGEMENT_AGE);
             if recent.len() < WRITE_QUORUM {
                 missing_counts.insert(index, WRITE_QUORUM - recent.len());
                 for (target, ..) in old {
-                    requests
-                        .entry(target)
-                        .or_default()
-                        .push((index, stored.segment.descriptor.id));
+                    progress.unconfirmed_targets.push(target);
+                    requests.entry(target).or_default().push((index, id));
                 }
             }
         }
@@ -59,13 +64,18 @@ impl Client {
         while !missing_counts.is_empty()
             && let Some(reply) = replies.next().await
         {
-            let index = reply.segment_index;
+            let (index, target) = (reply.segment_index, reply.target);
+            let progress = &mut segments[index].progress;
+            progress
+                .unconfirmed_targets
+                .retain(|&other| other != target);
             if reply.acknowledgement.is_none() {
-                segments[index]
-                    .progress
-                    .discard_acknowledgement(reply.target);
+                progress.discard_acknowledgement(target);
             } else if let Some(count @ 2..) = missing_counts.remove(&index) {
                 missing_counts.insert(index, count - 1);
+            } else {
+                // The quorum does not depend on the sixth node, whose reply is not awaited.
+                progress.unconfirmed_targets.clear();
             }
         }
     }

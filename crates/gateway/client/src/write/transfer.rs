@@ -79,12 +79,16 @@ pub(super) struct TransferProgress {
     targets: Vec<SlotNode>,
     /// Targets that have denied storing the projection that they acknowledged.
     lost_targets: Vec<SlotNode>,
+    /// Targets that did not answer the last request to confirm their acknowledgement.
+    pub unconfirmed_targets: Vec<SlotNode>,
 }
 
 impl TransferProgress {
+    /// Returns the acknowledgements that a commit may count.
     pub fn list_acknowledgements(&self) -> Vec<Acknowledgement> {
         let transfers = self.list_durable_transfers().into_iter();
         transfers
+            .filter(|(target, ..)| !self.unconfirmed_targets.contains(target))
             .map(|(_, acknowledgement, _)| acknowledgement)
             .collect()
     }
@@ -184,6 +188,7 @@ impl TransferSet {
             states: progress,
             targets: targets.to_vec(),
             lost_targets: Vec::new(),
+            unconfirmed_targets: Vec::new(),
         };
         Self {
             client,
