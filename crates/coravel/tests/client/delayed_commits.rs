@@ -7,8 +7,10 @@ use coravel_protocol::query::{GetPosition, LookupObject};
 use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_types::{Assignment, LeaseId};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tokio::runtime::Handle;
+use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 struct CompleteRequest {
@@ -142,4 +144,52 @@ async fn overwrites_succeed_while_the_tags_change_continually() {
         () = change_tags => {}
         () = overwrite_object => {}
     }
+}
+
+/// Commits a conditional write of "key" whenever the mutation checks its requester, as it does
+/// between each position and its commit.
+struct OvertakenRequest {
+    fixture: Arc<Fixture>,
+    started_at: Instant,
+    remaining_count: Mutex<u32>,
+}
+
+impl Requester for OvertakenRequest {
+    fn is_connected(&self) -> bool {
+        let mut remaining_count = self.remaining_count.lock().unwrap();
+        if let Some(count) = remaining_count.checked_sub(1) {
+            *remaining_count = count;
+            let fixture = self.fixture.clone();
+            let write = tokio::spawn(async move {
+                let object = fixture.client.lookup_object(&build_name("key")).await?;
+                let precondition = Precondition::Version(object.get_info().version);
+                let writer = fixture.start_object("key", &"conditional".into()).await?;
+                let attributes = Default::default();
+                writer.commit(&attributes, &Vec::new(), precondition).await
+            });
+            let result = block_in_place(|| Handle::current().block_on(write));
+            result.unwrap().unwrap();
+        }
+        true
+    }
+
+    /// The deadline never passes, however slow the machine is.
+    fn get_arrival_interval(&self) -> Range<Instant> {
+        Instant::now() + CONDITION_TIMEOUT..self.started_at
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_that_conditional_writes_overtake_repeatedly_commits_before_its_deadline() {
+    let fixture = Arc::new(Fixture::start(1, |_| {}).await);
+    let request = Arc::new(OvertakenRequest {
+        fixture: fixture.clone(),
+        started_at: Instant::now(),
+        remaining_count: Mutex::new(8),
+    });
+    fixture.put_object("key", &"first".into()).await.unwrap();
+    let content = "plain".into();
+    let write = fixture.put_object("key", &content);
+    run_for_requester(request, write).await.unwrap();
+    fixture.assert_content("key", &content).await;
 }

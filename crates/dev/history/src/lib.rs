@@ -84,12 +84,14 @@ pub enum Outcome {
 impl Event {
     /// Returns whether a fault made the request fail. A conflict with another request is no fault.
     fn is_unavailable(&self) -> bool {
+        /// The conflict for which a conditional request gets 409, and an unconditional one 503.
+        const CONFLICT_MESSAGE: &str = "a mutation that is ordered later has committed";
         match self.action {
             Action::Failure => true,
             Action::Write {
                 outcome: Outcome::Refused | Outcome::Unknown,
                 ..
-            } => !self.detail.contains("HTTP 409"),
+            } => !self.detail.contains("HTTP 409") && !self.detail.ends_with(CONFLICT_MESSAGE),
             _ => false,
         }
     }

@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep};
 /// Requests that arrive within this duration of each other may take effect in either order. It is
 /// far below any client's timeout, and above a normal catalog query.
 pub const ORDERING_TOLERANCE: Duration = Duration::from_millis(100);
+/// Bounds the attempts of a mutation that has no deadline.
+const MAX_CONFLICT_COUNT: u32 = 8;
 
 /// A position that was read after the first byte of the request arrived.
 #[derive(Clone, Copy)]
@@ -39,6 +41,7 @@ pub(crate) struct MutationOrdering {
     /// False for tags and parts, whose records do not show whether a backdated mutation wrote them,
     /// and for a deletion of several keys, which could be overtaken in only some of them.
     pub may_be_overtaken: bool,
+    conflict_count: u32,
     saved_position: Option<KnownPosition>,
 }
 
@@ -134,6 +137,7 @@ impl MutationOrdering {
             arrival: get_arrival_interval(),
             is_backdated: false,
             may_be_overtaken: true,
+            conflict_count: 0,
             saved_position: start.saved_position,
         };
         if let Some(deadline) = ordering.find_missed_deadline(start.received_at) {
@@ -167,8 +171,7 @@ impl MutationOrdering {
         }
     }
 
-    /// Prepares the second and last attempt after a `Conflict`. Otherwise returns the error for
-    /// `refusal`.
+    /// Prepares another attempt after a `Conflict`. Otherwise returns the error for `refusal`.
     pub async fn recover_from_refusal(&mut self, client: &Client, refusal: Refusal) -> Result<()> {
         let is_first_attempt = self.order == MutationOrder::StartOrConflict;
         match refusal {
@@ -177,11 +180,21 @@ impl MutationOrdering {
             Refusal::NoSuchBucket if self.is_backdated && is_first_attempt => {
                 return Err(ClientError::OrderUnknown);
             }
-            Refusal::Conflict if is_first_attempt => {}
+            Refusal::Conflict if self.conflict_count < MAX_CONFLICT_COUNT => {}
             refusal => return Err(refusal.into()),
         }
+        self.conflict_count += 1;
         let current = client.read_start().await?;
-        let Some(deadline) = self.find_missed_deadline(current.received_at) else {
+        let missed_deadline = self.find_missed_deadline(current.received_at);
+        if !is_first_attempt {
+            // A conditional or backdated mutation has committed, which this one must supersede.
+            if missed_deadline.is_some() || current.position.incarnation != self.start.incarnation {
+                return Err(Refusal::Conflict.into());
+            }
+            self.order = MutationOrder::Index(current.position.index);
+            return Ok(());
+        }
+        let Some(deadline) = missed_deadline else {
             return self.order_at_index(client, current.position.index);
         };
         let known = self.find_position(client, deadline)?;

@@ -69,7 +69,6 @@ impl<T> IntoS3Result<T> for Result<T, GatewayError> {
 
 pub(crate) fn convert_client_error(error: ClientError) -> S3Error {
     let code = match (&error, error.get_kind()) {
-        (ClientError::Refused(Refusal::Conflict), _) => return create_conflict_error(),
         (ClientError::Refused(refusal), _) => get_refusal_code(refusal),
         (ClientError::Overloaded(_), _) => S3ErrorCode::SlowDown,
         (_, ErrorKind::Refused | ErrorKind::InvalidInput) => S3ErrorCode::InvalidRequest,

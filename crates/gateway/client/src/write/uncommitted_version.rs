@@ -10,8 +10,8 @@ use coravel_rpc::CatalogError;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole, seal_manifest};
 use coravel_types::{ClusterMap, ManifestSegment, VersionId, WRITE_QUORUM};
 
-/// One of the commits may be refused for its order, and two for their segments or their lease.
-const MAX_COMMIT_COUNT: u32 = 4;
+/// Refusals for the segments or the lease. `MutationOrdering` limits those for the order.
+const MAX_REFUSAL_COUNT: u32 = 3;
 /// The earliest modification time that the catalog accepts changes at most once per second.
 const MAX_TIME_CORRECTION_COUNT: u32 = 4;
 
@@ -49,12 +49,14 @@ impl UncommittedVersion {
         &mut self,
         build_operation: impl Fn(StoredManifest) -> Operation,
     ) -> Result<ObjectInfo> {
-        for commit_count in 1.. {
+        let mut refusal_count = 0;
+        loop {
             let VersionSegments { client, stored, .. } = &mut self.segments;
             client.confirm_old_acknowledgements(stored).await;
             match self.send_commit(&build_operation).await? {
                 Ok(()) => break,
-                Err(CatalogError::Refused(refusal)) if commit_count < MAX_COMMIT_COUNT => {
+                Err(CatalogError::Refused(refusal)) if refusal_count < MAX_REFUSAL_COUNT => {
+                    refusal_count += u32::from(refusal != Refusal::Conflict);
                     Box::pin(self.recover_from_refusal(refusal)).await?;
                 }
                 Err(error) => return Err(error.into()),

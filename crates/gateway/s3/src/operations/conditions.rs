@@ -119,6 +119,23 @@ pub(super) fn convert_commit_result<T>(
         (ClientError::Refused(Refusal::PreconditionFailed), Precondition::Version(_)) => {
             create_conflict_error()
         }
+        // Without a condition the status is 503, because SDKs do not retry 409.
+        (ClientError::Refused(Refusal::Conflict), _) if precondition != Precondition::None => {
+            create_conflict_error()
+        }
         (error, _) => convert_client_error(error),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn conflict_is_409_only_for_a_conditional_request() {
+        for (precondition, expected) in [(Precondition::None, 503), (Precondition::Absent, 409)] {
+            let result = convert_commit_result::<()>(Err(Refusal::Conflict.into()), precondition);
+            assert_eq!(result.unwrap_err().status_code().unwrap(), expected);
+        }
+    }
 }

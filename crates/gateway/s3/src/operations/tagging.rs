@@ -2,7 +2,7 @@
 
 use super::attributes::create_name;
 use super::{Operations, Reply};
-use crate::error::{IntoS3Result, create_conflict_error};
+use crate::error::IntoS3Result;
 use coravel_client::{Client, ClientError, ObjectName, Refusal, Tags};
 use s3s::dto::{
     DeleteObjectTaggingInput, DeleteObjectTaggingOutput, GetObjectTaggingInput,
@@ -52,7 +52,7 @@ async fn replace_tags(client: &Client, name: &ObjectName, tags: &Tags) -> S3Resu
             result => return result.into_s3(),
         }
     }
-    Err(create_conflict_error())
+    Err(ClientError::from(Refusal::Conflict)).into_s3()
 }
 
 pub(super) async fn get_object_tagging(
