@@ -107,6 +107,9 @@ pub struct PositionResponse {
     pub position: CatalogPosition,
     #[n(1)]
     pub map_version: MapVersion,
+    /// The replica's wall clock, or the catalog's time if that is later. `None` before release 0.5.0.
+    #[n(2)]
+    pub unix_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

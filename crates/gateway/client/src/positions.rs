@@ -3,6 +3,7 @@
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::{GetPosition, PositionResponse};
 use coravel_rpc::{CatalogClient, CatalogError};
+use coravel_runtime::read_wall_clock_ms;
 use coravel_types::CommitIndex;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
@@ -27,6 +28,8 @@ pub(crate) struct PositionHistory {
     /// Ascending in time and in index, and of one incarnation.
     entries: Mutex<VecDeque<KnownPosition>>,
     last_query_at: Mutex<Option<Instant>>,
+    /// The time in the last response, and the start of its query.
+    replica_time: Mutex<Option<(u64, Instant)>>,
 }
 
 impl PositionHistory {
@@ -39,7 +42,19 @@ impl PositionHistory {
         *self.last_query_at.lock() = queried_at;
         let response = catalog.run_query(GetPosition {}).await?;
         self.record_position(response.position, queried_at);
+        *self.replica_time.lock() = response.unix_ms.zip(queried_at);
         Ok(response)
+    }
+
+    /// Returns the wall clock, unless it is ahead of the replica's. A version that is dated in the
+    /// future would pass its date on to the key's later versions.
+    pub fn read_modified_unix_ms(&self) -> u64 {
+        let replica_time = *self.replica_time.lock();
+        let max_unix_ms = replica_time.map_or(u64::MAX, |(unix_ms, queried_at)| {
+            // Both clocks and the duration are rounded down.
+            unix_ms.saturating_add(queried_at.elapsed().as_millis() as u64 + 2)
+        });
+        read_wall_clock_ms().min(max_unix_ms)
     }
 
     /// Keeps the history current until it is dropped. Concurrent calls share their queries.
@@ -128,6 +143,16 @@ mod tests {
         history.record_position(build_position(2, 7), None);
         assert_eq!(find_position(59_999), None);
         assert_eq!(find_position(60_000), Some(build_position(2, 7)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn modification_time_is_the_earlier_of_the_two_clocks() {
+        let (history, unix_ms) = (PositionHistory::default(), read_wall_clock_ms());
+        *history.replica_time.lock() = Some((unix_ms - 600_000, Instant::now()));
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert_eq!(history.read_modified_unix_ms(), unix_ms - 598_998);
+        *history.replica_time.lock() = Some((unix_ms + 600_000, Instant::now()));
+        assert!((unix_ms..unix_ms + 600_000).contains(&history.read_modified_unix_ms()));
     }
 
     #[tokio::test(start_paused = true)]

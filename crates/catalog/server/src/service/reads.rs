@@ -11,8 +11,10 @@ use crate::replica::{Replica, wait_for_flag};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_protocol::catalog::{CatalogFailure, QueryOutcome};
-use coravel_protocol::query::Query;
+use coravel_protocol::query::{GetPosition, Query, TypedQuery};
+use coravel_runtime::read_wall_clock_ms;
 use coravel_types::Identity;
+use minicbor::bytes::ByteVec;
 use openraft::LogIdOptionExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -154,11 +156,22 @@ pub async fn run_query(
     query: Query,
 ) -> Result<QueryOutcome, CatalogFailure> {
     // The comparison of the state hash covers the position, which is held in memory.
-    if replica.state.is_scrubbed() || matches!(query, Query::GetPosition(_)) {
+    if matches!(query, Query::GetPosition(_)) {
+        let outcome = run_local_query(replica, caller, query).await?;
+        return Ok(outcome.map(|bytes| add_wall_clock(&bytes)));
+    }
+    if replica.state.is_scrubbed() {
         return run_local_query(replica, caller, query).await;
     }
     let run_locally = || run_local_query(replica, caller, query.clone());
     Box::pin(run_confirmed_query(replica, caller, &query, run_locally)).await
+}
+
+/// The state machine reads no clock, so its response has only the time of its last command.
+fn add_wall_clock(bytes: &[u8]) -> ByteVec {
+    let mut response = GetPosition::decode_response(bytes).expect("this process encoded it");
+    response.unix_ms = response.unix_ms.max(Some(read_wall_clock_ms()));
+    GetPosition::encode_response(&response)
 }
 
 pub async fn run_local_query(

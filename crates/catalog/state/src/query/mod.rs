@@ -36,6 +36,7 @@ impl View {
                     PositionResponse {
                         position,
                         map_version,
+                        unix_ms: self.state.unix_ms,
                     },
                 )
             }

@@ -8,7 +8,6 @@ use crate::ordering::{MutationOrdering, MutationStart};
 use crate::requester::check_requester;
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, ObjectName};
-use coravel_runtime::read_wall_clock_ms;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole};
 use coravel_types::{MAX_SEGMENTS_PER_OBJECT, VersionId};
 use std::sync::Arc;
@@ -88,7 +87,7 @@ impl VersionWriter {
             segment_count,
             data_offset: 0,
             data_size: 0,
-            modified_unix_ms: read_wall_clock_ms(),
+            modified_unix_ms: client.0.positions.read_modified_unix_ms(),
             start_incarnation: Default::default(),
             start_index: Default::default(),
             attributes,
@@ -250,7 +249,7 @@ impl VersionSegments {
         check_requester()?;
         self.template.start_incarnation = position.incarnation;
         self.template.start_index = position.index;
-        self.template.modified_unix_ms = read_wall_clock_ms();
+        self.template.modified_unix_ms = self.client.0.positions.read_modified_unix_ms();
         Ok(())
     }
 }

@@ -110,6 +110,7 @@ impl CatalogState {
             Query::GetPosition(_) => {
                 let map_version = self.map.version;
                 GetPosition::encode_response(&PositionResponse {
+                    unix_ms: None,
                     position,
                     map_version,
                 })
