@@ -16,3 +16,12 @@ An unreachable node keeps it, so restarts fail nothing; that case equals the los
 and starts in 72 ms. The test is unchanged.
 
 **Cost:** one round trip to the nodes for an upload that takes over 20 ms, and a timeout if one of only five is silent.
+
+**After the first fix,** a model tester restored a node during an upload and left it down at the commit. The node kept its
+acknowledgement, so the PUT got 200 with four projections. That is not the loss of a disk after the commit: the projection
+was gone before it. An old acknowledgement now counts towards the five only if its node confirms it. Otherwise the catalog
+refuses the commit, and the gateway stores the segment again from the other four.
+`old_acknowledgement_of_an_unreachable_node_does_not_count` fails without that, and the tester's script passes.
+
+**Cost:** an upload during which two of a segment's owners are down in turn stores that segment again. It gets 503 if fewer
+than four of its projections or five operators are reachable then.

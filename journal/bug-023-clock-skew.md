@@ -19,5 +19,12 @@ one second still share a date, as HTTP dates imply. A bucket that is deleted and
 **After the first fix,** a model tester found that overwrites under a second apart never advanced the time, because the
 refusal's time was rounded. It no longer is, and that script passes. The tester also showed a cost: after one PUT from a
 fast clock, the key's later versions are dated in the future too, so `aws s3 sync` skips a change of equal size until
-the real time catches up. An earlier date would bring back the wrong 304 for a client that holds the future one. That is
-now bounded by the documented skew of a day, and otherwise open.
+the real time catches up. An earlier date would bring back the wrong 304 for a client that holds the future one.
+
+**The fix of that regression** keeps the future date from being stored. `GetPosition`, which every write sends, now returns the
+replica's wall clock, or the catalog's time if that is later, and the gateway takes the earlier of that and its own. No log
+entry changes. `test_fast_gateway_dates_no_version_in_the_future` fails on 0.4.0, and both scripts pass.
+
+A future date now needs a fast gateway and also a fast replica, or a catalog that was created by one. A replica with a slow clock dates
+versions back by the smaller of its error and the time that the catalog has spent without a leader; a key's dates still
+only advance. Dates that 0.4.0 stored stay.

@@ -4,6 +4,12 @@
 
 **Cause.** A write that a conditional one overtakes twice returns `Conflict`, which becomes 409. boto3 does not retry that.
 
-**Open.** No fix was tried. A 503 would be retried, but would count as a failure in the loads of bug 117.
+**Fix.** Until 100 ms after its last byte no order is in doubt, so the write reads a new position and tries again, up to eight
+times. After that the conditional write may be the newer one. A request without a condition then gets 503, which SDKs retry. So do
+tags and bucket settings, which had the same mistake. A copy onto itself still gets 409, because it is conditional on its source.
 
-**Expected failure:** `plain_put_conflict`.
+**Tests:** `write_that_conditional_writes_overtake_repeatedly_commits_before_its_deadline`, which fails without the fix, and
+`conflict_is_409_only_for_a_conditional_request`. The tester's script passes.
+
+**Cost.** Each attempt stores the last segment again. The loads that allow no failure always accepted this refusal as 409, and
+now recognise it by its message.
