@@ -3,13 +3,19 @@
 **Found by** a model tester (`catalog/image_with_former_raft_id_blocks_restart`). With one host dead, four replicas stayed in
 `probing`.
 
-**Cause.** The image has its host's former Raft ID, so it was no witness, and one of the other three was still discounted as
+**Cause.** The image has its host's former Raft ID, so it is no witness, and one of the other three is discounted as
 possibly old.
 
-**Fix.** A witness that is a voter by its own log, while its host votes under another ID, is provably the one old disk that the
-rule tolerates. No other is then discounted. An empty disk or an unfinished refill proves nothing, and does not count.
+**A fix that was undone.** Release 0.4.0 took such an image for the one old disk that the rule tolerates, and discounted no
+other. An image, a dead host and a second old disk had blocked until then, and could now lose commits.
 
-**Test.** `simulation_recovers_with_an_image_from_before_a_refill` and `unfinished_refill_is_not_taken_for_the_old_disk` fail
-without the fix. The script passes.
+**No safe fix exists.** Let host 4 have the image and host 3 be dead. In one run hosts 0 to 2 are current. In another, hosts 0, 3
+and 4 commit one more entry, and host 0 is then rolled back. The four running replicas have the same disks in both, so a rule that
+recovers from the first loses the entry in the second. The refilled disk is gone, so the image counts as a wiped disk.
 
-**Cost.** Such an image, a dead host and a second old disk used to block. Like any two old disks, they can now lose commits.
+**Tests.** `simulation_tolerates_an_old_disk_beside_an_image_from_before_a_refill` finds a conflicting commit with the rule of 0.4.0,
+and `disk_with_another_raft_id_is_not_the_fourth_witness` fails with it. They replace the two tests of that rule.
+
+**Cost.** The first report's case waits again for the fifth host or `confirm-disk`. The log now names the host that does not count.
+
+**Expected failure:** `image_before_refill`.

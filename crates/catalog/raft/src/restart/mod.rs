@@ -281,7 +281,8 @@ fn can_vote(reply: &ProbeReply, min_epoch: Epoch) -> bool {
     reply.is_active && reply.vote_epoch >= reply.promised_epoch.max(min_epoch)
 }
 
-fn get_latest_voter_sets<'a>(
+/// Returns the voter sets of the most up-to-date log.
+pub fn get_latest_voter_sets<'a>(
     replies: impl Iterator<Item = &'a ProbeReply>,
 ) -> &'a [BTreeSet<ReplicaId>] {
     let latest = replies.max_by_key(|reply| reply.last_log_id);
@@ -313,28 +314,17 @@ impl<'a> Witnesses<'a> {
         }
     }
 
-    /// Returns whether the witnesses include a majority of current disks in every voter set.
+    /// Returns whether the witnesses include a majority of current disks in every voter set. An image
+    /// from before a refill has a former Raft ID, and shows nothing about the other disks.
     fn is_sufficient(&self) -> bool {
-        let max_old_count = MAX_OLD_DISK_COUNT.saturating_sub(self.count_former_voters());
         let has_current_majority = |voters: &BTreeSet<ReplicaId>| {
             let witnesses = voters.iter().filter_map(|id| self.replies.get(id));
             let count = witnesses.clone().count();
             let restarted_count = witnesses.filter(|(is_active, _)| !is_active).count();
-            count == voters.len() || count - restarted_count.min(max_old_count) > voters.len() / 2
+            count == voters.len()
+                || count - restarted_count.min(MAX_OLD_DISK_COUNT) > voters.len() / 2
         };
         !self.voter_sets.is_empty() && self.voter_sets.iter().all(has_current_majority)
-    }
-
-    /// Counts the witnesses that are provably old disks: voters by their own log, whose host has
-    /// since been refilled under another ID. The disk of an unfinished refill is no such voter.
-    fn count_former_voters(&self) -> usize {
-        let is_former_voter = |&(id, (is_active, reply)): &(&ReplicaId, &(bool, &ProbeReply))| {
-            !is_active
-                && matches!(&reply.voter_sets[..], [voters] if voters.contains(id))
-                && !self.includes_voter(*id)
-                && (self.voter_sets.iter().flatten()).any(|voter| voter.host == id.host)
-        };
-        self.replies.iter().filter(is_former_voter).count()
     }
 
     fn includes_voter(&self, id: ReplicaId) -> bool {

@@ -221,15 +221,15 @@ fn leader_that_missed_an_epoch_enters_it() {
 }
 
 #[test]
-fn simulation_recovers_with_an_image_from_before_a_refill() {
-    for seed in 0..get_seed_count() / 4 {
+fn simulation_tolerates_an_old_disk_beside_an_image_from_before_a_refill() {
+    for seed in 0..get_seed_count() {
         let result = Simulation::run_faults(seed, None, seed as usize % 250 * 4);
         assert_eq!(result.err(), None, "seed {seed}");
     }
 }
 
 #[test]
-fn unfinished_refill_is_not_taken_for_the_old_disk() {
+fn disk_with_another_raft_id_is_not_the_fourth_witness() {
     let mut round = build_round(&[0, 1, 2], &[&[0, 1, 2, 3, 4]], Epoch(0));
     let (id, mut reply) = (
         ReplicaId::generate(CatalogHostId(4)),
@@ -237,14 +237,14 @@ fn unfinished_refill_is_not_taken_for_the_old_disk() {
     );
     let current = reply.voter_sets[0].clone();
     let own = BTreeSet::from_iter((0..4).map(get_id).chain([id]));
-    for (voter_sets, expected) in [
-        (vec![], Step::Wait),
-        (vec![current.clone()], Step::Wait),
-        (vec![current, own.clone()], Step::Wait),
-        (vec![own], Step::RequestPromises(Epoch(1))),
+    for voter_sets in [
+        vec![],
+        vec![current.clone()],
+        vec![current, own.clone()],
+        vec![own],
     ] {
         reply.voter_sets = voter_sets;
         round.insert(id, reply.clone());
-        assert_eq!(decide_step(&round, &round), expected);
+        assert_eq!(decide_step(&round, &round), Step::Wait);
     }
 }

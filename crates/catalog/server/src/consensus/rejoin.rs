@@ -6,7 +6,7 @@ use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::{
-    Epoch, ProbeReply, ProbeRound, Step, find_leader, has_active_quorum,
+    Epoch, ProbeReply, ProbeRound, Step, find_leader, get_latest_voter_sets, has_active_quorum,
 };
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId};
 use coravel_protocol::catalog::CatalogFailure;
@@ -149,7 +149,8 @@ async fn probe_until_settled(replica: &Replica) -> Result<(), ReplicaError> {
             let phase = replica.restart.borrow().get_phase();
             let hosts: Vec<_> = current.keys().map(|id| id.host.0).collect();
             let error = join_error.map(|error| error.to_string());
-            tracing::warn!(?phase, answering_hosts = ?hosts, error, "the replica is not serving yet");
+            let non_voter_hosts = list_non_voter_hosts(&current);
+            tracing::warn!(?phase, answering_hosts = ?hosts, ?non_voter_hosts, error, "the replica is not serving yet");
         }
         if !previous.is_empty() && !matches!(step, Step::RequestPromises(_)) {
             sleep((start.elapsed() / 20).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL)).await;
@@ -157,6 +158,14 @@ async fn probe_until_settled(replica: &Replica) -> Result<(), ReplicaError> {
         previous = current;
     }
     Ok(())
+}
+
+/// Returns the hosts that answer but do not count: with an empty disk, or an image from before a refill.
+fn list_non_voter_hosts(round: &ProbeRound) -> Vec<u32> {
+    let voter_sets = get_latest_voter_sets(round.values());
+    let is_voter = |id: &ReplicaId| voter_sets.iter().any(|voters| voters.contains(id));
+    let non_voters = round.keys().filter(|id| !is_voter(id));
+    non_voters.map(|id| id.host.0).collect()
 }
 
 fn build_round(probes: &BTreeMap<ReplicaId, HostProbe>) -> ProbeRound {

@@ -174,6 +174,7 @@ impl Simulation {
     }
 
     /// From `former_voter_step` on, once no disk is old, one host gets an image with a former Raft ID.
+    /// It counts as the dead host, so another disk may be rolled back.
     pub fn run_faults(
         seed: u64,
         weakening: Option<Weakening>,
@@ -185,7 +186,10 @@ impl Simulation {
         let fault_rate = simulation.random.random_range(0.01..0.1);
         let max_delivery_count = simulation.random.random_range(6..40);
         for step in 0..FAULT_STEP_COUNT {
-            if step >= former_voter_step && simulation.hosts.iter().all(|host| !host.has_old_disk) {
+            if step >= former_voter_step
+                && simulation.former_voter.is_none()
+                && simulation.hosts.iter().all(|host| !host.has_old_disk)
+            {
                 let host = simulation.random.random_range(0..REPLICA_COUNT);
                 simulation.former_voter = Some(host);
                 simulation.roll_back_disk(host);
@@ -282,7 +286,7 @@ impl Simulation {
                 .choose(&mut self.random)
                 .expect("an image exists")
                 .clone();
-            (host.has_old_disk, host.process) = (true, None);
+            (host.has_old_disk, host.process) = (self.former_voter != Some(index), None);
             self.coverage.rollback_count += 1;
             self.start_process(index);
         }
@@ -291,6 +295,7 @@ impl Simulation {
     /// Heals the network, stops one host permanently, and requires the others to commit an entry.
     fn recover_with_one_host_down(&mut self) -> bool {
         let dead_host = self.random.random_range(0..REPLICA_COUNT);
+        let dead_host = self.former_voter.unwrap_or(dead_host);
         self.hosts[dead_host].process = None;
         self.is_blocked = Default::default();
         let live_hosts: Vec<_> = (0..REPLICA_COUNT)
