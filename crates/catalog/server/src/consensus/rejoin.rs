@@ -6,7 +6,8 @@ use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::{
-    Epoch, ProbeReply, ProbeRound, Step, find_leader, get_latest_voter_sets, has_active_quorum,
+    Epoch, ProbeReply, ProbeRound, RestartState, Step, find_leader, get_latest_voter_sets,
+    has_active_quorum,
 };
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId};
 use coravel_protocol::catalog::CatalogFailure;
@@ -120,6 +121,7 @@ async fn probe_until_settled(replica: &Replica) -> Result<(), ReplicaError> {
     let mut warning_time = start + WARNING_INTERVAL;
     let mut previous = ProbeRound::new();
     let mut promise = Epoch::default();
+    let mut first_join_time = None;
     while !is_settled(replica) {
         let probes = probe_hosts(replica, std::mem::take(&mut promise)).await;
         check_own_commits(replica, &probes)?;
@@ -133,7 +135,11 @@ async fn probe_until_settled(replica: &Replica) -> Result<(), ReplicaError> {
             Step::RequestPromises(epoch) => promise = epoch,
             Step::EnterEpoch(epoch) => enter_epoch(replica, epoch).await,
             Step::RequestFreshEntry(leader) => {
-                join_error = join_group(replica, leader).await?.err()
+                let first_join_time = first_join_time.get_or_insert_with(Instant::now);
+                join_error = join_group(replica, leader).await?.err();
+                if join_error.is_some() && first_join_time.elapsed() >= JOIN_TIMEOUT {
+                    (replica.restart).send_modify(RestartState::handle_fresh_entry_timeout);
+                }
             }
             Step::Wait => {
                 let leader = find_leader(&current, Epoch::default());
@@ -227,6 +233,7 @@ async fn probe_hosts(replica: &Replica, promise: Epoch) -> BTreeMap<ReplicaId, H
         }
         let round = build_round(&probes);
         if group.is_some()
+            && !replica.restart.borrow().bypasses_active_quorum()
             && has_active_quorum(&round, promised_epoch)
             && find_leader(&round, promised_epoch).is_some()
         {

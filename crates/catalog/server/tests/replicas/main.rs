@@ -16,4 +16,5 @@ mod limits;
 mod proxy;
 mod requests;
 mod restarts;
+mod snapshots;
 mod storage_faults;

@@ -1,16 +1,15 @@
 //! What the Trust's administrator does and observes.
 
-use super::{BUCKET, Cluster, Operator, list_catalog_addresses};
+use super::{BUCKET, Cluster, Operator};
 use crate::engine::{HostId, get_address};
-use anyhow::{Context, Result, bail, ensure};
-use coravel_catalog::CatalogAdmin;
+use anyhow::{Result, bail, ensure};
 use coravel_client::{ObjectName, ObjectReport, ProjectionState};
 use coravel_history::retry_until_ok;
 use coravel_protocol::command::{AdminCommand, Command};
 use coravel_protocol::node::{NodeRequest, ScrubSummary};
 use coravel_protocol::status::{ClusterStatus, OperatorStatus};
 use coravel_rpc::{CatalogError, receive_reply};
-use coravel_types::{CatalogHostId, Identity, OperatorId, Slot};
+use coravel_types::{Identity, OperatorId, Slot};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -79,28 +78,6 @@ impl Cluster {
                     _ => sleep(POLL_INTERVAL.max(start_time.elapsed() / 200)).await,
                 }
             }
-        })
-    }
-
-    /// Confirms the leader's disk if the catalog does not answer, as `docs/catalog.md` says to do
-    /// when a snapshot waits for a majority. Returns that leader.
-    pub fn confirm_blocked_leader(&mut self) -> Result<Option<CatalogHostId>> {
-        let catalog = self.catalog.clone();
-        self.processes.run_task(self.admin_host, async move {
-            if retry_until_ok("a status", async || Ok(catalog.get_status().await?))
-                .await
-                .is_ok()
-            {
-                return Ok(None);
-            }
-            let admin = CatalogAdmin::new(catalog.get_endpoint().clone(), list_catalog_addresses());
-            let replicas = admin.describe_replicas().await;
-            let mut leaders = replicas
-                .into_iter()
-                .filter_map(|(host, it)| it.ok()?.leader.filter(|it| *it == host));
-            let leader = leaders.next().context("the catalog has no leader")?;
-            admin.confirm_disk(leader).await?;
-            Ok(Some(leader))
         })
     }
 

@@ -2,7 +2,7 @@
 
 use super::Run;
 use super::plan::{BlockedTraffic, Fault, FaultKind};
-use crate::cluster::{DISK_CAPACITY_BYTES, REPLICA_COUNT, get_host_name};
+use crate::cluster::{DISK_CAPACITY_BYTES, get_host_name};
 use crate::engine::{HostId, HostModel, get_elapsed_time, with_world};
 use anyhow::Result;
 use coravel_disk::Fault as DiskFault;
@@ -59,13 +59,6 @@ impl Run {
                 &lost_ids,
                 self.recorder.get_time_us(),
             );
-        }
-        if !self.retains_log
-            && may_block_snapshots(faults)
-            && let Some(leader) = self.cluster.confirm_blocked_leader()?
-        {
-            self.log_step(format!("confirm the disk of catalog{leader}"));
-            self.confirmation_count += 1;
         }
         faults
             .iter()
@@ -229,13 +222,6 @@ fn update_outages(
             starts_us.entry([first, second]).or_insert(now_us);
         }
     }
-}
-
-/// Whether one replica loses its data while others fall behind. Without a retained log, a majority
-/// may then need a snapshot, which only a majority can confirm.
-fn may_block_snapshots(faults: &[Fault]) -> bool {
-    let catalog_faults = Vec::from_iter(faults.iter().filter(|it| it.hosts[0] < REPLICA_COUNT));
-    catalog_faults.len() > 1 && catalog_faults.iter().any(|it| it.kind.destroys_data())
 }
 
 fn slow_down_model(model: HostModel) -> HostModel {

@@ -56,8 +56,6 @@ pub struct SeedReport {
     trace_hash: String,
     simulated_seconds: u64,
     verified_object_count: usize,
-    /// How often the catalog needed an administrator to confirm a disk.
-    confirmation_count: usize,
     #[serde(flatten)]
     summary: Summary,
 }
@@ -69,9 +67,6 @@ struct Run {
     random: SmallRng,
     /// Nodes that need a scrub.
     corrupt_hosts: Vec<HostId>,
-    /// Whether replicas keep any log behind their checkpoints.
-    retains_log: bool,
-    confirmation_count: usize,
 }
 
 /// Returns an error if a promise is broken, a process fails, or the cluster does not recover.
@@ -103,7 +98,6 @@ pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
     Ok(SeedReport {
         seed: options.seed,
         verified_object_count: result?,
-        confirmation_count: run.confirmation_count,
         trace_hash: with_world(|world| world.get_trace_hash()),
         simulated_seconds: get_elapsed_time().as_secs(),
         summary: Summary::from_events(&events),
@@ -113,7 +107,7 @@ pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
 impl Run {
     fn start(options: &SeedOptions) -> Result<Self> {
         let mut random = SmallRng::seed_from_u64(options.seed);
-        let (cluster_options, retains_log) = settings::choose_cluster_options(&mut random);
+        let cluster_options = settings::choose_cluster_options(&mut random);
         let mut cluster = Cluster::start(cluster_options)?;
         let unsynced_hosts = match options.plant {
             Some(PlantedBug::NoNodeSyncs) => cluster.list_nodes(),
@@ -146,8 +140,6 @@ impl Run {
             workload,
             random,
             corrupt_hosts: Vec::new(),
-            retains_log,
-            confirmation_count: 0,
         })
     }
 

@@ -10,8 +10,7 @@ use std::time::Duration;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Short periods make mark-out, release, garbage collection, audits, scrubs and snapshots happen.
-/// Also returns whether replicas retain any log.
-pub fn choose_cluster_options(random: &mut SmallRng) -> (ClusterOptions, bool) {
+pub fn choose_cluster_options(random: &mut SmallRng) -> ClusterOptions {
     let mut choose_one = |choices: &[u64]| *choices.choose(random).expect("choices is not empty");
     let max_round_trip = Duration::from_millis(choose_one(&[1, 20, 20, 60]));
     let model = HostModel {
@@ -31,7 +30,7 @@ pub fn choose_cluster_options(random: &mut SmallRng) -> (ClusterOptions, bool) {
         ..ClientConfig::default()
     };
     client_config.audit.interval = check_interval;
-    let options = ClusterOptions {
+    ClusterOptions {
         nodes_per_operator: choose_one(&[1, 2, 2, 3]) as u32,
         gateway_count: 2,
         group_count: choose_one(&[4, 16]) as u32,
@@ -55,6 +54,5 @@ pub fn choose_cluster_options(random: &mut SmallRng) -> (ClusterOptions, bool) {
             config.scrub_interval = 4 * check_interval;
         }),
         client_config,
-    };
-    (options, retained_log_bytes > 0)
+    }
 }

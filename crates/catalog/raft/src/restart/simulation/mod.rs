@@ -37,6 +37,8 @@ pub enum Weakening {
     CopyUnconfirmedState,
     /// A replica with a corruption marker waits for a quorum, and never starts on its files.
     TrustEveryMarker,
+    /// A restarted replica waits for an active quorum that commits nothing.
+    AwaitEveryQuorum,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -136,6 +138,10 @@ pub struct Simulation {
     coverage: Coverage,
     /// The host that runs on an image from before a refill, and so only answers probes.
     former_voter: Option<usize>,
+    /// The probability that a request for a fresh entry times out.
+    join_timeout_rate: f64,
+    /// Hosts that acknowledge no entry until three others are active, and confirm a snapshot.
+    snapshot_hosts: BTreeSet<usize>,
 }
 
 fn get_id(host: usize) -> ReplicaId {
@@ -166,6 +172,8 @@ impl Simulation {
             has_conflict: false,
             coverage: Coverage::default(),
             former_voter: None,
+            join_timeout_rate: 0.0,
+            snapshot_hosts: BTreeSet::new(),
         }
     }
 
@@ -180,7 +188,49 @@ impl Simulation {
         weakening: Option<Weakening>,
         former_voter_step: usize,
     ) -> Result<Coverage, Violation> {
+        Self::new(seed, weakening).run_steps(former_voter_step)
+    }
+
+    /// Requests for a fresh entry time out at random, also while the quorum commits.
+    pub fn run_with_join_timeouts(seed: u64) -> Result<Coverage, Violation> {
+        let mut simulation = Self::new(seed, None);
+        simulation.join_timeout_rate = 0.3;
+        simulation.run_steps(FAULT_STEP_COUNT)
+    }
+
+    /// Two active replicas await a snapshot, and a third restarts.
+    pub fn run_with_pending_snapshots(seed: u64, weakening: Option<Weakening>) -> bool {
         let mut simulation = Self::new(seed, weakening);
+        let hosts = Vec::from_iter(0..REPLICA_COUNT);
+        assert!(simulation.recover_hosts(&hosts));
+        simulation.snapshot_hosts = [3, 4].into();
+        // A shorter log keeps them from leading.
+        (0..REPLICA_COUNT).for_each(|host| simulation.replicate_log(host));
+        while simulation.deliver_message() {}
+        simulation.hosts[2].process = None;
+        simulation.join_timeout_rate = 0.3;
+        simulation.recover_hosts(&hosts) && !simulation.has_conflict
+    }
+
+    /// Hosts 0, 3 and 4 commit an entry. Host 3 then dies, host 0 is rolled back, and host 4 gets an
+    /// image from before a refill. Returns whether the others commit another entry in its place.
+    pub fn run_with_two_images(seed: u64) -> bool {
+        let mut simulation = Self::new(seed, None);
+        assert!(simulation.recover_hosts(&[0, 1, 2, 3, 4]));
+        simulation.hosts[0].images = vec![simulation.hosts[0].disk.clone()];
+        (simulation.hosts[1].process, simulation.hosts[2].process) = (None, None);
+        // The first round may only commit entries of the image.
+        assert!((0..2).all(|_| simulation.recover_hosts(&[0, 3, 4])));
+        simulation.hosts[3].process = None;
+        simulation.former_voter = Some(4);
+        simulation.roll_back_disk(4);
+        simulation.roll_back_disk(0);
+        simulation.recover_hosts(&[0, 1, 2, 4]);
+        simulation.has_conflict
+    }
+
+    fn run_steps(self, former_voter_step: usize) -> Result<Coverage, Violation> {
+        let mut simulation = self;
         // Each run has its own mix, so that some are mostly sequential and others mostly
         // concurrent.
         let fault_rate = simulation.random.random_range(0.01..0.1);
@@ -301,6 +351,11 @@ impl Simulation {
         let live_hosts: Vec<_> = (0..REPLICA_COUNT)
             .filter(|&host| host != dead_host)
             .collect();
+        self.recover_hosts(&live_hosts)
+    }
+
+    /// Starts `live_hosts`, and returns whether all of them apply a new entry.
+    fn recover_hosts(&mut self, live_hosts: &[usize]) -> bool {
         live_hosts.iter().for_each(|&host| self.start_process(host));
         let initial_count = self.committed.len();
         for round in 0..MAX_RECOVERY_ROUND_COUNT {
@@ -308,7 +363,7 @@ impl Simulation {
             if round % 8 < 2 {
                 self.start_election(live_hosts[round / 8 % live_hosts.len()]);
             }
-            for &host in &live_hosts {
+            for &host in live_hosts {
                 while self.deliver_message() {}
                 self.replicate_log(host);
                 self.finish_probe_round(host);

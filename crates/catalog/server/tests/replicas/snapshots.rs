@@ -1,0 +1,93 @@
+//! Two replicas are behind while a third fails. A snapshot needs three equal state hashes.
+
+use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
+use crate::restarts::list_other_hosts;
+use coravel_protocol::command::SettingName;
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
+
+const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Commits more than socket buffers hold, and waits for several checkpoints.
+async fn commit_large_entries(cluster: &Cluster) {
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    for index in 0..12 {
+        let name = SettingName {
+            bucket: None,
+            name: format!("setting{index}"),
+        };
+        let value = vec![7; 1 << 20].into();
+        writer.create_setting(name, value).await.unwrap();
+    }
+    writer.create_bucket("first").await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+}
+
+/// Two replicas miss entries, and start again after a third has lost its disk.
+async fn wipe_third_replica(max_log_bytes: u64) -> Cluster {
+    let mut cluster = Cluster::create();
+    cluster.adjust_config = Box::new(move |config| {
+        config.storage.retained_log_bytes = 0;
+        config.storage.max_log_bytes = max_log_bytes;
+        config.storage.checkpoint_interval = CHECKPOINT_INTERVAL;
+    });
+    cluster.start_hosts(&HOSTS).await;
+    let followers = list_other_hosts(&[cluster.find_leader().await]);
+    cluster.crash_hosts(&followers[..2]).await;
+    commit_large_entries(&cluster).await;
+    cluster.crash_hosts(&followers[2..3]).await;
+    cluster.wipe_disk(followers[2]);
+    for &host in &followers[..3] {
+        cluster.spawn_host(host);
+    }
+    cluster
+}
+
+#[tokio::test]
+async fn log_is_kept_while_two_replicas_are_down() {
+    let mut cluster = wipe_third_replica(1 << 30).await;
+    cluster.start_hosts(&[]).await;
+    cluster.assert_buckets(&["first"]).await;
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn two_replicas_beyond_max_log_bytes_recover_beside_a_wiped_one() {
+    let mut cluster = wipe_third_replica(0).await;
+    let result = timeout(Duration::from_secs(8), cluster.start_hosts(&[])).await;
+    assert!(
+        result.is_ok(),
+        "known issue: two hashes confirm no snapshot"
+    );
+}
+
+#[tokio::test]
+async fn replica_restarts_beside_two_that_await_a_snapshot() {
+    let mut cluster = Cluster::create();
+    cluster.adjust_config = Box::new(|config| {
+        if !config.data_dir.ends_with("data0") {
+            config.storage.retained_log_bytes = 0;
+            config.storage.max_log_bytes = 0;
+            config.storage.checkpoint_interval = CHECKPOINT_INTERVAL;
+        }
+    });
+    let state_path = cluster.get_data_dir(0).join("state.redb");
+    let checkpoint = std::fs::read(&state_path).unwrap();
+    cluster.start_hosts(&HOSTS).await;
+    while let leader @ 1.. = cluster.find_leader().await {
+        cluster.stop_host(leader).await;
+        cluster.start_hosts(&[leader]).await;
+    }
+    let pauses = [cluster.pause_host(1).await, cluster.pause_host(2).await];
+    commit_large_entries(&cluster).await;
+    cluster.crash_hosts(&[0]).await;
+    // A real crash returns the state to its checkpoint, so host 0 has no recent hash.
+    std::fs::write(&state_path, checkpoint).unwrap();
+    drop(pauses);
+    wait_until("another replica leads", async || {
+        (cluster.describe_host(1).await.leader).filter(|leader| leader.0 != 0)
+    })
+    .await;
+    cluster.start_hosts(&[0]).await;
+    cluster.assert_buckets(&["first"]).await;
+}
