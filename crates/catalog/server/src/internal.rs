@@ -11,7 +11,7 @@ use coravel_protocol::query::Query;
 use coravel_runtime::Priority;
 use coravel_transport::{Endpoint, Stream, StreamOptions};
 use coravel_types::tagged::{self, Tagged};
-use coravel_types::{CatalogHostId, CommitIndex, Identity};
+use coravel_types::{CatalogHostId, CatalogIncarnation, CommitIndex, Identity};
 use minicbor::{Decode, Encode};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
@@ -222,6 +222,10 @@ pub struct HostProbe {
     /// The entries that the replica has applied. `None` before release 0.4.0.
     #[n(5)]
     pub history: Option<coravel_protocol::history::CommitHistory>,
+    /// If `history` has no incarnation yet, the first that the log starts, or else the default.
+    /// `None` before release 0.5.0.
+    #[n(6)]
+    pub logged_incarnation: Option<CatalogIncarnation>,
 }
 
 /// The space on the file system of a replica's data directory.

@@ -8,10 +8,12 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::Epoch;
 use coravel_catalog_raft::restart::groups::{GroupRound, has_host_majority, select_group};
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId};
+use coravel_catalog_state::{InternalCommand, LogCommand};
 use coravel_pki::Credentials;
 use coravel_runtime::Priority;
 use coravel_types::{CatalogHostId, CatalogIncarnation};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use openraft::{EntryPayload, LogIdOptionExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -127,7 +129,46 @@ pub fn is_same_catalog(own: &HostProbe, other: &HostProbe) -> bool {
         (incarnation != CatalogIncarnation::default()).then_some(incarnation)
     };
     let incarnations = get_incarnation(own).zip(get_incarnation(other));
-    own.group == other.group && incarnations.is_none_or(|(own, other)| own == other)
+    // The state of `unstarted` has no incarnation. In one catalog, a log that is more up to date than
+    // that of `started` contains the commits of `started`.
+    let lacks_start = |unstarted: &HostProbe, started: &HostProbe| {
+        let incarnations = unstarted.logged_incarnation.zip(get_incarnation(started));
+        incarnations.is_some_and(|(logged, applied)| logged != applied)
+            && unstarted.reply.last_log_id > started.reply.last_log_id
+    };
+    own.group == other.group
+        && incarnations.is_none_or(|(own, other)| own == other)
+        && !lacks_start(own, other)
+        && !lacks_start(other, own)
+}
+
+/// Returns the first incarnation that the log starts at `start_index` or later.
+pub async fn find_logged_incarnation(
+    replica: &Replica,
+    mut start_index: u64,
+) -> Result<Option<CatalogIncarnation>, ReplicaError> {
+    let end_index = replica.log.get_last_log_id().next_index();
+    while start_index < end_index {
+        let entries = replica.log.read_entries(start_index..end_index).await?;
+        if entries.is_empty() {
+            break;
+        }
+        start_index += entries.len() as u64;
+        for entry in entries {
+            let mut commands = Vec::new();
+            if let EntryPayload::Normal(batch) = entry.payload {
+                (batch.decode_commands(&mut commands)).map_err(ReplicaError::from_cause)?;
+            }
+            for command in commands {
+                if let LogCommand::Internal { command, .. } = command
+                    && let InternalCommand::StartIncarnation(incarnation) = command
+                {
+                    return Ok(Some(incarnation));
+                }
+            }
+        }
+    }
+    Ok(None)
 }
 
 /// Keeps the probes of the empty replica `own_id` and of the group that it joins, if there is one.

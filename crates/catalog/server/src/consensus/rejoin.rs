@@ -1,6 +1,8 @@
 //! Performs the steps of the restart rule, and answers the probes of other replicas.
 
-use super::identity::{check_own_commits, is_same_catalog, retain_selected_group};
+use super::identity::{
+    check_own_commits, find_logged_incarnation, is_same_catalog, retain_selected_group,
+};
 use crate::error::{RequestError, build_unavailable};
 use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
@@ -12,7 +14,7 @@ use coravel_catalog_raft::restart::{
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId};
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_runtime::Priority;
-use coravel_types::tagged::Named;
+use coravel_types::{CatalogIncarnation, tagged::Named};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::{Vote, raft::VoteRequest};
 use std::collections::BTreeMap;
@@ -52,6 +54,13 @@ pub async fn answer_probe(replica: &Replica, promise: Epoch) -> Result<HostProbe
     });
     let (is_leader, last_log_id, membership) = state.await.map_err(build_unavailable)?;
     let vote_epoch = Epoch::from_term(record.vote.map_or(0, |vote| vote.leader_id.term));
+    let history = replica.history.borrow().clone();
+    let logged_incarnation = if history.incarnation == CatalogIncarnation::default() {
+        let search = find_logged_incarnation(replica, history.last_index + 1);
+        Some(search.await.map_err(build_unavailable)?.unwrap_or_default())
+    } else {
+        None
+    };
     Ok(HostProbe {
         id: replica.id,
         group: record.group,
@@ -66,7 +75,8 @@ pub async fn answer_probe(replica: &Replica, promise: Epoch) -> Result<HostProbe
         },
         members: membership.nodes().map(|(id, _)| *id).collect(),
         addresses: replica.state.get_map().membership.catalog_addresses.clone(),
-        history: Some(replica.history.borrow().clone()),
+        history: Some(history),
+        logged_incarnation,
     })
 }
 

@@ -253,12 +253,34 @@ async fn directory_of_another_cluster_is_refused_and_left_usable() {
 
 #[tokio::test]
 async fn directory_of_an_earlier_catalog_with_the_same_root_key_is_ignored() {
-    let mut cluster = Cluster::start().await;
+    let cluster = start_beside_trial_directory(true).await;
+    assert_eq!(cluster.describe_host(2).await.phase, "probing");
+    check_commits_without_trial_host(cluster).await;
+}
+
+#[tokio::test]
+async fn directory_of_an_earlier_catalog_without_a_checkpoint_is_not_elected() {
+    check_commits_without_trial_host(start_beside_trial_directory(false).await).await;
+}
+
+async fn check_commits_without_trial_host(mut cluster: Cluster) {
+    cluster.crash_hosts(&[2]).await;
+    cluster.assert_buckets(&["first", "second"]).await;
+}
+
+/// Restarts a catalog with host 2 on the directory of an earlier one, whose log has higher terms.
+async fn start_beside_trial_directory(has_checkpoint: bool) -> Cluster {
+    let mut cluster = Cluster::create();
+    let initial_state = std::fs::read(cluster.get_data_dir(2).join("state.redb")).unwrap();
+    cluster.start_hosts(&HOSTS).await;
     for _ in 0..2 {
         cluster.crash_hosts(&HOSTS).await;
         cluster.start_hosts(&HOSTS).await;
     }
     cluster.stop_host(2).await;
+    if !has_checkpoint {
+        std::fs::write(cluster.get_data_dir(2).join("state.redb"), initial_state).unwrap();
+    }
     cluster.save_disk(2, "trial");
     destroy_catalog(&mut cluster).await;
     for host in HOSTS {
@@ -277,9 +299,7 @@ async fn directory_of_an_earlier_catalog_with_the_same_root_key_is_ignored() {
         .into_iter()
         .for_each(|host| cluster.spawn_host(host));
     cluster.create_bucket("second").await;
-    assert_eq!(cluster.describe_host(2).await.phase, "probing");
-    cluster.crash_hosts(&[2]).await;
-    cluster.assert_buckets(&["first", "second"]).await;
+    cluster
 }
 
 /// Commits a bucket on hosts 0 to 2 only, after saving images of hosts 0 and 1.
