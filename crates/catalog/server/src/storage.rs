@@ -7,7 +7,7 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::{DataDir, LogStore, ReplicaRecord, StateStore, run_blocking};
 use coravel_catalog_state::{StateMachine, StorageFault};
 use coravel_pki::{PkiError, TrustAnchor};
-use coravel_types::CatalogHostId;
+use coravel_types::{CatalogHostId, CatalogIncarnation};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -36,6 +36,27 @@ fn build_foreign_error(directory: &DataDir, error: PkiError) -> ReplicaError {
     }
 }
 
+/// For a directory with a damaged record, returns the incarnation of its state if that is readable.
+/// Fails if the state belongs to another root key, because a refill would delete it (I18).
+fn identify_catalog(
+    directory: &DataDir,
+    anchor: &TrustAnchor,
+) -> Result<Option<CatalogIncarnation>, ReplicaError> {
+    // Without a log, the directory's creation or its retirement was interrupted.
+    if directory.get_state_size() == 0 || !directory.get_log_path().exists() {
+        return Ok(None);
+    }
+    let state = match directory.open_offline_state() {
+        Err(error) if matches!(find_fault(&error), Some(StorageFault::Corrupt(_))) => {
+            return Ok(None);
+        }
+        result => result?,
+    };
+    verify_slot_grants(&state, anchor).map_err(|error| build_foreign_error(directory, error))?;
+    let incarnation = state.get_position().incarnation;
+    Ok((incarnation != CatalogIncarnation::default()).then_some(incarnation))
+}
+
 impl Storage {
     /// The caller holds the lock of `directory`. A corrupt directory delays the return until the
     /// other replicas have a quorum.
@@ -56,8 +77,12 @@ impl Storage {
             });
             let record = match loading.await {
                 Err(error @ ReplicaError::Corrupt { .. }) if !was_refilled => {
-                    let record = ReplicaRecord::generate(host);
-                    wait_until_refillable(&directory, dialer, &record, &error.to_string()).await?;
+                    let (owned_directory, anchor) = (directory.clone(), anchor.clone());
+                    let incarnation =
+                        run_blocking(move || identify_catalog(&owned_directory, &anchor)).await?;
+                    let (record, reason) = (ReplicaRecord::generate(host), error.to_string());
+                    wait_until_refillable(&directory, dialer, &record, incarnation, &reason)
+                        .await?;
                     retire_files(&directory, record).await?;
                     was_refilled = true;
                     continue;
@@ -73,7 +98,7 @@ impl Storage {
             if !directory.is_retirement_interrupted(record.id) {
                 let marker = quarantine.find_corruption();
                 let is_refillable = async |reason| {
-                    let quorum = integrity::wait_for_healthy_quorum(dialer, &record, reason);
+                    let quorum = integrity::wait_for_healthy_quorum(dialer, &record, None, reason);
                     timeout(QUORUM_TIMEOUT, quorum).await.is_ok()
                 };
                 let reason = match &marker {
@@ -108,7 +133,7 @@ impl Storage {
                         }
                     }
                 };
-                wait_until_refillable(&directory, dialer, &record, &reason).await?;
+                wait_until_refillable(&directory, dialer, &record, None, &reason).await?;
             }
             retire_files(&directory, record).await?;
             quarantine.remove_corruption_markers();
@@ -151,10 +176,11 @@ async fn wait_until_refillable(
     directory: &DataDir,
     dialer: &Dialer,
     record: &ReplicaRecord,
+    incarnation: Option<CatalogIncarnation>,
     reason: &str,
 ) -> Result<(), ReplicaError> {
     integrity::wait_for_refill_space(directory).await?;
-    integrity::wait_for_healthy_quorum(dialer, record, reason).await;
+    integrity::wait_for_healthy_quorum(dialer, record, incarnation, reason).await;
     tracing::error!(
         reason,
         "the data directory is corrupt; retiring its files for a refill"

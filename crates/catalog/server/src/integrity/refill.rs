@@ -6,6 +6,7 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::{Epoch, ProbeRound, find_leader, has_active_quorum};
 use coravel_catalog_raft::storage::{DataDir, ReplicaRecord, run_blocking};
 use coravel_runtime::Priority;
+use coravel_types::CatalogIncarnation;
 use futures::future::join_all;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,11 +19,17 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub const REFILL_SIZE_FACTOR: u64 = 2;
 
 /// Waits until the other voters have a quorum, and a leader whose state hash is confirmed.
-/// A replica that waits here does not listen, so it never counts for another.
-pub async fn wait_for_healthy_quorum(dialer: &Dialer, record: &ReplicaRecord, reason: &str) {
+/// A replica that waits here does not listen, so it never counts for another. If `record`
+/// names no group, `incarnation` excludes the replicas of other catalogs.
+pub async fn wait_for_healthy_quorum(
+    dialer: &Dialer,
+    record: &ReplicaRecord,
+    incarnation: Option<CatalogIncarnation>,
+    reason: &str,
+) {
     let mut warning_time = Instant::now();
     loop {
-        let round = probe_other_hosts(dialer, record).await;
+        let round = probe_other_hosts(dialer, record, incarnation).await;
         let epoch = record.promised_epoch;
         if has_active_quorum(&round, epoch)
             && let Some(leader) = find_leader(&round, epoch)
@@ -38,13 +45,17 @@ pub async fn wait_for_healthy_quorum(dialer: &Dialer, record: &ReplicaRecord, re
         if Instant::now() >= warning_time {
             warning_time += WARNING_INTERVAL;
             let hosts: Vec<_> = round.keys().map(|id| id.host.0).collect();
-            tracing::error!(reason, answering_hosts = ?hosts, "the data directory is corrupt; its refill waits for a quorum of the other replicas");
+            tracing::error!(reason, ?incarnation, answering_hosts = ?hosts, "the data directory is corrupt; its refill waits for a quorum of the other replicas of its catalog");
         }
         sleep(PROBE_INTERVAL).await;
     }
 }
 
-async fn probe_other_hosts(dialer: &Dialer, record: &ReplicaRecord) -> ProbeRound {
+async fn probe_other_hosts(
+    dialer: &Dialer,
+    record: &ReplicaRecord,
+    incarnation: Option<CatalogIncarnation>,
+) -> ProbeRound {
     let request = &InternalRequest::Peer {
         group: record.group,
         request: PeerRequest::Probe {
@@ -55,7 +66,9 @@ async fn probe_other_hosts(dialer: &Dialer, record: &ReplicaRecord) -> ProbeRoun
         let call = dialer.call_host::<HostProbe>(host, Priority::Foreground, request);
         let (probe, _) = timeout(PROBE_TIMEOUT, call).await.ok()?.ok()?;
         dialer.add_addresses(&probe.addresses);
-        (probe.id.host == host).then_some((probe.id, probe.reply))
+        let incarnations = incarnation.zip(probe.history.map(|history| history.incarnation));
+        let is_same_catalog = incarnations.is_none_or(|(own, other)| own == other);
+        (probe.id.host == host && is_same_catalog).then_some((probe.id, probe.reply))
     };
     let mut hosts = dialer.list_hosts();
     hosts.retain(|&host| host != record.id.host);

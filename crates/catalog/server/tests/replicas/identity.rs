@@ -433,3 +433,22 @@ async fn replica_with_a_revoked_key_resumes_under_a_new_one() {
     cluster.start_hosts(&[]).await;
     cluster.assert_buckets(&["first"]).await;
 }
+
+#[tokio::test]
+async fn other_catalog_with_a_damaged_record_is_not_deleted() {
+    let mut other = Cluster::start().await;
+    other.stop_host(2).await;
+    let mut cluster = Cluster::start().await;
+    cluster.crash_hosts(&[2]).await;
+    cluster.wipe_disk(2);
+    copy_directory(&other.get_data_dir(2), &cluster.get_data_dir(2));
+    cluster.create_bucket("first").await;
+    let record_path = cluster.get_data_dir(2).join("replica");
+    let mut record = std::fs::read(&record_path).unwrap();
+    *record.last_mut().unwrap() ^= 1;
+    std::fs::write(&record_path, &record).unwrap();
+    cluster.spawn_host(2);
+    // A refill starts within one probe round.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(std::fs::read(&record_path).unwrap() == record);
+}
