@@ -21,8 +21,10 @@ const MAX_BACKOFF_EXPONENT: u32 = 3;
 /// Ten checks take one election timeout. Checks are counted instead of time, so that a pause of
 /// this process is not a stall.
 const MAX_STALLED_CHECK_COUNT: u32 = 20;
-/// Each recent handover doubles the stall that the next one needs, up to this many times. That
-/// bounds the leader changes when every replica's disk is slow.
+/// A replica hands over this many times at the shortest stall, as when only its own disk is faulty.
+const PROMPT_HANDOVER_COUNT: u32 = 2;
+/// Each further handover needs twice the stall, up to this many times. That bounds the leader
+/// changes when every replica's disk is slow.
 const MAX_HANDOVER_BACKOFF_EXPONENT: u32 = 3;
 const HANDOVER_BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(300);
 
@@ -96,12 +98,41 @@ async fn start_pre_vote(replica: &Replica, vote: &Vote) {
     }
 }
 
+#[derive(Default)]
+struct StallDetector {
+    stalled_check_count: u32,
+    /// Recent handovers, and the time of the last.
+    handovers: Option<(u32, Instant)>,
+}
+
+impl StallDetector {
+    /// Returns whether to hand over now.
+    fn record_check(&mut self, is_stalled: bool, now: Instant) -> bool {
+        self.stalled_check_count = if is_stalled {
+            self.stalled_check_count + 1
+        } else {
+            0
+        };
+        let recent = self
+            .handovers
+            .filter(|(_, time)| now - *time < HANDOVER_BACKOFF_RESET_INTERVAL);
+        let ordinal = recent.map_or(1, |(count, _)| count + 1);
+        let exponent = ordinal
+            .saturating_sub(PROMPT_HANDOVER_COUNT)
+            .min(MAX_HANDOVER_BACKOFF_EXPONENT);
+        let is_due = self.stalled_check_count >= MAX_STALLED_CHECK_COUNT << exponent;
+        if is_due {
+            (self.stalled_check_count, self.handovers) = (0, Some((ordinal, now)));
+        }
+        is_due
+    }
+}
+
 /// Hands leadership over when committed entries wait for the state machine, as they do behind a
 /// checkpoint on a slow disk. Heartbeats need no disk, so no follower would start an election.
 pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     let election_timeout = replica.config.replication.election_timeout;
-    let (mut previous_index, mut stalled_count) = (None, 0);
-    let (mut backoff_exponent, mut reset_time) = (0, Instant::now());
+    let (mut previous_index, mut detector) = (None, StallDetector::default());
     loop {
         sleep(election_timeout / 10).await;
         let committed = replica.raft.metrics().borrow_watched().local_committed;
@@ -110,19 +141,12 @@ pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaEr
             && applied_index == previous_index
             && applied_index < committed.index();
         previous_index = applied_index;
-        stalled_count = if is_stalled { stalled_count + 1 } else { 0 };
-        if Instant::now() >= reset_time {
-            backoff_exponent = 0;
-        }
-        if stalled_count >= MAX_STALLED_CHECK_COUNT << backoff_exponent {
+        if detector.record_check(is_stalled, Instant::now()) {
             tracing::warn!(
                 applied_index,
                 "the state machine is stalled, probably by its disk; transferring leadership"
             );
             let _ = timeout(election_timeout, transfer_leadership(&replica)).await;
-            backoff_exponent = MAX_HANDOVER_BACKOFF_EXPONENT.min(backoff_exponent + 1);
-            reset_time = Instant::now() + HANDOVER_BACKOFF_RESET_INTERVAL;
-            stalled_count = 0;
         }
     }
 }
@@ -146,5 +170,19 @@ pub async fn transfer_leadership(replica: &Replica) {
         let _ = views
             .wait_for(|view| view.leader.is_some_and(|id| id != replica.id))
             .await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn second_stall_is_as_short_as_the_first_and_later_ones_back_off() {
+        let (mut detector, start) = (StallDetector::default(), Instant::now());
+        let mut count_checks = |now| (1..).find(|_| detector.record_check(true, now)).unwrap();
+        let counts = [start; 6].map(&mut count_checks);
+        assert_eq!(counts, [20, 20, 40, 80, 160, 160]);
+        assert_eq!(count_checks(start + HANDOVER_BACKOFF_RESET_INTERVAL), 20);
     }
 }

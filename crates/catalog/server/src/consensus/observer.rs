@@ -102,12 +102,17 @@ pub async fn track_readiness(
     let initial_contact = *replica.last_contact.lock();
     loop {
         let last_quorum_time = replica.raft.metrics().borrow_watched().last_quorum_acked;
+        let view = replica.get_view();
         let silence = {
             let mut last_contact = replica.last_contact.lock();
             if let Some(time) =
                 last_quorum_time.and_then(|time| Instant::now().checked_sub(time.elapsed()))
             {
                 *last_contact = time.max(*last_contact);
+            }
+            // The only voter is a quorum, and has no heartbeat that would date its contact.
+            if view.is_leader && view.membership.voter_ids().eq([replica.id]) {
+                *last_contact = Instant::now();
             }
             (*last_contact > initial_contact).then(|| last_contact.elapsed())
         };

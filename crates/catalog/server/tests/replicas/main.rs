@@ -16,5 +16,6 @@ mod limits;
 mod proxy;
 mod requests;
 mod restarts;
+mod single_host;
 mod snapshots;
 mod storage_faults;
