@@ -81,7 +81,8 @@ pub enum PeerRequest {
     /// Reply: `u64`, the replica's Unix time in milliseconds.
     #[n(14)]
     GetWallClock,
-    /// Leader; from `FeatureLevel::STRICT_ORDERING`. Reply: `()`.
+    /// To the leader from `FeatureLevel::STRICT_ORDERING`, and from it too from
+    /// `FeatureLevel::STRICT_RECOVERY`. Reply: `()`.
     #[n(30)]
     Ping {
         #[n(0)]
@@ -90,6 +91,9 @@ pub enum PeerRequest {
     /// Leader. A gateway cannot reach it. Advisory. Reply: `()`.
     #[n(31)]
     RequestHandover,
+    /// Reply: `bool`, whether the replica is ready, and has not recently handed over at such a request.
+    #[n(32)]
+    AcceptsHandover,
     /// Reply: `HashReply`.
     #[n(11)]
     GetStateHash {

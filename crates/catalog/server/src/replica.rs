@@ -21,7 +21,7 @@ use coravel_types::{CatalogHostId, tagged::Tagged};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, timeout};
@@ -80,6 +80,10 @@ pub struct Replica {
     pub ping_count: AtomicU64,
     /// Whether a gateway has failed to reach this replica since that check.
     pub is_handover_requested: AtomicBool,
+    /// When this replica last handed over at such a request, outside the interval of an earlier one.
+    pub requested_handover_time: Mutex<Option<Instant>>,
+    /// Whether the replica has a leader or a quorum, but receives no ping.
+    pub is_unreachable: AtomicBool,
     /// Whether an entry of the log has been uncommitted for `STALL_TIMEOUT`.
     pub is_commit_stalled: AtomicBool,
     pub leadership: watch::Sender<Option<Arc<Leadership>>>,
@@ -140,6 +144,7 @@ impl Replica {
         *self.is_current.borrow()
             && *self.is_eligible.borrow()
             && !self.is_log_stalled()
+            && !self.is_unreachable.load(Relaxed)
             && self.is_voter()
             && self.is_started()
             && self.check_host_majority().is_ok()

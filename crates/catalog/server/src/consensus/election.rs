@@ -8,6 +8,7 @@ use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::Epoch;
 use coravel_catalog_raft::types::{LeaderId, Vote};
+use coravel_types::CatalogHostId;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::watch::WatchReceiver;
 use std::sync::Arc;
@@ -153,9 +154,18 @@ pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaEr
 
 /// If this replica leads, returns once the most up-to-date other voter has taken over.
 pub async fn transfer_leadership(replica: &Replica) {
+    transfer_leadership_among(replica, |_| true).await;
+}
+
+/// Like `transfer_leadership`, to a voter whose host `is_candidate` accepts.
+pub async fn transfer_leadership_among(
+    replica: &Replica,
+    is_candidate: impl Fn(CatalogHostId) -> bool,
+) {
     let successor = list_replicas(replica)
         .into_iter()
         .filter(|(id, status)| *id != replica.id && status.is_voter && status.is_up)
+        .filter(|(id, _)| is_candidate(id.host))
         // With a fixed order, two unusable replicas would hand over to each other.
         .min_by_key(|(_, status)| (status.lag, rand::random::<u32>()));
     if let Some((successor, _)) = successor

@@ -22,7 +22,7 @@ pub use membership::{admit_replica, list_hosts, list_replicas, reconcile_members
 pub use network::NetworkFactory;
 pub use observer::{follow_raft_state, read_view, track_readiness};
 pub use raft_server::serve_raft_message;
-pub use reachability::check_leader_reachability;
+pub use reachability::{accepts_handover, check_leader_reachability};
 pub use read_index::ReadIndexSource;
 pub use rejoin::{answer_probe, run_activation, run_rejoin};
 pub use transfer::{forward_export, receive_export, send_export};

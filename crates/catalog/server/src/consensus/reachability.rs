@@ -1,11 +1,13 @@
 //! Replaces a leader that nobody can connect to. Its heartbeats use connections that it opens
 //! itself, so it would keep its quorum.
 
-use super::transfer_leadership;
+use super::election::{transfer_leadership, transfer_leadership_among};
 use crate::internal::PeerRequest;
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
-use coravel_types::FeatureLevel;
+use coravel_types::{CatalogHostId, FeatureLevel};
+use futures::future::join_all;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,43 +21,99 @@ const MAX_SILENT_INTERVAL_COUNT: u32 = 6;
 /// Each handover restarts the monitor's timers, so gateways must not cause frequent ones (I17).
 const MIN_REQUESTED_HANDOVER_INTERVAL: Duration = Duration::from_hours(1);
 
-/// On a follower, pings the leader. On the leader, hands over when no ping arrives, or a gateway asks.
+/// Exchanges pings between the leader and its followers. A replica that receives none is not ready.
+/// A leader then hands over, as it does when a gateway asks.
 pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let election_timeout = replica.config.replication.election_timeout;
     let mut silent_count = 0;
-    let mut next_request_time = Instant::now();
     loop {
+        let interval_start = Instant::now();
         sleep(PING_INTERVAL).await;
         let view = replica.get_view();
-        let has_pings =
-            replica.state.get_map().membership.feature_level >= FeatureLevel::STRICT_ORDERING;
-        let is_silent = replica.ping_count.swap(0, Relaxed) == 0
-            && has_pings
-            && view.is_leader
-            && replica.list_voter_hosts().len() > 1
+        let level = replica.state.get_map().membership.feature_level;
+        let pings_leader = level >= FeatureLevel::STRICT_ORDERING;
+        let pings_followers = level >= FeatureLevel::STRICT_RECOVERY;
+        let has_ping = replica.ping_count.swap(0, Relaxed) > 0;
+        let mut other_hosts = replica.list_voter_hosts();
+        other_hosts.remove(&replica.id.host);
+        let is_silent = !has_ping
+            && (pings_followers || (pings_leader && view.is_leader))
+            && !other_hosts.is_empty()
+            && replica.is_voter()
             && *replica.is_connected.borrow();
-        silent_count = if is_silent { silent_count + 1 } else { 0 };
-        let is_requested = replica.is_handover_requested.swap(false, Relaxed)
-            && view.is_leader
-            && Instant::now() >= next_request_time;
-        if is_requested {
-            next_request_time = Instant::now() + MIN_REQUESTED_HANDOVER_INTERVAL;
+        // A dead leader sends no ping, so only an interval with a heartbeat counts.
+        let has_contact = view.is_leader || *replica.last_contact.lock() > interval_start;
+        silent_count = if is_silent {
+            silent_count + u32::from(has_contact)
+        } else {
+            0
+        };
+        let is_unreachable = silent_count >= MAX_SILENT_INTERVAL_COUNT;
+        if has_ping || other_hosts.is_empty() {
+            replica.is_unreachable.store(false, Relaxed);
+        } else if is_unreachable && pings_followers && !replica.is_unreachable.swap(true, Relaxed) {
+            tracing::error!("no ping of another replica arrives; check the port and the path MTU");
         }
-        if is_requested || silent_count >= MAX_SILENT_INTERVAL_COUNT {
-            let callers = if is_requested {
-                "a gateway"
-            } else {
-                "the other replicas"
-            };
-            tracing::warn!(
-                callers,
-                "this replica is unreachable; transferring leadership"
-            );
-            let election_timeout = replica.config.replication.election_timeout;
+        let is_requested = replica.is_handover_requested.swap(false, Relaxed);
+        if view.is_leader && is_unreachable {
+            warn_of_handover("the other replicas");
             let _ = timeout(election_timeout, transfer_leadership(&replica)).await;
             silent_count = 0;
-        } else if let Some(leader) = view.leader.filter(|_| has_pings && !view.is_leader) {
-            let padding = vec![0; PING_SIZE_BYTES].into();
-            (replica.poll_host::<()>(leader.host, PeerRequest::Ping { padding })).await;
+        } else if view.is_leader && is_requested {
+            grant_handover(&replica, &other_hosts).await;
+        }
+        if view.is_leader && pings_followers {
+            send_pings(&replica, other_hosts).await;
+        } else if !view.is_leader && pings_leader {
+            send_pings(&replica, view.leader.map(|id| id.host)).await;
         }
     }
+}
+
+async fn send_pings(replica: &Replica, hosts: impl IntoIterator<Item = CatalogHostId>) {
+    let send_ping = |host| {
+        let padding = vec![0; PING_SIZE_BYTES].into();
+        replica.poll_host::<()>(host, PeerRequest::Ping { padding })
+    };
+    join_all(hosts.into_iter().map(send_ping)).await;
+}
+
+fn warn_of_handover(callers: &str) {
+    tracing::warn!(
+        callers,
+        "this replica is unreachable; transferring leadership"
+    );
+}
+
+pub fn accepts_handover(replica: &Replica) -> bool {
+    replica.is_ready() && !has_recent_handover(replica)
+}
+
+fn has_recent_handover(replica: &Replica) -> bool {
+    let time = *replica.requested_handover_time.lock();
+    time.is_some_and(|time| time.elapsed() < MIN_REQUESTED_HANDOVER_INTERVAL)
+}
+
+/// Hands over to a voter without a recent handover. Only this replica's first handover of the
+/// interval may go to another, so requests cause at most two for each replica.
+async fn grant_handover(replica: &Replica, other_hosts: &BTreeSet<CatalogHostId>) {
+    let select_host = async |&host| {
+        let reply = replica.poll_host(host, PeerRequest::AcceptsHandover).await;
+        (reply == Some(true)).then_some(host)
+    };
+    let replies = join_all(other_hosts.iter().map(select_host)).await;
+    let hosts = BTreeSet::from_iter(replies.into_iter().flatten());
+    if !has_recent_handover(replica) {
+        *replica.requested_handover_time.lock() = Some(Instant::now());
+    } else if hosts.is_empty() {
+        return;
+    }
+    warn_of_handover("a gateway");
+    let is_candidate = |host| hosts.is_empty() || hosts.contains(&host);
+    let election_timeout = replica.config.replication.election_timeout;
+    let _ = timeout(
+        election_timeout,
+        transfer_leadership_among(replica, is_candidate),
+    )
+    .await;
 }

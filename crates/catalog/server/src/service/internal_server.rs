@@ -2,7 +2,9 @@
 
 use super::dispatch::{build_role_failure, send_reply};
 use super::{feed, map_changes, reads};
-use crate::consensus::{admit_replica, answer_probe, send_export, serve_raft_message};
+use crate::consensus::{
+    accepts_handover, admit_replica, answer_probe, send_export, serve_raft_message,
+};
 use crate::error::{RequestError, build_unavailable};
 use crate::integrity::{answer_hash_request, compute_map_checksum, open_confirmed_snapshot};
 use crate::internal::{
@@ -105,6 +107,7 @@ async fn serve_peer_request(
             replica.is_handover_requested.store(true, Relaxed);
             send_reply(stream, ()).await
         }
+        PeerRequest::AcceptsHandover => send_reply(stream, accepts_handover(replica)).await,
         PeerRequest::GetWallClock => send_reply(stream, read_wall_clock_ms()).await,
         PeerRequest::GetStateHash { index } => {
             let reply = answer_hash_request(&replica.state, replica.applied.clone(), index).await;

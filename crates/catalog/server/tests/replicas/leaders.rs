@@ -254,3 +254,61 @@ async fn replaced_host_rejoins_while_it_votes() {
     cluster.crash_hosts(&[3, 4]).await;
     cluster.create_bucket("first").await;
 }
+
+#[tokio::test]
+async fn follower_that_receives_no_large_message_is_not_ready() {
+    let (cluster, proxies) = start_with_proxies().await;
+    let follower = list_other_hosts(&[cluster.find_leader().await])[0];
+    for (max_size_bytes, expected) in [(9000, false), (usize::MAX, true)] {
+        for host in list_other_hosts(&[follower]) {
+            let proxy = &proxies[&(host, follower)];
+            proxy.max_size_bytes.store(max_size_bytes, Relaxed);
+        }
+        wait_until("the readiness has changed", async || {
+            (cluster.is_host_ready(follower) == expected).then_some(())
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn reported_leader_hands_over_again_until_every_replica_is_reported() {
+    let mut cluster = Cluster::start().await;
+    let (endpoint, first_leader) = (
+        cluster.create_endpoint(GATEWAY),
+        cluster.find_leader().await,
+    );
+    let report_leader = async |cluster: &Cluster, leader: u32| {
+        let request = CatalogRequest::ReportUnreachableLeader(CatalogHostId(leader));
+        let call = cluster.call_host::<()>(&endpoint, (leader + 1) % 5, &request);
+        call.await.0.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        Some(cluster.find_leader().await).filter(|&host| host != leader)
+    };
+    let description = "the leader hands over";
+    wait_until(description, async || {
+        report_leader(&cluster, first_leader).await
+    })
+    .await;
+    while let leader = cluster.find_leader().await
+        && leader != first_leader
+    {
+        cluster.stop_host(leader).await;
+        cluster.start_hosts(&[leader]).await;
+    }
+    wait_until(description, async || {
+        report_leader(&cluster, first_leader).await
+    })
+    .await;
+    let mut handover_count = 0;
+    while report_leader(&cluster, cluster.find_leader().await)
+        .await
+        .is_some()
+    {
+        handover_count += 1;
+        assert!(
+            handover_count <= 2 * HOSTS.len(),
+            "handover_count={handover_count}"
+        );
+    }
+}

@@ -1,7 +1,7 @@
 //! A TCP proxy that delays or discards the traffic to one replica.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -11,6 +11,8 @@ use tokio::net::{TcpListener, TcpStream};
 pub struct Proxy {
     pub address: String,
     pub is_blocked: Arc<AtomicBool>,
+    /// A larger read ends its connection's traffic, as on a path that drops full packets.
+    pub max_size_bytes: Arc<AtomicUsize>,
     delay: Duration,
 }
 
@@ -20,6 +22,7 @@ impl Proxy {
         let proxy = Self {
             address: listener.local_addr().unwrap().to_string(),
             is_blocked: Arc::default(),
+            max_size_bytes: Arc::new(usize::MAX.into()),
             delay,
         };
         tokio::spawn(proxy.clone().accept_connections(listener, target_address));
@@ -42,6 +45,9 @@ impl Proxy {
     async fn forward_bytes(self, mut reader: OwnedReadHalf, mut writer: OwnedWriteHalf) {
         let mut buffer = vec![0; 1 << 16];
         while let Ok(size @ 1..) = reader.read(&mut buffer).await {
+            if size > self.max_size_bytes.load(Relaxed) {
+                return;
+            }
             tokio::time::sleep(self.delay).await;
             if !self.is_blocked.load(Relaxed) && writer.write_all(&buffer[..size]).await.is_err() {
                 return;
