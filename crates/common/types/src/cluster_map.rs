@@ -140,6 +140,10 @@ pub struct Membership {
     pub signed_revocations: BTreeSet<SignedRevocation>,
     #[cbor(n(12), default)]
     pub feature_level: FeatureLevel,
+    /// The host that has replaced each former one. `None`, which is not encoded, until the first
+    /// replacement at `FeatureLevel::STRICT_RECOVERY`.
+    #[n(13)]
+    pub catalog_successors: Option<BTreeMap<CatalogHostId, CatalogHostId>>,
 }
 
 /// The catalog's description of the cluster. Slots and keys in it are claims until their

@@ -125,12 +125,14 @@ async fn change_membership(
 }
 
 /// Returns the voters that the catalog should have. A learner that has caught up replaces its
-/// host's voter. Each new host replaces one that has left the map, and first one that is down.
+/// host's voter. Each new host replaces one that has left the map, and first one that is down,
+/// then one whose entry in `successors` votes.
 fn choose_voters(
     hosts: &BTreeSet<CatalogHostId>,
     voters: &BTreeSet<ReplicaId>,
     current_learners: impl Iterator<Item = ReplicaId>,
     is_up: impl Fn(&ReplicaId) -> bool,
+    successors: &BTreeMap<CatalogHostId, CatalogHostId>,
 ) -> BTreeSet<ReplicaId> {
     let promoted = current_learners.filter(|id| hosts.contains(&id.host));
     let chosen: BTreeMap<_, _> = voters
@@ -143,9 +145,17 @@ fn choose_voters(
     if voters.len() == 1 && chosen.len() == 2 && hosts.len() > 3 {
         return voters.clone();
     }
-    let mut chosen = Vec::from_iter(chosen.into_values());
-    chosen.sort_by_key(|id| (!hosts.contains(&id.host), !is_up(id)));
-    chosen.into_iter().take(hosts.len()).collect()
+    let has_voting_successor =
+        |id: &ReplicaId| (successors.get(&id.host)).is_some_and(|host| chosen.contains_key(host));
+    let mut ids = Vec::from_iter(chosen.values().copied());
+    ids.sort_by_key(|id| {
+        (
+            !hosts.contains(&id.host),
+            !is_up(id),
+            has_voting_successor(id),
+        )
+    });
+    ids.into_iter().take(hosts.len()).collect()
 }
 
 /// Makes at most one change, and completes one that an earlier leader left unfinished.
@@ -173,8 +183,15 @@ pub async fn reconcile_membership(replica: &Replica) -> Result<(), CatalogFailur
     let mut unrevoked_voters = voters.clone();
     unrevoked_voters.retain(|id| !map.is_revoked(Identity::Catalog(id.host)));
     let is_up = |id: &ReplicaId| members.get(id).is_some_and(|progress| progress.is_up);
+    let successors = (map.membership.catalog_successors.clone()).unwrap_or_default();
     let chosen = match voter_sets.len() {
-        1 => choose_voters(&hosts, &unrevoked_voters, current_learners, is_up),
+        1 => choose_voters(
+            &hosts,
+            &unrevoked_voters,
+            current_learners,
+            is_up,
+            &successors,
+        ),
         _ => voters.clone(),
     };
     if voter_sets.len() > 1 || chosen != *voters {
@@ -212,6 +229,7 @@ mod tests {
             &voters.iter().map(build_id).collect(),
             learners.iter().map(build_id),
             |id| id.host.0 != DOWN_HOST,
+            &BTreeMap::new(),
         );
         chosen.iter().map(|id| (id.host.0, id.disk)).collect()
     }

@@ -312,3 +312,21 @@ async fn reported_leader_hands_over_again_until_every_replica_is_reported() {
         );
     }
 }
+
+#[tokio::test]
+async fn first_of_two_new_hosts_takes_the_vote_of_its_predecessor() {
+    let mut cluster = Cluster::start().await;
+    let [first_address, second_address] = [5, 6].map(|host| cluster.add_address(host));
+    replace_host(&cluster, 3, 5, first_address).await;
+    replace_host(&cluster, 4, 6, second_address).await;
+    cluster.spawn_host(5);
+    let client = cluster.create_client(Identity::Admin);
+    let voter_hosts = wait_until("host 5 is one of five voters", async || {
+        let replicas = client.get_status().await.ok()?.catalog.replicas;
+        let voters = replicas.iter().filter(|replica| replica.is_voter);
+        let hosts = Vec::from_iter(voters.map(|replica| replica.host.0));
+        (hosts.len() == 5 && hosts.contains(&5)).then_some(hosts)
+    })
+    .await;
+    assert_eq!(voter_hosts, [0, 1, 2, 4, 5]);
+}

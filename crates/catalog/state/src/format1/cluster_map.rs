@@ -92,6 +92,7 @@ define_frozen! {
         revocations: RevocationSet,
     } with {
         former_catalog_hosts: BTreeSet::new(),
+        catalog_successors: None,
         signed_revocations: BTreeSet::new(),
         feature_level: live::FeatureLevel::INITIAL
     }
