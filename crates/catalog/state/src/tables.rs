@@ -210,6 +210,16 @@ impl<T: RawTable> Tables<T> {
         rows.take(max_count).collect()
     }
 
+    /// Returns the values of the last `max_count` rows, the last first.
+    pub fn list_last_values<V: Row>(
+        &self,
+        table: Table<V>,
+        max_count: usize,
+    ) -> StateResult<Vec<V>> {
+        let rows = self.0[table.index].iter()?.rev().take(max_count);
+        rows.map(|row| table.decode_value(row?.1.value())).collect()
+    }
+
     /// Returns all rows of a table whose size is bounded.
     pub fn list_all_rows<V: Row>(&self, table: Table<V>) -> StateResult<Vec<(Key, V)>> {
         self.list_rows(table, &Key::default(), usize::MAX)

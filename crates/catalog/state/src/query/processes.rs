@@ -1,12 +1,15 @@
 //! Reads of the processes' records.
 
-use crate::error::StateResult;
+use crate::error::{StateError, StateResult};
 use crate::keys::Key;
-use crate::machine::View;
-use crate::tables::{PROCESSES, RawTable, Tables};
-use coravel_protocol::process::*;
-use coravel_types::{ClusterMap, Identity};
-use std::collections::BTreeMap;
+use crate::machine::{StateMachine, View};
+use crate::tables::{LEASES, PROCESSES, RawTable, Tables};
+use coravel_protocol::{catalog::CommandOutcome, command::Refusal, process::*};
+use coravel_types::{ClusterMap, FeatureLevel, FeatureRange, Identity};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// A gateway without a record is known by this many of the last leases.
+const RECENT_LEASE_COUNT: usize = 4096;
 
 /// Returns the role, the party and the index.
 fn split_identity(identity: Identity) -> [u32; 3] {
@@ -57,6 +60,21 @@ impl View {
         })
     }
 
+    /// Returns the gateways that have opened a lease without stating their release, as those of
+    /// release 0.1.0 do. Such a gateway can exist only before the first finalization.
+    fn list_unregistered_gateways(&self) -> StateResult<BTreeSet<Identity>> {
+        let map = &self.state.map;
+        if map.membership.feature_level > FeatureLevel::INITIAL {
+            return Ok(BTreeSet::new());
+        }
+        let leases = self.tables.list_last_values(LEASES, RECENT_LEASE_COUNT)?;
+        let mut gateways =
+            BTreeSet::from_iter(leases.iter().map(|it| Identity::Gateway(it.gateway)));
+        let processes = self.tables.list_processes(map)?;
+        gateways.retain(|&it| !map.is_revoked(it) && !processes.contains_key(&it));
+        Ok(gateways)
+    }
+
     pub fn summarize_processes(&self, wall_clock_ms: u64) -> StateResult<ProcessSummary> {
         let feature_level = self.state.map.membership.feature_level;
         let mut summary = ProcessSummary {
@@ -64,7 +82,9 @@ impl View {
             ..ProcessSummary::default()
         };
         let mut releases = BTreeMap::<_, ReleaseStatus>::new();
-        for (identity, record) in self.tables.list_processes(&self.state.map)? {
+        let mut processes = self.tables.list_processes(&self.state.map)?;
+        processes.extend((self.list_unregistered_gateways()?.into_iter()).map(|it| (it, None)));
+        for (identity, record) in processes {
             let (software, health) = record.map(|it| (it.software, it.health)).unzip();
             let release = releases.entry(software).or_default();
             match identity {
@@ -91,5 +111,21 @@ impl View {
             .map(|(software, counts)| ReleaseStatus { software, ..counts })
             .collect();
         Ok(summary)
+    }
+}
+
+impl StateMachine {
+    /// The leader checks this before it logs a finalization. As a rule of the state machine, it
+    /// would change the effect of earlier releases' logs.
+    pub fn check_gateways_are_registered(&self) -> Result<CommandOutcome, StateError> {
+        let gateways = self.get_view().list_unregistered_gateways()?;
+        if gateways.is_empty() {
+            return Ok(Ok(()));
+        }
+        let names = Vec::from_iter(gateways.iter().map(Identity::to_string));
+        Ok(Err(Refusal::OutdatedProcesses {
+            level: FeatureRange::SUPPORTED.max,
+            processes: vec![format!("an unknown release: {}", names.join(", "))],
+        }))
     }
 }
