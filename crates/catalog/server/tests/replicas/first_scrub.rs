@@ -4,8 +4,9 @@ use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer};
 use bytes::Bytes;
 use coravel_catalog_state::tampering::{StoredHash, add_filler_rows, edit_map, remove_all_rows};
 use coravel_protocol::catalog::CatalogRequest;
-use coravel_protocol::command::SettingName;
+use coravel_protocol::command::{Command, SettingName};
 use coravel_rpc::CatalogError;
+use coravel_types::{Identity, Software};
 use std::{path::Path, time::Duration};
 
 /// A scrub of this many rows takes over 15 s.
@@ -30,6 +31,8 @@ async fn restart_with_damage(damage_state: impl FnOnce(&Path)) -> (Cluster, Writ
     cluster.start_hosts(&HOSTS).await;
     let writer = Writer::open(cluster.create_client(GATEWAY)).await;
     writer.create_bucket("scans").await.unwrap();
+    let registration = Command::RegisterSoftware(Software::get_own());
+    writer.client.run_command(registration).await.unwrap();
     let creation = writer.create_setting(build_setting_name(), Bytes::from("first"));
     creation.await.unwrap();
     cluster.assert_buckets(&["scans"]).await;
@@ -84,4 +87,15 @@ async fn command_that_the_majority_refuses_is_not_acknowledged() {
         CatalogError::Refused(_) | CatalogError::OutcomeUnknown { .. }
     );
     assert!(is_proposed, "{error}");
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn status_does_not_come_from_an_unverified_row() {
+    let (cluster, _) = restart_without_rows("PROCESSES").await;
+    if let Ok(status) = cluster.create_client(Identity::Admin).get_status().await {
+        let releases = status.processes.releases;
+        let gateway_count: u32 = releases.iter().map(|it| it.gateway_count).sum();
+        assert_eq!(gateway_count, 1, "known issue: the status omits a gateway");
+    }
 }
