@@ -245,6 +245,9 @@ pub struct DiskReport {
     pub deletion_reserved_bytes: u64,
     #[n(3)]
     pub state_bytes: u64,
+    /// Of the last append to the log. `None` before release 0.5.0.
+    #[n(4)]
+    pub append_latency_ms: Option<u32>,
 }
 
 /// What one replica knows about itself. It needs no quorum to answer.

@@ -1,6 +1,6 @@
 use super::{DataDir, LogFiles, LogStore};
 use crate::ReplicaError;
-use crate::types::{CommandBatch, Entry, LeaderId, LogId, TypeConfig, encode_value};
+use crate::types::{CommandBatch, Entry, LeaderId, LogId, TypeConfig, Vote, encode_value};
 use coravel_fuzzing::generate_mutants;
 use coravel_types::CatalogHostId;
 use openraft::storage::{RaftLogStorage, RaftLogStorageExt};
@@ -154,4 +154,22 @@ async fn append_is_not_acknowledged_before_its_end_marker_is_durable() {
     assert!(!matches!(receiver.await, Ok(Ok(()))));
     let error = store.wait_for_failure().await;
     assert!(matches!(error, ReplicaError::SyncFailed { path, .. } if path == marker_path));
+}
+
+#[tokio::test]
+async fn each_candidate_is_stored_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = open_store(directory.path(), None).unwrap();
+    let data_dir = DataDir::open(directory.path()).unwrap();
+    let id = Default::default();
+    for (vote, expected) in [
+        (Vote::new(1, id), Vote::new(1, id)),
+        (Vote::new_committed(1, id), Vote::new(1, id)),
+        (Vote::new_committed(2, id), Vote::new_committed(2, id)),
+    ] {
+        store.save_vote(&vote).await.unwrap();
+        assert_eq!(store.read_vote().await.unwrap(), Some(vote));
+        let record = data_dir.load_record(CatalogHostId(0)).unwrap();
+        assert_eq!(record.vote, Some(expected));
+    }
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-/// An election stores four votes in sequence before the first heartbeat is acknowledged.
+/// The votes and entries that an election stores in sequence before its first commit.
 const VOTE_WRITES_PER_ELECTION: u32 = 4;
 /// The timeout doubles after each failed election, up to this many times.
 const MAX_BACKOFF_EXPONENT: u32 = 3;
@@ -39,8 +39,10 @@ fn sample_timeout(replica: &Replica, vote: &Vote, failure_count: u32) -> Duratio
         return timeout.mul_f32(rand::random_range(0.02..0.25));
     }
     let backoff = timeout * (1 << failure_count.min(MAX_BACKOFF_EXPONENT));
+    // Each new election would queue another vote on a slow voter.
+    let quorum_latency = replica.disk_space.get_quorum_latency();
     backoff.mul_f32(rand::random_range(0.5..1.0))
-        + replica.log.get_record_latency() * VOTE_WRITES_PER_ELECTION
+        + replica.log.get_record_latency().max(quorum_latency) * VOTE_WRITES_PER_ELECTION
 }
 
 pub async fn run_election_timer(replica: Arc<Replica>) -> Result<(), ReplicaError> {

@@ -5,7 +5,7 @@
 
 use crate::integrity::REFILL_SIZE_FACTOR;
 use crate::internal::{DiskReport, PeerRequest};
-use crate::replica::Replica;
+use crate::replica::{Replica, STALL_TIMEOUT};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::FileSystemSpace;
 use coravel_catalog_state::{InternalCommand, Limits};
@@ -108,6 +108,16 @@ struct Ledger {
 }
 
 impl Ledger {
+    fn get_quorum_latency(&self) -> Duration {
+        let reports = self.reports.iter();
+        let mut latencies_ms = Vec::from_iter(reports.map(|it| it.append_latency_ms.unwrap_or(0)));
+        latencies_ms.sort_unstable();
+        // If every voter answered, the reports include that of the leader that has just failed.
+        let count = self.voter_count / 2 + 1 + usize::from(latencies_ms.len() == self.voter_count);
+        let latency_ms = latencies_ms.into_iter().take(count).max();
+        Duration::from_millis(latency_ms.unwrap_or(0).into())
+    }
+
     /// Returns false if every quorum of reachable voters includes one without room.
     fn has_room(&self, class: SpaceClass, charge: Charge) -> bool {
         let count = self
@@ -142,6 +152,11 @@ impl Ledger {
 }
 
 impl DiskSpace {
+    /// Returns the write latency of the slowest voter that an election needs.
+    pub fn get_quorum_latency(&self) -> Duration {
+        self.0.lock().get_quorum_latency()
+    }
+
     pub fn get_local_report(&self) -> DiskReport {
         self.0.lock().local_report
     }
@@ -277,6 +292,13 @@ fn measure_local_disk(replica: &Replica) {
         reserved_bytes,
         deletion_reserved_bytes: reserved_bytes.min(default_bytes) / 2,
         state_bytes: replica.directory.get_state_size(),
+        append_latency_ms: Some(
+            replica
+                .log
+                .get_append_latency()
+                .min(STALL_TIMEOUT)
+                .as_millis() as u32,
+        ),
     };
     let previous = std::mem::replace(&mut replica.disk_space.0.lock().local_report, report);
     if report.is_low() && !previous.is_low() {
@@ -300,6 +322,7 @@ mod tests {
             reserved_bytes: 4 << 20,
             deletion_reserved_bytes: 2 << 20,
             state_bytes: 1 << 20,
+            append_latency_ms: None,
         };
         Ledger {
             reports: free_sizes.iter().map(build_report).collect(),
@@ -321,6 +344,24 @@ mod tests {
             let is_admitted = [NewData, Deletion, HospitalSetting, Control]
                 .map(|class| ledger.admit_charge(class, Charge::estimate(100, 1)).is_ok());
             assert_eq!(is_admitted, expected, "{free_sizes:?}");
+        }
+    }
+
+    #[test]
+    fn election_waits_only_for_the_slow_voters_that_it_needs() {
+        for (latencies_ms, expected_ms) in [
+            (&[1, 900, 1, 1, 1][..], 1),
+            (&[1, 900, 1, 1], 1),
+            (&[1, 900, 1, 800, 1], 800),
+            (&[1, 900, 1, 800], 800),
+            (&[1, 900, 1], 900),
+        ] {
+            let mut ledger = build_ledger(&vec![0; latencies_ms.len()]);
+            for (report, &latency_ms) in ledger.reports.iter_mut().zip(latencies_ms) {
+                report.append_latency_ms = Some(latency_ms);
+            }
+            let latency = ledger.get_quorum_latency();
+            assert_eq!(latency.as_millis(), expected_ms, "{latencies_ms:?}");
         }
     }
 
