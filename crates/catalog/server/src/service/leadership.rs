@@ -231,7 +231,7 @@ pub async fn serve_reports(
 ) -> Result<(), RequestError> {
     let leadership = get_leadership(replica)?;
     // A deposed leader that does not know it yet must not keep the node's reports.
-    wait_for_commits(replica).await?;
+    confirm_leadership(replica, &leadership).await?;
     send_reply(stream, ()).await?;
     let stream_id = leadership
         .monitor
@@ -314,12 +314,21 @@ async fn get_informed_leadership(replica: &Replica) -> Result<Arc<Leadership>, C
     {
         sleep(RETRY_DELAY).await;
     }
+    confirm_leadership(replica, &leadership).await?;
+    Ok(leadership)
+}
+
+/// Waits for every earlier commit, and fails unless `leadership` is still that of the leader.
+pub async fn confirm_leadership(
+    replica: &Replica,
+    leadership: &Leadership,
+) -> Result<(), CatalogFailure> {
     wait_for_commits(replica).await?;
     // The read index may have come from a successor.
-    if !Arc::ptr_eq(&leadership, &get_leadership(replica)?) {
+    if !std::ptr::eq(leadership, &*get_leadership(replica)?) {
         return Err(build_unavailable("the leader changed"));
     }
-    Ok(leadership)
+    Ok(())
 }
 
 pub async fn list_affected_objects(

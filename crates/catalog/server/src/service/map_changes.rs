@@ -2,8 +2,7 @@
 
 use super::commands::run_internal_commands;
 use super::health::{HealthScope, compute_health};
-use super::leadership::{Leadership, get_leadership};
-use super::reads::wait_for_commits;
+use super::leadership::{Leadership, confirm_leadership, get_leadership};
 use crate::error::build_unavailable;
 use crate::replica::Replica;
 use coravel_catalog_raft::storage::run_blocking;
@@ -86,8 +85,8 @@ async fn change_map(
     plan: impl FnOnce(&StateMachine, &ClusterHealth) -> Result<PlanOutcome, StateError> + Send + 'static,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let _guard = leadership.map_locks.change.lock().await;
-    // A refusal or an empty plan is not logged, so it must come from the current map.
-    wait_for_commits(replica).await?;
+    // A refusal or an empty plan is not logged, so it must come from the current map and monitor.
+    confirm_leadership(replica, leadership).await?;
     let health = compute_health(replica, leadership, scope).await?;
     let state = replica.state.clone();
     let outcome = run_blocking(move || plan(&state, &health)).await;

@@ -3,10 +3,10 @@
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use crate::proxy::Proxy;
 use crate::restarts::{list_other_hosts, wait_for_voters};
-use coravel_protocol::catalog::CatalogRequest;
-use coravel_protocol::command::{Command, SettingName};
+use coravel_protocol::catalog::{CatalogReply, CatalogRequest, CommandOutcome};
+use coravel_protocol::command::{AdminCommand, Command, SettingName};
 use coravel_rpc::CatalogClient;
-use coravel_types::{CatalogHostId, Identity, NodeId, Revocation, SegmentId};
+use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Revocation, SegmentId};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, process, time::Duration};
@@ -329,4 +329,29 @@ async fn first_of_two_new_hosts_takes_the_vote_of_its_predecessor() {
     })
     .await;
     assert_eq!(voter_hosts, [0, 1, 2, 4, 5]);
+}
+
+#[tokio::test]
+async fn deposed_leader_does_not_plan_with_its_outdated_reports() {
+    let cluster = Cluster::start().await;
+    let leader = cluster.find_leader().await;
+    let (endpoint, host) = (
+        cluster.create_endpoint(Identity::Admin),
+        CatalogHostId(leader),
+    );
+    let address = &cluster.addresses[&host];
+    let opening = endpoint.open_stream(Identity::Catalog(host), address, Default::default());
+    let mut stream = opening.await.unwrap();
+    let pause = cluster.pause_host(leader).await;
+    let node = NodeId {
+        operator: OperatorId(1),
+        index: 0,
+    };
+    let command = Command::Administer(AdminCommand::DrainNode { node });
+    let request = CatalogRequest::Command(command, None);
+    stream.send_message(&request).await.unwrap();
+    wait_for_other_leader(&cluster, (leader + 1) % 5, leader).await;
+    drop(pause);
+    let reply: CatalogReply<CommandOutcome> = stream.receive_message().await.unwrap();
+    assert!(reply.is_err(), "{reply:?}");
 }
