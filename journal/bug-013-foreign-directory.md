@@ -16,4 +16,10 @@ twice with one root key, and an older release's directory without grants.
 
 **Second attempt.** A model tester (`same-root-directory`) used a trial catalog with the same root key that was always killed before its
 first checkpoint, so its state file had no incarnation. A replica now writes a checkpoint as soon as the incarnation starts.
-`first_incarnation_is_durable_before_the_first_periodic_checkpoint` fails without that. **Remaining:** a trial that never finished that checkpoint.
+`first_incarnation_is_durable_before_the_first_periodic_checkpoint` fails without that.
+
+**Third attempt.** A trial that never finished that checkpoint could still be elected. A probe now carries the first incarnation in
+the log of such a replica. If that log is more up to date than one whose state has another incarnation, the two replicas ignore each
+other: in one catalog it would contain that commit. A shorter log still counts, since a new host has one, and cannot be elected.
+`directory_of_an_earlier_catalog_without_a_checkpoint_is_not_elected` fails without that. The cost is one optional field in probes.
+Once the catalog's logs are ahead, such a replica joins, and loses the trial's log.

@@ -33,4 +33,10 @@ with one operator down. A replica now sends its map only once a second has had t
 `unverified_map_is_not_sent`). That test then failed in 3 of 10 runs, because the leader removed the voter that its wrong
 map lacked. A change of the voters now needs the same confirmation, and the test is unchanged.
 
-**Not covered.** The leader computes `status` from its own rows, so a wrong row can falsify it until the scrub ends.
+**Open.** The leader computes `status` from its own rows, so a wrong row can falsify it until the scrub ends. No fix was built:
+
+- A second replica cannot compute the status, because only the leader has the nodes' reports.
+- A checksum of the tables behind it changes with every commit, so two replicas under load have no common index to compare at.
+- A refusal until the scrub ends would remove `status` and the cluster's metrics for minutes after a power failure.
+
+**Expected failure:** `status_does_not_come_from_an_unverified_row`.

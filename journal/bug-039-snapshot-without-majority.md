@@ -10,8 +10,21 @@ a sixteenth of their file system. The test is `two_lagging_followers_catch_up_fr
 each host per purge. Without that limit, a model tester filled small disks by cutting one follower off from the leader; the limit has
 no test of its own.
 
-**Open.** Both scripts still show the bug, because their replicas are down while the log is purged. There was no time for that.
-The simulation therefore still runs `confirm-disk` by itself (bug 115). Seed 7001034 of commit 944dbee fails in this state,
-because no replica then names itself as the leader.
+**Second fix.** Both scripts still showed the bug, because their replicas are down while the log is purged.
 
-**Expected failure:** `snapshot_without_majority` and `unconfirmed_snapshot`.
+| Cause | Fix | Test, which fails without it |
+|---|---|---|
+| The log was purged when only three voters had it, so one lost disk left two | Every replica keeps an entry until four voters have applied it. A silent voter counts as empty | `log_is_kept_while_two_replicas_are_down` |
+| A restarted replica waited for a fresh entry from an active quorum that could not commit without it | After 5 s of failed requests it asks for a new epoch, under the unchanged rule for witnesses | `replica_restarts_beside_two_that_await_a_snapshot` |
+
+The restart simulation lets such requests time out at random and finds no conflict. Beside two replicas that await a snapshot it
+recovers only with the second rule. Both scripts pass. Seeds 9100880 and 7001034 pass, but a seed's run depends on the build.
+
+**Costs.** While two voters are down, the log grows to `max_log_bytes` or a sixteenth of the file system. A restart beside a quorum
+that commits nothing for 5 s causes one election.
+
+**Open.** Beyond those limits the log is purged. Two replicas that need a snapshot, or one beside two lost hosts, can then leave only
+two current states, and the catalog waits for `confirm-disk`. Copying a state that two of five confirm was rejected: the copy gets a
+vote, so two equally wrong replicas would become a majority (I18).
+
+**Expected failure:** `two_replicas_beyond_max_log_bytes_recover_beside_a_wiped_one`.

@@ -9,4 +9,9 @@
 
 **Test.** `leader_with_a_blocked_port_hands_over` fails without the fix. Both scripts pass.
 
-**Costs.** The pings need feature level 4. **Remaining:** the unreachable replica stays ready as a follower.
+**Costs.** The pings need feature level 4.
+
+**Second fix.** A replica behind a path that drops full packets still received heartbeats, and stayed ready as a follower. From level 5
+the leader pings its followers too, and a replica that gets heartbeats but no ping for 3 s is not ready.
+`follower_that_receives_no_large_message_is_not_ready` fails without that. The cost is 20 kB/s to each follower. A first version
+counted the time after a leader's death as well, and logged the error on every follower under a long `election_timeout`.

@@ -18,3 +18,8 @@ and ignore, so both directions open the file.
 
 **Scripts.** The first passes. The second reads a metric before a refilling replica has registered it; it passes once an
 absent metric counts as not ready.
+
+**A fault of this fix.** The record holds the cluster ID, so its damage skipped the check of [bug 13](bug-013-foreign-directory.md),
+and the refill deleted another catalog's files. The replica now verifies the slot grants of the state file, and counts only replicas
+of that state's incarnation for the quorum. `other_catalog_with_a_damaged_record_is_not_deleted` fails without that. If the state
+file is damaged too, nothing identifies the directory, and it is refilled.

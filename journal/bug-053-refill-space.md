@@ -9,3 +9,10 @@ a corrupt replica waited for space without end.
 The refill itself still needs the space: deleting the old files first would break I18, since they may be the only right copy.
 
 **Test.** `problem_starts_when_a_refill_no_longer_fits`.
+
+**Open.** The warning is no fix: the replica still waits for an administrator. No fix was built. The export and the new state
+file alone exceed a disk that the old file fills by more than half, so deleting the old files would not suffice, even where I18
+allowed it. An import straight from the stream would halve the need, but openraft treats a failed installation as fatal, and a
+broken connection must not be.
+
+**Expected failure:** `refill_does_not_fit`.

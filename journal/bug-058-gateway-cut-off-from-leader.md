@@ -11,5 +11,9 @@ identity.
 
 **Test.** `leader_that_a_gateway_cannot_reach_hands_over` fails without the fix. The script passes.
 
-**Costs.** Two advisory requests, which older releases refuse. **Remaining:** if the same replica leads again within the hour, the
-writes fail again, and only the logs and the errors say why.
+**Costs.** Two advisory requests, which older releases refuse.
+
+**Second fix.** If the same replica led again within the hour, the writes failed again. It now hands over again, but only to a ready
+voter that has granted no handover in the last hour. So a gateway can cause at most two handovers for each replica in an hour (I17).
+`reported_leader_hands_over_again_until_every_replica_is_reported` fails without that, and `unreachable_leader_reelected` passes. The
+cost is one more advisory request. If gateways report all five replicas within an hour, no leader suits all of them, and it stays.
