@@ -15,5 +15,4 @@ These are not taken over yet:
 | Fix | State |
 |---|---|
 | Expired leases and abandoned segments | Bugs 76 and 93 |
-| A leader's second disk stall lasts longer than its first; a catalog of one host shows every node as down; a gateway of 0.1 does not block `finalize` | Not tried on 48e8120 |
 | A node that is catching up refuses an upload of an older segment | It protected locked versions from their own hospital's gateway, which here may delete any object anyway |
