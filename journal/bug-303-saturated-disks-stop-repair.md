@@ -12,7 +12,9 @@ adds one. A segment that is parked after a timeout has failed, but is not unreco
 
 **Test:** `batches_that_queue_beyond_the_stall_timeout_are_reduced_and_not_unrecoverable` failed before the fix. The script reports no unrecoverable segment.
 
-**Open:** the script requires 11.25 MB in 150 s. It got 12 and 14 MB before the fix of bug 304, and failed with 10 MB in the one run after it.
+**Second cause:** the script, which requires 11.25 MB in 150 s, still got only 10 MB. The reads of the 31 aborted batches stayed in each helper's queue, and each
+used one turn of repair's share, about 2 s. So the first two remaining batches reached `stall_timeout`. The disk scheduler now drops a cancelled read
+at the head of its queue. `cancelled_reads_use_no_share_of_a_saturated_disk` failed before. The script then got 24 and 16 MB in two runs, on a busy machine.
 
 **Failed attempt:** reducing the batches only at the timeout gave 14 and 10 MB, so the script failed once in two runs.
 

@@ -11,5 +11,6 @@ Its last sample counted all remaining segments as unrecoverable; the cause was n
 
 **Cost:** a stalled helper can hold the four batches of class Read for `stall_timeout`, as in 0.3.0. Other urgent segments then run as class Repair.
 
-**Still open.** A second model tester saw repair stall for 70 s in 1 of 4 runs, and traced the unrecoverable count to
-[bug 310](bug-310-saturated-disk-counts-as-failed.md).
+A second model tester saw repair stall for 70 s in 1 of 4 runs, and traced the unrecoverable count to
+[bug 310](bug-310-saturated-disk-counts-as-failed.md). After that fix and the second one of [bug 303](bug-303-saturated-disks-stop-repair.md), the script of bug 310 restored 548 and 566
+segments in 120 s (one run after each), without such a stall and with none unrecoverable. 0.4.0 restored 748 in one run. About a fifth of the attempts still reach `stall_timeout`.

@@ -10,6 +10,7 @@ use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::oneshot;
 
 /// A directory tree. Paths are relative to its root, which is `""`.
@@ -59,6 +60,12 @@ impl Disk {
             counters: self.counters.clone(),
             dispatcher: Arc::downgrade(&self.dispatcher),
         }
+    }
+
+    /// Returns for how long the device has completed none of its requests, or has held one that is
+    /// not a read. Time in the scheduler's queue does not count.
+    pub fn get_stall_duration(&self) -> Duration {
+        self.dispatcher.get_status().stall_duration
     }
 
     /// Fails with `AlreadyExists` if `path` exists, and with `NotFound` if its parent does not.

@@ -48,6 +48,7 @@ pub(crate) struct Ticket {
     request: Request,
     /// `Scheduler::completed_cost` when it left the queue.
     completed_cost: u64,
+    dequeued_at: Instant,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,6 +56,8 @@ pub(crate) struct SchedulerStatus {
     pub queued_counts: [usize; 4],
     pub depth: usize,
     pub paced_requests_per_second: Option<f64>,
+    /// See `Disk::get_stall_duration`.
+    pub stall_duration: Duration,
 }
 
 #[derive(Default)]
@@ -99,6 +102,10 @@ pub(crate) struct Scheduler {
     unit_time: Duration,
     was_last_flush_slow: bool,
     pacer: Pacer,
+    /// When each running request that is not a read left the queue, oldest first.
+    change_start_times: Vec<Instant>,
+    /// While a request runs: the last completion, or the end of the last idle period.
+    last_progress_at: Option<Instant>,
 }
 
 impl Default for Scheduler {
@@ -110,6 +117,8 @@ impl Default for Scheduler {
             unit_time: BACKGROUND_TIME_BUDGET,
             was_last_flush_slow: false,
             pacer: Pacer::default(),
+            change_start_times: Vec::new(),
+            last_progress_at: None,
         }
     }
 }
@@ -134,6 +143,12 @@ impl Scheduler {
     /// Returns the next job that may run one step. Call it after every other method until it
     /// returns `None`.
     pub fn pop_job(&mut self, now: Instant) -> Option<(Ticket, Job)> {
+        // On a saturated disk, each cancelled read would use one turn of its class's share.
+        for queue in &mut self.queues {
+            while queue.jobs.front().is_some_and(Job::is_cancelled_read) {
+                queue.jobs.pop_front();
+            }
+        }
         self.queues[WorkClass::Repair as usize].release_due_flushes();
         let find_class = |is_eligible: fn(&Self, WorkClass) -> bool| {
             WorkClass::ALL.into_iter().find(|class| {
@@ -169,11 +184,16 @@ impl Scheduler {
             }
             (WorkClass::Repair | WorkClass::Maintenance, _) => self.pacer.reserve_start_time(now),
         };
+        self.last_progress_at.get_or_insert(now);
+        if !matches!(job.request, Request::Read(_)) {
+            self.change_start_times.push(now);
+        }
         let ticket = Ticket {
             class,
             start_time,
             request: job.request,
             completed_cost: self.completed_cost,
+            dequeued_at: now,
         };
         Some((ticket, job))
     }
@@ -202,6 +222,14 @@ impl Scheduler {
         }
         let cost = get_cost(ticket.request);
         self.completed_cost += cost;
+        let is_running = self.queues.iter().any(|queue| queue.running_count > 0);
+        self.last_progress_at = is_running.then_some(now);
+        let mut start_times = self.change_start_times.iter();
+        if !matches!(ticket.request, Request::Read(_))
+            && let Some(index) = start_times.position(|time| *time == ticket.dequeued_at)
+        {
+            self.change_start_times.remove(index);
+        }
         if ticket.request.get_transfer().is_none() {
             return;
         }
@@ -224,7 +252,10 @@ impl Scheduler {
     }
 
     pub fn get_status(&self, now: Instant) -> SchedulerStatus {
+        let waits = self.change_start_times.first().into_iter();
+        let waiting_since = waits.chain(&self.last_progress_at).min();
         SchedulerStatus {
+            stall_duration: waiting_since.map_or(Duration::ZERO, |time| now - *time),
             queued_counts: self.queues.each_ref().map(ClassQueue::get_queued_count),
             depth: self.get_depth(),
             paced_requests_per_second: self.pacer.get_rate_limit(now),

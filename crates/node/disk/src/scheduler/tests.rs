@@ -245,3 +245,43 @@ fn steady_device_and_a_single_pause_cause_no_pacing() {
         "{repair_rate} {slow_fraction}"
     );
 }
+
+#[test]
+fn stall_is_time_without_completions_or_the_age_of_a_running_flush() {
+    let (mut model, minute) = (Model::new(), Duration::from_secs(60));
+    let get_stall_duration = |model: &Model| model.scheduler.get_status(model.now).stall_duration;
+    model.push_transfers(WorkClass::Read, 100);
+    for _ in 0..10 {
+        model.serve_request(|time| time + minute);
+        assert_eq!(get_stall_duration(&model), Duration::ZERO);
+    }
+    model.now += minute;
+    assert_eq!(get_stall_duration(&model), minute);
+
+    (model.scheduler).push_job(WorkClass::Read, create_job(Request::Flush));
+    let (flush, _) = model.scheduler.pop_job(model.now).unwrap();
+    model.serve_request(|time| time + minute);
+    assert_eq!(get_stall_duration(&model), minute);
+    (model.scheduler).complete_request(flush, minute, None, model.now);
+    assert_eq!(get_stall_duration(&model), Duration::ZERO);
+}
+
+#[test]
+fn cancelled_reads_use_no_share_of_a_saturated_disk() {
+    let mut model = Model::new();
+    model.push_transfers(Read, 2000);
+    for _ in 0..30 {
+        let caller = std::sync::Weak::new();
+        let job = Job {
+            caller,
+            ..create_transfer()
+        };
+        model.scheduler.push_job(Repair, job);
+    }
+    model.push_transfers(Repair, 1);
+    model.serve_slow_requests(40);
+    assert_eq!(
+        model.scheduler.get_status(model.now).queued_counts[Repair as usize],
+        0
+    );
+}

@@ -25,6 +25,7 @@ pub(super) struct State {
     pub faults: BTreeMap<u64, Fault>,
     pub fails_next_sync: bool,
     pub ignores_syncs: bool,
+    pub is_copy_on_write: bool,
     pub random: StdRng,
     crash_count: u64,
 }
@@ -39,6 +40,7 @@ impl State {
             faults: BTreeMap::new(),
             fails_next_sync: false,
             ignores_syncs: false,
+            is_copy_on_write: false,
             crash_count: 0,
             random,
         }
@@ -216,7 +218,11 @@ impl SimulatedFile {
         let mut state = self.file_system.lock_state()?;
         let mut result = state.start_change();
         let available_count = state.get_available_block_count();
-        if self.file.count_new_blocks(&change) > available_count {
+        let required_count = match &change {
+            Change::Write { blocks, .. } if state.is_copy_on_write => blocks.len() as u64,
+            _ => self.file.count_new_blocks(&change),
+        };
+        if required_count > available_count {
             result = result.and(Err(Fault::NoSpace));
             // As on ext4, a write or a preallocation uses the remaining space before it fails.
             match &mut change {

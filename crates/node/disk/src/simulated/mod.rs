@@ -188,6 +188,11 @@ impl SimulatedDisk {
         self.state.lock().capacity_bytes = capacity_bytes;
     }
 
+    /// Makes a full disk refuse overwrites too.
+    pub fn set_copy_on_write(&self, is_copy_on_write: bool) {
+        self.state.lock().is_copy_on_write = is_copy_on_write;
+    }
+
     pub fn set_timing(&self, timing: Option<DeviceTiming>) {
         self.device.set_timing(timing);
     }
