@@ -11,5 +11,10 @@ restarted node now appends to no empty extent, and creates an empty group direct
 
 **Test.** `record_that_counts_as_stored_after_a_failed_sync_survives_a_power_loss` failed before. The script passes.
 
-**Cost.** After a crash a node writes up to about 512 MiB again, and after the loss of an index the whole group. A full copy-on-write
-file system that refuses the write only syncs, as before, so that it can still delete.
+**Cost.** After a crash a node writes up to about 512 MiB again, and after the loss of an index the whole group.
+
+**A full copy-on-write file system** refuses that write, and the records were adopted all the same; a model found that in this journal. They are
+now marked as damaged, so they are readable and deletable, and count as missing. One that would replace another copy is quarantined
+instead. Clearing any damage mark now writes the record first. `full_copy_on_write_disk_counts_no_record_as_stored_until_it_is_rewritten`
+failed before, on the simulated disk; no real copy-on-write file system was tried. After a crash on such a disk, the
+unindexed records count as missing until it has space.

@@ -10,5 +10,6 @@
 
 **Cost.** A replacement may use the reserve.
 
-**Open.** A model tester showed that a record with a damaged prefix and a lost index has no location, so its space is not
-credited. The expected failure is `full_node_quarantined_record`; no fix was tried.
+**The remainder.** A model tester showed that a record with a damaged prefix and a lost index has no location, so its space was not
+credited (`full_node_quarantined_record`). A repair in a group with a quarantine may now use half of the reserve.
+`store_at_its_reserve_replaces_a_quarantined_record` failed before, and the script passes. Other repairs in that group can use that half too.

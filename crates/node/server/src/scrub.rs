@@ -126,7 +126,8 @@ async fn verify_projection(
     };
     match verify.await {
         Ok(()) => Ok(true),
-        Err(StoreError::NotFound) => Ok(false),
+        // A full disk can refuse the write that clears a damage mark.
+        Err(StoreError::NotFound | StoreError::DiskFull) => Ok(false),
         Err(error) if error.is_damage() => Ok(false),
         Err(error) => Err(error),
     }

@@ -70,8 +70,7 @@ impl ProjectionStore {
     /// Allocates the memory of a projection. Fails if the disk cannot store it.
     pub fn create_record(&self, header: ProjectionHeader) -> Result<RecordBuffer, StoreError> {
         let size = get_record_size(format::get_payload_size(header));
-        self.get_volume()
-            .check_writable(self.compute_growth(header.segment, size))?;
+        self.check_repair_space(header.segment.group, [(header.segment, size)])?;
         Ok(RecordBuffer::new(header))
     }
 
@@ -100,10 +99,8 @@ impl ProjectionStore {
                 size += record.get_size();
                 commit.push(record);
             }
-            let compute_growth =
-                |it: &Record| self.compute_growth(it.prefix.segment, it.get_size());
-            self.get_volume()
-                .check_writable(commit.iter().map(compute_growth).sum())?;
+            let sizes = commit.iter().map(|it| (it.prefix.segment, it.get_size()));
+            self.check_repair_space(group.id, sizes)?;
             group
                 .append_records(commit, ExistingCopy::Replace, class)
                 .await?;

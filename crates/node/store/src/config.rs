@@ -2,7 +2,6 @@
 
 use coravel_types::{ClusterId, NodeId};
 use std::path::PathBuf;
-use std::time::Duration;
 
 #[derive(Clone, Debug)]
 pub struct StoreConfig {
@@ -29,8 +28,6 @@ pub struct StoreLimits {
     pub upload_buffer_size: usize,
     /// The memory that readers use for blocks that their callers have not requested yet.
     pub read_ahead_buffer_size: usize,
-    /// A quarantine with an unreadable block ends only after read errors for this long.
-    pub unreadable_block_retention: Duration,
 }
 
 impl StoreConfig {
@@ -56,7 +53,6 @@ impl Default for StoreLimits {
             step_size: 8 << 20,
             upload_buffer_size: 256 << 20,
             read_ahead_buffer_size: 128 << 20,
-            unreadable_block_retention: Duration::from_hours(24),
         }
     }
 }

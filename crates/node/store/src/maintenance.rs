@@ -24,7 +24,7 @@ impl ProjectionStore {
         tokio::join!(self.retry_failed_reads(), self.reclaim_periodically()).1
     }
 
-    /// Returns when every group is loaded and has no unreadable block in its quarantine.
+    /// Returns when every group is loaded and needs no further scan of its quarantine.
     async fn retry_failed_reads(&self) {
         let (mut groups, mut retry_index) = (self.list_group_states(), 0);
         while !groups.is_empty() {

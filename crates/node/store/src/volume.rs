@@ -121,9 +121,13 @@ impl Volume {
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
+        self.get_free_bytes_beyond(self.reserve_bytes)
+    }
+
+    fn get_free_bytes_beyond(&self, reserve_bytes: u64) -> io::Result<u64> {
         let available_bytes = self.disk.get_space()?.available_bytes;
         let unused_capacity = self.capacity_bytes.saturating_sub(self.get_used_bytes());
-        Ok(unused_capacity.min(available_bytes.saturating_sub(self.reserve_bytes)))
+        Ok(unused_capacity.min(available_bytes.saturating_sub(reserve_bytes)))
     }
 
     /// Returns whether free space matters more than the layout of the files.
@@ -135,8 +139,21 @@ impl Volume {
 
     /// Fails unless the disk is usable and has `size` bytes of space beyond the reserve.
     pub fn check_writable(&self, size: u64) -> Result<(), StoreError> {
+        self.check_space(size, self.reserve_bytes)
+    }
+
+    /// Like `check_writable`, for a repair. In a group with a quarantine it may use half of the
+    /// reserve: the record that it replaces may be there, and is erased only after the repair.
+    pub fn check_repairable(&self, size: u64, has_quarantine: bool) -> Result<(), StoreError> {
+        match has_quarantine {
+            true => self.check_space(size, self.reserve_bytes / 2),
+            false => self.check_writable(size),
+        }
+    }
+
+    fn check_space(&self, size: u64, reserve_bytes: u64) -> Result<(), StoreError> {
         self.check_not_failed()?;
-        if self.get_free_bytes()? < size {
+        if self.get_free_bytes_beyond(reserve_bytes)? < size {
             return Err(StoreError::DiskFull);
         }
         Ok(())

@@ -9,8 +9,10 @@
 //!    appends, and no copy of the deleted segment is left for a scan to adopt.
 //! 4. A span is erased only after the index on the disk has stopped calling it live.
 //! 5. A scan writes and syncs each record that it adopts, because a killed process and a failed
-//!    sync both leave data readable that is not durable.
-//! 6. A read error removes no record from the view, and a quarantine is scanned again.
+//!    sync both leave data readable that is not durable. If the write is refused, the record is
+//!    marked as damaged until `clear_damage_mark` has written it.
+//! 6. A read error removes no record from the view, and a quarantine is erased only after all of
+//!    it has been read.
 
 mod append;
 mod compaction;
@@ -60,8 +62,6 @@ pub struct Group {
     recovery: OnceCell<()>,
     first_load_failure_at: OnceLock<Instant>,
     summary: GroupSummary,
-    /// Whether its quarantined blocks may hold a record that no scan of this process could read.
-    needs_rescan: AtomicBool,
     /// Whether the group may have spans to erase or extents to compact.
     needs_reclaim: AtomicBool,
     /// Whether it may have allocated blocks that it would free if space were low.
@@ -90,7 +90,9 @@ struct View {
     /// An estimate of the projections that `locations` does not count.
     other_bytes: u64,
     damaged_format1_files: BTreeSet<SegmentId>,
-    /// Since when a quarantined block is unreadable. A segment without a location may be in it.
+    has_quarantine: bool,
+    /// Since when a quarantined block is unreadable, or is part of an intact record that cannot be
+    /// made durable. A segment without a location may be in it.
     unreadable_since: Option<Instant>,
 }
 
@@ -150,7 +152,6 @@ impl Group {
             recovery: OnceCell::new_with(is_new.then_some(())),
             first_load_failure_at: OnceLock::new(),
             summary,
-            needs_rescan: AtomicBool::new(false),
             has_spare_blocks: AtomicBool::new(false),
             needs_reclaim: AtomicBool::new(summary.has_directory),
         };
@@ -356,6 +357,7 @@ impl GroupWriter {
             for entry in entries {
                 self.log.record_entry(&mut view.locations, entry);
             }
+            view.has_quarantine = !self.log.quarantined.is_empty();
         });
         if self.log.unindexed_dead.len() > dead_count {
             self.group.request_reclaim();

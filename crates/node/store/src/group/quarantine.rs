@@ -10,34 +10,43 @@ use coravel_types::{SegmentId, WorkClass};
 use std::collections::BTreeSet;
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use tokio::time::Instant;
 
+/// After read errors for this long, only a start and `release_quarantine` scan the blocks again.
+/// A spinning disk serves nothing for seconds while it tries a bad sector.
+const PERIODIC_RESCAN_DURATION: Duration = Duration::from_hours(24);
+
 impl Group {
-    /// Scans the quarantine unless this process has read all of it. Returns whether it now has.
+    /// Scans the quarantine unless this process has read all of it. Returns false if another
+    /// scan is due.
     pub async fn rescan_quarantine_if_due(
         self: &Arc<Self>,
         class: WorkClass,
     ) -> Result<bool, StoreError> {
-        Ok(!self.needs_rescan.load(Relaxed) || self.rescan_quarantine(class).await?.is_none())
+        if self.view.read().unreadable_since.is_none() {
+            return Ok(true);
+        }
+        let unreadable_since = self.rescan_quarantine(class).await?;
+        Ok(unreadable_since.is_none_or(|since| since.elapsed() >= PERIODIC_RESCAN_DURATION))
     }
 
-    /// Lets the erasure take the quarantined blocks that still hold no intact record.
+    /// Lets the erasure take the quarantined blocks that still hold no intact record, unless one
+    /// is unreadable: the others may be the remainder of its record.
     pub async fn release_quarantine(self: &Arc<Self>, class: WorkClass) -> Result<(), StoreError> {
-        let retention = self.volume.limits.unreadable_block_retention;
-        let unreadable_since = self.rescan_quarantine(class).await?;
-        if unreadable_since.is_some_and(|since| since.elapsed() < retention) {
+        if self.rescan_quarantine(class).await?.is_some() {
             return Ok(());
         }
         let release = async |mut writer: GroupWriter| {
             let spans = writer.log.quarantined.clone();
             writer.record_entries(spans.into_iter().map(Entry::Dead));
-            writer
-                .group
-                .update_view(|view| view.unreadable_since = None);
             Ok(())
         };
         self.run_exclusively(class, release).await
+    }
+
+    pub fn has_quarantine(&self) -> bool {
+        self.view.read().has_quarantine
     }
 
     /// Adopts the intact records in the quarantine, and returns the new `View::unreadable_since`.
@@ -61,7 +70,6 @@ impl Group {
             start = Excluded(span);
             has_bad_sector |= !is_readable;
         }
-        self.needs_rescan.store(has_bad_sector, Relaxed);
         Ok(self.update_view(|view| {
             let since = view.unreadable_since.unwrap_or_else(Instant::now);
             view.unreadable_since = has_bad_sector.then_some(since);
@@ -71,7 +79,18 @@ impl Group {
 }
 
 impl GroupWriter {
-    /// Adopts the intact records that start in `span`. Returns false if a block was unreadable.
+    /// Scans the quarantine of a group that is being loaded, up to its first unreadable block. The
+    /// index does not tell such a block from a torn append.
+    pub(super) async fn check_quarantine(&mut self) {
+        for span in self.log.quarantined.clone() {
+            if !matches!(self.rescan_span(span).await, Ok(true)) {
+                let now = Instant::now();
+                return (self.group).update_view(|view| view.unreadable_since = Some(now));
+            }
+        }
+    }
+
+    /// Adopts the intact records that start in `span`. Returns false if one may remain in it.
     async fn rescan_span(&mut self, span: Span) -> Result<bool, StoreError> {
         let (group, class) = (self.group.clone(), self.get_class());
         let extent = allow_absence(group.open_extent(class, span.get_sequence()).await)?;
@@ -79,10 +98,9 @@ impl GroupWriter {
             return Ok(true);
         };
         let mut scanner = ExtentScanner::new(&group, file, name, class, Position::default());
-        for (span, finding) in scanner
-            .scan_extent(span.get_range(), &BTreeSet::new())
-            .await?
-        {
+        let findings = (scanner.scan_extent(span.get_range(), &BTreeSet::new())).await?;
+        let mut is_finished = !scanner.has_bad_sector;
+        for (span, finding) in findings {
             if let Finding::Record {
                 segment,
                 is_intact: true,
@@ -90,13 +108,19 @@ impl GroupWriter {
             } = finding
                 && segment.group == group.id
             {
-                self.adopt_record(segment, span);
+                let is_damaged = !scanner.is_durable(span);
+                if is_damaged && group.has_copy(class, segment).await? {
+                    is_finished = false;
+                } else {
+                    self.adopt_record(segment, Location { span, is_damaged });
+                }
             }
         }
-        Ok(!scanner.has_bad_sector)
+        Ok(is_finished)
     }
 
-    fn adopt_record(&mut self, segment: SegmentId, span: Span) {
+    fn adopt_record(&mut self, segment: SegmentId, location: Location) {
+        let span = location.span;
         let (log, sequence, range) = (&mut *self.log, span.get_sequence(), span.get_range());
         let is_overlapping = |other: &Span| {
             other.get_range().start < range.end && range.start < other.get_range().end
@@ -122,13 +146,7 @@ impl GroupWriter {
         }
         let entry = match self.group.get_location(segment) {
             Some(current) if !current.is_damaged && current.span > span => Entry::Dead(span),
-            _ => Entry::Put(
-                segment,
-                Location {
-                    span,
-                    is_damaged: false,
-                },
-            ),
+            _ => Entry::Put(segment, location),
         };
         self.record_entries([entry]);
     }

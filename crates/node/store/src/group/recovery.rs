@@ -16,7 +16,6 @@ use coravel_types::SegmentId;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
-use tokio::time::Instant;
 
 /// The state that replaces the group's when the recovery succeeds.
 #[derive(Default)]
@@ -33,7 +32,6 @@ struct Recovery {
     may_lack_records: bool,
     /// The tail of the last valid frame.
     indexed_tail: Position,
-    has_bad_sector: bool,
 }
 
 impl GroupWriter {
@@ -60,15 +58,15 @@ impl GroupWriter {
         let format1_bytes = expected_bytes.saturating_sub(locations.get_record_bytes());
         (group.volume.unindexed_bytes).fetch_add(log.unindexed_bytes, Relaxed);
         let has_quarantine = !log.quarantined.is_empty();
-        group.needs_rescan.store(has_quarantine, Relaxed);
         recovery.locations.merge_changes();
         group.update_view(|view| {
-            view.unreadable_since = (has_quarantine && recovery.has_bad_sector).then(Instant::now);
+            view.has_quarantine = has_quarantine;
             view.locations = recovery.locations;
             view.extents = (recovery.extents.into_iter().map(|(key, it)| (key, it.0))).collect();
             view.other_bytes = if has_format1_files { format1_bytes } else { 0 };
         });
         *self.log = recovery.log;
+        self.check_quarantine().await;
         // The last process may have ended between a mark and the checkpoint of the lower watermark.
         for segment in recovery.marked_segments {
             if group.get_location(segment).is_some_and(|it| it.is_damaged) {
@@ -135,7 +133,8 @@ impl GroupWriter {
         let mut scanner = ExtentScanner::new(group, file, name, self.class, recovery.indexed_tail);
         let scan = scanner.scan_extent(offset..MAX_RECORD_OFFSET, &recovery.log.dead);
         let (mut end, mut is_regular) = (offset, true);
-        for (span, finding) in scan.await? {
+        let findings = scan.await?;
+        for (span, finding) in findings {
             let entry = match finding {
                 Finding::Record {
                     segment,
@@ -143,7 +142,9 @@ impl GroupWriter {
                     is_readable,
                 } if segment.group == group.id => {
                     is_regular &= is_intact;
-                    let is_damaged = !is_intact || recovery.damaged_spans.contains(&span);
+                    let needs_rewrite = is_intact && !scanner.is_durable(span);
+                    let is_damaged =
+                        !is_intact || needs_rewrite || recovery.damaged_spans.contains(&span);
                     if is_damaged
                         && (recovery.locations.get_location(segment).is_some()
                             || group
@@ -152,7 +153,7 @@ impl GroupWriter {
                                 .is_some())
                     {
                         // A torn copy never replaces another. An unreadable one may be intact.
-                        if is_readable {
+                        if is_readable && !needs_rewrite {
                             Entry::Dead(span)
                         } else {
                             Entry::Quarantined(span)
@@ -171,7 +172,6 @@ impl GroupWriter {
             recovery.log.unindexed_bytes += span.get_size();
             end = span.get_range().end;
         }
-        recovery.has_bad_sector |= scanner.has_bad_sector;
         let log = &mut recovery.log;
         log.tail = log.tail.max(Position {
             sequence,

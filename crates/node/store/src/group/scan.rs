@@ -1,7 +1,7 @@
 //! Finds the records of an extent without the index.
 
-use super::Group;
 use super::recovery::allow_failed_disk;
+use super::{Group, GroupWriter};
 use crate::StoreError;
 use crate::location::{Position, Span};
 use crate::record::{ExtentName, Prefix, is_zero};
@@ -41,6 +41,22 @@ pub struct ExtentScanner<'a> {
     unwritten_records: Vec<Bytes>,
     unwritten_range: Range<u64>,
     needs_sync: bool,
+    has_refused_write: bool,
+}
+
+impl GroupWriter {
+    /// Writes and syncs the record at `span` in place, if it is intact.
+    pub(super) async fn rewrite_record(&self, span: Span) -> Result<(), StoreError> {
+        let (group, class) = (&self.group, self.get_class());
+        let (name, file) = group.open_extent(class, span.get_sequence()).await?;
+        let mut scanner = ExtentScanner::new(group, file, name, class, Position::default());
+        (scanner.scan_extent(span.get_range(), &BTreeSet::new())).await?;
+        group.volume.check_not_failed()?;
+        match scanner.is_durable(span) {
+            true => Ok(()),
+            false => Err(StoreError::DiskFull),
+        }
+    }
 }
 
 impl<'a> ExtentScanner<'a> {
@@ -64,12 +80,13 @@ impl<'a> ExtentScanner<'a> {
             unwritten_records: Vec::new(),
             unwritten_range: 0..0,
             needs_sync: false,
+            has_refused_write: false,
         }
     }
 
     /// Returns what the extent holds from a start in `range`, outside of the spans in `skipped`.
-    /// Adjacent blocks of garbage are merged into spans below `min_hole_size`. The intact records
-    /// are then durable, unless the disk has failed.
+    /// Adjacent blocks of garbage are merged into spans below `min_hole_size`. It makes the intact
+    /// records durable if it can: see `is_durable`.
     pub async fn scan_extent(
         &mut self,
         range: Range<u64>,
@@ -111,6 +128,16 @@ impl<'a> ExtentScanner<'a> {
         Ok(findings)
     }
 
+    /// Returns whether the intact record that a scan found at `span` is durable, unless the disk has
+    /// failed.
+    pub fn is_durable(&self, span: Span) -> bool {
+        let position = Position {
+            sequence: span.get_sequence(),
+            offset: span.get_range().start,
+        };
+        position < self.durable_end || !self.has_refused_write
+    }
+
     async fn queue_rewrite(&mut self, range: Range<u64>, record: Bytes) -> Result<(), StoreError> {
         let Range { start, end } = self.unwritten_range;
         if end != range.start || end - start >= READ_SIZE {
@@ -138,7 +165,10 @@ impl<'a> ExtentScanner<'a> {
         let offset = self.unwritten_range.start;
         match self.file.write_blocks(self.class, offset, parts).await {
             // Only a copy-on-write file system needs space here, and it must stay able to delete.
-            Err(error) if error.kind() == ErrorKind::StorageFull && volume.is_space_low() => Ok(()),
+            Err(error) if error.kind() == ErrorKind::StorageFull && volume.is_space_low() => {
+                self.has_refused_write = true;
+                Ok(())
+            }
             result => self.check_write(result),
         }
     }

@@ -170,12 +170,18 @@ impl Group {
         }
     }
 
-    /// Undoes `mark_damaged` for the copy at `span`, whose digest has since been verified.
-    pub async fn clear_damage_mark(self: &Arc<Self>, segment: SegmentId, span: Option<Span>) {
+    /// Undoes `mark_damaged` for the copy at `span`, whose digest has since been verified. It first
+    /// writes the record in place, because the mark may be that of a refused rewrite.
+    pub async fn clear_damage_mark(
+        self: &Arc<Self>,
+        segment: SegmentId,
+        span: Option<Span>,
+    ) -> Result<(), StoreError> {
         let clear = async move |mut writer: GroupWriter| {
             match span {
                 _ if !writer.group.is_marked_damaged(segment, span) => {}
                 Some(span) => {
+                    writer.rewrite_record(span).await?;
                     let is_damaged = false;
                     writer.record_entries([Entry::Put(segment, Location { span, is_damaged })]);
                     writer.try_write_index().await;
@@ -188,8 +194,7 @@ impl Group {
             }
             Ok(())
         };
-        // Only a failed disk refuses, which keeps the mark.
-        drop(self.run_exclusively(WorkClass::Upload, clear).await);
+        self.run_exclusively(WorkClass::Upload, clear).await
     }
 
     /// Marks the copy at `span` unless it has been replaced, reports it, and returns `error`. The

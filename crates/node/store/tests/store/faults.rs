@@ -3,7 +3,7 @@
 use crate::fixture::{GROUP, Projection, SimulatedStore, read_all_files};
 use coravel_disk::{DeviceTiming, Fault};
 use coravel_store::{Presence, ProjectionStore, StoreError};
-use coravel_types::{DiskHealth, WorkClass};
+use coravel_types::{DiskHealth, GroupId, WorkClass};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -85,6 +85,13 @@ async fn corrupt_block_at_any_offset_costs_one_record_in_a_rebuild_and_a_compact
             assert!(disk.get_metadata(CLASS, &path).await.is_ok());
 
             damaged.restore_to(&store).await.unwrap();
+            // An unreadable prefix may belong to any segment, so its record stays.
+            if is_unreadable && !has_index && distance < 4096 {
+                store.release_quarantine(GROUP).await.unwrap();
+                store.reclaim_space().await.unwrap();
+                assert!(disk.get_metadata(CLASS, &path).await.is_ok());
+                node.device.set_readable(&path).unwrap();
+            }
             store.release_quarantine(GROUP).await.unwrap();
             store.reclaim_space().await.unwrap();
             assert!(disk.get_metadata(CLASS, &path).await.is_err());
@@ -361,6 +368,28 @@ async fn store_at_its_capacity_replaces_a_damaged_record() {
     assert_readable(&store, &projections).await;
     let result = Projection::generate(9, 20_000, 9).restore_to(&store).await;
     assert!(matches!(result, Err(StoreError::DiskFull)), "{result:?}");
+}
+
+#[tokio::test]
+async fn store_at_its_reserve_replaces_a_quarantined_record() {
+    let mut node = SimulatedStore::new(12);
+    let store = node.reopen_store().await;
+    let projections = upload_projections(&store, &[20_000; 100]).await;
+    store.write_checkpoint(Vec::new()).await.unwrap();
+    let (path, offset) = node.locate_record(&projections[1]).await;
+    node.device.corrupt_byte(path, offset).unwrap();
+    let disk = node.device.open_disk();
+    disk.remove_file(CLASS, INDEX_PATH).await.unwrap();
+    node.config.reserve_bytes = 64 << 10;
+    let capacity_bytes = node.get_allocated_bytes() + node.config.reserve_bytes;
+    node.device.set_capacity(capacity_bytes);
+    let store = node.reopen_store().await;
+    assert_eq!(projections[1].get_presence(&store).await, Presence::Absent);
+    let other = Projection::generate_in(GroupId(1), 9, 100, 9);
+    let result = other.restore_to(&store).await;
+    assert!(matches!(result, Err(StoreError::DiskFull)), "{result:?}");
+    projections[1].restore_to(&store).await.unwrap();
+    assert_readable(&store, &projections).await;
 }
 
 #[tokio::test]

@@ -12,7 +12,6 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
-use std::time::Duration;
 use tempfile::TempDir;
 
 pub const SLOT: Slot = Slot::ALL[4];
@@ -85,7 +84,6 @@ impl SimulatedStore {
             step_size: 32 << 10,
             upload_buffer_size: 64 << 10,
             read_ahead_buffer_size: 64 << 10,
-            unreadable_block_retention: Duration::ZERO,
         };
         Self {
             process_disk: device.open_disk(),

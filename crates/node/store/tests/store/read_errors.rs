@@ -96,7 +96,6 @@ async fn end_of_a_quarantine_erases_no_intact_record() {
     let (mut node, _, mut projections, extent) = create_indexed_group().await;
     let (_, offset) = node.locate_record(&projections.remove(3)).await;
     node.device.corrupt_byte(&extent, offset).unwrap();
-    node.config.limits.unreadable_block_retention = Duration::from_hours(1);
     let store = quarantine_extent(&mut node, &extent).await;
     for _ in 0..2 {
         store.release_quarantine(GROUP).await.unwrap();
@@ -196,13 +195,25 @@ async fn unreadable_checkpoint_is_discarded() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn unreadable_record_is_not_absent_before_the_first_rescan() {
     let (mut node, _, projections, extent) = create_indexed_group().await;
     quarantine_extent(&mut node, &extent).await;
     let result = projections[0].read_from(&node.reopen_store().await).await;
-    assert!(
-        matches!(result, Err(StoreError::Io(_))),
-        "known issue: {result:?}"
-    );
+    assert!(matches!(result, Err(StoreError::Io(_))), "{result:?}");
+    end_read_errors(&node, &[&extent]);
+    assert_readable(&node.reopen_store().await, &projections).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_that_is_unreadable_for_days_is_not_erased() {
+    let (mut node, _, projections, extent) = create_indexed_group().await;
+    let store = quarantine_extent(&mut node, &extent).await;
+    for _ in 0..3 {
+        store.release_quarantine(GROUP).await.unwrap();
+        store.reclaim_space().await.unwrap();
+        tokio::time::sleep(Duration::from_hours(48)).await;
+    }
+    end_read_errors(&node, &[&extent]);
+    store.release_quarantine(GROUP).await.unwrap();
+    assert_readable(&store, &projections).await;
 }
