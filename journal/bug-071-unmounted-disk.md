@@ -9,7 +9,11 @@ The refused submission refused every absent `data_dir`, which breaks scripts tha
 
 **Test.** `registered_node_creates_no_directory_below_an_unused_mount_point` failed before. The script passes.
 
-**Cost.** With such a parent, a new node listens only once it has a cluster map. A `data_dir` that is itself the mount point
-cannot be told from an emptied disk, and a mount point with stray files is not recognized.
+**Second fix.** A registered node also exits if `data_dir` has no `identity`, and `/etc/fstab` lists a mount point at or above it on which nothing is
+mounted. `absent_mount_of_fstab_is_found_beside_stray_files_and_at_data_dir` covers the decision; no real `/etc/fstab` was changed to try it.
 
-`registered_node_creates_no_directory_below_a_mount_point_with_a_stray_file` shows the latter, and is expected to fail.
+**Cost.** In both cases a new node listens only once it has a cluster map. An obsolete entry in `/etc/fstab` stops a node that gets a new disk.
+
+**Open.** For a disk that is mounted in another way, a mount point with stray files, or one that is `data_dir` itself, is the same on the machine as a
+directory that an operator has emptied. Only a record of the mount point in the catalog could tell them apart; that was not tried.
+`registered_node_creates_no_directory_below_a_mount_point_with_a_stray_file` is expected to fail.

@@ -20,8 +20,8 @@ pub enum NodeRunError {
         error: io::Error,
     },
     #[error(
-        "data_dir={0:?} is absent, but this node has run before: mount its disk, or create the \
-         directory on its new disk"
+        "data_dir={0:?} is absent or not mounted, but this node has run before: mount its disk, \
+         or create the directory on its new disk and correct /etc/fstab"
     )]
     AbsentDataDirectory(std::path::PathBuf),
     #[error(transparent)]

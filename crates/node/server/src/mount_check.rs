@@ -6,7 +6,7 @@ use coravel_runtime::simulator::is_simulated;
 use coravel_service::ServiceContext;
 use coravel_types::{Identity, MapVersion};
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 /// Fails if the disk of a registered node is not mounted. Only that case waits for the catalog.
@@ -18,12 +18,15 @@ pub async fn check_data_directory(
         return Ok(());
     };
     // The store reports an error of the path.
-    if is_simulated() || !is_unmounted(data_dir).unwrap_or(false) {
+    if is_simulated()
+        || !(is_unmounted(data_dir).unwrap_or(false)
+            || lacks_listed_mount(data_dir).unwrap_or(false))
+    {
         return Ok(());
     }
     tracing::info!(
         ?data_dir,
-        "data_dir is absent; asking the catalog whether this node is new"
+        "the disk of data_dir seems unmounted; asking the catalog whether this node is new"
     );
     let catalog = CatalogClient::new(service.endpoint.clone(), service.catalog_addresses.clone());
     let view = ClusterView::start(catalog);
@@ -45,4 +48,53 @@ fn is_unmounted(data_dir: &Path) -> io::Result<bool> {
     Ok(!parent.try_exists()?
         || (fs::read_dir(parent)?.next().is_none()
             && parent.metadata()?.dev() == parent.join("..").metadata()?.dev()))
+}
+
+/// Returns whether `data_dir` is uninitialized, and at or below a mount point of `/etc/fstab` on
+/// which nothing is mounted.
+fn lacks_listed_mount(data_dir: &Path) -> io::Result<bool> {
+    let [listed, mounted] = ["/etc/fstab", "/proc/self/mounts"].map(fs::read_to_string);
+    is_below_absent_mount(data_dir, &listed?, &mounted?)
+}
+
+fn is_below_absent_mount(data_dir: &Path, fstab: &str, mounts: &str) -> io::Result<bool> {
+    let data_dir = std::path::absolute(data_dir)?;
+    let Some(existing) = data_dir.ancestors().find_map(|it| it.canonicalize().ok()) else {
+        return Ok(false);
+    };
+    let mounted: Vec<_> = list_mount_points(mounts).collect();
+    // Resolving the other mount points could block on an unreachable server.
+    let is_absent = |path: PathBuf| {
+        path.parent().is_some() && existing.starts_with(&path) && !mounted.contains(&path)
+    };
+    Ok(!data_dir.join("identity").try_exists()? && list_mount_points(fstab).any(is_absent))
+}
+
+fn list_mount_points(table: &str) -> impl Iterator<Item = PathBuf> {
+    let entries = table
+        .lines()
+        .filter(|line| !line.trim_start().starts_with('#'));
+    entries.filter_map(|line| Some(line.split_whitespace().nth(1)?.replace("\\040", " ").into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn absent_mount_of_fstab_is_found_beside_stray_files_and_at_data_dir() {
+        let directory = tempfile::tempdir().unwrap();
+        let mount_point = directory.path().canonicalize().unwrap();
+        fs::write(mount_point.join("stray"), []).unwrap();
+        let entry = format!("/dev/sdb {}/ ext4 defaults 0 2\n", mount_point.display());
+        for data_dir in [&mount_point.join("data"), &mount_point] {
+            let is_absent = |fstab, mounts| is_below_absent_mount(data_dir, fstab, mounts).unwrap();
+            assert!(is_absent(&entry, ""));
+            assert!(!is_absent(&entry, &entry));
+            assert!(!is_absent("/dev/sda / ext4\n/dev/sdc none swap\n", ""));
+        }
+        assert!(!is_below_absent_mount(&mount_point, &format!("#{entry}"), "").unwrap());
+        fs::write(mount_point.join("identity"), []).unwrap();
+        assert!(!is_below_absent_mount(&mount_point, &entry, "").unwrap());
+    }
 }
