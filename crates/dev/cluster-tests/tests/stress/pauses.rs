@@ -1,7 +1,7 @@
 //! Many repairs are in flight while their helpers are paused, their callers leave or their
 //! segments are deleted.
 
-use crate::memory::measure_node_memory;
+use crate::memory::{MAX_KIBIBYTES_PER_REPAIR, measure_node_memory};
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
 use coravel_cluster_tests::{STRIPE_SIZE, TestCluster, TestOptions, retry_until_ok};
@@ -72,22 +72,26 @@ async fn five_thousand_repairs_per_target_survive_paused_helpers() -> Result<()>
     .await
 }
 
-/// Shows the memory of a repair whose blocks have the default size. It is expected to fail: a target
-/// holds the whole projection, which alone reaches the limit per repair.
+/// Shows the memory of a repair whose blocks have the default size. Only its last assertion is
+/// expected to fail: a target holds the whole projection, which alone reaches the limit per repair.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "expected to fail; long form: 7 GB of projections"]
-#[should_panic(expected = "a repair takes")]
+#[should_panic(expected = "known issue")]
 async fn repairs_of_default_stripes_survive_paused_helpers() {
-    run_scenarios(Scale {
+    const MAX_KNOWN_KIBIBYTES: f64 = 4608.0;
+    let scale = Scale {
         repair_count: 1000,
         object_size: 4 << 20,
         stripe_size: 256 << 10,
         nodes_per_operator: 2,
         min_pause_duration: Duration::ZERO,
         has_default_buffers: false,
-    })
-    .await
-    .unwrap();
+    };
+    let kibibytes = measure_scenarios(scale, MAX_KNOWN_KIBIBYTES).await.unwrap();
+    assert!(
+        kibibytes < MAX_KIBIBYTES_PER_REPAIR,
+        "known issue: a repair takes {kibibytes:.0} KiB"
+    );
 }
 
 /// Each target's backlog is more than twice `max_buffer_bytes`. The rate ceiling, which keeps
@@ -157,6 +161,14 @@ async fn full_segments_with_default_settings_survive_paused_helpers() -> Result<
 }
 
 async fn run_scenarios(scale: Scale) -> Result<()> {
+    measure_scenarios(scale, MAX_KIBIBYTES_PER_REPAIR)
+        .await
+        .map(drop)
+}
+
+/// Returns the peak KiB per repair, which must be below `max_kibibytes`.
+async fn measure_scenarios(scale: Scale, max_kibibytes: f64) -> Result<f64> {
+    let mut peak_kibibytes = 0.0;
     let options = build_holding_options(scale.get_object_count(), scale.object_size);
     let mut rebuild = HeldRebuild::start(scale, options).await?;
     let whole_operator = rebuild.cluster.list_node_names("op1")?;
@@ -166,8 +178,9 @@ async fn run_scenarios(scale: Scale) -> Result<()> {
         &two_operators,
         &whole_operator,
     ] {
-        let result = rebuild.pause_helpers(paused).await;
-        result.with_context(|| format!("with {paused:?} paused"))?;
+        let result = rebuild.pause_helpers(paused, max_kibibytes).await;
+        let kibibytes = result.with_context(|| format!("with {paused:?} paused"))?;
+        peak_kibibytes = kibibytes.max(peak_kibibytes);
         if paused == whole_operator {
             rebuild.cluster.wait_until_repaired().await?;
             let keys: Vec<_> = (0..scale.get_object_count()).map(format_key).collect();
@@ -178,7 +191,8 @@ async fn run_scenarios(scale: Scale) -> Result<()> {
     rebuild.stop_helpers(&whole_operator).await?;
     rebuild.pause_targets().await?;
     rebuild.delete_objects().await?;
-    rebuild.cluster.finish()
+    rebuild.cluster.finish()?;
+    Ok(peak_kibibytes)
 }
 
 /// The sums of the targets' counters.
@@ -292,7 +306,8 @@ impl HeldRebuild {
 
     /// A segment with four live helpers is exempt from the ceiling, so it must be restored during
     /// the pause. One with three must release its chain, and start again after the pause.
-    async fn pause_helpers(&self, paused: &[String]) -> Result<()> {
+    /// Returns the peak KiB per repair.
+    async fn pause_helpers(&self, paused: &[String], max_kibibytes: f64) -> Result<f64> {
         let held = self.wait_until_held().await?;
         let (urgent_count, blocked_count) = self.count_affected_segments(paused)?;
         eprintln!(
@@ -339,14 +354,19 @@ impl HeldRebuild {
             self.scale.get_object_count() - blocked_count,
         );
         print_late_rate(&samples);
-        peak_memory.check_size_per_repair(self.idle_bytes, held.receiving_count)?;
+        let kibibytes = peak_memory.check_size_per_repair(
+            self.idle_bytes,
+            held.receiving_count,
+            max_kibibytes,
+        )?;
         if self.scale.has_default_buffers {
             peak_memory.check_size_per_node()?;
         }
 
         sleep_until(paused_at + self.scale.min_pause_duration).await;
         self.cluster.resume_processes(paused)?;
-        self.wait_for_resumption(blocked_count).await
+        self.wait_for_resumption(blocked_count).await?;
+        Ok(kibibytes)
     }
 
     /// Prints the time that `pause_helpers` is to be compared with.
