@@ -48,7 +48,7 @@ pub(crate) struct RepairContext {
     pub chain: Chain,
     pub metrics: RepairMetrics,
     pub rate_limiter: Option<RateLimiter>,
-    config: RepairConfig,
+    pub config: RepairConfig,
     nodes: NodeClient,
     /// Holds a few events per pending segment at most.
     sender: mpsc::UnboundedSender<RepairEvent>,

@@ -10,6 +10,18 @@ use coravel_types::{BatchItem, SegmentDescriptor, Slot, WorkClass};
 use futures::StreamExt;
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::time::Duration;
+use tokio::time::Instant;
+
+/// Returns whether the `fault` that ended a batch after `duration` may end by itself. A stall is
+/// also `Refused`, and only its duration tells it from a refusal.
+fn is_transient(fault: HelperFault, duration: Duration, stall_timeout: Duration) -> bool {
+    match fault {
+        HelperFault::Busy | HelperFault::Unreachable => true,
+        HelperFault::Refused => duration >= stall_timeout,
+        HelperFault::NoProjection => false,
+    }
+}
 
 /// Takes each stripe from the first of `sources` that has it, or else from the target's damaged
 /// copy, and commits the projection. Returns `None` if some stripe is in neither, and the fault if a
@@ -22,7 +34,7 @@ pub(crate) async fn restore_by_stripes(
     class: WorkClass,
     build_callback: impl Fn() -> ReceiveCallback,
 ) -> Result<Option<ItemOutcome>, BatchError> {
-    let geometry = segment.geometry;
+    let (geometry, stall_timeout) = (segment.geometry, context.config.stall_timeout);
     let stripe_count = geometry.get_stripe_count();
     let block_sizes = (0..stripe_count).map(|stripe| geometry.get_block_size(slot, stripe));
     let chunk_size = MAX_BATCH_SIZE as usize / block_sizes.max().unwrap_or(1);
@@ -43,6 +55,7 @@ pub(crate) async fn restore_by_stripes(
                 segment,
                 stripes: stripe..stripe + 1,
             });
+            let started_at = Instant::now();
             let mut events = pin!(context.chain.run_batch(
                 source,
                 items.collect(),
@@ -59,7 +72,7 @@ pub(crate) async fn restore_by_stripes(
                         ranges.push(range);
                     }
                     BatchEvent::Aborted(BatchError::Source(fault))
-                        if fault.fault != HelperFault::NoProjection =>
+                        if is_transient(fault.fault, started_at.elapsed(), stall_timeout) =>
                     {
                         transient_fault = Some(BatchError::Source(fault))
                     }
@@ -86,4 +99,18 @@ pub(crate) async fn restore_by_stripes(
         .commit_ranges(segment, ranges, class)
         .await
         .map(Some)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusal_is_transient_only_if_it_is_a_stall() {
+        let timeout = Duration::from_secs(20);
+        assert!(!is_transient(HelperFault::Refused, timeout / 100, timeout));
+        assert!(is_transient(HelperFault::Refused, timeout, timeout));
+        assert!(is_transient(HelperFault::Busy, Duration::ZERO, timeout));
+        assert!(!is_transient(HelperFault::NoProjection, timeout, timeout));
+    }
 }
