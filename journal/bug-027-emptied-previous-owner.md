@@ -11,5 +11,12 @@ rejected: it would miss later damage.
 
 **Result.** The tests failed without the fix. With it, they and the scripts above pass.
 
-**Cost.** The list can then include readable objects of that node's moving groups. While the new owner is down or has not tried the
-repairs, what a previous owner has lost is still undetected.
+**Cost.** The list can then include readable objects of that node's moving groups.
+
+**The remainder** (`emptied_owner_successor_down`). While the new owner was down, what a previous owner had lost was undetected. A previous
+owner now lists its moving groups once, compares them with its index, and reports the range of commits in which it lacks an acknowledged
+segment. Later damage extends the range. `previous_owner_does_not_count_for_what_it_has_lost` failed before, and the script passes;
+`sources_of_a_moving_group_report_what_they_hold` covers the node.
+
+**Cost of that.** One more listing of each moving group, and an optional field in the report. The list includes the readable objects within the
+range, if they need that slot. Until the check has run, and with a node of an earlier release, the previous rule applies.

@@ -10,5 +10,10 @@
 
 **Result.** The tests failed without the fix. With it, they and the scripts above pass.
 
-**Remaining.** After an election, a moving slot does not count for what was written between its move and the election.
-With two operators down during moves, such groups still count at the lower bound of three.
+**The remainder** (`rebalance_election`, `rebalance_two_operators_down`). A new leader did not trust what a moving slot had acknowledged
+before the election, and the estimate always subtracted a slot. With the check of [bug 27](bug-027-emptied-previous-owner.md), the previous
+owner reports through which commit it holds everything, and the new owner does so for the commits after the move. A slot that they cover
+together counts in full. `checked_move_raises_no_alarm_after_an_election_with_two_operators_down` failed before, and both scripts pass.
+
+**Cost.** A node with moving groups sends one more query a second. If two operators are down and a moving slot lacks one segment, a group beyond
+the row limit still counts at its lower bound as a whole.

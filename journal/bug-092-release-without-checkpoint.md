@@ -10,6 +10,7 @@ projection.
 
 **Test.** `node_without_its_checkpoint_deletes_a_released_group` failed before. Both scripts pass.
 
-**Cost.** In a cluster whose catalog has been restored, such a node still keeps those groups.
-
-`node_without_its_checkpoint_deletes_a_group_that_a_restored_catalog_released` shows that, and is expected to fail.
+**After a restore,** such a node kept its groups. The safety record now has the version of the first map that the node saw of the incarnation. An
+assignment with a later epoch is not from a backup, so it releases the group like any other move.
+`node_without_its_checkpoint_deletes_a_group_that_a_restored_catalog_released` failed before, and
+`assignment_from_a_backup_does_not_release_a_node_without_its_checkpoint` checks the limit. A group that has not moved since then stays ([bug 105](bug-105-closed-leases.md)).

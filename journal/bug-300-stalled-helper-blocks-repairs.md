@@ -12,6 +12,10 @@ listing limit. A first version parked only the group of the batch, which is one 
 
 **Cost:** where load starves class Repair for 2 s, a batch may be aborted and lose its received bytes.
 
-**Open:** a stalled helper does not count as lost for urgency or for `unrecoverable_count`, because a saturated one looks the same (bug 303). A helper that sends a
-message every 2 s does not count as stalled. Stalled groups can still fill the listing limit between two timeouts, for at most `stall_timeout`. The reads of
-cancelled batches stay in the stalled disk's queue.
+**Urgency,** which a model found in this journal: a stalled helper never counted as lost, so its segments kept the rate limit and the order of
+segments with five projections. The target cannot tell it from a saturated one, but the helper can (bug 310), and reports its disk as failed after 60 s. The hints now
+name failed disks, and a target treats them like nodes that are down. `helper_with_a_failed_disk_counts_as_lost_for_urgency` and
+`hints_tell_a_failed_disk_from_a_full_one` failed before. The status already counted such a disk as lost.
+
+**Limits:** a helper that sends a message every 2 s does not count as stalled. Stalled groups can fill the listing limit between two timeouts, for at most
+`stall_timeout`.

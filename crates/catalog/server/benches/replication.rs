@@ -216,6 +216,7 @@ async fn simulate_node(node: NodeId, client: CatalogClient, map: Arc<ClusterMap>
             incomplete_groups: Vec::new(),
             boot_id: 0,
             offered_group_count: 0,
+            moving_groups: Vec::new(),
             seen_indexes: Vec::new(),
         };
         if stream.send_message(&report).await.is_err() {

@@ -48,6 +48,28 @@ pub struct NodeReport {
     /// their owners have not confirmed yet.
     #[cbor(n(11), default)]
     pub offered_group_count: u32,
+    #[cbor(n(12), default)]
+    pub moving_groups: Vec<MovingGroup>,
+}
+
+/// What a source of a slot that has previous owners holds of the live segments that it may have
+/// acknowledged: those through `epoch` for a previous owner, and the later ones for the owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct MovingGroup {
+    #[n(0)]
+    pub group: GroupId,
+    /// Of the current owner's assignment.
+    #[n(1)]
+    pub epoch: CommitIndex,
+    /// The node has looked for those segments through this index.
+    #[n(2)]
+    pub listed_through: CommitIndex,
+    /// It holds all of them through this index.
+    #[n(3)]
+    pub complete_through: CommitIndex,
+    /// The first and the last commit of those that its slot acknowledged, and that it lacks.
+    #[n(4)]
+    pub lost_range: Option<(CommitIndex, CommitIndex)>,
 }
 
 /// A group in which the node lacks, or may lack, a segment that it has listed or has yet to list.
@@ -111,6 +133,9 @@ pub struct ClusterHints {
     pub slot_watermarks: [CommitIndex; SLOT_COUNT],
     #[cbor(n(3), default)]
     pub slot_progress: Box<[SlotProgress; SLOT_COUNT]>,
+    /// Those of `unwritable_nodes` whose disk has failed or stalled.
+    #[cbor(n(4), default)]
+    pub failed_nodes: BTreeSet<NodeId>,
 }
 
 impl ClusterHints {

@@ -5,6 +5,7 @@ use crate::checkpoint::Checkpointer;
 use crate::collector::check_commit_history;
 use crate::error::MaintenanceError;
 use crate::metrics::NodeMetrics;
+use crate::moving_groups::MovingGroups;
 use crate::planner::Planner;
 use crate::reconciler::PendingRepair;
 use crate::release::ReleaseFence;
@@ -44,6 +45,7 @@ pub struct NodeContext {
     pub safety_record: SafetyRecord,
     pub release_fence: ReleaseFence,
     pub offered_group_count: AtomicU32,
+    pub moving_groups: Mutex<MovingGroups>,
     /// Change it only through `update_planner`.
     pub planner: Mutex<Planner<PendingRepair>>,
     pub wakeups: Wakeups,

@@ -2,7 +2,8 @@
 //!
 //! [`run_node`] serves requests (`requests`) and runs one task for each of these jobs:
 //! `registration`, `reconciler` (whose decisions are in `planner`), `checkpoint`, `reporter`,
-//! `disk_monitor`, `collector`, `release`, `uncommitted` and `scrub`. `docs/node.md` describes them.
+//! `moving_groups`, `disk_monitor`, `collector`, `release`, `uncommitted` and `scrub`.
+//! `docs/node.md` describes them.
 
 mod checkpoint;
 mod collector;
@@ -13,6 +14,7 @@ mod error;
 mod metrics;
 mod migration;
 mod mount_check;
+mod moving_groups;
 mod planner;
 mod reconciler;
 mod registration;

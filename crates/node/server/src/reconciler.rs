@@ -61,7 +61,8 @@ async fn follow_map(context: &NodeContext) -> StoreError {
         let slot = context.view.get_certified_slot(context.id.operator).ok();
         apply_map(context, &map, slot);
         let revocations = context.view.get_endpoint().get_permanent_revocations();
-        if context.safety_record.add_revocations(&revocations) {
+        let is_new_incarnation = context.safety_record.record_map_version(map.version);
+        if context.safety_record.add_revocations(&revocations) || is_new_incarnation {
             context.wakeups.checkpoint.notify_one();
         }
         drop(map);
@@ -259,6 +260,9 @@ pub async fn find_missing(
 }
 
 pub fn add_damaged_segment(context: &Arc<NodeContext>, segment: LiveSegment) {
+    if let Some(slot) = context.store.get_slot() {
+        (context.moving_groups.lock()).record_missing_segment(slot, &segment);
+    }
     context.update_planner(|planner| {
         planner.add_damaged_segment(segment, |segment| start_repair(context, segment));
         // The planner has no groups before the first map.
@@ -407,6 +411,7 @@ async fn handle_damage(context: &Arc<NodeContext>) -> Infallible {
                 .extend(segments.iter().map(|segment| segment.group)),
         }
         for group in reports.groups {
+            context.moving_groups.lock().restart_check(group);
             context.update_planner(|planner| {
                 planner.rewind_group(group, CommitIndex(0));
                 // The planner has no groups before the first map.

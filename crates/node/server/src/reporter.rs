@@ -109,6 +109,8 @@ fn build_report(context: &NodeContext, boot_id: u64, rate: &mut RateEstimator) -
         },
         unrecoverable_segments: planner.sample_unrecoverable_segments(),
         incomplete_groups: planner.list_incomplete_groups(),
+        moving_groups: (context.moving_groups.lock())
+            .list_groups(planner.get_map_version().incarnation),
     }
 }
 

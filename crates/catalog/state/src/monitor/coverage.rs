@@ -4,8 +4,10 @@ use super::Monitor;
 use super::node_state::NodeObservation;
 use crate::machine::View;
 use coravel_protocol::query::LiveSegment;
+use coravel_protocol::status::MovingGroup;
 use coravel_types::{CommitIndex, GroupId, SLOT_COUNT, SegmentId, Slot, SlotSet};
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
 const NEVER: CommitIndex = CommitIndex(u64::MAX);
 
@@ -17,8 +19,14 @@ struct SlotCoverage {
     missing_segments: BTreeSet<SegmentId>,
     /// The owner holds the later segments that it acknowledged.
     acknowledged_after: CommitIndex,
-    /// Previous owners hold the segments through this index that they acknowledged.
+    /// Previous owners hold the segments through this index that they acknowledged, except in
+    /// `lost_range`.
     moved_at: CommitIndex,
+    lost_range: Option<RangeInclusive<CommitIndex>>,
+    /// A previous owner holds every segment through this index.
+    previous_complete_through: CommitIndex,
+    /// The owner's check of the segments that follow the move.
+    owner_check: Option<MovingGroup>,
 }
 
 impl SlotCoverage {
@@ -30,8 +38,33 @@ impl SlotCoverage {
     }
 
     fn is_reachable(&self, slot: Slot, segment: &LiveSegment) -> bool {
+        let index = segment.committed_at;
+        let is_acknowledged = segment.acknowledged_slots.contains(slot);
+        let is_lost = (self.lost_range.as_ref()).is_some_and(|range| range.contains(&index));
+        let is_checked = self.owner_check.is_some_and(|check| {
+            let is_lost =
+                (check.lost_range).is_some_and(|(first, last)| (first..=last).contains(&index));
+            let is_listed = index <= check.listed_through;
+            index > check.epoch
+                && (index <= check.complete_through || (is_acknowledged && is_listed && !is_lost))
+                && !self.missing_segments.contains(&segment.descriptor.id)
+        });
         self.is_on_owner(slot, segment)
-            || (segment.acknowledged_slots.contains(slot) && segment.committed_at <= self.moved_at)
+            || is_checked
+            || index <= self.previous_complete_through
+            || (is_acknowledged && index <= self.moved_at && !is_lost)
+    }
+
+    /// Returns whether the slot's sources together hold every segment through `index`.
+    fn is_complete_through(&self, index: CommitIndex) -> bool {
+        let mut limit = self.previous_complete_through;
+        if self.missing_segments.is_empty() {
+            limit = limit.max(self.listed_through);
+            if let Some(check) = self.owner_check.filter(|check| limit >= check.epoch) {
+                limit = limit.max(check.complete_through);
+            }
+        }
+        limit >= index
     }
 }
 
@@ -63,19 +96,25 @@ impl GroupCoverage {
     }
 
     /// Returns a count for every segment of a group that is too large to examine: the slots whose
-    /// sources are all up and report no loss, minus one that may not have acknowledged the segment.
+    /// sources are all up and report no loss, minus one that may not have acknowledged the segment,
+    /// or the slots that are known to be complete if those are more.
     pub fn estimate_reachable_count(&self, last_live_at: CommitIndex) -> usize {
         let is_serving = |slot: &&SlotCoverage| match slot.moved_at.0 {
             0 => slot.acknowledged_after <= slot.listed_through && slot.missing_segments.is_empty(),
+            _ if slot.lost_range.is_some() => false,
             _ => slot.acknowledged_after != NEVER || slot.moved_at >= last_live_at,
         };
-        self.0.iter().filter(is_serving).count().saturating_sub(1)
+        let complete_slots = (self.0.iter()).filter(|slot| slot.is_complete_through(last_live_at));
+        let serving_count = self.0.iter().filter(is_serving).count();
+        serving_count.saturating_sub(1).max(complete_slots.count())
     }
 
     /// Returns the number of slots in which any segment may be reachable.
     pub fn count_serving_slots(&self) -> usize {
-        let is_serving =
-            |slot: &&SlotCoverage| slot.acknowledged_after != NEVER || slot.moved_at.0 > 0;
+        let is_serving = |slot: &&SlotCoverage| {
+            slot.acknowledged_after != NEVER
+                || slot.moved_at.max(slot.previous_complete_through).0 > 0
+        };
         self.0.iter().filter(is_serving).count()
     }
 }
@@ -144,6 +183,9 @@ impl Monitor {
             missing_segments: BTreeSet::new(),
             acknowledged_after: NEVER,
             moved_at: CommitIndex(0),
+            lost_range: None,
+            previous_complete_through: CommitIndex(0),
+            owner_check: None,
         };
         let Some(assignment) = map.get_assignment(group, slot) else {
             return coverage;
@@ -157,18 +199,36 @@ impl Monitor {
             // A node that is behind may have lost what it acknowledged before it last started.
             let trusted_after = owned.listed_through.or(node.reporting_since);
             coverage.acknowledged_after = trusted_after.unwrap_or(NEVER).max(assignment.epoch);
+            coverage.owner_check = node.find_moving_group(group, assignment.epoch);
+        }
+        // Damage that a previous owner has not found shows only in the owner's failed repairs.
+        let owner = self.nodes.get(&assignment.owner);
+        if owner.is_some_and(NodeObservation::has_unnamed_unrecoverable_segments) {
+            return coverage;
         }
         // The map does not say which of several previous owners holds a segment.
         let previous_owners = map.get_previous_owners(group, slot);
         let is_source = |id| find_working_node(id).is_some_and(NodeObservation::has_projections);
-        // Nor do they report their contents: only the owner's failed repairs show what they lack.
-        let owner = self.nodes.get(&assignment.owner);
-        if !previous_owners.is_empty()
-            && previous_owners.iter().all(is_source)
-            && !owner.is_some_and(NodeObservation::has_unnamed_unrecoverable_segments)
-        {
+        if !previous_owners.is_empty() && previous_owners.iter().all(is_source) {
             coverage.moved_at = assignment.epoch;
         }
+        let checks: Vec<_> = (previous_owners.iter().filter(|id| **id != assignment.owner))
+            .map(|id| find_working_node(id)?.find_moving_group(group, assignment.epoch))
+            .collect();
+        let complete_indexes = checks.iter().flatten().map(|check| check.complete_through);
+        coverage.previous_complete_through =
+            (complete_indexes.max().unwrap_or_default()).min(assignment.epoch);
+        // Each lacks what the others acknowledged, so only what all of them lack is lost.
+        coverage.lost_range = (checks
+            .iter()
+            .map(|check| check.and_then(|it| it.lost_range)))
+        .reduce(|left, right| {
+            left.zip(right)
+                .map(|(it, other)| (it.0.max(other.0), it.1.min(other.1)))
+        })
+        .flatten()
+        .map(|(first, last)| first..=last)
+        .filter(|range| !range.is_empty());
         coverage
     }
 }

@@ -310,6 +310,12 @@ fn normalize_report(report: &mut NodeReport, group_count: usize, commit_index: C
         limit_length(segments, remaining_count);
         remaining_count -= segments.len();
     }
+    limit_length(&mut report.moving_groups, group_count);
+    report.moving_groups.sort_unstable_by_key(|it| it.group);
+    for moving in &mut report.moving_groups {
+        moving.listed_through = moving.listed_through.min(commit_index);
+        moving.complete_through = moving.complete_through.min(commit_index);
+    }
     let segments = &mut report.unrecoverable_segments;
     limit_length(segments, MAX_UNRECOVERABLE_SEGMENTS_PER_NODE);
 }

@@ -3,7 +3,7 @@
 use super::ReportStreamId;
 use crate::machine::CachedState;
 use coravel_protocol::command::Refusal;
-use coravel_protocol::status::{IncompleteGroup, NodeReport};
+use coravel_protocol::status::{IncompleteGroup, MovingGroup, NodeReport};
 use coravel_types::{ClusterMap, CommitIndex, DiskHealth, GroupId, NodeId, SegmentId};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -35,6 +35,8 @@ pub(super) struct NodeObservation {
     pub last_heard_at: Instant,
     /// The last report, while the node is up. Its groups are sorted.
     pub report: Option<NodeReport>,
+    /// Whether it is of the current catalog incarnation, and of the registered, working disk.
+    is_report_current: bool,
     /// The commit index at the first report since the node was last down.
     pub reporting_since: Option<CommitIndex>,
     /// Of the process that reported last, and of the one before it.
@@ -62,6 +64,7 @@ impl NodeObservation {
             is_disconnected: false,
             last_heard_at: now,
             report: None,
+            is_report_current: false,
             reporting_since: None,
             boot_ids: [None; 2],
             duplicate_seen_at: None,
@@ -126,6 +129,13 @@ impl NodeObservation {
         position.ok().map(|position| &self.groups[position])
     }
 
+    pub fn find_moving_group(&self, group: GroupId, epoch: CommitIndex) -> Option<MovingGroup> {
+        let report = self.report.as_ref().filter(|_| self.is_report_current)?;
+        let groups = &report.moving_groups;
+        let position = groups.binary_search_by_key(&group, |it| it.group).ok()?;
+        Some(groups[position]).filter(|it| it.epoch == epoch)
+    }
+
     /// Returns whether the node is known to hold every live segment committed through `index`.
     pub fn is_complete_through(&self, index: CommitIndex, state: &CachedState) -> bool {
         (self.groups.iter()).all(|owned| owned.is_complete_through(index, state))
@@ -148,6 +158,7 @@ impl NodeObservation {
                 && Some(report.disk_incarnation) == registered_disk
                 && report.disk_health != DiskHealth::Failed
         });
+        self.is_report_current = report.is_some();
         let reported_groups = report.map_or(&[][..], |report| &report.groups);
         for owned in &mut self.groups {
             let position = reported_groups.binary_search_by_key(&owned.group, |item| item.group);

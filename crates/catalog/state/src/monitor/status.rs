@@ -71,6 +71,7 @@ impl Monitor {
                 hints.down_nodes.insert(id);
             } else if (node.get_disk_health()).is_some_and(|health| health != DiskHealth::Healthy) {
                 hints.unwritable_nodes.insert(id);
+                (hints.failed_nodes).extend((!node.has_working_disk()).then_some(id));
             }
         }
         for (index, operator) in view

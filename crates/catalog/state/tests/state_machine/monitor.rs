@@ -421,3 +421,12 @@ fn leases_expire_and_cleanup_ends() {
     }
     assert_eq!(leader.poll_commands(), []);
 }
+
+#[test]
+fn hints_tell_a_failed_disk_from_a_full_one() {
+    let mut leader = Leader::new();
+    let [failed, full] = [0, 1].map(|slot| leader.harness.get_owner(0, slot));
+    leader.send_report(failed, |report| report.disk_health = DiskHealth::Failed);
+    leader.send_report(full, |report| report.disk_health = DiskHealth::Full);
+    assert_eq!(leader.get_hints().failed_nodes, [failed].into());
+}

@@ -304,3 +304,64 @@ fn segment_that_several_operators_cannot_repair_counts_once() {
     }
     assert_eq!(leader.get_status().repair.unrecoverable_count, 2);
 }
+
+/// Reports the check of group 0 in slot 0 by `node`, which has listed every commit.
+fn send_check(leader: &mut Leader, node: NodeId, lost_index: Option<CommitIndex>) {
+    let map = leader.harness.machine.get_map();
+    let listed_through = leader.harness.machine.get_position().index;
+    let check = MovingGroup {
+        group: GroupId(0),
+        epoch: map.get_assignment(GroupId(0), Slot::ALL[0]).unwrap().epoch,
+        listed_through,
+        complete_through: lost_index.map_or(listed_through, |it| CommitIndex(it.0 - 1)),
+        lost_range: lost_index.map(|index| (index, index)),
+    };
+    leader.send_report(node, |report| {
+        report.groups.clear();
+        (report.used_bytes, report.moving_groups) = (1000, vec![check]);
+    });
+}
+
+#[test]
+fn previous_owner_does_not_count_for_what_it_has_lost() {
+    let mut leader = Leader::new();
+    let previous_owner = leader.harness.get_owner(0, 0);
+    leader.harness.put_object("lost");
+    let lost_index = leader.harness.machine.get_position().index;
+    leader.harness.put_object("recent");
+    leader.harness.add_operator(6, None, 1);
+    leader.harness.replace_operator(0, 6, 0).unwrap();
+    leader.stop_nodes(&leader.list_owners(0, &[0, 1, 2]));
+    send_check(&mut leader, previous_owner, Some(lost_index));
+    assert_eq!(leader.list_affected_keys().0, ["lost"]);
+    assert_eq!(leader.get_status().repair.unrecoverable_count, 1);
+}
+
+#[test]
+fn checked_move_raises_no_alarm_after_an_election_with_two_operators_down() {
+    for segment_count in [1, 5000] {
+        let mut leader = Leader::new();
+        let previous_owner = leader.harness.get_owner(0, 0);
+        leader.put_segments("before", &vec![0; segment_count]);
+        start_replacement(&mut leader, 0, 0);
+        leader.put_segments("after", &vec![0; segment_count]);
+        leader.start_new_term();
+        leader.stop_nodes(&leader.list_owners(0, &[1, 2]));
+        let owner = leader.harness.get_owner(0, 0);
+        send_check(&mut leader, previous_owner, None);
+        send_check(&mut leader, owner, None);
+        assert!(
+            leader.get_status().readable,
+            "segment_count={segment_count}"
+        );
+        assert_eq!(leader.list_affected_keys().0, [""; 0]);
+
+        let lost_index = leader.harness.machine.get_position().index;
+        send_check(&mut leader, owner, Some(lost_index));
+        assert!(
+            !leader.get_status().readable,
+            "segment_count={segment_count}"
+        );
+        assert_eq!(leader.list_affected_keys().0, ["after"]);
+    }
+}

@@ -27,7 +27,7 @@ pub(super) enum Rank {
     Unconfirmed,
     /// Recently refusing, or implicated in a digest mismatch.
     Avoided,
-    /// Down according to the catalog, which may be wrong or late.
+    /// Down or with a failed disk according to the catalog, which may be wrong or late.
     ReportedDown,
     /// Cannot serve this segment according to another helper, which may be Byzantine.
     ReportedFailed,
@@ -99,7 +99,8 @@ impl<'a> GroupSources<'a> {
                 return None;
             }
             let reachability = peers.get_reachability(node, now);
-            let is_reported_down = cluster.hints.down_nodes.contains(&node);
+            let is_reported_down = cluster.hints.down_nodes.contains(&node)
+                || cluster.hints.failed_nodes.contains(&node);
             if !is_reported_down
                 && (reachability != Reachability::Unreachable || unprobed_nodes.contains(&node))
             {

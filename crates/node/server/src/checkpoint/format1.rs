@@ -73,7 +73,7 @@ pub fn decode_payload(bytes: &[u8]) -> postcard::Result<(super::NodeState, Safet
             ..PermanentRevocations::default()
         },
         rolled_back_incarnation: facts.rolled_back_incarnation.map(CatalogIncarnation),
-        seen_position: None,
+        ..SafetyFacts::default()
     };
     Ok((convert_state(state), facts))
 }

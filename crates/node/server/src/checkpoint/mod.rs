@@ -227,13 +227,23 @@ impl Checkpointer {
 
 /// Returns the record of a stored group that a lost checkpoint listed. If the catalog has never been
 /// restored, only the incarnation of `map` can have assigned it. Below level 4 that is unknown.
+/// Otherwise the record permits only a release by a move that follows the node's first map of it.
 pub fn infer_group_record(context: &NodeContext, map: &ClusterMap) -> Option<GroupRecord> {
     let endpoint = context.view.get_endpoint();
     let is_only_incarnation = map.membership.feature_level >= FeatureLevel::STRICT_ORDERING
         && endpoint.get_superseded_incarnations().is_empty();
-    is_only_incarnation.then_some(GroupRecord {
+    let epoch = match is_only_incarnation {
+        true => CommitIndex(0),
+        false => {
+            let first = context.safety_record.get_first_map_version();
+            first
+                .filter(|it| it.incarnation == map.version.incarnation)?
+                .index
+        }
+    };
+    Some(GroupRecord {
         incarnation: map.version.incarnation,
-        epoch: CommitIndex(0),
+        epoch,
         watermark: CommitIndex(0),
     })
 }

@@ -54,7 +54,7 @@ impl CatalogState {
         let segment = LiveSegment {
             descriptor,
             committed_at: CommitIndex(self.get_index().0 + 1),
-            acknowledged_slots: SlotSet::default(),
+            acknowledged_slots: SlotSet::from_iter([crate::cluster::SLOT]),
         };
         self.log.push(Some(IndexEntry::Live(segment)));
         self.verdicts.insert(descriptor.id, Verdict::Live(segment));

@@ -50,7 +50,9 @@ fn create_incompleteness_check(
 #[tokio::test]
 async fn restart_lists_nothing_again_and_registers_only_a_new_disk() {
     let cluster = Cluster::start();
-    let (_previous, mut owner, projections) = start_moved_group(&cluster, |_| {}).await;
+    let (previous, mut owner, projections) = start_moved_group(&cluster, |_| {}).await;
+    let has_listed = |it: &NodeReport| it.moving_groups.iter().any(|it| it.listed_through.0 > 0);
+    previous.wait_for_report("its check", has_listed).await;
     let get_counts = || {
         let state = cluster.catalog.get_state();
         (state.listed_entry_count, state.registration_count)
@@ -346,7 +348,6 @@ async fn node_without_its_checkpoint_deletes_a_released_group() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue: the released group stays"]
 async fn node_without_its_checkpoint_deletes_a_group_that_a_restored_catalog_released() {
     let cluster = Cluster::start();
     cluster
@@ -365,11 +366,10 @@ async fn node_without_its_checkpoint_deletes_a_group_that_a_restored_catalog_rel
     fs::remove_file(previous.config.data_dir.join("checkpoint")).unwrap();
     cluster.release_previous_owners();
     previous.start_process();
-    let erasure = wait_until("the erasure", || {
+    wait_until("the erasure", || {
         !previous.find_stored(&projection).exists()
-    });
-    let result = tokio::time::timeout(Duration::from_secs(5), erasure).await;
-    result.expect("known issue: the released group stays");
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -385,4 +385,33 @@ async fn registered_node_creates_no_directory_below_a_mount_point_with_a_stray_f
     node.start_process();
     let result = tokio::time::timeout(Duration::from_secs(5), node.wait_for_exit()).await;
     result.expect("known issue: the node starts").unwrap_err();
+}
+
+#[tokio::test]
+async fn sources_of_a_moving_group_report_what_they_hold() {
+    let cluster = Cluster::start();
+    let (mut previous, owner, projections) = start_moved_group(&cluster, |_| {}).await;
+    let later = owner.store_segment(4).await;
+    let [first, last, later] = [&projections[0], &projections[2], &later].map(|projection| {
+        match cluster.catalog.get_state().verdicts[&projection.get_id()] {
+            Verdict::Live(live) => live.committed_at,
+            verdict => panic!("verdict={verdict:?}"),
+        }
+    });
+    for (node, index) in [(&previous, last), (&owner, later)] {
+        let is_complete = |report: &NodeReport| {
+            let mut groups = report.moving_groups.iter();
+            groups.any(|it| it.complete_through >= index && it.lost_range.is_none())
+        };
+        node.wait_for_report("a complete check", is_complete).await;
+    }
+
+    previous.stop_process().await;
+    fs::remove_dir_all(&previous.config.data_dir).unwrap();
+    previous.start_process();
+    let has_loss = |report: &NodeReport| {
+        let mut groups = report.moving_groups.iter();
+        groups.any(|it| it.complete_through < first && it.lost_range == Some((first, last)))
+    };
+    previous.wait_for_report("the loss", has_loss).await;
 }

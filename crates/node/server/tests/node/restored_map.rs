@@ -2,6 +2,7 @@
 
 use crate::cluster::*;
 use coravel_types::CatalogIncarnation;
+use std::time::Duration;
 
 #[tokio::test]
 async fn owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it() {
@@ -39,4 +40,42 @@ async fn owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it
         node.run_scrub().await;
         node.assert_stored(projection).await;
     }
+}
+
+/// Returns the owner in a restored map, and a node that stores its confirmed projection.
+async fn restore_moved_group(
+    cluster: &Cluster,
+    keeps_checkpoint: bool,
+) -> ([Node<'_>; 2], Projection) {
+    let mut holder = cluster.start_node(0, |_| {}).await;
+    let projection = holder.store_segment(1).await;
+    let owner = cluster.start_node(1, |_| {}).await;
+    cluster.assign_group(owner.id, &[holder.id]);
+    owner.wait_until_complete().await;
+    holder.stop_process().await;
+    if !keeps_checkpoint {
+        std::fs::remove_file(holder.config.data_dir.join("checkpoint")).unwrap();
+    }
+    (cluster.catalog).update_state(|state| state.map.version.incarnation.0 += 1);
+    cluster.release_previous_owners();
+    holder.start_process();
+    ([owner, holder], projection)
+}
+
+#[tokio::test]
+async fn assignment_from_a_backup_does_not_release_a_node_without_its_checkpoint() {
+    let cluster = Cluster::start();
+    let ([_owner, holder], projection) = restore_moved_group(&cluster, false).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    holder.assert_stored(&projection).await;
+}
+
+#[tokio::test]
+#[should_panic = "known issue: the group stays"]
+async fn node_deletes_a_confirmed_group_from_before_a_restore() {
+    let cluster = Cluster::start();
+    let ([_owner, holder], projection) = restore_moved_group(&cluster, true).await;
+    let erasure = wait_until("the erasure", || !holder.find_stored(&projection).exists());
+    let result = tokio::time::timeout(Duration::from_secs(5), erasure).await;
+    result.expect("known issue: the group stays");
 }

@@ -154,3 +154,17 @@ fn slow_urgent_groups_keep_all_batches_of_class_read() {
     );
     assert_eq!(list_read_batches(&mut model, 30.0).len(), 4);
 }
+
+#[test]
+fn helper_with_a_failed_disk_counts_as_lost_for_urgency() {
+    let config = RepairConfig {
+        max_bytes_per_second: 1,
+        ..RepairConfig::default()
+    };
+    let mut model = Model::new(config, 0);
+    model.set_behavior(&list_nodes(0), Behavior::Stalled);
+    model.edit_cluster(|_, hints| hints.failed_nodes.extend(list_nodes(0)));
+    model.add_segments(100, LARGE_SIZE, GROUP_COUNT);
+    model.run_for(15.0);
+    assert_eq!(model.pending.len(), 0);
+}
