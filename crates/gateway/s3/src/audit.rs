@@ -1,8 +1,8 @@
 //! The audit log: one JSON line per request.
 //!
-//! A request reserves its queue entry before it is served, and its response ends only once the file
-//! has its record. So a log that cannot be written stops the service, and a killed gateway loses no
-//! record of an answered request.
+//! A request reserves its queue entry before it is served, and its response ends only once its
+//! record is durable. So a log that cannot be written stops the service, and a power failure loses
+//! no record of an answered request.
 
 use crate::GatewayError;
 use crate::audit_writer::AuditWriter;
@@ -103,6 +103,24 @@ pub(crate) struct AuditEntry {
 }
 
 impl AuditEntry {
+    /// Returns an entry whose response becomes a 503 on failure, and its confirmation.
+    #[cfg(test)]
+    pub fn create_waiting_entry() -> (Self, oneshot::Receiver<()>) {
+        let (confirmation, receiver) = oneshot::channel();
+        let failure = ResponseFailure {
+            status: Some(503),
+            error: "ServiceUnavailable",
+            sent_bytes: 0,
+        };
+        let address = SocketAddr::from(([127, 0, 0, 1], 1));
+        let entry = Self {
+            record: AuditRecord::new(OffsetDateTime::UNIX_EPOCH, address, "GET".to_owned()),
+            waiting_response: Some((confirmation, failure)),
+            _capacity: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
+        };
+        (entry, receiver)
+    }
+
     pub fn release_response(self) {
         if let Some((confirmation, _)) = self.waiting_response {
             let _ = confirmation.send(());
@@ -125,7 +143,7 @@ pub(crate) struct AuditPermit {
 }
 
 impl AuditPermit {
-    /// With `failure`, the receiver gets a value once the file has `record`. If it gets an error
+    /// With `failure`, the receiver gets a value once `record` is durable. If it gets an error
     /// instead, the log will say `failure`, and the caller must answer accordingly.
     pub fn write_record(
         self,

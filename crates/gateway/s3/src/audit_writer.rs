@@ -1,4 +1,6 @@
 //! The thread that appends to the audit log, and recovers from failed writes and syncs.
+//!
+//! The records that arrive during one sync share the next one.
 
 use crate::audit::{AuditEntry, AuditRecord, WriterHealth};
 use std::fs::{self, File, OpenOptions};
@@ -8,11 +10,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::thread::{self, JoinHandle};
+use std::thread;
 use std::time::{Duration, Instant};
 
-/// Bounds the rate of `fdatasync` calls, and of attempts after a failure.
-const SYNC_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the rate of attempts after a failure.
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// Exceeds the record of a DeleteObjects with 1,000 keys.
 const MAX_LINE_SIZE: u64 = 8 << 20;
 
@@ -20,6 +22,9 @@ fn open_file(path: &Path) -> io::Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).append(true).create(true).mode(0o600);
     let mut file = options.open(path)?;
+    if file.metadata()?.is_file() {
+        sync_directory_entry(path)?;
+    }
     // A crash can leave a partial line, which must not corrupt the next record.
     if let Some(offset) = file.metadata()?.len().checked_sub(1) {
         let (mut first_line, mut last_byte) = (Vec::new(), [0]);
@@ -37,17 +42,26 @@ fn open_file(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
+/// Makes the name of a new file at `path` durable, which a sync of the file does not.
+fn sync_directory_entry(path: &Path) -> io::Result<()> {
+    // A rotation may have renamed the file already.
+    let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+    match File::open(path.with_file_name("")) {
+        // A process that cannot list the directory cannot sync it either.
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+        directory => directory?.sync_all(),
+    }
+}
+
 pub(crate) struct AuditWriter {
     path: PathBuf,
-    file: Arc<File>,
+    file: File,
     health: Arc<WriterHealth>,
     /// Lines that `file` lacks.
     unwritten_lines: Vec<u8>,
     /// Lines that `file` has from `unsynced_offset` on, and that no successful sync has covered.
     unsynced_lines: Vec<u8>,
     unsynced_offset: u64,
-    /// Runs on a thread of its own, so that no response waits for it. Returns the covered size.
-    running_sync: Option<JoinHandle<io::Result<usize>>>,
     sync_file: fn(&File) -> io::Result<()>,
 }
 
@@ -55,34 +69,30 @@ impl AuditWriter {
     pub fn open(path: &Path, health: Arc<WriterHealth>) -> io::Result<Self> {
         Ok(Self {
             path: path.to_owned(),
-            file: open_file(path)?.into(),
+            file: open_file(path)?,
             health,
             unwritten_lines: Vec::new(),
             unsynced_lines: Vec::new(),
             unsynced_offset: 0,
-            running_sync: None,
             sync_file: File::sync_data,
         })
     }
 
     /// Returns when `receiver` has no sender, and every record is durable.
     pub fn write_entries(mut self, receiver: &Receiver<AuditEntry>) {
-        let mut deadline = Instant::now() + SYNC_INTERVAL;
+        let mut retry_at = Instant::now();
         loop {
-            let timeout = deadline.saturating_duration_since(Instant::now());
-            match receiver.recv_timeout(timeout) {
+            match receiver.recv_timeout(RETRY_INTERVAL) {
                 Ok(entry) => self.write_batch([entry].into_iter().chain(receiver.try_iter())),
                 Err(RecvTimeoutError::Timeout) => {}
-                Err(_) if self.unwritten_lines.is_empty() && self.unsynced_lines.is_empty() => {
-                    return;
-                }
-                Err(_) => thread::sleep(timeout),
+                Err(_) if self.unwritten_lines.is_empty() => return,
+                Err(_) => thread::sleep(RETRY_INTERVAL),
             }
-            if Instant::now() >= deadline {
-                let result = self.advance_sync();
-                self.record_failure(result);
-                deadline = Instant::now() + SYNC_INTERVAL;
+            if self.is_failing() && Instant::now() >= retry_at {
+                drop(self.recover_from_failure());
+                retry_at = Instant::now() + RETRY_INTERVAL;
             }
+            self.health.stalled_poll_count.store(0, Ordering::Relaxed);
         }
     }
 
@@ -108,14 +118,14 @@ impl AuditWriter {
         self.unwritten_lines.len() - start
     }
 
-    /// Releases the responses whose lines reach the file, and fails the others.
+    /// Releases the responses whose lines become durable, and fails the others.
     fn write_batch(&mut self, entries: impl IntoIterator<Item = AuditEntry>) {
         let entries = entries
             .into_iter()
             .map(|entry| (self.queue_line(&entry.record), entry));
         let mut entries = Vec::from_iter(entries);
         if !self.is_failing() {
-            let result = self.append_lines();
+            let result = self.commit_lines();
             self.record_failure(result);
         }
         let mut failed_records = Vec::new();
@@ -132,18 +142,22 @@ impl AuditWriter {
         }
     }
 
+    /// Leaves exactly the lines that are not durable in `unwritten_lines`, also on failure.
+    fn commit_lines(&mut self) -> io::Result<()> {
+        let append_result = self.append_lines();
+        append_result.and(self.sync_lines())
+    }
+
     /// Moves the lines that it writes completely to `unsynced_lines`, also on failure.
     fn append_lines(&mut self) -> io::Result<()> {
         let mut metadata = self.file.metadata()?;
         let get_file_id = |metadata: &fs::Metadata| (metadata.dev(), metadata.ino());
         let path_id = fs::metadata(&self.path).ok().as_ref().map(get_file_id);
         if path_id != Some(get_file_id(&metadata)) {
-            self.reopen_file()?;
+            self.file = open_file(&self.path)?;
             metadata = self.file.metadata()?;
         }
-        if self.unsynced_lines.is_empty() {
-            self.unsynced_offset = metadata.len();
-        }
+        self.unsynced_offset = metadata.len();
         let (mut written_size, mut result) = (0, Ok(()));
         while result.is_ok() && written_size < self.unwritten_lines.len() {
             match self.file.write(&self.unwritten_lines[written_size..]) {
@@ -178,70 +192,26 @@ impl AuditWriter {
         }
     }
 
-    fn reopen_file(&mut self) -> io::Result<()> {
-        self.sync_all_lines()?;
-        self.file = open_file(&self.path)?.into();
+    fn recover_from_failure(&mut self) -> io::Result<()> {
+        // Reopening also terminates a partial line that could not be removed.
+        self.file = open_file(&self.path)?;
+        self.commit_lines()?;
+        self.health.is_failing.store(false, Ordering::Relaxed);
+        tracing::info!("the audit log is writable again");
         Ok(())
     }
 
-    fn advance_sync(&mut self) -> io::Result<()> {
-        if self.is_failing() {
-            // Reopening also terminates a partial line that could not be removed.
-            self.reopen_file()?;
-            self.append_lines()?;
-            self.sync_all_lines()?;
-            self.health.is_failing.store(false, Ordering::Relaxed);
-            tracing::info!("the audit log is writable again");
-        }
-        if self
-            .running_sync
-            .as_ref()
-            .is_none_or(JoinHandle::is_finished)
-        {
-            self.finish_sync()?;
-            self.health.stalled_poll_count.store(0, Ordering::Relaxed);
-            self.start_sync()?;
-        }
-        Ok(())
-    }
-
-    fn sync_all_lines(&mut self) -> io::Result<()> {
-        self.finish_sync()?;
-        self.start_sync()?;
-        self.finish_sync()
-    }
-
-    /// No other sync may be running: Linux reports a writeback error to only one call.
-    fn start_sync(&mut self) -> io::Result<()> {
-        let (file, sync_file, size) =
-            (self.file.clone(), self.sync_file, self.unsynced_lines.len());
-        if size > 0 {
-            let thread = thread::Builder::new().name("audit-sync".to_owned());
-            self.running_sync = Some(thread.spawn(move || {
-                if file.metadata()?.is_file() {
-                    sync_file(&file)?;
-                }
-                Ok(size)
-            })?);
-        }
-        Ok(())
-    }
-
-    fn finish_sync(&mut self) -> io::Result<()> {
-        let Some(thread) = self.running_sync.take() else {
+    /// Empties `unsynced_lines`. On failure, they return to `unwritten_lines`.
+    fn sync_lines(&mut self) -> io::Result<()> {
+        let lines = std::mem::take(&mut self.unsynced_lines);
+        if lines.is_empty() || self.file.metadata().is_ok_and(|it| !it.is_file()) {
             return Ok(());
-        };
-        let result = thread.join().expect("the sync thread does not panic");
-        if let Ok(size) = result {
-            self.unsynced_lines.drain(..size);
-            self.unsynced_offset += size as u64;
-        } else {
-            // The kernel has marked the pages as clean, so another sync would prove nothing.
-            self.remove_tail(self.unsynced_offset, self.unsynced_lines.len());
-            self.unwritten_lines
-                .splice(..0, self.unsynced_lines.drain(..));
         }
-        result.map(drop)
+        (self.sync_file)(&self.file).inspect_err(|_| {
+            // The kernel has marked the pages as clean, so another sync would prove nothing.
+            self.remove_tail(self.unsynced_offset, lines.len());
+            self.unwritten_lines.splice(..0, lines);
+        })
     }
 }
 
@@ -258,27 +228,45 @@ mod tests {
 
     fn append_text(writer: &mut AuditWriter, text: &str) {
         writer.unwritten_lines.extend(text.bytes());
-        let result = writer.append_lines();
+        let result = writer.commit_lines();
         writer.record_failure(result);
+    }
+
+    #[test]
+    fn response_is_released_only_after_a_successful_sync() {
+        let (_directory, mut writer) = open_writer();
+        let (entry, mut confirmation) = AuditEntry::create_waiting_entry();
+        writer.write_batch([entry]);
+        assert!(confirmation.try_recv().is_ok());
+
+        writer.sync_file = |_| Err(io::ErrorKind::StorageFull.into());
+        let (entry, mut confirmation) = AuditEntry::create_waiting_entry();
+        writer.write_batch([entry]);
+        assert!(confirmation.try_recv().is_err() && writer.is_failing());
+
+        writer.sync_file = File::sync_data;
+        writer.recover_from_failure().unwrap();
+        let text = fs::read_to_string(&writer.path).unwrap();
+        let is_failure = Vec::from_iter(text.lines().map(|line| line.contains("\"status\":503")));
+        assert_eq!(is_failure, [false, true]);
     }
 
     #[test]
     fn lines_are_written_again_after_a_failed_sync() {
         let (_directory, mut writer) = open_writer();
         append_text(&mut writer, "{1}\n");
-        writer.sync_all_lines().unwrap();
-        append_text(&mut writer, "{2}\n");
+        writer.unwritten_lines.extend(b"{2}\n");
+        writer.append_lines().unwrap();
         // What the file holds once the kernel has evicted the pages that it could not write.
         fs::write(&writer.path, "{1}\n\0\0\0\0").unwrap();
         writer.sync_file = |_| Err(io::ErrorKind::StorageFull.into());
-        writer.start_sync().unwrap();
-        append_text(&mut writer, "{3}\n");
-        let result = writer.finish_sync();
+        writer.unwritten_lines.extend(b"{3}\n");
+        let result = writer.sync_lines();
         writer.record_failure(result);
-        assert!(writer.advance_sync().is_err() && writer.is_failing());
+        assert!(writer.recover_from_failure().is_err() && writer.is_failing());
 
         writer.sync_file = File::sync_data;
-        writer.advance_sync().unwrap();
+        writer.recover_from_failure().unwrap();
         assert!(!writer.is_failing());
         assert_eq!(fs::read_to_string(&writer.path).unwrap(), "{1}\n{2}\n{3}\n");
     }
@@ -290,7 +278,7 @@ mod tests {
         let (socket, _peer) = std::os::unix::net::UnixStream::pair().unwrap();
         socket.set_nonblocking(true).unwrap();
         let target = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&socket));
-        writer.file = Arc::new(std::os::fd::OwnedFd::from(socket).into());
+        writer.file = std::os::fd::OwnedFd::from(socket).into();
         fs::remove_file(&writer.path).unwrap();
         std::os::unix::fs::symlink(target, &writer.path).unwrap();
         let long_line = format!("{{{}}}\n", "2".repeat(16 << 20));
@@ -298,7 +286,7 @@ mod tests {
         assert!(writer.is_failing());
 
         fs::remove_file(&writer.path).unwrap();
-        writer.advance_sync().unwrap();
+        writer.recover_from_failure().unwrap();
         assert!(fs::read_to_string(&writer.path).unwrap() == long_line);
     }
 
