@@ -41,6 +41,11 @@ def rotate_key(cluster, gateway_index):
     run_command(BINARY, "keyring", "backup", "--file", path, "--output", backup)
     run_command(BINARY, "keyring", "activate-key", key_id, "--file", path, "--backup", backup)
     wait_until(lambda: cluster.get_metric("coravel_keyring_sealing_key_id", gateway_index) == key_id, "activation")
+    return key_id
+
+
+def accept_loss(cluster, gateway_index, key_id):
+    run_command(BINARY, "keyring", "accept-loss", key_id, "--config", cluster.get_gateway(gateway_index)["config_file"])
 
 
 def wait_for_readiness(cluster, expected):
@@ -50,13 +55,20 @@ def wait_for_readiness(cluster, expected):
 
 def test_access_keys_and_cors_rules_survive_the_loss_of_the_sealing_key(cluster, s3, bucket):
     s3.put_object(Bucket=bucket, Key="k", Body=b"under the first key")
-    rotate_key(cluster, 0)
+    lost_id = rotate_key(cluster, 0)
     key = json.loads(cluster.run_gateway_command("access-key", "create", "--read", "*"))
     s3.put_bucket_cors(Bucket=bucket, CORSConfiguration={"CORSRules": CORS_RULES})
     wait_for_readiness(cluster, [True, False])
     cluster.stop_process(cluster.get_gateway(0))
 
     rotate_key(cluster, 1)
+    # The gateway checks its keyring every 0.5 s. A rotation alone does not show that the key is lost.
+    time.sleep(2)
+    assert not cluster.is_ready(cluster.get_gateway(1))
+    for key_id, reason in [(1, "keyring has it"), (1 << 21, "no gateway has recorded")]:
+        with pytest.raises(AssertionError, match=reason):
+            accept_loss(cluster, 1, key_id)
+    accept_loss(cluster, 1, lost_id)
     wait_for_readiness(cluster, [False, True])
     survivor = cluster.create_client(1, key)
     check_object(survivor, bucket, "k", b"under the first key")
@@ -132,9 +144,12 @@ def test_tags_under_a_lost_key_fail_only_requests_that_need_them(cluster, s3, bu
 
 
 def test_key_that_exists_only_in_memory_stays_lost(cluster):
-    rotate_key(cluster, 0)
+    lost_id = rotate_key(cluster, 0)
     wait_for_readiness(cluster, [True, False])
+    # Gateway 0 records the activation within 0.5 s, but only while its file has the key.
+    time.sleep(2)
     get_keyring_path(cluster, 0).unlink()
+    accept_loss(cluster, 1, lost_id)
     rotate_key(cluster, 1)
     merge_keyring(cluster, 1, 0)
     time.sleep(2)

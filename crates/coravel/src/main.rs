@@ -90,7 +90,7 @@ impl Command {
             Self::Hospital(command) => command.run_command().await,
             Self::Certificate(command) => command.run_command(),
             Self::Revoke(arguments) => arguments.run_command().await,
-            Self::Keyring(command) => command.run_command(),
+            Self::Keyring(command) => command.run_command().await,
             Self::AccessKey(command) => command.run_command().await,
             Self::Scrub(command) => command.run_command().await,
             Self::Upgrade(command) => command.run_command().await,

@@ -1,10 +1,12 @@
 //! `coravel keyring`. No command overwrites a file that has a key which its replacement lacks.
 
+use super::gateway::GatewayArguments;
 use crate::terminal::print_line;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use coravel_devcluster::DevCluster;
 use coravel_runtime::find_backup_defect;
+use coravel_s3::accept_key_loss;
 use coravel_segment::{KeyId, Keyring};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -47,6 +49,13 @@ pub enum KeyringCommand {
         #[arg(long, value_name = "FILE")]
         from: PathBuf,
     },
+    /// Let gateways be ready without a key that is lost. Objects sealed under it get status 500
+    AcceptLoss {
+        /// The key's ID. This asserts that no backup and no stopped gateway has it
+        id: u32,
+        #[command(flatten)]
+        gateway: GatewayArguments,
+    },
 }
 
 #[derive(Args)]
@@ -87,7 +96,7 @@ impl BackupPolicy {
 }
 
 impl KeyringCommand {
-    pub fn run_command(self) -> Result<()> {
+    pub async fn run_command(self) -> Result<()> {
         let message = match self {
             Self::Create(KeyringFile { file }) => {
                 ensure!(!file.exists(), "{} already exists", file.display());
@@ -123,6 +132,16 @@ impl KeyringCommand {
             } => back_up_keyring(&keyring.file, &output, &policy)?,
             Self::Restore { keyring, from } => {
                 merge_into_file(Keyring::load(&from)?, &from, &keyring.file)?
+            }
+            Self::AcceptLoss { id, gateway } => {
+                let client = gateway.start_client().await?;
+                let result = accept_key_loss(&client, KeyId(id)).await;
+                client.shut_down().await;
+                result?;
+                format!(
+                    "Declared key {id} lost. If it was the newest key, the gateways are ready after \
+                     a rotation."
+                )
             }
         };
         Ok(print_line(message)?)

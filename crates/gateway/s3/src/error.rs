@@ -1,6 +1,7 @@
 //! Errors of the gateway process, and the S3 form of the client's errors.
 
 use coravel_client::{ClientError, ErrorKind, Refusal};
+use coravel_segment::KeyId;
 use hyper::StatusCode;
 use s3s::{S3Error, S3ErrorCode};
 use std::net::SocketAddr;
@@ -40,6 +41,8 @@ pub enum GatewayError {
     NoSuchAccessKey { id: String },
     #[error("the keyring opens the access keys, so they were not reset")]
     AccessKeysReadable,
+    #[error("key {id} was not declared lost: {reason}")]
+    KeyNotLost { id: KeyId, reason: &'static str },
     #[error("invalid access key: {reason}")]
     InvalidAccessKey { reason: String },
     #[error(transparent)]

@@ -23,8 +23,8 @@ mod server;
 mod setting;
 
 pub use access::{
-    ALL_BUCKETS, AccessKey, Grants, Right, create_access_key, list_access_keys, reset_access_keys,
-    revoke_access_key,
+    ALL_BUCKETS, AccessKey, Grants, Right, accept_key_loss, create_access_key, list_access_keys,
+    reset_access_keys, revoke_access_key,
 };
 pub use config::{GatewayConfig, LimitsConfig, TlsConfig};
 pub use error::GatewayError;

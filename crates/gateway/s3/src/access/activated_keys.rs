@@ -1,7 +1,7 @@
 //! The keyring keys that any of a hospital's gateways has activated.
 //!
 //! A rotation marker says nothing once two copies of the keyring have each activated a key of their
-//! own. With this setting, a gateway needs every activated key that is not presumed lost.
+//! own. With this setting, a gateway needs every activated key that is not declared lost.
 
 use crate::GatewayError;
 use crate::reload::load_keyring;
@@ -16,7 +16,7 @@ use std::path::Path;
 pub(super) struct ActivatedKeys {
     /// Without the first key, which every copy has.
     activated_ids: BTreeSet<KeyId>,
-    /// Those that a gateway lacked when it activated a new key, until a gateway has them.
+    /// Those that `accept_key_loss` has declared lost, until a gateway has them.
     lost_ids: BTreeSet<KeyId>,
 }
 
@@ -27,6 +27,22 @@ fn get_setting_name() -> SettingName {
     }
 }
 
+/// Lets gateways that lack the activated key `id` be ready. Only an administrator can tell a lost
+/// key from one whose gateways are stopped.
+pub async fn accept_key_loss(client: &Client, id: KeyId) -> Result<(), GatewayError> {
+    let create_error = |reason| GatewayError::KeyNotLost { id, reason };
+    if client.get_keyring().list_keys().any(|key| key.id == id) {
+        return Err(create_error("this gateway's keyring has it"));
+    }
+    let add_lost_id = |stored: Option<ActivatedKeys>| {
+        let mut keys = (stored.filter(|keys| keys.activated_ids.contains(&id)))
+            .ok_or_else(|| create_error("no gateway has recorded its activation"))?;
+        keys.lost_ids.insert(id);
+        Ok(Some(keys))
+    };
+    update_setting(client, &get_setting_name(), add_lost_id).await
+}
+
 impl ActivatedKeys {
     pub async fn read_setting(client: &Client) -> Result<Self, GatewayError> {
         let setting = read_setting(client, &get_setting_name()).await?;
@@ -35,11 +51,8 @@ impl ActivatedKeys {
 
     fn add_keyring(&self, keyring: &Keyring) -> Self {
         let mut result = self.clone();
-        for key in keyring.list_keys().skip(1).filter(|key| !key.is_pending) {
-            if result.activated_ids.insert(key.id) && key.id == keyring.get_sealing_key_id() {
-                result.lost_ids.clone_from(&self.activated_ids);
-            }
-        }
+        let activated_keys = keyring.list_keys().skip(1).filter(|key| !key.is_pending);
+        (result.activated_ids).extend(activated_keys.map(|key| key.id));
         for key in keyring.list_keys() {
             result.lost_ids.remove(&key.id);
         }
@@ -70,4 +83,20 @@ impl ActivatedKeys {
         })
         .await
     }
+}
+
+#[test]
+fn rotation_does_not_declare_a_missing_key_lost() {
+    let mut keyrings = [(); 2].map({
+        let original = Keyring::generate();
+        move |()| original.clone()
+    });
+    let mut setting = ActivatedKeys::default();
+    let ids = keyrings.each_mut().map(|keyring| {
+        let id = keyring.add_key();
+        keyring.activate_key(id).unwrap();
+        setting = setting.add_keyring(keyring);
+        id
+    });
+    assert_eq!(setting.find_missing_key(&keyrings[1]), Some(ids[0]));
 }

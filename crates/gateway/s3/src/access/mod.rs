@@ -10,6 +10,7 @@ mod recipients;
 mod rotation_markers;
 mod signature;
 
+pub use activated_keys::accept_key_loss;
 pub(crate) use cache::AccessKeyCache;
 pub(crate) use document::KeyRevocations;
 pub use keys::{
