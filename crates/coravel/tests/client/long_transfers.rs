@@ -156,7 +156,6 @@ async fn operator_whose_probe_is_slow_on_a_live_connection_counts_as_reachable()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic = "known issue"]
 async fn write_without_spare_memory_survives_a_node_failure_after_another_nodes_pause() {
     let fixture = Fixture::start(1, |config| {
         (config.memory_bytes, config.segment_size) = (16 << 20, 64 << 20);
@@ -169,7 +168,10 @@ async fn write_without_spare_memory_survives_a_node_failure_after_another_nodes_
     fixture.cluster.resume_processes(&names).unwrap();
     let failed_names = fixture.list_nodes(&[1]);
     fixture.cluster.kill_processes(&failed_names).unwrap();
-    let result = commit_object(writer).await;
-    drop(fixture);
-    result.expect("known issue: the cancelled transfer leaves no spare node");
+    commit_object(writer).await.unwrap();
+    assert!(fixture.get_counter("segment_retries") > 0);
+    // Only a segment with five projections is readable without a second operator.
+    let failed_names = fixture.list_nodes(&[2]);
+    fixture.cluster.kill_processes(&failed_names).unwrap();
+    fixture.assert_content("key", &content).await;
 }

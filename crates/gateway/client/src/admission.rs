@@ -14,6 +14,7 @@ use coravel_transport::Endpoint;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 const KIB: usize = 1 << 10;
@@ -45,6 +46,8 @@ const DOCUMENT_LIMITS: QueueLimits = QueueLimits {
     ..TRANSFER_LIMITS
 };
 const MIN_QUEUED_DOCUMENT_SIZE: usize = 64 * KIB;
+/// A copy of a segment takes about 8 MiB that its write has not reserved.
+const MAX_SEGMENT_COPY_COUNT: usize = 4;
 
 /// Reads and writes have separate queues, so that an excess of one does not refuse the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +62,7 @@ pub(crate) struct Admission {
     documents: FairQueue,
     endpoint: Endpoint,
     pub memory: TransferMemory,
+    pub segment_copies: Semaphore,
 }
 
 impl Admission {
@@ -74,6 +78,7 @@ impl Admission {
             transfers: [TRANSFER_LIMITS; 2].map(FairQueue::new),
             documents: FairQueue::new(DOCUMENT_LIMITS),
             memory: TransferMemory::new(memory_bytes),
+            segment_copies: Semaphore::new(MAX_SEGMENT_COPY_COUNT),
         }
     }
 }

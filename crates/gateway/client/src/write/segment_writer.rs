@@ -4,7 +4,7 @@ use super::placement::{GroupChoice, PlacementInput, list_owners};
 use super::transfer::{TransferProgress, TransferSet};
 use crate::health::NodeMonitor;
 use crate::lease::Lease;
-use crate::{Client, ClientError, Result};
+use crate::{Client, ClientError, ObjectReader, Result};
 use coravel_runtime::{Buffer, PlaintextBuffer};
 use coravel_segment::{RecoveryRecord, SegmentEncoder};
 use coravel_types::{
@@ -20,11 +20,22 @@ use tokio::time::Instant;
 const MAX_BATCH_SIZE: usize = 272 << 10;
 /// Consecutive attempts that send no further batch.
 const MAX_ATTEMPT_COUNT: u32 = 4;
+/// Bounds the plaintext and the backlog of `copy_segment`.
+const MAX_COPY_BUFFER_SIZE: usize = 2 << 20;
 
 /// A segment that is durable on five or six nodes.
 pub(super) struct StoredSegment {
     pub segment: ManifestSegment,
     pub progress: TransferProgress,
+}
+
+impl StoredSegment {
+    /// Reads the segment back from the nodes that acknowledged it.
+    pub fn open_reader(&self, client: &Client) -> Result<ObjectReader> {
+        let transfers = self.progress.list_durable_transfers().into_iter();
+        let sources = transfers.map(|(target, ..)| target).collect();
+        ObjectReader::from_uncommitted_segment(client.clone(), self.segment, sources)
+    }
 }
 
 pub(super) struct SegmentWriter {
@@ -35,7 +46,7 @@ pub(super) struct SegmentWriter {
     written_size: usize,
     /// The plaintext of each stripe after the key stripe, kept for another attempt.
     stripes: Vec<PlaintextBuffer>,
-    /// The leading `stripes` that have been emptied, which rules out another attempt.
+    /// The leading `stripes` that have been emptied. Another attempt must read them back.
     discarded_count: usize,
     attempt: Attempt,
     attempt_count: u32,
@@ -81,12 +92,14 @@ impl SegmentWriter {
             + self.attempt.transfers.get_max_backlog_count() * MAX_BATCH_SIZE
     }
 
-    /// Frees the plaintext that has been encoded. A loss of the quorum then fails the segment.
+    /// Frees the plaintext that has been encoded. After a loss of the quorum, the segment is then
+    /// finished on four nodes, and copied from them.
     pub fn discard_sent_stripes(&mut self) {
         let sent_count = self.attempt.encoder.get_next_stripe().saturating_sub(1);
         for stripe in &mut self.stripes[self.discarded_count..sent_count] {
             *stripe = PlaintextBuffer::allocate(0);
             self.attempt_count = MAX_ATTEMPT_COUNT;
+            self.attempt.transfers.allow_readable_quorum();
         }
         self.discarded_count = sent_count;
     }
@@ -135,7 +148,45 @@ impl SegmentWriter {
 
     /// Sends the record and the digests, and waits for five durable projections. No node keeps a
     /// projection of a segment that is dropped before this call.
-    pub async fn finish(mut self, record: RecoveryRecord) -> Result<StoredSegment> {
+    pub async fn finish(self, record: RecoveryRecord) -> Result<StoredSegment> {
+        let (client, lease) = (self.client.clone(), self.lease.clone());
+        let mut stored = self.finish_attempts(&record).await?;
+        let mut attempt_count = 1;
+        while stored.progress.list_acknowledgements().len() < WRITE_QUORUM {
+            let error = ClientError::NoWriteQuorum {
+                segment: stored.segment.descriptor.id,
+                reason: "two of its owners failed in each attempt".to_owned(),
+            };
+            check_retry(&client, &mut attempt_count, error)?;
+            let _permit = client.0.admission.segment_copies.acquire().await;
+            let copy = async {
+                let writer = Self::start(client.clone(), lease.clone(), &record).await?;
+                writer.copy_segment(&stored, &record).await
+            };
+            stored = Box::pin(copy).await?;
+        }
+        Ok(stored)
+    }
+
+    /// Writes the bytes of `source`. Memory is short, so it keeps little plaintext and backlog.
+    async fn copy_segment(
+        mut self,
+        source: &StoredSegment,
+        record: &RecoveryRecord,
+    ) -> Result<StoredSegment> {
+        let mut reader = source.open_reader(&self.client)?;
+        while let Some(chunk) = reader.read_chunk().await? {
+            self.write_bytes(&chunk).await?;
+            if self.get_buffered_size() > MAX_COPY_BUFFER_SIZE {
+                self.discard_sent_stripes();
+                self.limit_backlog(MAX_COPY_BUFFER_SIZE);
+            }
+        }
+        self.finish_attempts(record).await
+    }
+
+    /// After `discard_sent_stripes`, the result may have only four projections.
+    async fn finish_attempts(mut self, record: &RecoveryRecord) -> Result<StoredSegment> {
         assert_eq!(
             self.written_size, self.data_size,
             "written_size of a finished segment"

@@ -13,8 +13,8 @@ use coravel_rpc::receive_reply;
 use coravel_runtime::Buffer;
 use coravel_transport::{MIN_BULK_SIZE, Stream, StreamOptions, TransportError};
 use coravel_types::{
-    DiskIncarnation, Geometry, ProjectionDigests, ProjectionHeader, SLOT_COUNT, SegmentId,
-    WRITE_QUORUM, WorkClass,
+    DiskIncarnation, Geometry, ProjectionDigests, ProjectionHeader, ROW_COUNT, SLOT_COUNT,
+    SegmentId, WRITE_QUORUM, WorkClass,
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -114,9 +114,9 @@ impl TransferProgress {
     }
 }
 
-/// Returns whether five transfers have sent `min_sent_count` batches or are durable, or `None`
+/// Returns whether `quorum` transfers have sent `min_sent_count` batches or are durable, or `None`
 /// while that is undecided.
-fn decide_quorum(states: &[TransferState], min_sent_count: usize) -> Option<bool> {
+fn decide_quorum(states: &[TransferState], min_sent_count: usize, quorum: usize) -> Option<bool> {
     let (mut live_count, mut ready_count) = (0, 0);
     for state in states {
         let is_ready = match state {
@@ -127,8 +127,7 @@ fn decide_quorum(states: &[TransferState], min_sent_count: usize) -> Option<bool
         live_count += 1;
         ready_count += usize::from(is_ready);
     }
-    (ready_count >= WRITE_QUORUM || live_count < WRITE_QUORUM)
-        .then_some(ready_count >= WRITE_QUORUM)
+    (ready_count >= quorum || live_count < quorum).then_some(ready_count >= quorum)
 }
 
 struct Transfer {
@@ -146,6 +145,9 @@ pub(super) struct TransferSet {
     task: InlineTask,
     progress: TransferProgress,
     batch_count: usize,
+    /// `WRITE_QUORUM` until that is lost, and then `min_quorum`.
+    quorum: usize,
+    min_quorum: usize,
 }
 
 impl TransferSet {
@@ -198,7 +200,15 @@ impl TransferSet {
             task,
             progress,
             batch_count: 0,
+            quorum: WRITE_QUORUM,
+            min_quorum: WRITE_QUORUM,
         }
+    }
+
+    /// Lets the set continue on four nodes if it loses its quorum. The segment can then be read
+    /// back, but not committed.
+    pub fn allow_readable_quorum(&mut self) {
+        self.min_quorum = ROW_COUNT;
     }
 
     /// Queues one data message per slot. The slowest of six nodes never delays the return.
@@ -229,7 +239,7 @@ impl TransferSet {
     }
 
     /// Cancels a transfer with more than `MAX_BACKLOG_COUNT` unsent batches. After `send_batch`,
-    /// only a sixth can have that many. The node's reconciliation restores the projection.
+    /// only those beyond the quorum can have that many. The node's reconciliation restores the projection.
     pub fn cancel_lagging_transfer(&mut self) {
         let min_sent_count = self.batch_count.saturating_sub(MAX_BACKLOG_COUNT);
         for (state, transfer) in self.progress.states.borrow().iter().zip(&self.transfers) {
@@ -241,7 +251,8 @@ impl TransferSet {
         }
     }
 
-    /// Returns when five projections are durable. The sixth transfer continues.
+    /// Returns when five projections are durable, or four after `allow_readable_quorum`. The sixth
+    /// transfer continues.
     pub async fn finish(mut self, digests: ProjectionDigests) -> Result<TransferProgress> {
         for transfer in &self.transfers {
             transfer.queue.push_message(Message::Digests(digests));
@@ -249,22 +260,30 @@ impl TransferSet {
         self.task.poll_now();
         self.wait_for_quorum(usize::MAX).await?;
         let progress = self.progress.clone();
-        self.detach_last_transfer();
+        if self.quorum == WRITE_QUORUM {
+            self.detach_last_transfer();
+        }
         Ok(progress)
     }
 
     async fn wait_for_quorum(&mut self, min_sent_count: usize) -> Result<()> {
         let stall_timeout = self.client.0.config.stall_timeout;
-        let receiver = &mut self.progress.states;
         loop {
-            let decision = decide_quorum(&receiver.borrow_and_update(), min_sent_count);
+            let receiver = &mut self.progress.states;
+            let decision =
+                decide_quorum(&receiver.borrow_and_update(), min_sent_count, self.quorum);
             match decision {
                 Some(true) => return Ok(()),
+                Some(false) if self.quorum > self.min_quorum => self.quorum = self.min_quorum,
                 Some(false) => break,
                 None if matches!(timeout(stall_timeout, receiver.changed()).await, Ok(Ok(()))) => {}
                 None => {
                     self.record_stalled_targets(min_sent_count);
-                    break;
+                    self.quorum = self.min_quorum;
+                    let states = self.progress.states.borrow();
+                    if decide_quorum(&states, min_sent_count, self.quorum) != Some(true) {
+                        break;
+                    }
                 }
             }
         }
@@ -448,12 +467,12 @@ mod tests {
     fn quorum_ignores_the_slowest_of_six_and_fails_at_the_second_loss() {
         let build_sending = |sent_count| TransferState::Sending { sent_count };
         let mut states = [9, 9, 9, 9, 7, 0].map(build_sending).to_vec();
-        assert_eq!(decide_quorum(&states, 7), Some(true));
-        assert_eq!(decide_quorum(&states, 8), None);
+        assert_eq!(decide_quorum(&states, 7, WRITE_QUORUM), Some(true));
+        assert_eq!(decide_quorum(&states, 8, WRITE_QUORUM), None);
         states[0] = TransferState::Failed(String::new());
-        assert_eq!(decide_quorum(&states, 7), None);
+        assert_eq!(decide_quorum(&states, 7, WRITE_QUORUM), None);
         states[1] = TransferState::Failed(String::new());
-        assert_eq!(decide_quorum(&states, 0), Some(false));
+        assert_eq!(decide_quorum(&states, 0, WRITE_QUORUM), Some(false));
     }
 
     #[test]
@@ -464,8 +483,8 @@ mod tests {
         };
         let mut states = vec![TransferState::Durable(acknowledgement, Instant::now()); 4];
         states.push(TransferState::Sending { sent_count: 1000 });
-        assert_eq!(decide_quorum(&states, usize::MAX), None);
+        assert_eq!(decide_quorum(&states, usize::MAX, WRITE_QUORUM), None);
         states.push(TransferState::Durable(acknowledgement, Instant::now()));
-        assert_eq!(decide_quorum(&states, usize::MAX), Some(true));
+        assert_eq!(decide_quorum(&states, usize::MAX, WRITE_QUORUM), Some(true));
     }
 }
