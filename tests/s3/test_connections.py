@@ -2,13 +2,14 @@
 
 import contextlib
 import http.client
+import json
 import socket
 import time
 
 import pytest
 
 from cluster import start_cluster, wait_until
-from raw_client import read_response
+from raw_client import RawClient, read_response
 from samples import generate_bytes
 
 MAX_CONNECTION_COUNT = 16
@@ -45,6 +46,25 @@ def test_idle_connections_yield_to_a_new_one_and_active_ones_do_not(cluster, raw
             assert cluster.get_metric("coravel_s3_connections") <= MAX_CONNECTION_COUNT
         assert read_response(active).status in (200, 503)
     wait_until(lambda: raw.send_signed("PUT", path).status == 200, "recovery of the catalog")
+
+
+def test_slow_uploads_of_one_key_leave_connections_to_another():
+    with (
+        start_cluster("--set", f"gateway.limits.max_connection_count={MAX_CONNECTION_COUNT}") as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        raw, headers = RawClient(cluster), {"content-length": "1000", "expect": "100-continue"}
+        assert raw.send_signed("PUT", "/scans").status == 200
+        key = json.loads(cluster.run_gateway_command("access-key", "create", "--read", "*"))
+        statuses = []
+        for _ in range(MAX_CONNECTION_COUNT):
+            connection = stack.enter_context(raw.open_connection())
+            connection.sendall(raw.encode_head("PUT", "/scans/k", raw.sign_v4("PUT", "/scans/k", headers)))
+            statuses.append(int(connection.recv(4096).split()[1]))
+        assert statuses == [100] * 13 + [503] * 3
+        cluster.create_client(0, key).head_bucket(Bucket="scans")
+        stack.close()
+        wait_until(lambda: raw.send_signed("HEAD", "/scans").status == 200, "the release of the connections")
 
 
 def test_reader_above_the_minimum_rate_gets_the_whole_response(raw, bucket):

@@ -4,7 +4,8 @@ use crate::access::{AccessKeyCache, AccessPolicy, KeyRevocations};
 use crate::allocator::retain_freed_buffers;
 use crate::audit::AuditLog;
 use crate::http::{
-    ConnectionLimit, HostParser, HttpServer, RequestHandler, StallMonitor, bind_listener,
+    ConnectionLimit, ConnectionShares, HostParser, HttpServer, RequestHandler, StallMonitor,
+    bind_listener,
 };
 use crate::md5_pool::Md5Pool;
 use crate::metrics::{GatewayMetrics, KeyringMetrics};
@@ -130,6 +131,7 @@ fn build_s3_service(
     builder.set_auth(access_keys.clone());
     builder.set_access(AccessPolicy {
         keys: access_keys.clone(),
+        connections: ConnectionShares::new(config.limits.max_connection_count.get()),
         client: client.clone(),
     });
     builder.set_host(HostParser::new(&config.virtual_host_domains));

@@ -4,7 +4,9 @@
 //! `DELETE /bucket?unknown` would delete the bucket.
 
 use super::{AccessKey, AccessKeyCache, Right, is_signature_parameter};
-use crate::http::{Query, RequestState, get_header_text, is_header_parameter, parse_http_date};
+use crate::http::{
+    ConnectionShares, Query, RequestState, get_header_text, is_header_parameter, parse_http_date,
+};
 use coravel_client::Client;
 use hyper::HeaderMap;
 use s3s::access::{S3Access, S3AccessContext};
@@ -292,6 +294,7 @@ impl OperationRule {
 pub(crate) struct AccessPolicy {
     pub keys: AccessKeyCache,
     pub client: Client,
+    pub connections: ConnectionShares,
 }
 
 impl AccessPolicy {
@@ -328,7 +331,7 @@ impl S3Access for AccessPolicy {
         }
         rule.check_parameters(&state.head.query)?;
         rule.check_headers(&state.head.headers)?;
-        state.wait_for_admission(&self.client, &caller.0.id).await?;
+        (state.wait_for_admission(&self.client, &self.connections, &caller.0.id)).await?;
         // With an object's metadata but no body, as in a copy, `Content-MD5` describes the object.
         let has_document = state.has_unread_body()
             || (rule.right == WRITE && !rule.headers.contains(&CREATE_HEADERS));

@@ -252,7 +252,11 @@ impl HttpServer {
         if needs_linger {
             // Closing with unread bytes sends a reset, which discards the response.
             let mut sink = tokio::io::sink();
-            timeout(LINGER_TIMEOUT, tokio::io::copy(&mut socket, &mut sink)).await??;
+            *requester.permit.lock() = None;
+            tokio::select! {
+                result = timeout(LINGER_TIMEOUT, tokio::io::copy(&mut socket, &mut sink)) => result??,
+                () = self.connection_limit.wait_for_eviction() => 0,
+            };
         }
         Ok(())
     }
@@ -322,7 +326,10 @@ impl HttpServer {
                 && !requester.is_write_blocked.load(Ordering::Relaxed);
             if !is_idle {
                 eviction.set(self.connection_limit.wait_for_eviction());
-            } else if result.is_pending() && eviction.as_mut().poll(context).is_ready() {
+                return result;
+            }
+            *requester.permit.lock() = None;
+            if result.is_pending() && eviction.as_mut().poll(context).is_ready() {
                 return Poll::Ready(Ok(()));
             }
             result

@@ -17,7 +17,7 @@ mod wait_sampler;
 
 pub(crate) use arrival::StallMonitor;
 pub(crate) use connection::{HttpServer, bind_listener};
-pub(crate) use connection_limit::ConnectionLimit;
+pub(crate) use connection_limit::{ConnectionLimit, ConnectionShares};
 pub(crate) use handler::RequestHandler;
 #[cfg(test)]
 pub(crate) use headers::parse_query;

@@ -3,7 +3,7 @@
 use super::arrival::ArrivalClock;
 use super::wait_sampler::WaitSampler;
 use crate::LimitsConfig;
-use coravel_client::RequestPermit;
+use coravel_client::{RequestPermit, Reservation};
 use coravel_transport::{read_peer_window, read_unread_data_age};
 use parking_lot::Mutex;
 use std::io::{self, IoSlice};
@@ -23,8 +23,9 @@ const WINDOW_CREDIT_DIVISOR: u32 = 4;
 /// A smaller write is not worth the system call that reads the window.
 const MIN_WINDOW_SAMPLE_SIZE: usize = 16 << 10;
 
-/// The permit of a connection's latest admitted request.
-pub(super) type CurrentPermit = Arc<Mutex<Option<RequestPermit>>>;
+/// The permit of a connection's latest admitted request, and its part of `ConnectionShares`. Both
+/// last until the connection is idle.
+pub(super) type CurrentPermit = Arc<Mutex<Option<(RequestPermit, Reservation)>>>;
 
 /// A budget of waiting time that each transferred byte replenishes. Only waits for the client
 /// consume it, so a slow cluster never counts against the client. Also tells admission whether the
@@ -57,7 +58,7 @@ impl RateGuard {
 
     fn report_conclusion(&self, is_client_bound: Option<bool>) {
         if let Some(is_bound) = is_client_bound
-            && let Some(permit) = &*self.permit.lock()
+            && let Some((permit, _)) = &*self.permit.lock()
         {
             permit.set_requester_bound(is_bound);
         }
@@ -69,7 +70,7 @@ impl RateGuard {
             self.permit
                 .lock()
                 .as_ref()
-                .is_some_and(RequestPermit::is_link_congested)
+                .is_some_and(|(permit, _)| permit.is_link_congested())
         });
         self.report_conclusion(conclusion);
         let timer = self

@@ -1,9 +1,9 @@
 //! What the layers of one request share: its body, its audit record and its permits.
 
-use super::Query;
 use super::chunk_decoder::{ChunkDecoder, Framing};
 use super::documents::prepare_request_document;
 use super::rate_guard::{CurrentPermit, RateGuard};
+use super::{ConnectionShares, Query};
 use crate::access::{ChunkVerifier, SignedRequest};
 use crate::audit::{AuditPermit, AuditRecord, ResponseFailure};
 use crate::checksum::verify_document;
@@ -154,10 +154,19 @@ impl RequestState {
     }
 
     /// Waits in the queue of `access_key`, which must be authenticated.
-    pub async fn wait_for_admission(&self, client: &Client, access_key: &str) -> S3Result {
+    pub async fn wait_for_admission(
+        &self,
+        client: &Client,
+        connections: &ConnectionShares,
+        access_key: &str,
+    ) -> S3Result {
+        // A pipelined request finds the reservation of its predecessor.
+        let previous = self.current_permit.lock().take();
+        drop(previous);
+        let connection = connections.reserve_connection(access_key)?;
         let permit = client.admit_request(access_key, self.direction).await;
         let permit = permit.into_s3()?;
-        *self.current_permit.lock() = Some(permit.clone());
+        *self.current_permit.lock() = Some((permit.clone(), connection));
         let result = self.permit.set(permit);
         result.map_err(|_| s3_error!(InternalError, "the request was admitted twice"))
     }
