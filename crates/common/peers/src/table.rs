@@ -30,6 +30,7 @@ struct NodeEntry {
     speed: SpeedEstimate,
     latency: LatencyEstimate,
     open_transfer_count: u32,
+    size_per_transfer: u64,
     unreachable_until: Option<Instant>,
     silent_until: Option<Instant>,
     unwritable_until: Option<Instant>,
@@ -130,6 +131,18 @@ impl PeerTable {
         let count = &mut self.nodes.entry(node).or_default().open_transfer_count;
         *count = count.saturating_add_signed(difference);
         self.open_transfer_count = self.open_transfer_count.saturating_add_signed(difference);
+    }
+
+    /// Records `size` bytes from `node`, and returns the new `get_size_per_transfer`.
+    pub fn record_received_size(&mut self, node: NodeId, size: usize) -> u64 {
+        let entry = self.nodes.entry(node).or_default();
+        entry.size_per_transfer += (size as u64).div_ceil(entry.open_transfer_count.max(1).into());
+        entry.size_per_transfer
+    }
+
+    /// Returns a counter that grows by each transfer's equal share of the bytes from `node`.
+    pub fn get_size_per_transfer(&self, node: NodeId) -> u64 {
+        (self.nodes.get(&node)).map_or(0, |entry| entry.size_per_transfer)
     }
 
     pub fn count_all_open_transfers(&self) -> u32 {

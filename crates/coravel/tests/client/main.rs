@@ -5,5 +5,6 @@ mod delayed_commits;
 mod integrity;
 mod long_transfers;
 mod reads;
+mod slow_links;
 mod support;
 mod writes;

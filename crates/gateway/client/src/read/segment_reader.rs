@@ -209,6 +209,23 @@ impl SegmentReader {
         }
     }
 
+    /// Returns whether four slots have sent the current stripe, or have waited only for their turn
+    /// on a slow link within `timeout`. Call periodically during a long wait.
+    pub fn check_queues(&mut self, timeout: Duration) -> bool {
+        let (stripe_index, wait_time) = (self.stripes.start, self.wait_time);
+        for source in &mut self.sources {
+            source.check_queue(wait_time);
+        }
+        let is_queued = |source: &Source| {
+            !source.has_block(stripe_index)
+                && source
+                    .queued_at
+                    .is_some_and(|time| wait_time < time + timeout)
+        };
+        self.sources.iter().any(is_queued)
+            && self.count_slots(|it| it.has_block(stripe_index) || is_queued(it)) >= ROW_COUNT
+    }
+
     /// Returns the longest silence that is usual for a source of the current stripe.
     pub fn get_longest_timeout(&self) -> Duration {
         let timeouts = self.list_missing().map(|source| self.get_timeout(source));

@@ -27,6 +27,11 @@ const WINDOW_MARGIN: usize = 64 << 10;
 const MIN_LEASING_TRANSFER_COUNT: u32 = 24;
 /// Bounds the size of a request.
 const MAX_SINGLE_STRIPE_COUNT: usize = 16;
+/// A node with fewer open transfers has no queue that could explain a stall.
+const MIN_QUEUED_TRANSFER_COUNT: u32 = 4;
+/// A node sends one message of each transfer in turn. If the others have received this much each,
+/// it is not the queue that delays a source.
+const MAX_QUEUED_SIZE_PER_TRANSFER: u64 = 4 << 20;
 
 enum Transfer {
     Opening(BoxFuture<'static, Result<ProjectionStream, TransferError>>),
@@ -42,6 +47,10 @@ pub(super) struct Source {
     pub hedged_at: Option<Duration>,
     /// Whether this is a fifth source that is only being measured.
     pub is_exploration: bool,
+    /// When this source last waited only for its turn among its node's transfers.
+    pub queued_at: Option<Duration>,
+    /// The node's `get_size_per_transfer` at this source's last block, and at `check_queue`.
+    size_per_transfer: Range<u64>,
     transfer: Transfer,
     geometry: Geometry,
     /// The stripes whose blocks have not been received.
@@ -86,10 +95,13 @@ impl Source {
         let size = descriptor
             .geometry
             .get_range_size(target.slot, stripes.clone());
-        let open_count = {
+        let (open_count, size_per_transfer) = {
             let mut table = monitor.get_table().lock();
             table.add_open_transfers(target.node, 1);
-            table.count_all_open_transfers()
+            (
+                table.count_all_open_transfers(),
+                table.get_size_per_transfer(target.node),
+            )
         };
         let options = StreamOptions {
             // The range bounds the memory. Credit is due at half of the window, so none is sent.
@@ -109,6 +121,8 @@ impl Source {
             target,
             hedged_at: None,
             is_exploration: false,
+            queued_at: None,
+            size_per_transfer: size_per_transfer..size_per_transfer,
             transfer: Transfer::Opening(opening.boxed()),
             geometry: descriptor.geometry,
             missing_stripes: stripes,
@@ -180,6 +194,9 @@ impl Source {
             return Poll::Ready(Ok(()));
         }
         self.received_size += block.len();
+        let table = self.monitor.get_table();
+        let size = (table.lock()).record_received_size(self.target.node, block.len());
+        self.size_per_transfer = size..size;
         self.blocks.push_back(block);
         self.missing_stripes.start += 1;
         if self.missing_stripes.is_empty() {
@@ -208,6 +225,18 @@ impl Source {
                 duration: self.get_transfer_time(wait_time).min(MAX_SAMPLE_DURATION),
             };
             table.record_transfer(node, sample, now);
+        }
+    }
+
+    /// Updates `queued_at` if the node has served this process's other transfers since the last call.
+    pub fn check_queue(&mut self, wait_time: Duration) {
+        let (node, table) = (self.target.node, self.monitor.get_table().lock());
+        let size = table.get_size_per_transfer(node);
+        if std::mem::replace(&mut self.size_per_transfer.end, size) < size
+            && size - self.size_per_transfer.start <= MAX_QUEUED_SIZE_PER_TRANSFER
+            && table.count_open_transfers(node) >= MIN_QUEUED_TRANSFER_COUNT
+        {
+            self.queued_at = Some(wait_time);
         }
     }
 

@@ -41,6 +41,8 @@ const MAX_LONG_WAIT: Duration = Duration::from_secs(3);
 const LONG_WAIT_TIMEOUT_COUNT: u32 = 4;
 /// The wait for one stripe after which later ranges are cancelled, because they share its link.
 const MAX_WAIT_WITH_LOOKAHEAD: Duration = Duration::from_secs(1);
+/// Bounds the wait for a stripe that is queued behind other reads, in units of `stall_timeout`.
+const MAX_QUEUED_TIMEOUT_COUNT: u32 = 10;
 
 struct OpenRange {
     reader: SegmentReader,
@@ -293,7 +295,15 @@ impl ReadWindow {
             range.reader.hedge_lagging_sources();
         }
         let reader = &mut self.ranges[0].reader;
-        if stripe_wait >= limit {
+        let is_queued = stripe_wait >= MAX_WAIT_WITH_LOOKAHEAD && reader.check_queues(limit);
+        if stripe_wait
+            >= limit
+                * if is_queued {
+                    MAX_QUEUED_TIMEOUT_COUNT
+                } else {
+                    1
+                }
+        {
             return Err(reader.build_error(TransferError::Stalled(limit).to_string()));
         }
         let long_wait = wait_time - self.last_long_hedge_at;
