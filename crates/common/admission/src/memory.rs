@@ -25,6 +25,14 @@ pub struct Reservation {
     size: usize,
 }
 
+impl PoolState {
+    fn get_max_growth(&self, usage: usize) -> usize {
+        let free_size = self.capacity.saturating_sub(self.total_usage);
+        let ratio = self.max_usage_to_free_ratio;
+        (ratio * free_size).saturating_sub(usage) / (ratio + 1)
+    }
+}
+
 impl MemoryPool {
     pub fn new(capacity: usize, max_usage_to_free_ratio: usize) -> Self {
         Self(Arc::new(Mutex::new(PoolState {
@@ -54,6 +62,23 @@ impl MemoryPool {
         }
         Ok(reservation)
     }
+
+    /// Like `try_reserve`, for a member of `tenant` that already holds `member_usage` bytes. The
+    /// members share what the tenant may hold as the tenants share the pool.
+    pub fn try_reserve_for_member(
+        &self,
+        tenant: &Tenant,
+        size: usize,
+        member_usage: usize,
+    ) -> Result<Reservation, Overloaded> {
+        let reservation = self.try_reserve(tenant, size)?;
+        let is_within_share = {
+            let state = self.0.lock();
+            let usage = state.usages.get(tenant).copied().unwrap_or(0);
+            member_usage <= state.get_max_growth(usage) * state.max_usage_to_free_ratio
+        };
+        (is_within_share.then_some(reservation)).ok_or(Overloaded::MemoryShare { size })
+    }
 }
 
 impl Reservation {
@@ -68,10 +93,8 @@ impl Reservation {
             return self.size;
         }
         let state = &mut *self.pool.0.lock();
+        let max_growth = state.get_max_growth(state.usages.get(&self.tenant).copied().unwrap_or(0));
         let usage = state.usages.entry(self.tenant.clone()).or_default();
-        let free_size = state.capacity.saturating_sub(state.total_usage);
-        let ratio = state.max_usage_to_free_ratio;
-        let max_growth = (ratio * free_size).saturating_sub(*usage) / (ratio + 1);
         let size = max_size.min(self.size + max_growth).max(min_size);
         *usage = *usage - self.size + size;
         state.total_usage = state.total_usage - self.size + size;

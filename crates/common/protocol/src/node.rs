@@ -40,6 +40,9 @@ pub enum NodeRequest {
         header: ProjectionHeader,
         #[n(1)]
         map_version: MapVersion,
+        /// The other uploads that the same access key has open from this gateway to this node.
+        #[n(2)]
+        open_upload_count: Option<u32>,
     },
     /// The segment's hospital, or the group's current owner in this node's slot. Reply:
     /// `ProjectionDigests`, followed by data messages for each range in order. A data message

@@ -11,7 +11,9 @@ use coravel_admission::{
 };
 use coravel_runtime::CpuClass;
 use coravel_transport::Endpoint;
+use coravel_types::NodeId;
 use parking_lot::Mutex;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
@@ -61,6 +63,8 @@ pub(crate) struct Admission {
     transfers: [FairQueue; 2],
     documents: FairQueue,
     endpoint: Endpoint,
+    /// The open projection uploads. No entry is zero.
+    upload_counts: Mutex<BTreeMap<(Tenant, NodeId), u32>>,
     pub memory: TransferMemory,
     pub segment_copies: Semaphore,
 }
@@ -74,11 +78,50 @@ impl Admission {
         };
         Self {
             endpoint,
+            upload_counts: Mutex::default(),
             requests: [request_limits; 2].map(FairQueue::new),
             transfers: [TRANSFER_LIMITS; 2].map(FairQueue::new),
             documents: FairQueue::new(DOCUMENT_LIMITS),
             memory: TransferMemory::new(memory_bytes),
             segment_copies: Semaphore::new(MAX_SEGMENT_COPY_COUNT),
+        }
+    }
+}
+
+/// Returns the tenant of the enclosing `RequestPermit::run_in_scope`.
+pub(crate) fn get_current_tenant() -> Tenant {
+    (PERMIT.try_with(|permit| permit.tenant.clone())).unwrap_or(Tenant::Internal)
+}
+
+/// Counts one tenant's upload to one node until it is dropped. The node divides the hospital's
+/// share by these counts, without learning the access key.
+pub(crate) struct OpenUpload {
+    admission: Arc<Admission>,
+    key: (Tenant, NodeId),
+    /// The tenant's other uploads to the node. `None` without an access key.
+    pub other_count: Option<u32>,
+}
+
+impl OpenUpload {
+    pub fn new(admission: Arc<Admission>, tenant: Tenant, node: NodeId) -> Self {
+        let (key, mut counts) = ((tenant, node), admission.upload_counts.lock());
+        let count = counts.entry(key.clone()).or_default();
+        let other_count = (key.0 != Tenant::Internal).then_some(*count);
+        *count += 1;
+        drop(counts);
+        Self {
+            admission,
+            key,
+            other_count,
+        }
+    }
+}
+
+impl Drop for OpenUpload {
+    fn drop(&mut self) {
+        let mut counts = self.admission.upload_counts.lock();
+        if let Some((key, count @ 2..)) = counts.remove_entry(&self.key) {
+            counts.insert(key, count - 1);
         }
     }
 }

@@ -82,6 +82,7 @@ async fn nodes_serve_a_projection_only_to_its_hospital_and_its_owner() -> Result
     let put = |header| NodeRequest::PutProjection {
         header,
         map_version,
+        open_upload_count: None,
     };
     let hospital_requests = [
         put(header),

@@ -2,9 +2,11 @@
 
 use super::placement::{GroupChoice, PlacementInput, list_owners};
 use super::transfer::{TransferProgress, TransferSet};
+use crate::admission::get_current_tenant;
 use crate::health::NodeMonitor;
 use crate::lease::Lease;
 use crate::{Client, ClientError, ObjectReader, Result};
+use coravel_admission::Tenant;
 use coravel_runtime::{Buffer, PlaintextBuffer};
 use coravel_segment::{RecoveryRecord, SegmentEncoder};
 use coravel_types::{
@@ -40,6 +42,7 @@ impl StoredSegment {
 
 pub(super) struct SegmentWriter {
     client: Client,
+    tenant: Tenant,
     lease: Arc<Lease>,
     geometry: Geometry,
     data_size: usize,
@@ -62,14 +65,24 @@ struct Attempt {
 impl SegmentWriter {
     /// `record` gives the segment's size and bounds the size of its final record.
     pub async fn start(client: Client, lease: Arc<Lease>, record: &RecoveryRecord) -> Result<Self> {
+        Self::start_for_tenant(client, get_current_tenant(), lease, record).await
+    }
+
+    async fn start_for_tenant(
+        client: Client,
+        tenant: Tenant,
+        lease: Arc<Lease>,
+        record: &RecoveryRecord,
+    ) -> Result<Self> {
         let (stripe_data_size, data_size) =
             (client.0.config.stripe_data_size, record.data_size as usize);
         let geometry =
             Geometry::from_sizes(stripe_data_size, data_size, record.compute_max_size())?;
-        let attempt = Attempt::start(&client, &lease, geometry).await?;
+        let attempt = Attempt::start(&client, &tenant, &lease, geometry).await?;
         let stripes = Vec::with_capacity(geometry.get_stripe_count());
         Ok(Self {
             client,
+            tenant,
             lease,
             geometry,
             data_size,
@@ -149,7 +162,8 @@ impl SegmentWriter {
     /// Sends the record and the digests, and waits for five durable projections. No node keeps a
     /// projection of a segment that is dropped before this call.
     pub async fn finish(self, record: RecoveryRecord) -> Result<StoredSegment> {
-        let (client, lease) = (self.client.clone(), self.lease.clone());
+        let (client, tenant, lease) =
+            (self.client.clone(), self.tenant.clone(), self.lease.clone());
         let mut stored = self.finish_attempts(&record).await?;
         let mut attempt_count = 1;
         while stored.progress.list_acknowledgements().len() < WRITE_QUORUM {
@@ -160,7 +174,9 @@ impl SegmentWriter {
             check_retry(&client, &mut attempt_count, error)?;
             let _permit = client.0.admission.segment_copies.acquire().await;
             let copy = async {
-                let writer = Self::start(client.clone(), lease.clone(), &record).await?;
+                let writer =
+                    Self::start_for_tenant(client.clone(), tenant.clone(), lease.clone(), &record)
+                        .await?;
                 writer.copy_segment(&stored, &record).await
             };
             stored = Box::pin(copy).await?;
@@ -213,7 +229,9 @@ impl SegmentWriter {
                 }
                 Err(error) => {
                     check_retry(&self.client, &mut self.attempt_count, error)?;
-                    self.attempt = Attempt::start(&self.client, &self.lease, self.geometry).await?;
+                    self.attempt =
+                        Attempt::start(&self.client, &self.tenant, &self.lease, self.geometry)
+                            .await?;
                 }
             }
         }
@@ -221,7 +239,7 @@ impl SegmentWriter {
 
     async fn start_next_attempt(&mut self, error: ClientError) -> Result<Attempt> {
         check_retry(&self.client, &mut self.attempt_count, error)?;
-        Attempt::start(&self.client, &self.lease, self.geometry).await
+        Attempt::start(&self.client, &self.tenant, &self.lease, self.geometry).await
     }
 }
 
@@ -237,13 +255,24 @@ fn check_retry(client: &Client, attempt_count: &mut u32, error: ClientError) -> 
 }
 
 impl Attempt {
-    async fn start(client: &Client, lease: &Lease, geometry: Geometry) -> Result<Self> {
+    async fn start(
+        client: &Client,
+        tenant: &Tenant,
+        lease: &Lease,
+        geometry: Geometry,
+    ) -> Result<Self> {
         let choice = find_writable_group(&client.0.monitor).await?;
         let segment = lease.allocate_segment_id(choice.group);
         Ok(Self {
             segment,
             encoder: SegmentEncoder::new(&client.get_keyring(), segment, geometry),
-            transfers: TransferSet::start(client.clone(), segment, geometry, &choice.targets),
+            transfers: TransferSet::start(
+                client.clone(),
+                tenant,
+                segment,
+                geometry,
+                &choice.targets,
+            ),
         })
     }
 

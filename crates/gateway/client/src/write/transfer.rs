@@ -4,6 +4,7 @@
 //! transfers that have to wait.
 
 use super::inline_task::InlineTask;
+use crate::admission::{Admission, OpenUpload};
 use crate::health::{NodeMonitor, Observation, SlotNode, TransferError, limit_transfer};
 use crate::{Client, ClientError, Result};
 use coravel_admission::Tenant;
@@ -153,6 +154,7 @@ pub(super) struct TransferSet {
 impl TransferSet {
     pub fn start(
         client: Client,
+        tenant: &Tenant,
         segment: SegmentId,
         geometry: Geometry,
         targets: &[SlotNode],
@@ -163,6 +165,8 @@ impl TransferSet {
             let queue = MessageQueue::new();
             let sender = ProjectionSender {
                 monitor: client.0.monitor.clone(),
+                admission: client.0.admission.clone(),
+                tenant: tenant.clone(),
                 target,
                 header: ProjectionHeader {
                     segment,
@@ -357,6 +361,8 @@ impl TransferSet {
 
 struct ProjectionSender {
     monitor: NodeMonitor,
+    admission: Arc<Admission>,
+    tenant: Tenant,
     target: SlotNode,
     header: ProjectionHeader,
     progress: watch::Sender<Vec<TransferState>>,
@@ -399,9 +405,15 @@ impl ProjectionSender {
         // The stream opens with the first batch, so a slow body holds nothing on the node.
         let mut message = self.queue.pop_message().await?;
         let map_version = self.monitor.get_view().get_map().version;
+        let upload = OpenUpload::new(
+            self.admission.clone(),
+            self.tenant.clone(),
+            self.target.node,
+        );
         let request = NodeRequest::PutProjection {
             header: self.header,
             map_version,
+            open_upload_count: upload.other_count,
         };
         let size = self.header.geometry.get_projection_size(self.header.slot);
         let options = StreamOptions {

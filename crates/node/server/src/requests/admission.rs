@@ -35,9 +35,17 @@ impl TransferQueue {
         }
     }
 
-    pub async fn admit_transfer(&self, caller: Identity) -> Result<TransferPermit, NodeFailure> {
-        let tenant = Tenant::from(caller);
-        let memory = self.memory.try_reserve(&tenant, TRANSFER_MEMORY_SIZE);
+    /// `open_count` is the number of transfers that the caller attributes to the same access key.
+    pub async fn admit_transfer(
+        &self,
+        caller: Identity,
+        open_count: u32,
+    ) -> Result<TransferPermit, NodeFailure> {
+        let (tenant, key_usage) = (
+            Tenant::from(caller),
+            open_count as usize * TRANSFER_MEMORY_SIZE,
+        );
+        let memory = (self.memory).try_reserve_for_member(&tenant, TRANSFER_MEMORY_SIZE, key_usage);
         let memory = memory.map_err(|_| NodeFailure::Busy)?;
         let queue_permit = self.queue.try_admit(&tenant, 1, Instant::now());
         let queue_permit = queue_permit.map_err(|_| NodeFailure::Busy)?;

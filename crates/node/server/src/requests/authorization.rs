@@ -24,6 +24,7 @@ pub async fn authorize_request(
             &NodeRequest::PutProjection {
                 header,
                 map_version,
+                ..
             },
             _,
         ) => {

@@ -153,9 +153,14 @@ impl RequestServer {
                 DiskHealth::Full => Err(NodeFailure::DiskFull.into()),
                 DiskHealth::Failed => Err(report_unavailable("the disk has failed").into()),
             },
-            NodeRequest::PutProjection { header, .. } => {
+            NodeRequest::PutProjection {
+                header,
+                open_upload_count,
+                ..
+            } => {
                 let _token = self.transfers.token();
-                let permit = self.uploads.admit_transfer(caller).await?;
+                let open_count = open_upload_count.unwrap_or(0);
+                let permit = self.uploads.admit_transfer(caller, open_count).await?;
                 let large_window = self.large_windows.try_acquire(caller, 1);
                 if large_window.is_some() {
                     stream.set_receive_window(LARGE_UPLOAD_WINDOW);
@@ -215,7 +220,7 @@ impl RequestServer {
             Priority::Foreground => &self.foreground_reads,
             Priority::Background => &self.background_reads,
         };
-        queue.admit_transfer(caller).await
+        queue.admit_transfer(caller, 0).await
     }
 
     /// The scrub continues if the caller goes away.

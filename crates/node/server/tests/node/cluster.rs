@@ -355,6 +355,7 @@ impl Node<'_> {
             &NodeRequest::PutProjection {
                 header,
                 map_version,
+                open_upload_count: None,
             },
         )
         .await

@@ -61,6 +61,7 @@ async fn one_hospital_gets_most_upload_permits_and_leaves_some_to_another() {
     let request = NodeRequest::PutProjection {
         header: projection.header,
         map_version: cluster.get_map_version(),
+        open_upload_count: None,
     };
     let endpoint = cluster.create_endpoint(GATEWAY);
     let _streams = send_requests(&node, &endpoint, &request, 32).await;
@@ -76,6 +77,27 @@ async fn one_hospital_gets_most_upload_permits_and_leaves_some_to_another() {
 }
 
 #[tokio::test]
+async fn one_access_key_leaves_some_of_its_hospitals_upload_permits_to_another() {
+    let cluster = Cluster::start();
+    let node = cluster
+        .start_node(0, |config| config.transfer_memory_bytes = 15 << 20)
+        .await;
+    let (endpoint, mut streams) = (cluster.create_endpoint(GATEWAY), Vec::new());
+    let mut header = Projection::generate(1, SLOT).header;
+    for count in 0..32 {
+        header.segment.counter = 1000 + count;
+        let request = NodeRequest::PutProjection {
+            header,
+            map_version: cluster.get_map_version(),
+            open_upload_count: Some(count),
+        };
+        streams.push(send_requests(&node, &endpoint, &request, 1).await);
+    }
+    node.assert_stored(&node.store_segment(2).await).await;
+    assert!(node.get_metrics_text().contains("busy"));
+}
+
+#[tokio::test]
 async fn idle_uploads_leave_the_queue_to_others() {
     let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
@@ -87,6 +109,7 @@ async fn idle_uploads_leave_the_queue_to_others() {
         let request = NodeRequest::PutProjection {
             header,
             map_version,
+            open_upload_count: None,
         };
         streams.push(send_requests(&node, &endpoint, &request, 1).await);
     }
