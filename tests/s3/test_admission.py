@@ -100,7 +100,7 @@ def test_queued_write_does_not_undo_a_newer_one(cluster, s3, bucket, start_reque
         for connection in copies:
             connection.close()
         sending.result()
-    assert read_response(queued).outcome in [(503, "ServiceUnavailable"), (200, None)]
+    assert read_response(queued).outcome in [SLOW_DOWN, (200, None)]
     assert "k" not in list_keys(s3, bucket)
 
 

@@ -93,6 +93,11 @@ pub(crate) fn get_current_tenant() -> Tenant {
     (PERMIT.try_with(|permit| permit.tenant.clone())).unwrap_or(Tenant::Internal)
 }
 
+/// Returns whether the request of the enclosing `RequestPermit::run_in_scope` has waited in a queue.
+pub fn has_waited_for_admission() -> bool {
+    (PERMIT.try_with(|permit| permit.state.lock().has_waited)).unwrap_or(false)
+}
+
 /// Counts one tenant's upload to one node until it is dropped. The node divides the hospital's
 /// share by these counts, without learning the access key.
 pub(crate) struct OpenUpload {
@@ -147,6 +152,7 @@ pub struct RequestPermit {
 struct PermitState {
     stages: [Option<QueuePermit>; 4],
     is_requester_bound: bool,
+    has_waited: bool,
 }
 
 tokio::task_local! {
@@ -231,6 +237,7 @@ impl RequestPermit {
         if !permit.has_started() {
             let result = timeout(QUEUE_TIMEOUT, permit.wait_for_start()).await;
             record_queue_delay(queued_at);
+            self.state.lock().has_waited = true;
             result.map_err(|_| Overloaded::QueueTimeout {
                 timeout: QUEUE_TIMEOUT,
             })?;
