@@ -2,7 +2,8 @@
 //!
 //! Regions are anonymous mappings, so untouched pages use no memory and a released region returns
 //! to the kernel. Each thread takes the most recently freed region of its own shard, which is the
-//! one most likely to be in its cache.
+//! one most likely to be in its cache. If it has none, it takes one of another shard, so the pool
+//! grows with the buffers in use, and not with the threads that a task has run on.
 
 use crate::buffer::{CACHE_LINE_SIZE, PAGE_SIZE};
 use memmap2::{Advice, MmapMut};
@@ -135,7 +136,7 @@ impl FreeList {
     }
 }
 
-/// A mapping in use. It returns to the shard that it came from, so a thread that only allocates
+/// A mapping in use. It returns to the shard of the thread that took it, so a thread that only allocates
 /// is refilled by the threads that only free.
 pub(crate) struct Region {
     /// `None` only during `drop`.
@@ -155,9 +156,10 @@ impl Region {
         } else {
             0
         };
-        let shard = &POOLS[pool as usize][shard_index];
-        let free_list = shard.0.get(class)?;
-        let reused = free_list.lock().pop_mapping();
+        let shards = &POOLS[pool as usize];
+        let free_list = shards[shard_index].0.get(class)?;
+        let reused = (shards[shard_index..].iter().chain(&shards[..shard_index]))
+            .find_map(|shard| shard.0[class].lock().pop_mapping());
         let mapping = match reused {
             Some(mapping) => {
                 FREE_BYTES.fetch_sub(mapping.memory.len(), Ordering::SeqCst);
@@ -261,6 +263,18 @@ mod tests {
         PlaintextBuffer::allocate(SIZE).fill(MARKER);
         let other_thread = thread::spawn(|| PlaintextBuffer::allocate(SIZE)[0]);
         assert_eq!(other_thread.join().unwrap(), MARKER);
+    }
+
+    #[test]
+    fn small_regions_are_reused_by_another_thread() {
+        const SIZE: usize = 256 << 10;
+        const MARKER: u8 = 0x3d;
+        let allocate_buffers = || [SIZE; 64].map(PlaintextBuffer::allocate);
+        for mut buffer in allocate_buffers() {
+            buffer[0] = MARKER;
+        }
+        let buffers = thread::spawn(allocate_buffers).join().unwrap();
+        assert!(buffers.iter().all(|buffer| buffer[0] == MARKER));
     }
 
     #[test]
