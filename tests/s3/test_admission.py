@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import SEGMENT_SIZE, start_cluster, wait_until
-from raw_client import read_response
+from raw_client import RawClient, read_response
 from samples import check_object, generate_bytes, list_keys
 
 CONTENT = generate_bytes(SEGMENT_SIZE)
@@ -102,6 +102,24 @@ def test_queued_write_does_not_undo_a_newer_one(cluster, s3, bucket, start_reque
         sending.result()
     assert read_response(queued).outcome in [SLOW_DOWN, (200, None)]
     assert "k" not in list_keys(s3, bucket)
+
+
+def test_slow_uploads_of_one_key_leave_node_memory_to_another():
+    # The hospital gets 24 uploads on each node.
+    with (
+        start_cluster("--set", f"node.transfer_memory_bytes={15 << 20}") as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        raw, headers = RawClient(cluster), {"content-length": str(2 << 20)}
+        assert raw.send_signed("PUT", "/scans").status == 200
+        key = json.loads(cluster.run_gateway_command("access-key", "create", "--write", "*"))
+        for _ in range(RUNNING_TRANSFER_COUNT):
+            connection = stack.enter_context(raw.open_connection())
+            head = raw.encode_head("PUT", "/scans/slow", raw.sign_v4("PUT", "/scans/slow", headers))
+            with contextlib.suppress(OSError):
+                connection.sendall(head + bytes(1100 << 10))
+            time.sleep(0.1)
+        cluster.create_client(0, key).put_object(Bucket="scans", Key="k", Body=b"another key")
 
 
 def test_large_xml_bodies_are_charged_to_their_key(other_s3, bucket, start_request):
