@@ -11,6 +11,19 @@ one run. The single failure of its control was not investigated.
 
 **Cost:** less read-ahead for a while after any stall of a second.
 
-**Still open.** With all other fixes merged, the script showed the bug in 4 of 4 runs: 23, 11, 13 and 10 of 32 GETs failed,
-against about 20 on 48e8120. So that one pass proved nothing, and there is a second cause, which was not traced. The expected
-failure is `slow_downlink`.
+## The second cause
+
+With the first fix, the script still showed the bug in 5 of 5 runs: 10 to 23 of 32 GETs failed with "no progress within 20s".
+
+**Cause:** a node sends one message of 260 KB for each open read in turn, on one connection. With hedges, all 32 reads are open on
+all six nodes. At an equal share of 50 Mbit/s a round takes 8 s, and `ss` showed connections at a quarter of that share. So a
+read could wait over `stall_timeout` for its turn, while its node sent without pause. No limit on read-ahead can prevent that.
+
+**Fix:** the client counts each node's bytes per open transfer. A source is *queued* while that count grows, at least four
+transfers are open, and the others have received at most 4 MiB each since its last block. A stripe whose missing sources are
+queued may wait ten times `stall_timeout`. A node that sends nothing, or that skips one read on a fast link, gains no time.
+
+**Test:** `reads_that_wait_for_their_turn_on_a_link_outlast_the_stall_timeout` fails without the fix. The script passed 2 of 2 runs.
+
+**Cost:** one more lock per block. A node that withholds one projection on a slow link delays that read's failure.
+Hedges still take a part of a saturated link. Writes on such a link were not examined.

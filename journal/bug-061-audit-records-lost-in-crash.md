@@ -15,5 +15,18 @@ every 100 ms.
 
 **Cost:** each response waits for another thread and one buffered write. That was not measured on an idle machine.
 
-**Still open:** a power failure loses the records since the last sync. Closing that would add an fsync to every read, and was
-not tried. A request that the crash interrupts has no record.
+## Power failures
+
+**Symptom:** a power failure lost the records since the last sync (`power_loss_audit_records`).
+
+**Fix:** the writer syncs each batch before it releases the batch's responses; records that arrive meanwhile share the next
+sync. A failed sync fails those responses like a failed write. The directory is synced too when the log is opened, since a new
+file could otherwise vanish whole. The sync thread is gone.
+
+**Test:** `response_is_released_only_after_a_successful_sync` fails without the fix. The script passes: 60 of 60 records after
+three power failures. The directory's sync has no test.
+
+**Cost:** every response, reads included, waits for one to two `fdatasync` calls of the log's disk. A slow disk now slows every
+request. The published latencies were not measured again.
+
+A request that a crash interrupts, such as a large GET before its last frame, has no record. It was not answered.

@@ -19,3 +19,21 @@ that has a key is stopped, a rotation elsewhere cannot be told from the remedy f
 **Failed attempt:** at first a gateway that had the lost key only in memory removed the mark too. A model tester showed that
 the runbook's rotation then left every gateway unready. The key must now be in the gateway's file
 (`test_key_that_exists_only_in_memory_stays_lost`).
+
+## A rotation while the key's gateways are stopped
+
+**Symptom:** the rotating gateway was ready and answered 500 for the stopped gateway's objects
+(`rotation_while_key_holder_down`).
+
+**Cause:** the rotation implied that the missing key was lost. No gateway can know that.
+
+**Fix:** a rotation marks nothing. The administrator declares a loss with `coravel keyring accept-loss ID`.
+
+**Tests:** `rotation_does_not_declare_a_missing_key_lost` and `test_access_keys_and_cors_rules_survive_the_loss_of_the_sealing_key`
+fail without the fix. The script passes. The second test and `test_key_that_exists_only_in_memory_stays_lost` now run the new
+command: they expected readiness after exactly the steps of this bug.
+
+**Cost:** one more step after a key's loss. A gateway of 0.4.0 still marks keys when it rotates.
+
+**Not covered:** a gateway records an activation up to 0.5 s after it starts to seal with the key. If it stops in between, the
+others learn of the key when it returns. This follows from the code and was not reproduced.

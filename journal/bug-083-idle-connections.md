@@ -13,5 +13,13 @@ responses carry `Connection: close`.
 
 **Cost:** at the limit, a request that is in transit on an evicted connection fails without effect.
 
-**Still open:** there is no share per key. By reading, 8,192 requests that are all in progress, such as slow uploads too
-small for the memory limit, still refuse new connections.
+## Requests in progress
+
+**Symptom:** one key's slow uploads on every connection still refused new ones (`slow_uploads_exhaust_connections`).
+
+**Fix:** a request holds a unit of its key's share from admission until its connection is idle. A lone key gets four fifths of
+`max_connection_count`, and then `SlowDown`. A connection that only discards a refused body can be evicted too.
+
+**Test:** `test_slow_uploads_of_one_key_leave_connections_to_another` fails without the fix. The script passes.
+
+**Cost:** one key has at most 6,554 requests in progress by default, instead of 8,192.

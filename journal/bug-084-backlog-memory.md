@@ -12,4 +12,4 @@ alone left 360 MiB.
 passes.
 
 **Cost:** more projections are left to repair while memory is short.
-A segment with a cancelled transfer also fails if one more node does: see [bug 205](bug-205-cancelled-sixth-transfer.md).
+A segment with a cancelled transfer also failed if one more node did: see [bug 205](bug-205-cancelled-sixth-transfer.md).

@@ -1,4 +1,4 @@
-# Bug 86: overload gives `ServiceUnavailable`, and slow refusals (open)
+# Bug 86: overload gives `ServiceUnavailable`, and slow refusals
 
 **Found by:** an earlier model tester (`earlier/overload_makes_gateway_unready`).
 
@@ -8,5 +8,13 @@
 **Cause:** in one run over 10 million keys, all 68,516 refusals were `SlowDown`. So the others are probably queued writes
 whose key changed meanwhile, which I11 requires to be refused. Their messages were not recorded.
 
-**Fix:** none. `test_queued_write_does_not_undo_a_newer_one` expects that error code. The refusals of up to 20 s on a gateway
-with one core were not examined.
+With 450 clients that each overwrite one key, 34 of 1,071 admitted PUTs got "the request was delayed, and another write may have
+followed it", which confirms that. The case `overload`, with 3,000 clients, did not show it in four runs.
+
+**Fix:** the refusal stays, as I11 requires. If the write has waited in an admission queue, its code is `SlowDown`. A write that
+a pause or a slow catalog delays still gets `ServiceUnavailable`, as documented.
+
+**Test:** `test_queued_write_does_not_undo_a_newer_one` now expects `SlowDown`, and fails without the fix. Three runs with 450
+clients had no `ServiceUnavailable`.
+
+**Not examined:** the refusals of up to 20 s on a gateway with one core, which `docs/admission.md` reports.

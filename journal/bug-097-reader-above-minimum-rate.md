@@ -14,3 +14,6 @@ allowance would keep a client that never reads for minutes.
 
 **Cost:** one `getsockopt` per write of 16 KiB or more. A client with a 32 MiB window that stops reading stays for up to 35
 minutes.
+
+That time stays: until its window reopens, such a client looks like one that reads at the minimum rate. It holds about 1 MiB of
+its own key's memory, and since the second fix of [bug 83](bug-083-idle-connections.md) a connection of its own key's share.
