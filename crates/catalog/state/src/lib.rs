@@ -4,6 +4,7 @@
 //! or as an argument of a [`Monitor`] method. `docs/catalog-format.md` describes the stored format.
 
 mod apply;
+mod branches;
 mod error;
 mod fault;
 mod format1;
@@ -27,6 +28,7 @@ mod tables;
 pub mod tampering;
 mod validation;
 
+pub use branches::Branches;
 pub use error::StateError;
 pub use fault::{FaultLatch, StorageFault};
 pub use format1::Format1Command;

@@ -48,6 +48,10 @@ impl Lineage {
         position.index <= self.get_last_index(position.incarnation)
     }
 
+    pub fn is_loss_accepted(&self, incarnation: CatalogIncarnation) -> bool {
+        self.get_last_index(incarnation) == CommitIndex(u64::MAX)
+    }
+
     pub(crate) fn add_position(&mut self, position: CatalogPosition) {
         self.last_indexes
             .insert(position.incarnation, position.index);

@@ -3,6 +3,7 @@
 use crate::format1::Format1Command;
 use crate::limits::Limits;
 use coravel_protocol::command::Command;
+use coravel_protocol::history::Branch;
 use coravel_types::{
     CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GroupId,
     Identity, LeaseId, MapDelta, NodeId, OperatorId, SegmentId,
@@ -95,6 +96,9 @@ pub enum InternalCommand {
     /// snapshot, so it is never logged and needs no feature level.
     #[n(40)]
     StartRestoredIncarnation(#[n(0)] CatalogIncarnation),
+    /// From `FeatureLevel::STRICT_RECOVERY`. Precedes the commands that a leader accepts.
+    #[n(41)]
+    StartBranch(#[n(0)] Branch),
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

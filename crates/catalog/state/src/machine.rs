@@ -1,6 +1,7 @@
 //! The state machine's handle: opening, applying batches and publishing read views.
 
 use crate::apply::Batch;
+use crate::branches::Branches;
 use crate::error::{StateError, StateResult, extract_outcome};
 use crate::fault::{FaultLatch, StorageFault};
 use crate::format1::database::{open_format1, stream_snapshot};
@@ -39,6 +40,7 @@ pub(crate) const RAFT_METADATA_ROW: (Table<ByteVec>, u8) = (META.with_value_type
 pub(crate) const TIME_ROW: (Table<u64>, u8) = (META.with_value_type(), 3);
 pub(crate) const STATE_HASH_ROW: (Table<StateHash>, u8) = (META.with_value_type(), 4);
 pub(crate) const LINEAGE_ROW: (Table<Lineage>, u8) = (META.with_value_type(), 5);
+pub(crate) const BRANCHES_ROW: (Table<Branches>, u8) = (META.with_value_type(), 6);
 
 /// Returns whether the state hash omits a row.
 pub(crate) fn is_local_row(table_index: usize, key: &[u8]) -> bool {
@@ -296,6 +298,10 @@ impl StateMachine {
     pub fn read_lineage(&self) -> Result<Lineage, StateError> {
         let view = self.get_view();
         self.run_guarded(|| view.tables.read_lineage(&view.state.header))
+    }
+
+    pub fn read_branches(&self) -> Result<Branches, StateError> {
+        self.run_guarded(|| self.get_view().tables.read_branches())
     }
 
     pub fn get_map(&self) -> Arc<ClusterMap> {

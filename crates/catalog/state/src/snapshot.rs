@@ -4,13 +4,15 @@
 //! the payload and the BLAKE3 hash of the stream up to there, earlier hashes excluded. A payload is
 //! rows in key order, each a size-prefixed key and value. Integers are little-endian `u32`s.
 
+use crate::branches::Branches;
 use crate::error::{StateError, StateResult};
 use crate::fault::FaultLatch;
 use crate::format1;
 use crate::keys::Key;
 use crate::lineage::Lineage;
 use crate::machine::{
-    Durability, FORMAT_VERSION, HEADER_ROW, LINEAGE_ROW, RAFT_METADATA_ROW, View, begin_transaction,
+    BRANCHES_ROW, Durability, FORMAT_VERSION, HEADER_ROW, LINEAGE_ROW, RAFT_METADATA_ROW, View,
+    begin_transaction,
 };
 use crate::state_hash::StateHash;
 use crate::tables::{META, RawTable, TABLE_NAMES, get_definition};
@@ -78,6 +80,7 @@ pub struct SnapshotSummary {
     /// Whether the incarnation was started by a restore.
     pub is_restored: bool,
     pub lineage: Lineage,
+    pub branches: Branches,
     pub raft_metadata: Option<Vec<u8>>,
 }
 
@@ -88,6 +91,7 @@ impl SnapshotSummary {
         let is_format1 = stream.read_preamble()?;
         let table_index = stream.read_frame(&mut payload)?;
         let (mut header, mut lineage, mut raft_metadata) = (None, None, None);
+        let mut branches = Branches::default();
         let mut rows = payload.as_slice();
         while table_index as usize == META.get_index() && !rows.is_empty() {
             let (key, value) = (take_field(&mut rows)?, take_field(&mut rows)?);
@@ -100,6 +104,8 @@ impl SnapshotSummary {
                 header = Some(HEADER_ROW.0.decode_value(value)?);
             } else if is_row(LINEAGE_ROW.1) {
                 lineage = Some(LINEAGE_ROW.0.decode_value(value)?);
+            } else if is_row(BRANCHES_ROW.1) {
+                branches = BRANCHES_ROW.0.decode_value(value)?;
             } else if is_row(RAFT_METADATA_ROW.1) {
                 raft_metadata = Some(RAFT_METADATA_ROW.0.decode_value(value)?.into());
             }
@@ -110,6 +116,7 @@ impl SnapshotSummary {
             position: header.get_position(),
             is_restored: header.incarnation_started_at > CommitIndex(1),
             lineage: lineage.unwrap_or_else(|| Lineage::from_header(&header)),
+            branches,
             raft_metadata,
         })
     }

@@ -23,6 +23,21 @@ impl TermStarts {
     }
 }
 
+/// Random, and 0 for the commits from before `FeatureLevel::STRICT_RECOVERY`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[cbor(transparent)]
+pub struct BranchId(#[n(0)] pub u64);
+
+/// The commands that one leader commits. Old disks can reuse its term, and not its ID.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Branch {
+    #[n(0)]
+    pub id: BranchId,
+    /// The leader's wall clock. It only selects among histories whose loss is accepted.
+    #[n(1)]
+    pub started_unix_ms: u64,
+}
+
 /// One committed log entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct LogPosition {

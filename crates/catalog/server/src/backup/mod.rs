@@ -6,6 +6,7 @@
 mod age;
 mod archiver;
 mod generation;
+mod history;
 mod restore;
 mod selection;
 mod snapshot_writer;

@@ -92,8 +92,8 @@ pub fn restore_data_dir(
         }
         check_cluster(&state, options, &snapshot_path)?;
         let restored_position = state.get_position();
-        let lineage = state.read_lineage()?;
-        let omitted = others.iter().filter(|it| !it.is_included_in(&lineage));
+        let (lineage, branches) = (state.read_lineage()?, state.read_branches()?);
+        let omitted = (others.iter()).filter(|it| !it.is_included_in(&lineage, &branches));
         let omissions = Vec::from_iter(omitted.map(ArchivedIncarnation::describe_commits));
         if !omissions.is_empty() && !options.accepts_loss {
             return Err(ReplicaError::OmittedCommits {

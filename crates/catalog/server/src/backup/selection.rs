@@ -1,42 +1,55 @@
 //! Finds the generations under a restore's paths, and selects the incarnation to restore.
 
 use super::generation::{Generation, PENDING_NAME, get_log_path, get_snapshot_path};
+use super::history::{ArchivedHistory, split_histories};
 use super::sources::Sources;
 use coravel_catalog_raft::{PathContext, ReplicaError};
-use coravel_catalog_state::Lineage;
+use coravel_catalog_state::{Branches, Lineage};
 use coravel_protocol::command::CatalogPosition;
-use coravel_types::{CatalogIncarnation, CommitIndex};
+use coravel_types::CatalogIncarnation;
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
 
+/// One history of an incarnation.
 pub struct ArchivedIncarnation {
     pub sources: Sources,
-    /// The lineage and the last readable commit. `None` if every snapshot is unreadable.
-    history: Option<(Lineage, CatalogPosition)>,
+    /// `None` if every snapshot is unreadable.
+    history: Option<ArchivedHistory>,
     created_unix_ms: u64,
     /// Whether the incarnation lost commits of these generations, and then reused their indexes.
     is_diverged: bool,
 }
 
 impl ArchivedIncarnation {
-    pub fn is_included_in(&self, lineage: &Lineage) -> bool {
-        (self.history.as_ref()).is_some_and(|(_, last)| match self.is_diverged {
-            false => lineage.includes_position(*last),
-            // These generations were restored, or their loss was accepted.
-            true => [last.index, CommitIndex(u64::MAX)]
-                .contains(&lineage.get_last_index(last.incarnation)),
+    pub fn is_included_in(&self, lineage: &Lineage, branches: &Branches) -> bool {
+        self.history.as_ref().is_some_and(|history| {
+            let end = history.end;
+            let has_index = match self.is_diverged {
+                false => lineage.includes_position(end),
+                // These generations were restored.
+                true => lineage.get_last_index(end.incarnation) == end.index,
+            };
+            (has_index && !history.conflicts_with_branches(branches))
+                || lineage.is_loss_accepted(end.incarnation)
         })
+    }
+
+    /// A history that follows a rollback may have no generation of its own, but has a new leader.
+    fn get_recency(&self) -> (u64, u64) {
+        let branch = (self.history.as_ref()).map(|it| it.branches.get_last_branch());
+        let started_unix_ms = branch.unwrap_or_default().started_unix_ms;
+        (self.created_unix_ms.max(started_unix_ms), started_unix_ms)
     }
 
     pub fn describe_commits(&self) -> String {
         let snapshot = self.sources.snapshots.first();
         let path = snapshot.and_then(|it| it.path.parent());
         let path = path.expect("an incarnation has a generation").display();
-        match &self.history {
-            Some((_, CatalogPosition { incarnation, index })) => {
+        match self.history.as_ref().map(|history| history.end) {
+            Some(CatalogPosition { incarnation, index }) => {
                 format!("incarnation {incarnation} through commit index {index}, in {path}")
             }
             None => format!("unknown commits, in {path}, whose snapshot is unreadable"),
@@ -49,24 +62,25 @@ impl ArchivedIncarnation {
 pub fn list_incarnations(paths: &[PathBuf]) -> Result<Vec<ArchivedIncarnation>, ReplicaError> {
     let mut incarnations = Vec::new();
     for ((_, is_diverged), generations) in group_generations(paths)? {
-        let created_unix_ms = generations.iter().map(|it| it.created_unix_ms).max();
-        let sources = Sources::from_generations(generations);
-        let last_commit = sources.find_last_commit()?;
-        incarnations.push(ArchivedIncarnation {
-            sources,
-            history: last_commit.map(|(summary, last)| (summary.lineage, last)),
-            created_unix_ms: created_unix_ms.unwrap_or_default(),
-            is_diverged,
-        });
+        for generations in split_histories(generations) {
+            let created_unix_ms = generations.iter().map(|it| it.created_unix_ms).max();
+            let sources = Sources::from_generations(generations);
+            incarnations.push(ArchivedIncarnation {
+                history: sources.read_history()?,
+                sources,
+                created_unix_ms: created_unix_ms.unwrap_or_default(),
+                is_diverged,
+            });
+        }
     }
-    let histories = incarnations.iter().filter_map(|it| it.history.clone());
-    let lineages: Vec<_> = histories.map(|(lineage, _)| lineage).collect();
+    let histories = Vec::from_iter(incarnations.iter().filter_map(|it| it.history.clone()));
     incarnations.sort_by_key(|incarnation| {
-        let is_included = lineages.iter().any(|it| incarnation.is_included_in(it));
+        let is_included =
+            (histories.iter()).any(|it| incarnation.is_included_in(&it.lineage, &it.branches));
         (
             incarnation.history.is_some(),
             !is_included,
-            incarnation.created_unix_ms,
+            incarnation.get_recency(),
         )
     });
     Ok(incarnations)
@@ -116,12 +130,17 @@ fn group_generations(paths: &[PathBuf]) -> Result<GenerationGroups, ReplicaError
 /// if either ends within the other. The restore reports the files that are unreadable here.
 fn move_diverged_archives(unmarked: &mut Vec<Generation>, diverged: &mut Vec<Generation>) {
     let ends_within = |first: &[Generation], second: &[Generation]| {
-        let ends = first.iter().filter_map(|it| it.read_end().ok()?);
-        let end = ends.max_by_key(|(log_id, _)| log_id.index);
-        end.is_some_and(|end| {
-            second
-                .iter()
-                .any(|it| it.contains_end(&end).unwrap_or(false))
+        let ends = first
+            .iter()
+            .filter_map(|it| Some((it, it.read_end().ok()??)));
+        let end = ends.max_by_key(|(_, (log_id, _))| log_id.index);
+        end.is_some_and(|(last, end)| {
+            // The end of a snapshot has only a log ID, which a rollback reuses.
+            let has_same_branch = |other| {
+                let [last, other] = [last, other].map(ArchivedHistory::read_generation);
+                (last.zip(other)).is_none_or(|(last, other)| last.is_prefix_of(&other))
+            };
+            (second.iter()).any(|it| it.contains_end(&end).unwrap_or(false) && has_same_branch(it))
         })
     };
     let marked = diverged.clone();

@@ -1,10 +1,10 @@
 //! The snapshots and logs of one incarnation, and the entries that they are known to cover.
 
 use super::generation::{Generation, get_snapshot_path, read_summary};
+use super::history::ArchivedHistory;
 use coravel_catalog_raft::storage::{EntryRange, LogExtent, LogFiles};
 use coravel_catalog_raft::{PathContext, ReplicaError};
-use coravel_catalog_state::SnapshotSummary;
-use coravel_protocol::command::CatalogPosition;
+use coravel_catalog_state::{InternalCommand, LogCommand};
 use openraft::EntryPayload;
 use std::cmp::Reverse;
 use std::fs;
@@ -65,28 +65,38 @@ impl Sources {
         }
     }
 
-    /// Returns the summary of the preferred snapshot, and the last commit that the logs supply
-    /// after it. `None` if no snapshot has a readable summary.
-    pub fn find_last_commit(
-        &self,
-    ) -> Result<Option<(SnapshotSummary, CatalogPosition)>, ReplicaError> {
+    /// Returns the history of the preferred snapshot and the logs after it, or `None` if no
+    /// snapshot has a readable summary.
+    pub fn read_history(&self) -> Result<Option<ArchivedHistory>, ReplicaError> {
         let mut snapshots = self.snapshots.iter();
         let Some((summary, mut next_index)) =
             snapshots.find_map(|it| Some((read_summary(&it.path).ok()?, it.next_index)))
         else {
             return Ok(None);
         };
-        let mut position = summary.position;
+        let mut history = ArchivedHistory {
+            lineage: summary.lineage,
+            branches: summary.branches,
+            end: summary.position,
+        };
+        let mut commands = Vec::new();
         while let Some(extent) = self.locate_entries(next_index)? {
             for entry in extent.read_entries()? {
                 next_index += 1;
                 if let EntryPayload::Normal(batch) = entry.payload {
-                    let count = batch.decode_commands(&mut Vec::new());
-                    position.index.0 += count.map_err(ReplicaError::from_cause)? as u64;
+                    (batch.decode_commands(&mut commands)).map_err(ReplicaError::from_cause)?;
+                }
+                for command in commands.drain(..) {
+                    history.end.index.0 += 1;
+                    if let LogCommand::Internal { command, .. } = command
+                        && let InternalCommand::StartBranch(branch) = command
+                    {
+                        history.branches.add_branch(history.end.index, branch);
+                    }
                 }
             }
         }
-        Ok(Some((summary, position)))
+        Ok(Some(history))
     }
 
     /// The host's next generation bounds what a log with an unknown end can have held.

@@ -12,13 +12,16 @@ use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{InternalCommand, Monitor, ReportStreamId, StateError, StateMachine};
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::status::{
     AffectedObjectCursor, AffectedObjectPage, CatalogStatus, ClusterStatus, FaultReport,
     MAX_SEEN_INCARNATION_COUNT, NodeReport,
 };
 use coravel_runtime::read_wall_clock_ms;
 use coravel_transport::Stream;
-use coravel_types::{CatalogIncarnation, FeatureRange, GatewayId, Identity, NodeId, SegmentId};
+use coravel_types::{
+    CatalogIncarnation, FeatureLevel, FeatureRange, GatewayId, Identity, NodeId, SegmentId,
+};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -132,8 +135,9 @@ async fn maintain_membership(replica: &Replica) {
     }
 }
 
-/// Applies every earlier commit, and starts the first incarnation of a new catalog.
-async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
+/// Applies every earlier commit, and starts the first incarnation of a new catalog. Returns the
+/// result of `start_branch`.
+async fn prepare_leadership(replica: &Replica) -> Result<bool, RequestError> {
     wait_for_commits(replica).await?;
     // Report streams end while this is false, which it briefly is after a long election.
     wait_for_flag(&replica.is_connected, true).await;
@@ -158,14 +162,30 @@ async fn prepare_leadership(replica: &Replica) -> Result<(), RequestError> {
     {
         return Err(build_unavailable("too few catalog hosts have joined").into());
     }
-    Ok(())
+    start_branch(replica, CatalogClock::resume_from(&replica.state)).await
+}
+
+/// Returns whether it has started a branch, which the feature level may not allow yet.
+async fn start_branch(replica: &Replica, clock: CatalogClock) -> Result<bool, RequestError> {
+    if replica.state.get_map().membership.feature_level < FeatureLevel::STRICT_RECOVERY {
+        return Ok(false);
+    }
+    let command = InternalCommand::StartBranch(Branch {
+        id: BranchId(rand::random_range(1..=u64::MAX)),
+        started_unix_ms: read_wall_clock_ms(),
+    });
+    run_internal_commands(replica, clock, vec![command]).await??;
+    Ok(true)
 }
 
 async fn run_monitor(replica: &Replica) {
-    while let Err(error) = prepare_leadership(replica).await {
-        tracing::debug!(%error, "the leader is not ready");
+    let mut has_branch = loop {
+        match prepare_leadership(replica).await {
+            Ok(has_branch) => break has_branch,
+            Err(error) => tracing::debug!(%error, "the leader is not ready"),
+        }
         sleep(RETRY_DELAY).await;
-    }
+    };
     let (config, state) = (replica.config.monitor.clone(), replica.state.clone());
     let monitor = run_blocking(move || Monitor::new(config, &state, Instant::now())).await;
     let Ok(monitor) = monitor.map_err(|error| replica.stop_with_error(error)) else {
@@ -181,7 +201,14 @@ async fn run_monitor(replica: &Replica) {
         ended: CancellationToken::new(),
     });
     replica.leadership.send_replace(Some(leadership.clone()));
+    let start_branch_after_upgrade = async {
+        while !has_branch {
+            sleep(POLL_INTERVAL).await;
+            has_branch = (start_branch(replica, leadership.clock).await).unwrap_or(false);
+        }
+    };
     tokio::join!(
+        start_branch_after_upgrade,
         publish_hints(replica, &leadership),
         propose_due_commands(replica, &leadership)
     );

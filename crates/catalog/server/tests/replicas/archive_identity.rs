@@ -7,8 +7,8 @@ use crate::backups::{destroy_catalog, restore_host, start_with_archive, wait_for
 use crate::cluster::{Cluster, HOSTS, copy_directory};
 use coravel_catalog::ReplicaError;
 use coravel_protocol::command::{AdminCommand, Command};
-use coravel_types::{OperatorId, Slot};
-use std::{fs, time::Duration};
+use coravel_types::{CommitIndex, OperatorId, Slot};
+use std::{fs, path::PathBuf, time::Duration};
 
 #[tokio::test]
 async fn new_catalog_does_not_continue_the_archive_of_a_removed_one() {
@@ -207,4 +207,58 @@ async fn archive_of_a_host_that_missed_the_rollback_counts_as_diverged() {
     let expected = restore_paths(&cluster, &[&generation], false).unwrap();
     let summary = restore_paths(&cluster, &[&marked, &unmarked], true).unwrap();
     assert_eq!(summary.restored_position, expected.restored_position);
+}
+
+/// Runs the catalog from the disks `imageN`. Returns an archive whose log starts after
+/// `commit_count` more buckets, and its last commit index.
+async fn archive_history(
+    cluster: &mut Cluster,
+    name: &str,
+    commit_count: usize,
+) -> (PathBuf, CommitIndex) {
+    for host in HOSTS {
+        cluster.roll_back_disk(host, &format!("image{host}"));
+    }
+    cluster.start_hosts(&HOSTS).await;
+    for index in 0..commit_count {
+        cluster.create_bucket(&format!("{name}{index}")).await;
+    }
+    cluster.crash_hosts(&[1]).await;
+    let (archive, copy) = (cluster.get_path("archive/host-1"), cluster.get_path(name));
+    fs::remove_dir_all(&archive).unwrap();
+    cluster.start_hosts(&[1]).await;
+    wait_for_archive(cluster, 1).await;
+    cluster.crash_hosts(&HOSTS).await;
+    fs::rename(archive, &copy).unwrap();
+    let summary = restore_paths(cluster, &[&copy], false).unwrap();
+    (copy, summary.restored_position.index)
+}
+
+#[tokio::test]
+async fn unmarked_histories_are_distinguished_without_an_overlap_of_their_logs() {
+    let mut cluster = start_with_archive(NEVER).await;
+    commit_and_archive(&cluster, "shared", &[1]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    for host in HOSTS {
+        cluster.save_disk(host, &format!("image{host}"));
+    }
+    let shared = cluster.get_path("shared");
+    copy_directory(&cluster.get_path("archive/host-1"), &shared);
+    let (lost, lost_index) = archive_history(&mut cluster, "lost", 30).await;
+    let (current, expected) = archive_history(&mut cluster, "current", 1).await;
+    assert!(expected < lost_index);
+    restore_paths(&cluster, &[&shared, &lost], false).unwrap();
+    let paths = [&*shared, &lost, &current];
+    let result = restore_paths(&cluster, &paths, false);
+    assert!(
+        matches!(result, Err(ReplicaError::OmittedCommits { .. })),
+        "{result:?}"
+    );
+    for is_marked in [false, true] {
+        if is_marked {
+            fs::write(list_paths(&shared)[0].join("diverged"), "").unwrap();
+        }
+        let summary = restore_paths(&cluster, &paths, true).unwrap();
+        assert_eq!(summary.restored_position.index, expected);
+    }
 }

@@ -4,11 +4,12 @@ use super::Batch;
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::log_command::Release;
-use crate::machine::LINEAGE_ROW;
+use crate::machine::{BRANCHES_ROW, LINEAGE_ROW};
 use crate::map_store::{find_held_slot, store_map};
 use crate::records::WriteOrder;
 use crate::tables::{OPEN_LEASES, UPLOAD_QUEUE};
 use coravel_protocol::command::{CatalogPosition, Refusal};
+use coravel_protocol::history::Branch;
 use coravel_types::*;
 use std::sync::Arc;
 
@@ -92,6 +93,17 @@ impl Batch<'_> {
         lineage.add_position(position);
         self.tables
             .insert(LINEAGE_ROW.0, &Key::from_integer(LINEAGE_ROW.1), &lineage)
+    }
+
+    pub(super) fn start_branch(&mut self, branch: Branch) -> RequestResult<()> {
+        self.require_feature_level(FeatureLevel::STRICT_RECOVERY)?;
+        let mut branches = self.tables.read_branches()?;
+        branches.add_branch(self.get_index(), branch);
+        Ok((self.tables).insert(
+            BRANCHES_ROW.0,
+            &Key::from_integer(BRANCHES_ROW.1),
+            &branches,
+        )?)
     }
 
     pub(super) fn start_restored_incarnation(

@@ -222,6 +222,7 @@ impl<'a> Batch<'a> {
             InternalCommand::StartRestoredIncarnation(incarnation) => {
                 self.start_restored_incarnation(*incarnation)
             }
+            InternalCommand::StartBranch(branch) => self.start_branch(*branch),
             InternalCommand::SetCatalogAddresses(addresses) => self.update_map(|map| {
                 map.membership.catalog_addresses = addresses.clone();
                 Ok(())
