@@ -99,6 +99,10 @@ pub enum InternalCommand {
     /// From `FeatureLevel::STRICT_RECOVERY`. Precedes the commands that a leader accepts.
     #[n(41)]
     StartBranch(#[n(0)] Branch),
+    /// From `FeatureLevel::STRICT_RECOVERY`. A gateway has reported an acknowledged mutation that
+    /// the catalog lacks, so no segment of an existing lease is dead merely because it has no record.
+    #[n(42)]
+    RecordRollback,
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

@@ -18,6 +18,7 @@ use crate::tables::{META, ReadTables, Table, WriteTables};
 use arc_swap::ArcSwap;
 use coravel_protocol::catalog::{CommandOutcome, QueryOutcome};
 use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::history::{BranchId, BranchPosition};
 use coravel_protocol::query::Query;
 use coravel_types::{ClusterMap, CommitIndex, FeatureRange, HospitalId, Identity};
 use minicbor::bytes::ByteVec;
@@ -66,6 +67,7 @@ pub(crate) struct CachedState {
     pub header: Header,
     pub map: Arc<ClusterMap>,
     pub groups: GroupSummaries,
+    pub branch: BranchId,
     /// The greatest `unix_ms` of any command.
     pub unix_ms: Option<u64>,
     /// The number of buckets of each hospital that has created one since the state was loaded.
@@ -89,6 +91,7 @@ impl View {
             header: header.unwrap_or_default(),
             map: Arc::new(load_map(&tables)?),
             groups: GroupSummaries::load(&tables)?,
+            branch: tables.read_branches()?.get_last_branch().id,
             unix_ms: tables.get(TIME_ROW.0, &Key::from_integer(TIME_ROW.1))?,
             bucket_counts: Arc::default(),
         };
@@ -298,6 +301,16 @@ impl StateMachine {
     pub fn read_lineage(&self) -> Result<Lineage, StateError> {
         let view = self.get_view();
         self.run_guarded(|| view.tables.read_lineage(&view.state.header))
+    }
+
+    /// Returns the last commit, or `None` if no leader has started a branch.
+    pub fn get_branch_position(&self) -> Option<BranchPosition> {
+        let state = &self.0.view.load().state;
+        (state.branch != BranchId::default()).then_some(BranchPosition {
+            incarnation: state.header.incarnation,
+            index: state.header.index,
+            branch: Some(state.branch),
+        })
     }
 
     pub fn read_branches(&self) -> Result<Branches, StateError> {

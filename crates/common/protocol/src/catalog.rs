@@ -1,6 +1,7 @@
 //! The first message of every stream to a catalog replica, and its replies.
 
-use crate::command::{CatalogPosition, Command, Refusal};
+use crate::command::{Command, Refusal};
+use crate::history::BranchPosition;
 use crate::query::Query;
 use crate::status::{AffectedObjectCursor, ClusterHints, FaultReport};
 use coravel_types::{CatalogHostId, CatalogIncarnation, ClusterMap, MapDelta, MapVersion};
@@ -12,6 +13,9 @@ use std::collections::BTreeSet;
 /// refuses the request.
 pub type IncarnationFence = Option<BTreeSet<CatalogIncarnation>>;
 
+/// The most positions in `CatalogRequest::ReportPositions`. They fit in one sector of a disk.
+pub const MAX_POSITION_COUNT: usize = 16;
+
 /// Each request is answered by one `CatalogReply` of the type that its variant names.
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
@@ -19,7 +23,7 @@ pub enum CatalogRequest {
     /// Any replica; linearizable. Reply: `QueryOutcome`.
     #[n(0)]
     Query(#[n(0)] Query, #[n(1)] IncarnationFence),
-    /// Leader. Reply: `CommandOutcome`.
+    /// Leader. Reply: `Result<Acknowledgement, Refusal>`.
     #[n(1)]
     Command(#[n(0)] Command, #[n(1)] IncarnationFence),
     /// Any replica. Reply: `()`, followed by a `ClusterUpdate` at every change and at least once
@@ -55,10 +59,11 @@ pub enum CatalogRequest {
     /// A follower; gateways only. The caller cannot reach this leader. Advisory. Reply: `()`.
     #[n(22)]
     ReportUnreachableLeader(#[n(0)] CatalogHostId),
-    /// Leader; gateways only; from `FeatureLevel::STRICT_ORDERING`. For each superseded incarnation,
-    /// a lower bound of the caller's last acknowledged mutation. Reply: `()`.
+    /// Leader; gateways only; from `FeatureLevel::STRICT_ORDERING`. The caller's last acknowledged
+    /// mutations. One without a branch is a lower bound, and is sent only once its incarnation is
+    /// superseded. Reply: `IncludedPositions`.
     #[n(23)]
-    ReportPositions(#[n(0)] Vec<CatalogPosition>),
+    ReportPositions(#[n(0)] Vec<BranchPosition>),
 }
 
 impl CatalogRequest {
@@ -77,6 +82,19 @@ pub type CatalogReply<T> = Result<T, CatalogFailure>;
 /// The encoded `TypedQuery::Response`.
 pub type QueryOutcome = Result<ByteVec, Refusal>;
 pub type CommandOutcome = Result<(), Refusal>;
+
+/// Without a position it has the encoding of `()`, which releases before 0.5.0 send and expect.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct Acknowledgement {
+    /// A commit at or after a mutation, from `FeatureLevel::STRICT_RECOVERY`.
+    #[n(0)]
+    pub position: Option<BranchPosition>,
+}
+
+/// The reported positions that the catalog has not lost. `None`, which has the encoding of `()`,
+/// if none of the reported ones has a branch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct IncludedPositions(#[n(0)] pub Option<Vec<BranchPosition>>);
 
 /// A replica's reason for not deciding a request.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode, thiserror::Error)]
@@ -115,4 +133,12 @@ pub enum ClusterUpdate {
     Delta(#[n(0)] Box<MapDelta>),
     #[n(2)]
     Hints(#[n(0)] ClusterHints),
+}
+
+#[test]
+fn replies_without_positions_have_the_encoding_of_release_0_4() {
+    use coravel_types::tagged::encode_value;
+    let expected = encode_value(&());
+    assert_eq!(encode_value(&Acknowledgement::default()), expected);
+    assert_eq!(encode_value(&IncludedPositions::default()), expected);
 }

@@ -2,7 +2,7 @@
 //!
 //! An index alone does not: a catalog that has lost commits reuses their indexes, in a later term.
 
-use coravel_types::CatalogIncarnation;
+use coravel_types::{CatalogIncarnation, CommitIndex};
 use minicbor::{Decode, Encode};
 use std::collections::BTreeMap;
 
@@ -36,6 +36,17 @@ pub struct Branch {
     /// The leader's wall clock. It only selects among histories whose loss is accepted.
     #[n(1)]
     pub started_unix_ms: u64,
+}
+
+/// One committed command. Without a `branch` it has the encoding of a `CatalogPosition`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct BranchPosition {
+    #[n(0)]
+    pub incarnation: CatalogIncarnation,
+    #[n(1)]
+    pub index: CommitIndex,
+    #[n(2)]
+    pub branch: Option<BranchId>,
 }
 
 /// One committed log entry.

@@ -1,12 +1,13 @@
 //! Catalog requests with failover, hedging and bounded retries.
 
+use crate::Acknowledgements;
 use crate::replica_router::{ReplicaRouter, Route};
 use coravel_protocol::catalog::{
-    CatalogFailure, CatalogReply, CatalogRequest, ClusterUpdate, CommandOutcome, IncarnationFence,
-    QueryOutcome,
+    Acknowledgement, CatalogFailure, CatalogReply, CatalogRequest, ClusterUpdate, IncarnationFence,
+    IncludedPositions, QueryOutcome,
 };
 use coravel_protocol::command::{CatalogPosition, Command, Refusal};
-use coravel_protocol::history::CommitHistory;
+use coravel_protocol::history::{BranchPosition, CommitHistory};
 use coravel_protocol::query::{GetPosition, TypedQuery};
 use coravel_protocol::status::{
     AffectedObjectCursor, AffectedObjectPage, ClusterStatus, FaultReport,
@@ -14,9 +15,7 @@ use coravel_protocol::status::{
 use coravel_runtime::Priority;
 use coravel_transport::{Endpoint, Stream, StreamOptions, TransportError};
 use coravel_types::tagged::Tagged;
-use coravel_types::{
-    CatalogHostId, CatalogIncarnation, CommitIndex, Identity, MapVersion, NodeId, SegmentId,
-};
+use coravel_types::{CatalogHostId, CommitIndex, Identity, MapVersion, NodeId, SegmentId};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -68,8 +67,7 @@ fn decode_outcome<Q: TypedQuery>(outcome: QueryOutcome) -> Result<Q::Response, C
 pub struct CatalogClient {
     endpoint: Endpoint,
     router: Arc<Mutex<ReplicaRouter>>,
-    /// For each incarnation, a lower bound of the commit index of the last acknowledged mutation.
-    acknowledged_indexes: Arc<Mutex<BTreeMap<CatalogIncarnation, CommitIndex>>>,
+    acknowledgements: Arc<Acknowledgements>,
 }
 
 impl CatalogClient {
@@ -78,12 +76,16 @@ impl CatalogClient {
         Self {
             endpoint,
             router: Arc::new(Mutex::new(router)),
-            acknowledged_indexes: Arc::default(),
+            acknowledgements: Arc::default(),
         }
     }
 
     pub fn get_endpoint(&self) -> &Endpoint {
         &self.endpoint
+    }
+
+    pub fn get_acknowledgements(&self) -> Arc<Acknowledgements> {
+        self.acknowledgements.clone()
     }
 
     pub async fn run_query<Q: TypedQuery>(&self, query: Q) -> Result<Q::Response, CatalogError> {
@@ -130,11 +132,21 @@ impl CatalogClient {
 
     /// Retries `command` unchanged, so a mutation keeps its request ID.
     pub async fn run_command(&self, command: Command) -> Result<(), CatalogError> {
+        // Nodes delete the segments of a closed lease, also those whose commit was lost.
+        let has_branch =
+            || (self.acknowledgements.list_positions().iter()).any(|it| it.branch.is_some());
+        if matches!(command, Command::CloseLease { .. }) && has_branch() {
+            Box::pin(self.report_positions()).await?;
+        }
         let min_position = self.compute_min_position(&command);
         let is_mutation = min_position.is_some();
         let request = CatalogRequest::Command(command, self.get_fence());
         let undecided_count = AtomicUsize::new(0);
-        let result = self.send_request::<CommandOutcome>(Route::Leader, &request, &undecided_count);
+        let result = self.send_request::<Result<Acknowledgement, Refusal>>(
+            Route::Leader,
+            &request,
+            &undecided_count,
+        );
         let result = result.await;
         let may_have_applied = undecided_count.into_inner() > 0;
         match result {
@@ -145,44 +157,41 @@ impl CatalogClient {
                     reason: refusal.to_string(),
                 })
             }
-            Ok((Ok(()), _)) if let Some(CatalogPosition { incarnation, index }) = min_position => {
-                let mut indexes = self.acknowledged_indexes.lock();
-                let known_index = indexes.entry(incarnation).or_default();
-                *known_index = index.max(*known_index);
+            Ok((outcome, _)) => {
+                if let Some(position) = outcome?.position.or(min_position) {
+                    self.acknowledgements.record_position(position).await;
+                }
                 Ok(())
             }
-            Ok((outcome, _)) => Ok(outcome?),
             Err(reason) if may_have_applied => Err(CatalogError::OutcomeUnknown { reason }),
             Err(reason) => Err(CatalogError::Unavailable { reason }),
         }
     }
 
     /// Returns the earliest position at which `command` can commit, if it is a mutation.
-    fn compute_min_position(&self, command: &Command) -> Option<CatalogPosition> {
+    fn compute_min_position(&self, command: &Command) -> Option<BranchPosition> {
         let Command::Mutate(mutation) = command else {
             return None;
         };
         let CatalogPosition { incarnation, index } = mutation.start;
-        let known_index = self.acknowledged_indexes.lock().get(&incarnation).copied();
-        let index = CommitIndex(
-            index
-                .max(known_index.unwrap_or_default())
-                .0
-                .saturating_add(1),
-        );
-        Some(CatalogPosition { incarnation, index })
+        let index = index.max(self.acknowledgements.get_lower_bound(incarnation));
+        Some(BranchPosition {
+            incarnation,
+            index: CommitIndex(index.0.saturating_add(1)),
+            branch: None,
+        })
     }
 
-    /// Tells the leader how far superseded incarnations have acknowledged this client's mutations.
-    pub(crate) async fn report_superseded_positions(&self) -> Result<(), CatalogError> {
+    /// Lets the leader check that it has this client's last acknowledged mutations.
+    pub(crate) async fn report_positions(&self) -> Result<(), CatalogError> {
         let superseded = self.endpoint.get_superseded_incarnations();
-        let positions = Vec::from_iter(superseded.into_iter().filter_map(|incarnation| {
-            let index = *self.acknowledged_indexes.lock().get(&incarnation)?;
-            Some(CatalogPosition { incarnation, index })
-        }));
+        let mut positions = self.acknowledgements.list_positions();
+        positions.retain(|it| it.branch.is_some() || superseded.contains(&it.incarnation));
         if !positions.is_empty() {
             let request = CatalogRequest::ReportPositions(positions);
-            self.send_idempotent::<()>(Route::Leader, &request).await?;
+            let (IncludedPositions(included), _) =
+                self.send_idempotent(Route::Leader, &request).await?;
+            (self.acknowledgements).remove_implied_positions(&included.unwrap_or_default());
         }
         Ok(())
     }

@@ -226,14 +226,14 @@ impl ClusterView {
     }
 }
 
-/// Lets `status` show the writes of a restore's last second, which no node has listed. Never returns.
+/// Reveals the loss of the catalog's last second of writes, which no node has listed. Never returns.
 async fn report_positions(catalog: CatalogClient, maps: watch::Receiver<Arc<ClusterMap>>) {
     loop {
         sleep(POSITION_REPORT_INTERVAL).await;
         if maps.borrow().membership.feature_level >= FeatureLevel::STRICT_ORDERING
-            && let Err(error) = catalog.report_superseded_positions().await
+            && let Err(error) = catalog.report_positions().await
         {
-            tracing::debug!(%error, "cannot report the positions of superseded incarnations");
+            tracing::debug!(%error, "cannot report the last acknowledged mutations");
         }
     }
 }

@@ -1,11 +1,13 @@
 //! Typed clients of the catalog and of storage nodes, and the verified view of the cluster map.
 
+mod acknowledgements;
 mod catalog_client;
 mod cluster_view;
 mod node_client;
 mod replica_router;
 mod revocations;
 
+pub use acknowledgements::Acknowledgements;
 pub use catalog_client::{CatalogClient, CatalogError};
 pub use cluster_view::{CertificationError, CertifiedNode, ClusterView, StaleMap};
 pub use node_client::{NodeClient, NodeError, receive_reply};

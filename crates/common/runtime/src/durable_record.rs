@@ -109,6 +109,28 @@ impl DurableRecord {
     }
 }
 
+/// One copy in the format of a `DurableRecord`, for a payload that changes too often for an fsync.
+/// A write survives a crash of the process, and after `sync_payload` a power loss. All methods block.
+pub struct UnsyncedRecord(File);
+
+impl UnsyncedRecord {
+    /// Opens or creates the file, and also returns its payload, which is empty if it is damaged.
+    pub fn open(path: &Path) -> io::Result<(Self, Vec<u8>)> {
+        let file = private_file::open_file(path, File::options().create(true).write(true))?;
+        let content = read_copy(path).unwrap_or_default();
+        Ok((Self(file), content.payload))
+    }
+
+    pub fn write_payload(&self, payload: &[u8]) -> io::Result<()> {
+        let (sequence, payload) = (0, payload.to_vec());
+        (self.0).write_all_at(&encode_content(&Content { sequence, payload }), 0)
+    }
+
+    pub fn sync_payload(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+}
+
 fn list_copy_paths(path: &Path) -> [PathBuf; 2] {
     ["0", "1"].map(|extension| path.with_added_extension(extension))
 }

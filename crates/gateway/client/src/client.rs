@@ -21,6 +21,7 @@ use coravel_types::{HospitalId, Identity, MapVersion};
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, path::PathBuf};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -123,6 +124,16 @@ impl Client {
             .clone()
             .run_until_cancelled_owned(auditor.run_audits(suspicions));
         executors.spawn(Priority::Background, audits);
+    }
+
+    /// Keeps the positions of the last acknowledged mutations in the file `path`, so that their
+    /// loss by the catalog is reported after a restart too. Call it before the first mutation.
+    pub async fn record_acknowledgements(&self, path: PathBuf) -> io::Result<()> {
+        let catalog = self.0.monitor.get_view().get_catalog();
+        let writer = catalog.get_acknowledgements().open_record(path).await?;
+        let writer = self.0.shutdown.clone().run_until_cancelled_owned(writer);
+        (catalog.get_endpoint().get_executors()).spawn(Priority::Foreground, writer);
+        Ok(())
     }
 
     /// Waits, without a bound, until the cluster has placement groups and a lease is open.

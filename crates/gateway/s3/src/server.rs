@@ -65,6 +65,7 @@ pub async fn run_gateway(
     let listener = bind_listener(config.listen_address)?;
     let record = SafetyRecord::open(&config, &context.endpoint).await?;
     let client = Client::start(&context, config.client.clone(), keyring.clone())?;
+    record.record_acknowledgements(&client).await;
     let access_keys = AccessKeyCache::new(client.clone(), record.clone());
     background_tasks
         .spawn((record.clone()).maintain_record(client.clone(), context.metrics.clone()));

@@ -1,6 +1,7 @@
 //! The leader's tasks: node reports, hints, status and scheduled commands.
 
 use super::commands::run_internal_commands;
+use super::lost_writes::{PositionReports, add_loss_problems};
 use super::map_changes::MapLocks;
 use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
 use crate::clock::CatalogClock;
@@ -11,18 +12,16 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{InternalCommand, Monitor, ReportStreamId, StateError, StateMachine};
 use coravel_protocol::catalog::CatalogFailure;
-use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::status::{
-    AffectedObjectCursor, AffectedObjectPage, CatalogStatus, ClusterStatus, FaultReport,
-    MAX_SEEN_INCARNATION_COUNT, NodeReport,
+    AffectedObjectCursor, AffectedObjectPage, CatalogStatus, ClusterStatus, FaultReport, NodeReport,
 };
 use coravel_runtime::read_wall_clock_ms;
 use coravel_transport::Stream;
 use coravel_types::{
     CatalogIncarnation, FeatureLevel, FeatureRange, GatewayId, Identity, NodeId, SegmentId,
 };
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -36,7 +35,6 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 const FIRST_REPORTS_TIMEOUT: Duration = Duration::from_secs(1);
 /// Computing hints takes at most one part in this many of a core.
 const HINT_PAUSE_FACTOR: u32 = 10;
-const MAX_REPORTING_GATEWAY_COUNT: usize = 4096;
 
 /// The soft state of one term. It exists once the leader has applied every earlier commit.
 pub struct Leadership {
@@ -46,20 +44,11 @@ pub struct Leadership {
     pub map_locks: MapLocks,
     pub clock: CatalogClock,
     started_at: Instant,
-    /// The last `CatalogRequest::ReportPositions` of each gateway.
-    gateway_positions: parking_lot::Mutex<BTreeMap<GatewayId, Vec<CatalogPosition>>>,
+    pub position_reports: PositionReports,
     pub ended: CancellationToken,
 }
 
 impl Leadership {
-    pub fn record_positions(&self, gateway: GatewayId, positions: &[CatalogPosition]) {
-        let mut reports = self.gateway_positions.lock();
-        if reports.len() < MAX_REPORTING_GATEWAY_COUNT {
-            let positions = positions.iter().take(MAX_SEEN_INCARNATION_COUNT);
-            reports.insert(gateway, positions.copied().collect());
-        }
-    }
-
     /// Runs an operation that reads the disk or visits every placement group.
     pub(super) async fn run_on_monitor<T: Send + 'static>(
         &self,
@@ -197,7 +186,7 @@ async fn run_monitor(replica: &Replica) {
         map_locks: MapLocks::default(),
         clock: CatalogClock::resume_from(&replica.state),
         started_at: Instant::now(),
-        gateway_positions: Default::default(),
+        position_reports: Default::default(),
         ended: CancellationToken::new(),
     });
     replica.leadership.send_replace(Some(leadership.clone()));
@@ -402,11 +391,9 @@ pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogF
             .map(|age| age.as_secs()),
     };
     let computation = leadership.run_on_monitor(replica, |monitor, state| {
-        let status =
-            monitor.compute_status(state, catalog, Instant::now(), read_wall_clock_ms())?;
-        Ok((status, state.read_lineage()?))
+        monitor.compute_status(state, catalog, Instant::now(), read_wall_clock_ms())
     });
-    let (mut status, lineage) = computation.await?;
+    let mut status = computation.await?;
     status.writable &= !status.catalog.is_full;
     if replica.is_commit_stalled.load(Relaxed) {
         status.writable = false;
@@ -416,20 +403,6 @@ pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogF
         );
         (status.processes).add_problem(Identity::Catalog(replica.id.host), description);
     }
-    let mut losses = BTreeMap::new();
-    for (&gateway, positions) in leadership.gateway_positions.lock().iter() {
-        let lost = positions
-            .iter()
-            .filter(|&&it| !lineage.includes_position(it));
-        losses.extend(lost.map(|position| (position.incarnation, gateway)));
-    }
-    for (incarnation, gateway) in losses {
-        let description = format!(
-            "it has acknowledged writes of catalog incarnation {incarnation} that the restored \
-             catalog lacks: restore from a more recent archive, or salvage the lost writes and \
-             run `coravel catalog accept-loss {incarnation}`"
-        );
-        (status.processes).add_problem(Identity::Gateway(gateway), description);
-    }
+    add_loss_problems(replica, &leadership, &mut status).await?;
     Ok(status)
 }

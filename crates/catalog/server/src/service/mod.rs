@@ -8,6 +8,7 @@ mod feed;
 mod health;
 mod internal_server;
 mod leadership;
+mod lost_writes;
 mod map_changes;
 mod proposals;
 mod reads;

@@ -13,6 +13,7 @@ mod first_scrub;
 mod identity;
 mod leaders;
 mod limits;
+mod lost_writes;
 mod proxy;
 mod requests;
 mod restarts;

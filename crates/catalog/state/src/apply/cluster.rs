@@ -99,11 +99,19 @@ impl Batch<'_> {
         self.require_feature_level(FeatureLevel::STRICT_RECOVERY)?;
         let mut branches = self.tables.read_branches()?;
         branches.add_branch(self.get_index(), branch);
+        self.state.branch = branch.id;
         Ok((self.tables).insert(
             BRANCHES_ROW.0,
             &Key::from_integer(BRANCHES_ROW.1),
             &branches,
         )?)
+    }
+
+    pub(super) fn record_rollback(&mut self) -> RequestResult<()> {
+        self.require_feature_level(FeatureLevel::STRICT_RECOVERY)?;
+        self.state.header.rollback_reported_at = Some(self.get_index());
+        // A lost commit may have completed any upload, so none is aborted for its age (I13).
+        Ok(self.tables.remove_rows(UPLOAD_QUEUE, &Key::default())?)
     }
 
     pub(super) fn start_restored_incarnation(

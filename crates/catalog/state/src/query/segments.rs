@@ -50,6 +50,9 @@ impl View {
             Some(SegmentRecord::Dead) => Verdict::Dead,
             None if key.lease.0 < self.state.header.incarnation_started_at.0 => Verdict::Unknown,
             None if self.tables.get(OPEN_LEASES, &lease_key)?.is_some() => Verdict::Retained,
+            None if Some(CommitIndex(key.lease.0)) < self.state.header.rollback_reported_at => {
+                Verdict::Unknown
+            }
             None => Verdict::Dead,
         })
     }

@@ -1,0 +1,126 @@
+//! Compares the gateways' last acknowledged mutations with the catalog's history.
+
+use super::commands::run_internal_commands;
+use super::leadership::{Leadership, get_leadership};
+use super::reads::wait_for_commits;
+use crate::replica::Replica;
+use coravel_catalog_raft::storage::run_blocking;
+use coravel_catalog_state::{Branches, InternalCommand, Lineage, StateError};
+use coravel_protocol::catalog::{CatalogFailure, IncludedPositions, MAX_POSITION_COUNT};
+use coravel_protocol::history::BranchPosition;
+use coravel_protocol::status::ClusterStatus;
+use coravel_types::{CatalogIncarnation, GatewayId, Identity};
+use parking_lot::Mutex;
+use std::collections::BTreeMap;
+use tokio::sync::OnceCell;
+
+const MAX_REPORTING_GATEWAY_COUNT: usize = 4096;
+
+/// The soft state of one leader.
+#[derive(Default)]
+pub struct PositionReports {
+    /// The lost positions in each gateway's last `CatalogRequest::ReportPositions`.
+    positions: Mutex<BTreeMap<GatewayId, Vec<BranchPosition>>>,
+    /// Set once this leader has committed `InternalCommand::RecordRollback`.
+    rollback_record: OnceCell<()>,
+}
+
+struct CatalogHistory {
+    incarnation: CatalogIncarnation,
+    lineage: Lineage,
+    branches: Branches,
+}
+
+impl CatalogHistory {
+    async fn read_state(replica: &Replica) -> Result<Self, CatalogFailure> {
+        let state = replica.state.clone();
+        let read_rows = move || -> Result<_, StateError> {
+            Ok(Self {
+                incarnation: state.get_position().incarnation,
+                lineage: state.read_lineage()?,
+                branches: state.read_branches()?,
+            })
+        };
+        (run_blocking(read_rows).await).map_err(|error| replica.stop_with_error(error))
+    }
+
+    /// The history must include every commit that preceded the report of `position`.
+    fn has_lost_position(&self, position: &BranchPosition) -> bool {
+        let &BranchPosition {
+            incarnation,
+            index,
+            branch,
+        } = position;
+        let is_replaced = branch.is_some_and(|id| self.branches.conflicts_with_commit(id, index));
+        if incarnation == self.incarnation {
+            return is_replaced;
+        }
+        (is_replaced || index > self.lineage.get_last_index(incarnation))
+            && !self.lineage.is_loss_accepted(incarnation)
+    }
+}
+
+pub async fn check_positions(
+    replica: &Replica,
+    gateway: GatewayId,
+    mut positions: Vec<BranchPosition>,
+) -> Result<IncludedPositions, CatalogFailure> {
+    let leadership = get_leadership(replica)?;
+    let reports = &leadership.position_reports;
+    positions.truncate(MAX_POSITION_COUNT);
+    // A deposed leader lacks its successor's branch.
+    wait_for_commits(replica).await?;
+    let history = CatalogHistory::read_state(replica).await?;
+    let has_branch = positions.iter().any(|it| it.branch.is_some());
+    let (lost, included): (Vec<_>, _) = positions
+        .iter()
+        .partition(|it| history.has_lost_position(it));
+    if lost
+        .iter()
+        .any(|it: &BranchPosition| it.incarnation == history.incarnation)
+        && replica.state.get_branch_position().is_some()
+    {
+        let record_rollback = async || {
+            tracing::error!(%gateway, "the catalog has lost commits that it has acknowledged");
+            let commands = vec![InternalCommand::RecordRollback];
+            (run_internal_commands(replica, leadership.clock, commands).await).map(drop)
+        };
+        reports
+            .rollback_record
+            .get_or_try_init(record_rollback)
+            .await?;
+    }
+    let mut reported = reports.positions.lock();
+    if reported.len() < MAX_REPORTING_GATEWAY_COUNT {
+        reported.insert(gateway, lost);
+    }
+    Ok(IncludedPositions(has_branch.then_some(included)))
+}
+
+pub async fn add_loss_problems(
+    replica: &Replica,
+    leadership: &Leadership,
+    status: &mut ClusterStatus,
+) -> Result<(), CatalogFailure> {
+    let history = CatalogHistory::read_state(replica).await?;
+    let mut losses = BTreeMap::new();
+    for (&gateway, positions) in leadership.position_reports.positions.lock().iter() {
+        let lost = positions.iter().filter(|it| history.has_lost_position(it));
+        losses.extend(lost.map(|position| (position.incarnation, gateway)));
+    }
+    for (incarnation, gateway) in losses {
+        let description = if incarnation == history.incarnation {
+            "it has acknowledged writes that the catalog has lost in a rollback: restore from an \
+             archive that has them, or salvage them, take a backup and restore that"
+                .to_owned()
+        } else {
+            format!(
+                "it has acknowledged writes of catalog incarnation {incarnation} that the restored \
+                 catalog lacks: restore from a more recent archive, or salvage the lost writes and \
+                 run `coravel catalog accept-loss {incarnation}`"
+            )
+        };
+        (status.processes).add_problem(Identity::Gateway(gateway), description);
+    }
+    Ok(())
+}

@@ -1,0 +1,172 @@
+//! The last mutations that the catalog has acknowledged to a gateway. No other process may know of
+//! them, so only these positions reveal that a restore or a rollback has lost its last second.
+
+use coravel_protocol::catalog::MAX_POSITION_COUNT;
+use coravel_protocol::history::BranchPosition;
+use coravel_runtime::{UnsyncedRecord, run_blocking};
+use coravel_types::tagged::{decode_value, encode_value};
+use coravel_types::{CatalogIncarnation, CommitIndex};
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+/// After a slower write of the record, no mutation waits until that write ends.
+const WRITE_TIMEOUT: Duration = Duration::from_millis(100);
+const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Default)]
+struct PositionList {
+    /// The greatest position of each branch, oldest first.
+    positions: Vec<BranchPosition>,
+    version: u64,
+}
+
+#[derive(Default)]
+pub struct Acknowledgements {
+    list: watch::Sender<PositionList>,
+    /// The `version` that the record has. `None` if there is no record, or its write is stalled.
+    written_version: watch::Sender<Option<u64>>,
+}
+
+impl Acknowledgements {
+    pub(crate) fn list_positions(&self) -> Vec<BranchPosition> {
+        self.list.borrow().positions.clone()
+    }
+
+    /// Returns the greatest index of `incarnation` that has no branch, or 0.
+    pub(crate) fn get_lower_bound(&self, incarnation: CatalogIncarnation) -> CommitIndex {
+        let list = self.list.borrow();
+        let mut positions = list.positions.iter();
+        let position = positions.find(|it| it.incarnation == incarnation && it.branch.is_none());
+        position.map(|it| it.index).unwrap_or_default()
+    }
+
+    /// Returns once `position` survives a crash of the process.
+    pub(crate) async fn record_position(&self, position: BranchPosition) {
+        let version = self.add_position(position);
+        let mut receiver = self.written_version.subscribe();
+        let write = receiver.wait_for(|written| written.is_none_or(|it| it >= version));
+        if timeout(WRITE_TIMEOUT, write).await.is_err() {
+            self.written_version.send_if_modified(|written| {
+                written.take_if(|written| *written < version).is_some()
+            });
+        }
+    }
+
+    fn add_position(&self, position: BranchPosition) -> u64 {
+        let mut version = 0;
+        self.list.send_modify(|list| {
+            let get_key = |it: &BranchPosition| (it.incarnation, it.branch);
+            let positions = &mut list.positions;
+            match (positions.iter_mut()).find(|it| get_key(it) == get_key(&position)) {
+                Some(known) => known.index = known.index.max(position.index),
+                None => positions.push(position),
+            }
+            positions.drain(..positions.len().saturating_sub(MAX_POSITION_COUNT));
+            list.version += 1;
+            version = list.version;
+        });
+        version
+    }
+
+    /// Keeps only the last of the `included` positions of each incarnation, which implies the others.
+    pub(crate) fn remove_implied_positions(&self, included: &[BranchPosition]) {
+        let is_implied = |position: &BranchPosition| {
+            included.contains(position)
+                && (included.iter())
+                    .any(|it| it.incarnation == position.incarnation && it.index > position.index)
+        };
+        self.list.send_if_modified(|list| {
+            list.positions.extract_if(.., |it| is_implied(it)).count() > 0
+        });
+    }
+
+    /// Adds the positions of the record at `path`, and returns a future that keeps it current and
+    /// never ends. Call it before the first mutation.
+    pub async fn open_record(
+        self: Arc<Self>,
+        path: PathBuf,
+    ) -> io::Result<impl Future<Output = ()>> {
+        let (record, payload) = run_blocking(move || UnsyncedRecord::open(&path)).await??;
+        let positions: Vec<BranchPosition> = match &payload[..] {
+            [] => Vec::new(),
+            payload => decode_value(payload).map_err(io::Error::other)?,
+        };
+        for position in positions {
+            self.add_position(position);
+        }
+        (self.written_version).send_replace(Some(self.list.borrow().version));
+        let record = Arc::new(record);
+        Ok(async move {
+            tokio::join!(self.write_changes(&record), self.sync_changes(&record));
+        })
+    }
+
+    async fn write_changes(&self, record: &Arc<UnsyncedRecord>) {
+        let (mut receiver, mut was_failing) = (self.list.subscribe(), false);
+        loop {
+            let PositionList { positions, version } = receiver.borrow_and_update().clone();
+            let record = record.clone();
+            let write = run_blocking(move || record.write_payload(&encode_value(&positions)));
+            let result = write.await.map_err(io::Error::from).flatten();
+            if let (Err(error), false) = (&result, was_failing) {
+                tracing::error!(%error, "cannot record the last acknowledged mutation");
+            }
+            was_failing = result.is_err();
+            self.written_version.send_replace(Some(version));
+            drop(receiver.changed().await);
+        }
+    }
+
+    async fn sync_changes(&self, record: &Arc<UnsyncedRecord>) {
+        let mut receiver = self.written_version.subscribe();
+        while receiver.changed().await.is_ok() {
+            let record = record.clone();
+            if let Ok(Err(error)) = run_blocking(move || record.sync_payload()).await {
+                tracing::warn!(%error, "cannot sync the record of the last acknowledged mutation");
+            }
+            sleep(SYNC_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_protocol::history::BranchId;
+
+    fn build_position(branch: u64, index: u64) -> BranchPosition {
+        BranchPosition {
+            incarnation: CatalogIncarnation(1),
+            index: CommitIndex(index),
+            branch: Some(BranchId(branch)),
+        }
+    }
+
+    #[test]
+    fn lost_position_outlasts_any_number_of_included_branches() {
+        let acknowledgements = Acknowledgements::default();
+        let lost = build_position(1, 50);
+        acknowledgements.add_position(lost);
+        for number in 2..100 {
+            acknowledgements.add_position(build_position(number, number));
+            acknowledgements.remove_implied_positions(&acknowledgements.list_positions()[1..]);
+        }
+        let expected = [lost, build_position(99, 99)];
+        assert_eq!(acknowledgements.list_positions(), expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_record_delays_one_mutation() {
+        let acknowledgements = Acknowledgements::default();
+        acknowledgements.written_version.send_replace(Some(0));
+        let start = tokio::time::Instant::now();
+        for index in 1..4 {
+            (acknowledgements.record_position(build_position(1, index))).await;
+        }
+        assert_eq!(start.elapsed(), WRITE_TIMEOUT);
+    }
+}
