@@ -3,8 +3,8 @@
 //! A *data message* holds one or more whole, consecutive blocks and nothing else.
 
 use coravel_types::{
-    BatchItem, CommitIndex, DiskIncarnation, GroupId, Identity, MapVersion, NodeId,
-    ProjectionDigests, ProjectionHeader, SegmentDescriptor, SegmentId, SignedRevocation,
+    BatchItem, CatalogIncarnation, CommitIndex, DiskIncarnation, GroupId, Identity, MapVersion,
+    NodeId, ProjectionDigests, ProjectionHeader, SegmentDescriptor, SegmentId, SignedRevocation,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -102,6 +102,10 @@ pub enum NodeRequest {
     /// refuse it. Reply, once the node applies the revocation: `()`.
     #[n(20)]
     Revoke(#[n(0)] Box<SignedRevocation>),
+    /// Every role; from `FeatureLevel::STRICT_RECOVERY`. Reply: `bool`, whether the node knows that
+    /// a restore has superseded the incarnation.
+    #[n(30)]
+    IsSuperseded(#[n(0)] CatalogIncarnation),
 }
 
 impl NodeRequest {

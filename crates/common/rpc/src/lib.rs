@@ -3,6 +3,7 @@
 mod acknowledgements;
 mod catalog_client;
 mod cluster_view;
+mod incarnation_check;
 mod node_client;
 mod replica_router;
 mod revocations;

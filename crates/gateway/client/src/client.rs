@@ -12,7 +12,7 @@ use crate::{ClientConfig, ClientError, Result};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use coravel_protocol::query::TypedQuery;
-use coravel_rpc::{CatalogClient, ClusterView};
+use coravel_rpc::{CatalogClient, ClusterView, NodeClient};
 use coravel_runtime::Priority;
 use coravel_segment::{Keyring, SealError, open_document, seal_document};
 use coravel_service::ServiceContext;
@@ -26,6 +26,7 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+const INCARNATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const STRAGGLER_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One hospital's access to a cluster. Clones share all state.
@@ -46,6 +47,8 @@ pub(crate) struct ClientState {
     pub stragglers: TaskTracker,
     pub suspicions: mpsc::Sender<Suspicion>,
     keyring: ArcSwap<Keyring>,
+    /// Cancelled after the first `NodeClient::check_incarnation` with a map.
+    first_incarnation_check: CancellationToken,
     lease_maintenance: TaskTracker,
     shutdown: CancellationToken,
 }
@@ -96,6 +99,7 @@ impl Client {
             stragglers: TaskTracker::new(),
             suspicions,
             keyring: ArcSwap::from_pointee(keyring),
+            first_incarnation_check: CancellationToken::new(),
             lease_maintenance: TaskTracker::new(),
             shutdown,
             config,
@@ -124,6 +128,26 @@ impl Client {
             .clone()
             .run_until_cancelled_owned(auditor.run_audits(suspicions));
         executors.spawn(Priority::Background, audits);
+        let nodes = NodeClient::new(state.monitor.get_view().clone());
+        let first_check = state.first_incarnation_check.clone();
+        state.monitor.spawn_task(async move {
+            let mut maps = nodes.get_view().subscribe_map();
+            drop(
+                maps.wait_for(|map| map.version != MapVersion::default())
+                    .await,
+            );
+            loop {
+                nodes.check_incarnation().await;
+                first_check.cancel();
+                tokio::time::sleep(INCARNATION_CHECK_INTERVAL).await;
+            }
+        });
+    }
+
+    /// Waits, without a bound, until the client has a map and has asked nodes whether a restore has
+    /// superseded its catalog. An earlier query may be answered by such a catalog.
+    pub async fn wait_for_incarnation_check(&self) {
+        self.0.first_incarnation_check.cancelled().await;
     }
 
     /// Keeps the positions of the last acknowledged mutations in the file `path`, so that their
@@ -143,6 +167,7 @@ impl Client {
         {
             tracing::info!("waiting for the catalog and its placement groups");
         }
+        self.wait_for_incarnation_check().await;
         // The probes measure the latencies by which the first read selects its sources.
         let monitor = self.0.monitor.clone();
         self.0

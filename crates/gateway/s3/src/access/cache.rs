@@ -100,6 +100,8 @@ impl AccessKeyCache {
         if self.0.snapshot.load().read_at > Some(time) {
             return Ok(());
         }
+        // Every request needs a key, so none is answered before this.
+        self.0.client.wait_for_incarnation_check().await;
         let read_at = Some(Instant::now());
         let document = read_document(&self.0.client).await?;
         let revocations = self.merge_revocations(&document);

@@ -17,7 +17,7 @@ pub async fn authorize_request(
     let get_slot =
         |node: NodeId| (context.view.get_certified_slot(node.operator)).map_err(deny_request);
     match (request, caller) {
-        (NodeRequest::Probe, _)
+        (NodeRequest::Probe | NodeRequest::IsSuperseded(_), _)
         | (NodeRequest::Scrub | NodeRequest::Revoke(_), Identity::Admin)
         | (NodeRequest::GetForegroundLoad, Identity::Node(_)) => Ok(()),
         (

@@ -204,6 +204,10 @@ impl RequestServer {
                 Box::pin(apply_revocation(context, *signed)).await?;
                 send_reply(stream, ()).await
             }
+            NodeRequest::IsSuperseded(incarnation) => {
+                let superseded = context.view.get_endpoint().get_superseded_incarnations();
+                send_reply(stream, superseded.contains(&incarnation)).await
+            }
             NodeRequest::GetForegroundLoad => send_reply(stream, ForegroundLoad::Idle).await,
             NodeRequest::ComputeTerm(_) | NodeRequest::RepairBatch(_) => {
                 unreachable!("serve_stream delegates repair requests")
@@ -251,6 +255,7 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::ConfirmProjections { .. } => "confirm_projections",
         NodeRequest::Scrub => "scrub",
         NodeRequest::Revoke(_) => "revoke",
+        NodeRequest::IsSuperseded(_) => "is_superseded",
         NodeRequest::GetForegroundLoad => "get_foreground_load",
     }
 }
