@@ -4,17 +4,23 @@ use crate::config::load_credentials;
 use crate::{AdminConfig, DeploymentError, Enrolment, Trust};
 use coravel_pki::{CertificateBundle, Credentials, find_operator_keys};
 use coravel_protocol::command::{AdminCommand, Command};
+use coravel_protocol::node::NodeRequest;
 use coravel_protocol::query::GetPosition;
 use coravel_protocol::status::ClusterStatus;
-use coravel_rpc::{CatalogClient, ClusterView};
+use coravel_rpc::{CatalogClient, ClusterView, NodeClient};
 use coravel_runtime::Executors;
 use coravel_transport::Endpoint;
-use coravel_types::{CatalogHostId, ClusterMap, Identity, OperatorId, Revocation, Slot};
+use coravel_types::{CatalogHostId, ClusterMap, Identity, OperatorId, Revocation, Slot, SlotGrant};
+use futures::future::join_all;
 use std::collections::BTreeMap;
+use std::time::Duration;
+use tokio::time::timeout;
 
 const GROUPS_PER_NODE: u32 = 16;
 const MIN_DEFAULT_GROUP_COUNT: u32 = 64;
 const MAX_DEFAULT_GROUP_COUNT: u32 = 16_384;
+const QUERIED_NODES_PER_OPERATOR: usize = 4;
+const NODE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns a placement group count that spreads a failed disk over its operator's other nodes.
 pub fn choose_group_count(node_count: u32) -> u32 {
@@ -121,7 +127,8 @@ impl Administrator {
         new_name: &str,
     ) -> Result<Slot, DeploymentError> {
         let trust = self.open_trust()?;
-        let map = self.open_view().await?.get_map();
+        let view = self.open_view().await?;
+        let map = view.get_map();
         let (old, slot) = trust.reconcile_operator(old_name, &map)?;
         let slot = slot.ok_or_else(|| DeploymentError::NoSlot {
             name: old_name.to_owned(),
@@ -132,6 +139,15 @@ impl Administrator {
             // A grant is permanent, so it is not signed for a command that is bound to be refused.
             (new, None) => {
                 check_replacement(&self.get_status().await?, old_name, new_name)?;
+                // The records and the catalog may both be from before an earlier grant.
+                let earlier_slots = fetch_granted_slots(view, new).await;
+                if let Some(&earlier) = earlier_slots.iter().find(|&&it| it != slot) {
+                    trust.grant_slot(new_name, earlier)?;
+                    return Err(DeploymentError::SecondSlot {
+                        name,
+                        slot: earlier,
+                    });
+                }
                 self.run_command(AdminCommand::CheckReplacement { old, new })
                     .await?;
             }
@@ -153,6 +169,25 @@ impl Administrator {
             name: name.to_owned(),
         })
     }
+}
+
+/// Returns the slots for which nodes have recorded a valid grant to `operator`.
+async fn fetch_granted_slots(view: ClusterView, operator: OperatorId) -> Vec<Slot> {
+    let (map, credentials) = (view.get_map(), view.get_endpoint().get_credentials());
+    let (client, request) = (NodeClient::new(view), NodeRequest::FindSlotGrant(operator));
+    let targets = map.membership.operators.keys().flat_map(|&owner| {
+        let nodes = map.nodes.keys().filter(move |node| node.operator == owner);
+        let slot = map.get_grant(owner).map(|grant| grant.slot);
+        (nodes.take(QUERIED_NODES_PER_OPERATOR)).filter_map(move |&node| Some((node, slot?)))
+    });
+    let fetch_slot = async |(node, slot)| {
+        let call = client.call_node::<Option<SlotGrant>>(node, slot, &request, Default::default());
+        let grant = timeout(NODE_TIMEOUT, call).await.ok()?.ok()??;
+        let is_signed = (credentials.get_trust_anchor().verify_slot_grant(&grant)).is_ok();
+        (is_signed && grant.operator == operator).then_some(grant.slot)
+    };
+    let slots = join_all(targets.map(fetch_slot)).await;
+    slots.into_iter().flatten().collect()
 }
 
 /// Checks against the catalog what the Trust's records miss if they are old, before they change.

@@ -4,7 +4,8 @@
 
 use coravel_types::{
     BatchItem, CatalogIncarnation, CommitIndex, DiskIncarnation, GroupId, Identity, MapVersion,
-    NodeId, ProjectionDigests, ProjectionHeader, SegmentDescriptor, SegmentId, SignedRevocation,
+    NodeId, OperatorId, ProjectionDigests, ProjectionHeader, SegmentDescriptor, SegmentId,
+    SignedRevocation,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -106,6 +107,10 @@ pub enum NodeRequest {
     /// a restore has superseded the incarnation.
     #[n(30)]
     IsSuperseded(#[n(0)] CatalogIncarnation),
+    /// Administrators. Nodes before release 0.5 refuse it. Reply: `Option<SlotGrant>`, the first
+    /// grant to the operator that any of the node's maps has had.
+    #[n(31)]
+    FindSlotGrant(#[n(0)] OperatorId),
 }
 
 impl NodeRequest {

@@ -177,7 +177,13 @@ impl ClusterView {
             .get_credentials()
             .get_trust_anchor()
             .verify_slot_grant(grant)?;
-        Ok(*self.0.slots.write().entry(operator).or_insert(grant.slot))
+        // A node's store checks its own slot, and stops the node if that has changed.
+        let endpoint = self.get_endpoint();
+        let is_own =
+            matches!(endpoint.get_identity(), Identity::Node(it) if it.operator == operator);
+        let first_grant = endpoint.find_slot_grant(operator).filter(|_| !is_own);
+        let slot = first_grant.map_or(grant.slot, |first| first.slot);
+        Ok(*self.0.slots.write().entry(operator).or_insert(slot))
     }
 
     pub fn get_certified_node(&self, id: NodeId) -> Result<CertifiedNode, CertificationError> {

@@ -6,11 +6,12 @@
 
 use crate::Endpoint;
 use coravel_types::{
-    CatalogIncarnation, Identity, Membership, PublicKey, Revocation, SignedRevocation,
+    CatalogIncarnation, Identity, Membership, OperatorId, PublicKey, Revocation, SignedRevocation,
+    SlotGrant,
 };
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// What a process stores durably. It only grows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
@@ -29,6 +30,9 @@ pub struct PermanentRevocations {
     /// The catalog incarnations that a restore has superseded. The process never uses one again.
     #[cbor(n(4), default)]
     pub superseded_incarnations: BTreeSet<CatalogIncarnation>,
+    /// The first verified grant to each operator, which excludes it from every other slot.
+    #[cbor(n(5), default)]
+    pub slot_grants: BTreeMap<OperatorId, SlotGrant>,
 }
 
 impl PermanentRevocations {
@@ -38,6 +42,9 @@ impl PermanentRevocations {
         self.has_first_map |= other.has_first_map;
         self.used_incarnations.extend(&other.used_incarnations);
         (self.superseded_incarnations).extend(&other.superseded_incarnations);
+        for (&operator, grant) in &other.slot_grants {
+            (self.slot_grants.entry(operator)).or_insert_with(|| grant.clone());
+        }
     }
 }
 
@@ -66,6 +73,11 @@ impl Endpoint {
         tracked.permanent.superseded_incarnations.clone()
     }
 
+    pub fn find_slot_grant(&self, operator: OperatorId) -> Option<SlotGrant> {
+        let tracked = self.context.revocations.0.lock();
+        tracked.permanent.slot_grants.get(&operator).cloned()
+    }
+
     /// Records that `incarnation` supersedes `ancestors` and every other one that the process has
     /// used. Returns false, and changes nothing, if `incarnation` is itself superseded.
     pub fn adopt_incarnation(
@@ -91,6 +103,13 @@ impl Endpoint {
             for signed in &membership.signed_revocations {
                 if !permanent.signed.contains(signed) && anchor.verify_revocation(signed).is_ok() {
                     permanent.signed.insert(signed.clone());
+                }
+            }
+            for grant in (membership.operators.values()).filter_map(|it| it.grant.as_ref()) {
+                if !permanent.slot_grants.contains_key(&grant.operator)
+                    && anchor.verify_slot_grant(grant).is_ok()
+                {
+                    permanent.slot_grants.insert(grant.operator, grant.clone());
                 }
             }
             listed.clone_from(&membership.revocations);

@@ -1,9 +1,10 @@
 //! Catalog replicas with empty or old disks, a new host, and a restored backup (I13, I14).
 
 use crate::support::*;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use coravel_cluster_tests::{Objects, TestCluster, TestOptions, retry_until_ok, wait_until};
 use coravel_devcluster::Role;
+use coravel_protocol::status::OperatorStatus;
 use coravel_types::CatalogHostId;
 use std::path::Path;
 
@@ -181,6 +182,64 @@ async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_
         .run_command(&["catalog", "accept-loss", &second_incarnation])
         .await?;
     assert_eq!(cluster.wait_until_repaired().await?.processes.problems, []);
+    cluster.finish()
+}
+
+/// The restored catalog stops, so the old replicas find it no more than across a partition.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gateway_that_missed_a_restore_refuses_the_old_quorum() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default().with_gateways(2)).await?;
+    let backup_file = format_path(&cluster.get_directory().join("backup"));
+    (cluster.run_command(&["catalog", "backup", "--output", &backup_file])).await?;
+    cluster.kill_processes(&["gateway1"])?;
+    let replicas = cluster.list_names(Role::Catalog);
+    for name in &replicas {
+        cluster.save_disk(name).await?;
+    }
+    restore_catalog(&mut cluster, &backup_file).await?;
+    let put_object = async || Ok(cluster.s3[0].put_object("study", vec![1; 1000]).await?);
+    retry_until_ok("a write", put_object).await?;
+    cluster.wait_until_repaired().await?;
+    cluster.kill_processes(&replicas)?;
+    for name in &replicas {
+        cluster.roll_back_disk(name)?;
+    }
+    cluster.start_and_wait(&replicas).await?;
+    cluster.start_processes(&["gateway1"])?;
+    let get_status = async || {
+        let result = cluster.s3[1].get_object("study").await;
+        let status = result.err().and_then(|error| error.get_status());
+        status.context("the gateway does not listen")
+    };
+    assert_eq!(retry_until_ok("a response", get_status).await?, 503);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nodes_remember_a_grant_that_the_trust_and_the_catalog_have_lost() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    cluster.put_objects("study", [1000]).await?;
+    cluster.add_operator("standby", None).await?;
+    let records_path = cluster.get_directory().join("root/records.toml");
+    let records = std::fs::read(&records_path)?;
+    let backup_file = format_path(&cluster.get_directory().join("backup"));
+    (cluster.run_command(&["catalog", "backup", "--output", &backup_file])).await?;
+    let replace_operator = async |cluster: &TestCluster, old| {
+        let is_up = |it: &OperatorStatus| it.name == "standby" && it.up_node_count > 0;
+        (cluster.wait_for("the standby", |it| it.operators.iter().any(is_up))).await?;
+        (cluster.run_command(&["operator", "replace", old, "--with", "standby"])).await
+    };
+    replace_operator(&cluster, "op0").await?;
+    cluster.wait_until_repaired().await?;
+    let nodes = cluster.list_names(Role::Node);
+    cluster.stop_processes(&nodes)?;
+
+    std::fs::write(&records_path, records)?;
+    restore_catalog(&mut cluster, &backup_file).await?;
+    cluster.start_and_wait(&nodes).await?;
+    let error = replace_operator(&cluster, "op1").await.unwrap_err();
+    assert!(error.to_string().contains("bound to slot 0"), "{error}");
+    replace_operator(&cluster, "op0").await?;
     cluster.finish()
 }
 

@@ -18,7 +18,10 @@ pub async fn authorize_request(
         |node: NodeId| (context.view.get_certified_slot(node.operator)).map_err(deny_request);
     match (request, caller) {
         (NodeRequest::Probe | NodeRequest::IsSuperseded(_), _)
-        | (NodeRequest::Scrub | NodeRequest::Revoke(_), Identity::Admin)
+        | (
+            NodeRequest::Scrub | NodeRequest::Revoke(_) | NodeRequest::FindSlotGrant(_),
+            Identity::Admin,
+        )
         | (NodeRequest::GetForegroundLoad, Identity::Node(_)) => Ok(()),
         (
             &NodeRequest::PutProjection {
@@ -75,7 +78,7 @@ pub async fn authorize_request(
             }
             check_assignment(&map, group, slot, assignment, headers)
         }
-        (NodeRequest::Scrub | NodeRequest::Revoke(_), _) => {
+        (NodeRequest::Scrub | NodeRequest::Revoke(_) | NodeRequest::FindSlotGrant(_), _) => {
             Err(deny_request(format!("{caller} is not an administrator")))
         }
         (NodeRequest::GetForegroundLoad | NodeRequest::ConfirmProjections { .. }, _) => {

@@ -208,6 +208,13 @@ impl RequestServer {
                 let superseded = context.view.get_endpoint().get_superseded_incarnations();
                 send_reply(stream, superseded.contains(&incarnation)).await
             }
+            NodeRequest::FindSlotGrant(operator) => {
+                send_reply(
+                    stream,
+                    context.view.get_endpoint().find_slot_grant(operator),
+                )
+                .await
+            }
             NodeRequest::GetForegroundLoad => send_reply(stream, ForegroundLoad::Idle).await,
             NodeRequest::ComputeTerm(_) | NodeRequest::RepairBatch(_) => {
                 unreachable!("serve_stream delegates repair requests")
@@ -256,6 +263,7 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::Scrub => "scrub",
         NodeRequest::Revoke(_) => "revoke",
         NodeRequest::IsSuperseded(_) => "is_superseded",
+        NodeRequest::FindSlotGrant(_) => "find_slot_grant",
         NodeRequest::GetForegroundLoad => "get_foreground_load",
     }
 }
