@@ -32,3 +32,12 @@ fails without the change.
 **A second regression.** A model tester showed that `revoke key` gives the same refusal, so a replica stayed out of service after
 it had loaded a new key. It now resumes once the refusing host answers its new credentials from the same group
 (`replica_with_a_revoked_key_resumes_under_a_new_one`, which failed before).
+
+**Third fix.** The nodes know of the restore even where the old replicas do not. A gateway asks one node of each slot before its first answer
+and then every second, and refuses its map's incarnation for good if four have left it. Three would let a tolerated coalition disable a gateway.
+`gateway_that_missed_a_restore_refuses_the_old_quorum` gets 404 from release 0.4.0, and the script that showed it passes.
+It costs level 5, six requests per gateway and second, and up to 1 s at a gateway's start while nodes are silent.
+
+**Still open** (`isolated_old_quorum`, now with the nodes cut off too). A gateway that reaches only the old quorum sees exactly what it sees when
+two replicas and the nodes are down and nothing was restored. No rule can refuse the one and serve the other, and listings and HEAD work in the latter today.
+A running gateway needs up to a second to learn of the restore. Nodes do not ask each other; that was not attempted.

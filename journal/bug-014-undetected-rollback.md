@@ -22,3 +22,13 @@ record in each second in which it lists new segments. Up to about 1 KiB more met
 probe before it accepts entries. Appends and snapshots are now checked too. That alone failed the test, because the hash comparison came first,
 so a replica that exits as corrupt also probes, and removes its marker if it holds lost commits.
 `paused_replica_with_lost_commits_accepts_no_entry` fails without either change. By reading, a replica that was marked corrupt before the rollback still refills.
+
+**The last second.** Gateways now report [their stored positions](bug-240-restore-loss-unreported.md) for the current incarnation too, every
+second and before they close a lease. A leader that lacks one shows it in `status`, and commits `RecordRollback`, after which a segment of an earlier lease
+is `Unknown` unless it has a record. `rollback_of_the_last_write_is_reported_and_keeps_the_segments_of_its_lease` fails if leaders start
+no branch, and the script with a restarted gateway passes. It costs level 5 and one request per gateway and second. A gateway that lies can keep abandoned uploads from
+being freed; `status` names it, and a revocation ends that for later leases.
+
+**Still open.** If that gateway stays down until its lease expires, nodes delete the write (`last_second_rollback`). The running processes
+and their disks are then exactly as after a tolerated restart in which the PUT never committed, and there its projections must be freed.
+Only a durable confirmation by the nodes between each commit and its response would separate the two, at a second fsync on five operators for every write. That was not built.

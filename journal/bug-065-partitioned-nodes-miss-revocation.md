@@ -13,3 +13,8 @@ another promise forbids.
 **Result.** The script passes.
 
 **Cost.** A new request to nodes, which earlier releases refuse. `revoke` waits up to 5 s per 256 silent nodes.
+
+**No fix exists for the rest** (`isolated_nodes_serve_revoked`). Compare two runs in which a node hears only from one gateway, which is downloading.
+In the first, the catalog is down and nobody is revoked. In the second, the catalog and the administrator cannot reach the node, and the gateway is revoked.
+The revoked gateway can send the same messages as in the first run, since it needs nothing from the catalog there. So the node acts the same
+in both: any timeout, lease or token that ends the second download ends the first. Passing revocations between nodes helps only where one of them is reachable, which this case excludes.

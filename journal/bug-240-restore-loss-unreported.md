@@ -10,8 +10,18 @@ the leader, which compares it with the lineage.
 
 **Test.** `status_reports_a_lost_write_that_only_its_gateway_has_seen` fails without the fix. The script passes.
 
-**Costs.** The report needs feature level 4. **Remaining:** a gateway forgets the bound at a restart, and the bound can miss a
+**Costs.** The report needs feature level 4. A gateway forgot the bound at a restart, and the bound could miss a
 last write that overlapped others.
 
 `status_reports_the_commits_that_a_restore_lost_until_they_are_restored_or_accepted` then failed once: the gateway's report ended its wait before
 any node had listed the restored catalog. It now counts only the nodes' reports, and writes an object in the incarnation that it loses.
+
+**Second fix.** From level 5 the reply to a mutation has its [branch](bug-287-restore-mixes-unmarked-history.md) and an upper bound of its
+index. The gateway writes its positions to a file before it responds, and reads them at its start.
+
+**Test.** `restore_that_lacks_the_last_write_is_reported_after_a_restart_of_its_gateway` fails if the file is not read. The script
+`restore_loss_gateway_restart` passes.
+
+**Costs.** Each mutation waits for a write to the page cache, which concurrent ones share, for at most 100 ms; this was not measured.
+The file is synced once a second, because an fsync would delay every write. So a gateway that loses power in the same second as the catalog's
+disks are lost can still forget that second.

@@ -11,12 +11,21 @@ preferred its superseded history, and 20 acknowledged objects got 404.
 
 **Result.** The test failed without the fix. With `--keep-archives` the script passes, 2 of 2; without it, it still fails.
 
-**Still open.** If the four archives are rolled back too, nothing is marked, and logs that do not overlap show no conflict. Terms and the catalog's
+**What the first fix left.** If the four archives are rolled back too, nothing is marked, and logs that do not overlap show no conflict. Terms and the catalog's
 clock repeat after a rollback. The times in the names come from different hosts' clocks, and would let one fast clock select a stale archive.
-A fix needs snapshots that identify their history, which is a change of format. It was not attempted.
+A fix needs snapshots that identify their history, which is a change of format.
 
 **Cost.** A restore that meets marks reads the logs several times.
 
 A second model tester showed that the fix also misses a host that stopped several snapshot intervals before the others, because
-rotation has removed the overlap. An archive without marks should join the new history only if it overlaps that; there was no time
-to try it. The expected failures are `restore_mixes_histories` and `restore_prefers_stopped_host`.
+rotation has removed the overlap.
+
+**Second fix.** Each leader commits a random branch ID before any client's command, and snapshots list the last 1,024. A restore splits an
+incarnation's generations into the histories that no other extends, and treats each as it treats an incarnation. The IDs also decide
+whether an unmarked archive belongs to marked generations; before, a snapshot's last log ID did, which a rollback reuses.
+A hash of each term's first entry would have needed no command, but two leaders after the same rollback can write the same entry.
+
+**Test.** `unmarked_histories_are_distinguished_without_an_overlap_of_their_logs` fails if leaders start no branch. Both scripts pass.
+
+**Costs.** Feature level 5; earlier archives open as before, and keep the fault. One more commit per election, and up to 30 kB of state.
+A restore reads each generation's log once more. `--accept-loss` still selects the most recent history by the hosts' clocks.

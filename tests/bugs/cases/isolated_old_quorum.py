@@ -1,5 +1,5 @@
 """After a catalog restore, no gateway may answer 404 for an acknowledged object, even if it was down during the
-restore and is partitioned together with three replicas of the superseded catalog. --control omits the partition.
+restore and reaches only three replicas of the superseded catalog. --control lets it reach the nodes too.
 Needs root and nft.
 """
 
@@ -41,8 +41,10 @@ def find_bug():
         require_condition(exit_status == 0, output)
         cluster.start_replicas([f"catalog{host}" for host in (0, 1, 5, 6, 7)])
         cluster.put_objects(["study"])
-        ports = ", ".join(re.findall(r'(?m)^\d+ = ".*:(\d+)"', Path(cluster.description["admin_config"]).read_text()))
-        set_filter_rules([] if IS_CONTROL else [f"meta skgid {PARTITIONED_GROUP_ID} tcp dport {{ {ports} }} drop"])
+        ports = re.findall(r'(?m)^\d+ = ".*:(\d+)"', Path(cluster.description["admin_config"]).read_text())
+        if not IS_CONTROL:
+            ports += [cluster.processes[name]["listen_address"].split(":")[1] for name in cluster.list_names("node")]
+        set_filter_rules([f"meta skgid {PARTITIONED_GROUP_ID} tcp dport {{ {', '.join(ports)} }} drop"])
         for name in OLD_REPLICAS:
             cluster.send_signal(name, signal.SIGCONT)
         time.sleep(5)

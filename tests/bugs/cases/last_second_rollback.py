@@ -1,5 +1,5 @@
 """If two outdated catalog disks roll back a PUT that was acknowledged just before the catalog crashed, the nodes
-must keep its projections for salvage. --control waits 3 s between the PUT and the crash.
+must keep its projections for salvage, even if its gateway stays down. --control waits 3 s between the PUT and the crash.
 """
 
 import os
@@ -63,7 +63,7 @@ def find_bug():
         for name in followers[:2]:
             shutil.rmtree(cluster.processes[name]["data_dir"])
             shutil.copytree(cluster.directory / f"{name}.snapshot", cluster.processes[name]["data_dir"])
-        for name in [*followers, "gateway0"]:
+        for name in followers:
             cluster.start_process(name)
         require_ready(cluster, followers, 15)
         erased_after_s = wait_until(lambda: not is_salvageable(cluster), 35, 1)
