@@ -230,6 +230,10 @@ pub struct HostProbe {
     /// `None` before release 0.5.0.
     #[n(6)]
     pub logged_incarnation: Option<CatalogIncarnation>,
+    /// The restored groups that this one has superseded. `None` once it has a command of its own,
+    /// and before release 0.5.0.
+    #[n(7)]
+    pub ancestors: Option<BTreeSet<RaftGroupId>>,
 }
 
 /// The space on the file system of a replica's data directory.

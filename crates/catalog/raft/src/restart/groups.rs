@@ -11,6 +11,8 @@ pub struct GroupRound {
     pub round: ProbeRound,
     /// The hosts of the cluster map of the replica with the most up-to-date log.
     pub hosts: BTreeSet<CatalogHostId>,
+    /// The restored groups that this one has superseded, if that replica reports them.
+    pub ancestors: Option<BTreeSet<RaftGroupId>>,
 }
 
 /// Returns whether more than half of `host_count` hosts vote. A restored group starts with one
@@ -26,19 +28,34 @@ pub fn select_group(
     groups: &BTreeMap<RaftGroupId, GroupRound>,
     empty_hosts: &BTreeSet<CatalogHostId>,
 ) -> Option<RaftGroupId> {
-    let is_joinable = |GroupRound { round, hosts }: &GroupRound| {
+    let is_joinable = |GroupRound {
+                           round,
+                           hosts,
+                           ancestors,
+                       }: &GroupRound| {
         let is_available = |host: &&CatalogHostId| {
             empty_hosts.contains(host) || round.keys().any(|id| id.host == **host)
         };
         // Commands need all hosts but one. If two have another group's data, that may be current.
         let other_ids = groups.values().flat_map(|group| group.round.keys());
         let other_ids = other_ids.filter(|id| hosts.contains(&id.host) && !round.contains_key(id));
+        // Another restore that a majority has joined may be the repetition of this one.
+        let is_repetition = |(id, other): (&RaftGroupId, &GroupRound)| {
+            *id != RaftGroupId::FOUNDING
+                && ancestors.as_ref().is_some_and(|it| !it.contains(id))
+                && other.round.keys().any(|it| hosts.contains(&it.host))
+                && has_host_majority(
+                    get_latest_voter_sets(other.round.values()),
+                    other.hosts.len(),
+                )
+        };
         hosts.contains(&own_host)
             && has_active_quorum(round, Epoch::default())
             && find_leader(round, Epoch::default()).is_some()
             && (has_host_majority(get_latest_voter_sets(round.values()), hosts.len())
                 || (hosts.iter().filter(is_available).count() > hosts.len() / 2
-                    && other_ids.count() < 2))
+                    && other_ids.count() < 2
+                    && !groups.iter().any(is_repetition)))
     };
     let mut joinable = groups.iter().filter(|(_, group)| is_joinable(group));
     match (joinable.next(), joinable.next()) {

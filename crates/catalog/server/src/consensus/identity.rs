@@ -56,10 +56,13 @@ pub async fn detect_superseding_restore(replica: Arc<Replica>) -> Result<(), Rep
             tracing::error!(
                 %host,
                 "most hosts serve another catalog, so this restore is abandoned; stop the replica \
-                 and move data_dir away, or empty the other hosts and restart it"
+                 and move data_dir away, or start every other host with an empty one"
             );
             *replica.superseding_host.lock() = Some(host);
-            return std::future::pending().await;
+            while !are_other_hosts_empty(&replica).await {
+                sleep(PROBE_INTERVAL).await;
+            }
+            *replica.superseding_host.lock() = None;
         }
         sleep_until(next_round_time).await;
     }
@@ -79,12 +82,23 @@ async fn wait_for_accepted_renewal(
     }
 }
 
+async fn probe_other_hosts(replica: &Replica) -> Vec<Result<HostProbe, RequestError>> {
+    let others = (list_hosts(replica).into_iter()).filter(|&host| host != replica.id.host);
+    join_all(others.map(|host| fetch_probe(replica, host))).await
+}
+
+/// Returns whether every other host of the map answers, and none has another Raft group's data.
+async fn are_other_hosts_empty(replica: &Replica) -> bool {
+    let own_group = replica.log.get_record().group;
+    let mut results = probe_other_hosts(replica).await.into_iter();
+    results
+        .all(|result| result.is_ok_and(|probe| probe.group.is_none() || probe.group == own_group))
+}
+
 /// If a majority of the map's hosts is active in other Raft groups, returns one of those hosts.
 async fn find_other_quorum(replica: &Replica) -> Option<CatalogHostId> {
     let (hosts, own_group) = (list_hosts(replica), replica.log.get_record().group);
-    let others = hosts.iter().filter(|&&host| host != replica.id.host);
-    let results = join_all(others.map(|&host| fetch_probe(replica, host))).await;
-    let probes = results.into_iter().flatten();
+    let probes = probe_other_hosts(replica).await.into_iter().flatten();
     let mut probes = probes.filter(|probe| probe.reply.is_active && probe.group != own_group);
     probes.nth(hosts.len() / 2).map(|probe| probe.id.host)
 }
@@ -171,6 +185,17 @@ pub async fn find_logged_incarnation(
     Ok(None)
 }
 
+/// Returns `HostProbe::ancestors`.
+pub fn list_ancestors(replica: &Replica) -> Result<Option<BTreeSet<RaftGroupId>>, ReplicaError> {
+    if replica.state.has_commands_after_restore() {
+        return Ok(None);
+    }
+    let incarnations = replica.state.read_lineage()?.list_incarnations();
+    Ok(Some(
+        incarnations.iter().map(|it| RaftGroupId(it.0)).collect(),
+    ))
+}
+
 /// Keeps the probes of the empty replica `own_id` and of the group that it joins, if there is one.
 pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes) {
     let mut sorted_probes = Vec::from_iter(probes.values());
@@ -181,6 +206,7 @@ pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes) {
             let group = groups.entry(group).or_default();
             group.round.insert(probe.id, probe.reply.clone());
             group.hosts = probe.addresses.keys().copied().collect();
+            group.ancestors.clone_from(&probe.ancestors);
         } else {
             empty_hosts.insert(probe.id.host);
         }

@@ -1,7 +1,8 @@
 //! Performs the steps of the restart rule, and answers the probes of other replicas.
 
 use super::identity::{
-    check_own_commits, find_logged_incarnation, is_same_catalog, retain_selected_group,
+    check_own_commits, find_logged_incarnation, is_same_catalog, list_ancestors,
+    retain_selected_group,
 };
 use crate::error::{RequestError, build_unavailable};
 use crate::internal::{HostProbe, PeerRequest};
@@ -77,6 +78,7 @@ pub async fn answer_probe(replica: &Replica, promise: Epoch) -> Result<HostProbe
         addresses: replica.state.get_map().membership.catalog_addresses.clone(),
         history: Some(history),
         logged_incarnation,
+        ancestors: list_ancestors(replica).map_err(|error| replica.stop_with_error(error))?,
     })
 }
 

@@ -1,5 +1,6 @@
 //! Tests of five catalog replicas on real sockets and disks.
 
+mod abandoned_restores;
 mod archive_faults;
 mod archive_identity;
 mod backups;

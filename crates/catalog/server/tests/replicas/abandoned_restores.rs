@@ -1,0 +1,78 @@
+//! A restored directory that no majority has joined, beside hosts that were emptied.
+
+use crate::backups::restore_host;
+use crate::cluster::{Cluster, HOSTS, wait_until};
+use crate::identity::start_single_voter;
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::time::timeout;
+
+/// An empty replica joins within two probe rounds.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Restores a backup on host 0, which stays stopped.
+async fn restore_first_host(cluster: &mut Cluster) -> PathBuf {
+    let backup = cluster.get_path("backup");
+    cluster.create_admin().write_backup(&backup).await.unwrap();
+    cluster.crash_hosts(&[0]).await;
+    cluster.wipe_disk(0);
+    restore_host(cluster, 0, &backup).unwrap();
+    backup
+}
+
+/// Empties hosts 1 and 2 and stops host 3. Returns whether host 0 then answers within `limit`.
+async fn start_beside_empty_hosts(cluster: &mut Cluster, limit: Duration) -> bool {
+    cluster.create_bucket("later").await;
+    cluster.crash_hosts(&[1, 2, 3]).await;
+    for host in [1, 2] {
+        cluster.wipe_disk(host);
+        cluster.spawn_host(host);
+    }
+    start_single_voter(cluster, 0).await;
+    let list_buckets = async || cluster.list_buckets_on_host(0).await.ok();
+    (timeout(limit, wait_until("host 0 answers", list_buckets)).await).is_ok()
+}
+
+#[tokio::test]
+async fn restore_gains_no_replica_beside_a_restore_that_it_does_not_supersede() {
+    let mut cluster = Cluster::start().await;
+    let backup = restore_first_host(&mut cluster).await;
+    cluster.crash_hosts(&HOSTS[1..]).await;
+    HOSTS[1..].iter().for_each(|&host| cluster.wipe_disk(host));
+    restore_host(&cluster, 1, &backup).unwrap();
+    cluster.start_hosts(&HOSTS[1..]).await;
+    assert!(!start_beside_empty_hosts(&mut cluster, JOIN_TIMEOUT).await);
+    cluster.crash_hosts(&[4]).await;
+    cluster.wipe_disk(4);
+    cluster.start_hosts(&[4]).await;
+    cluster.create_bucket("first").await;
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn abandoned_restore_gains_no_replica_of_its_ancestor() {
+    let mut cluster = Cluster::start().await;
+    restore_first_host(&mut cluster).await;
+    let is_serving = start_beside_empty_hosts(&mut cluster, 5 * JOIN_TIMEOUT).await;
+    assert!(
+        !is_serving,
+        "known issue: the abandoned restore answers reads"
+    );
+}
+
+#[tokio::test]
+async fn restore_that_has_met_the_old_quorum_resumes_once_the_other_hosts_are_empty() {
+    let mut cluster = Cluster::start().await;
+    restore_first_host(&mut cluster).await;
+    cluster.spawn_host(0);
+    cluster.describe_host(0).await;
+    wait_until("the restore counts as abandoned", async || {
+        let failure = cluster.list_buckets_on_host(0).await.unwrap_err();
+        failure.to_string().contains("superseded").then_some(())
+    })
+    .await;
+    cluster.crash_hosts(&HOSTS[1..]).await;
+    HOSTS[1..].iter().for_each(|&host| cluster.wipe_disk(host));
+    cluster.start_hosts(&HOSTS[1..]).await;
+    cluster.create_bucket("first").await;
+}
