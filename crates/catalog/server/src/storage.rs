@@ -7,6 +7,7 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::{DataDir, LogStore, ReplicaRecord, StateStore, run_blocking};
 use coravel_catalog_state::{StateMachine, StorageFault};
 use coravel_pki::{PkiError, TrustAnchor};
+use coravel_protocol::history::LogPosition;
 use coravel_types::{CatalogHostId, CatalogIncarnation};
 use std::time::Duration;
 use tokio::time::timeout;
@@ -36,12 +37,12 @@ fn build_foreign_error(directory: &DataDir, error: PkiError) -> ReplicaError {
     }
 }
 
-/// For a directory with a damaged record, returns the incarnation of its state if that is readable.
+/// For a directory with a damaged record, returns the last entry of its state if that is readable.
 /// Fails if the state belongs to another root key, because a refill would delete it (I18).
 fn identify_catalog(
     directory: &DataDir,
     anchor: &TrustAnchor,
-) -> Result<Option<CatalogIncarnation>, ReplicaError> {
+) -> Result<Option<LogPosition>, ReplicaError> {
     // Without a log, the directory's creation or its retirement was interrupted.
     if directory.get_state_size() == 0 || !directory.get_log_path().exists() {
         return Ok(None);
@@ -53,8 +54,14 @@ fn identify_catalog(
         result => result?,
     };
     verify_slot_grants(&state, anchor).map_err(|error| build_foreign_error(directory, error))?;
-    let incarnation = state.get_position().incarnation;
-    Ok((incarnation != CatalogIncarnation::default()).then_some(incarnation))
+    Ok(read_position(&state))
+}
+
+/// Returns `None` if `state` has no incarnation yet, or its Raft metadata is unreadable.
+fn read_position(state: &StateMachine) -> Option<LogPosition> {
+    let history = StateStore::new(state.clone()).ok()?.subscribe_history();
+    let position = history.borrow().get_last_position();
+    (position.incarnation != CatalogIncarnation::default()).then_some(position)
 }
 
 impl Storage {
@@ -78,11 +85,10 @@ impl Storage {
             let record = match loading.await {
                 Err(error @ ReplicaError::Corrupt { .. }) if !was_refilled => {
                     let (owned_directory, anchor) = (directory.clone(), anchor.clone());
-                    let incarnation =
+                    let position =
                         run_blocking(move || identify_catalog(&owned_directory, &anchor)).await?;
                     let (record, reason) = (ReplicaRecord::generate(host), error.to_string());
-                    wait_until_refillable(&directory, dialer, &record, incarnation, &reason)
-                        .await?;
+                    wait_until_refillable(&directory, dialer, &record, position, &reason).await?;
                     retire_files(&directory, record).await?;
                     was_refilled = true;
                     continue;
@@ -133,7 +139,8 @@ impl Storage {
                         }
                     }
                 };
-                wait_until_refillable(&directory, dialer, &record, None, &reason).await?;
+                let position = quarantine.find_position();
+                wait_until_refillable(&directory, dialer, &record, position, &reason).await?;
             }
             retire_files(&directory, record).await?;
             quarantine.remove_corruption_markers();
@@ -161,7 +168,16 @@ impl Storage {
         }
         let state_store = StateStore::new(state.clone())?;
         let applied = *state_store.subscribe_applied().borrow();
-        let log = LogStore::open(directory.clone(), record, applied)?;
+        let record_position = |error: &ReplicaError| {
+            let quarantine = Quarantine::for_replica(directory.get_path(), record.id);
+            if find_fault(error).is_some()
+                && let (None, Some(position)) = (quarantine.find_position(), read_position(&state))
+            {
+                quarantine.record_position(position);
+            }
+        };
+        let log =
+            LogStore::open(directory.clone(), record, applied).inspect_err(record_position)?;
         Ok(Self {
             directory,
             state,
@@ -172,15 +188,28 @@ impl Storage {
     }
 }
 
+/// Fails if the catalog has lost `position`, the last entry that `directory` has applied (I18).
 async fn wait_until_refillable(
     directory: &DataDir,
     dialer: &Dialer,
     record: &ReplicaRecord,
-    incarnation: Option<CatalogIncarnation>,
+    position: Option<LogPosition>,
     reason: &str,
 ) -> Result<(), ReplicaError> {
     integrity::wait_for_refill_space(directory).await?;
-    integrity::wait_for_healthy_quorum(dialer, record, incarnation, reason).await;
+    let incarnation = position
+        .filter(|_| record.group.is_none())
+        .map(|it| it.incarnation);
+    let leader = integrity::wait_for_healthy_quorum(dialer, record, incarnation, reason).await;
+    if let Some((history, position)) = leader.history.zip(position)
+        && history.has_replaced_position(position)
+    {
+        return Err(ReplicaError::LostCommits {
+            path: directory.get_path().to_owned(),
+            index: position.index,
+            host: leader.id.host,
+        });
+    }
     tracing::error!(
         reason,
         "the data directory is corrupt; retiring its files for a refill"

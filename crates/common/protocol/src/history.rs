@@ -105,6 +105,11 @@ impl CommitHistory {
                 || (starts.iter()).any(|(&term, &index)| conflicts_with_entry(term, index)))
     }
 
+    /// Returns whether a later term of this history has replaced the committed entry `position`.
+    pub fn has_replaced_position(&self, position: LogPosition) -> bool {
+        self.last_term > position.term && self.conflicts_with_position(position)
+    }
+
     /// Returns whether this history, which was read linearizably after `position`, lacks it.
     pub fn has_lost_position(&self, position: LogPosition) -> bool {
         self.conflicts_with_position(position)

@@ -220,9 +220,7 @@ pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes) {
 pub fn check_own_commits(replica: &Replica, probes: &HostProbes) -> Result<(), ReplicaError> {
     let position = replica.history.borrow().get_last_position();
     let has_lost_commits = |probe: &&HostProbe| {
-        (probe.history.as_ref()).is_some_and(|history| {
-            history.last_term > position.term && history.conflicts_with_position(position)
-        })
+        (probe.history.as_ref()).is_some_and(|history| history.has_replaced_position(position))
     };
     let probe = probes.values().find(has_lost_commits);
     probe.map_or(Ok(()), |probe| {

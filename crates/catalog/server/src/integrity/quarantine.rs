@@ -5,11 +5,14 @@
 use coravel_catalog_raft::types::ReplicaId;
 use coravel_catalog_raft::{PathContext, ReplicaError};
 use coravel_catalog_state::{StateError, StorageFault};
+use coravel_protocol::history::LogPosition;
+use coravel_types::tagged::{decode_value, encode_value};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
 
 const CORRUPT_PREFIX: &str = "corrupt";
 const SYNC_FAILED_PREFIX: &str = "fsync-failed";
+const POSITION_PREFIX: &str = "last-commit";
 const BOOT_ID_LABEL: &str = "\nboot_id=";
 
 /// Returns an empty string without procfs.
@@ -95,9 +98,22 @@ impl Quarantine {
     }
 
     pub fn remove_corruption_markers(&self) {
-        for path in self.list_marker_paths(CORRUPT_PREFIX) {
+        let prefixes = [CORRUPT_PREFIX, POSITION_PREFIX].into_iter();
+        for path in prefixes.flat_map(|prefix| self.list_marker_paths(prefix)) {
             let _ = fs::remove_file(path);
         }
+    }
+
+    /// Records the last applied entry, which the next start may not find in the damaged files.
+    pub fn record_position(&self, position: LogPosition) {
+        for path in self.list_marker_paths(POSITION_PREFIX) {
+            let _ = fs::write(path, encode_value(&position));
+        }
+    }
+
+    pub fn find_position(&self) -> Option<LogPosition> {
+        let mut paths = self.list_marker_paths(POSITION_PREFIX);
+        paths.find_map(|path| decode_value(&fs::read(path).ok()?).ok())
     }
 
     /// Writes every marker that can be written, and returns the error to stop with.

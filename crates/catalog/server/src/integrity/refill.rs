@@ -5,9 +5,11 @@ use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::{Epoch, ProbeRound, find_leader, has_active_quorum};
 use coravel_catalog_raft::storage::{DataDir, ReplicaRecord, run_blocking};
+use coravel_catalog_raft::types::ReplicaId;
 use coravel_runtime::Priority;
 use coravel_types::CatalogIncarnation;
 use futures::future::join_all;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, sleep, timeout};
@@ -20,16 +22,17 @@ pub const REFILL_SIZE_FACTOR: u64 = 2;
 
 /// Waits until the other voters have a quorum, and a leader whose state hash is confirmed.
 /// A replica that waits here does not listen, so it never counts for another. If `record`
-/// names no group, `incarnation` excludes the replicas of other catalogs.
+/// names no group, `incarnation` excludes the replicas of other catalogs. Returns the leader's probe.
 pub async fn wait_for_healthy_quorum(
     dialer: &Dialer,
     record: &ReplicaRecord,
     incarnation: Option<CatalogIncarnation>,
     reason: &str,
-) {
+) -> HostProbe {
     let mut warning_time = Instant::now();
     loop {
-        let round = probe_other_hosts(dialer, record, incarnation).await;
+        let mut probes = probe_other_hosts(dialer, record, incarnation).await;
+        let round = ProbeRound::from_iter(probes.iter().map(|(&id, it)| (id, it.reply.clone())));
         let epoch = record.promised_epoch;
         if has_active_quorum(&round, epoch)
             && let Some(leader) = find_leader(&round, epoch)
@@ -39,7 +42,7 @@ pub async fn wait_for_healthy_quorum(
             let call = dialer.call_host::<u64>(leader.host, Priority::Foreground, &request);
             // A directory without a group has never received an entry, and may not send this request.
             if group.is_none() || matches!(timeout(PROBE_TIMEOUT, call).await, Ok(Ok(_))) {
-                return;
+                return probes.remove(&leader).expect("the leader has answered");
             }
         }
         if Instant::now() >= warning_time {
@@ -55,7 +58,7 @@ async fn probe_other_hosts(
     dialer: &Dialer,
     record: &ReplicaRecord,
     incarnation: Option<CatalogIncarnation>,
-) -> ProbeRound {
+) -> BTreeMap<ReplicaId, HostProbe> {
     let request = &InternalRequest::Peer {
         group: record.group,
         request: PeerRequest::Probe {
@@ -66,9 +69,10 @@ async fn probe_other_hosts(
         let call = dialer.call_host::<HostProbe>(host, Priority::Foreground, request);
         let (probe, _) = timeout(PROBE_TIMEOUT, call).await.ok()?.ok()?;
         dialer.add_addresses(&probe.addresses);
-        let incarnations = incarnation.zip(probe.history.map(|history| history.incarnation));
+        let incarnations =
+            incarnation.zip(probe.history.as_ref().map(|history| history.incarnation));
         let is_same_catalog = incarnations.is_none_or(|(own, other)| own == other);
-        (probe.id.host == host && is_same_catalog).then_some((probe.id, probe.reply))
+        (probe.id.host == host && is_same_catalog).then_some((probe.id, probe))
     };
     let mut hosts = dialer.list_hosts();
     hosts.retain(|&host| host != record.id.host);

@@ -6,6 +6,7 @@ use crate::proxy::Proxy;
 use crate::restarts::wait_for_voters;
 use coravel_catalog::{ReplicaError, initialize_data_dir};
 use coravel_catalog_raft::storage::DataDir;
+use coravel_catalog_state::tampering::{StoredHash, remove_all_rows};
 use coravel_protocol::command::Command;
 use coravel_protocol::query::{GetPosition, ListBuckets};
 use coravel_rpc::{CatalogError, ClusterView};
@@ -343,6 +344,32 @@ async fn paused_replica_with_lost_commits_accepts_no_entry() {
         matches!(result, Err(ReplicaError::LostCommits { .. })),
         "{result:?}"
     );
+}
+
+#[tokio::test]
+async fn corrupt_replica_with_lost_commits_is_not_refilled() {
+    for damaged_name in ["state.redb", "log/0.end", "replica"] {
+        let mut cluster = prepare_lost_commit().await;
+        cluster.stop_host(2).await;
+        let path = cluster.get_data_dir(2).join(damaged_name);
+        if damaged_name == "state.redb" {
+            remove_all_rows(&path, "BUCKETS", StoredHash::Stale).unwrap();
+            cluster.spawn_host(2);
+            let result = cluster.wait_for_exit(2).await;
+            assert!(matches!(result, Err(ReplicaError::Corrupt { .. })));
+        } else {
+            let mut bytes = std::fs::read(&path).unwrap();
+            *bytes.last_mut().unwrap() ^= 1;
+            std::fs::write(&path, bytes).unwrap();
+        }
+        restart_on_two_old_disks(&mut cluster).await;
+        cluster.spawn_host(2);
+        let result = cluster.wait_for_exit(2).await;
+        assert!(
+            matches!(result, Err(ReplicaError::LostCommits { .. })),
+            "{damaged_name}: {result:?}"
+        );
+    }
 }
 
 #[tokio::test]
