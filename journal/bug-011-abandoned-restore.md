@@ -15,3 +15,6 @@ The condition on the first command keeps the rule away from later membership cha
 
 **Cost, found by a model tester.** If the old replicas return before they are emptied, an intended restore counts as abandoned
 until its replica restarts. That state prevents a capture of emptied replicas, so it stays, and the error names the restart.
+
+**Second fix.** The replica now resumes once every other host answers and none has another group's data, which leaves nothing to capture.
+`restore_that_has_met_the_old_quorum_resumes_once_the_other_hosts_are_empty` fails without it. While a host is down, it still takes a restart.

@@ -21,7 +21,7 @@ record in each second in which it lists new segments. Up to about 1 KiB more met
 **Second attempt.** A model tester (`paused-replica-loses-commits`) showed that a paused replica was still refilled, because it does not
 probe before it accepts entries. Appends and snapshots are now checked too. That alone failed the test, because the hash comparison came first,
 so a replica that exits as corrupt also probes, and removes its marker if it holds lost commits.
-`paused_replica_with_lost_commits_accepts_no_entry` fails without either change. By reading, a replica that was marked corrupt before the rollback still refills.
+`paused_replica_with_lost_commits_accepts_no_entry` fails without either change.
 
 **The last second.** Gateways now report [their stored positions](bug-240-restore-loss-unreported.md) for the current incarnation too, every
 second and before they close a lease. A leader that lacks one shows it in `status`, and commits `RecordRollback`, after which a segment of an earlier lease
@@ -32,3 +32,7 @@ being freed; `status` names it, and a revocation ends that for later leases.
 **Still open.** If that gateway stays down until its lease expires, nodes delete the write (`last_second_rollback`). The running processes
 and their disks are then exactly as after a tolerated restart in which the PUT never committed, and there its projections must be freed.
 Only a durable confirmation by the nodes between each commit and its response would separate the two, at a second fsync on five operators for every write. That was not built.
+
+**A corrupt replica.** By reading, one that was marked corrupt before the rollback still refilled. It now stores its last applied entry beside the marker,
+or reads it from the state file if only the log or `replica` is damaged, and compares it with the leader's history before a refill.
+`corrupt_replica_with_lost_commits_is_not_refilled` fails without the comparison. If the state file is found damaged only at a start, no entry is known, and the replica refills.

@@ -16,5 +16,12 @@ simulation `empty_replica_joins_a_restore_only_with_a_majority_of_the_hosts`. Th
 
 **Second attempt.** A model tester (`abandoned-restore-captures-refills`) showed that two emptied replicas made a majority with an abandoned
 restore, which then served stale reads. Now nobody joins a new restore while two hosts answer with another group's data, and a restore that sees
-most hosts active elsewhere admits nobody until it restarts. The last two tests above cover these rules. **Remaining:** an abandoned
+most hosts active elsewhere admits nobody until it restarts. The last two tests above cover these rules. That left one case: an abandoned
 restore that has not seen the real quorum since its start, with two empty hosts and a third one down, looks exactly like an intended restore.
+
+**Third attempt.** A new restore's probe lists its ancestors. Nobody joins it while a host answers from another restored group that a majority
+has joined and that is no ancestor, as when the restore was repeated elsewhere. `restore_gains_no_replica_beside_a_restore_that_it_does_not_supersede`
+fails without the rule. An intended restore from before an earlier one now waits until that one's replicas are stopped or emptied.
+
+**Still open** (`abandoned_restore_gains_no_replica_of_its_ancestor`). If the remaining replica is an ancestor's, or is down too, every disk and message equals that
+of an intended restore beside an old replica, which must succeed. Only the administrator's intent differs.
