@@ -1,5 +1,5 @@
 """If two outdated catalog disks roll back a PUT that was acknowledged just before the catalog crashed, the nodes
-must keep its projections for salvage, even if its gateway stays down. --control waits 3 s between the PUT and the crash.
+must keep its projections for salvage, even if its gateway stays down. --control waits 3 s before the crash.
 """
 
 import os
