@@ -120,13 +120,15 @@ async fn full_disks() -> Result<()> {
     let names = ["op0-node0", "op1-node0"];
     preload_objects(&cluster, "stored", 4).await?;
     for capacity_bytes in [1, 1 << 30] {
-        cluster.stop_processes(&names)?;
+        cluster.kill_processes(&names)?;
         for name in names {
             cluster.set_config_value(name, "node.capacity_bytes", capacity_bytes)?;
         }
         cluster.start_and_wait(&names).await?;
         if capacity_bytes == 1 {
-            wait_for_put_error(&cluster, "disk is full").await?;
+            // A repeated request finds the nodes excluded, and sends them nothing.
+            let cause = "a write needs 5: node 0.0: the node&apos;s disk is full";
+            wait_for_put_error(&cluster, cause).await?;
             wait_for_cause(&cluster, names[0], true, "disk is full").await?;
             assert!(
                 cluster
