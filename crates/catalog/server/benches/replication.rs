@@ -291,6 +291,7 @@ impl Gateway {
         let mutation = Mutation {
             order: MutationOrder::Start,
             tags_index: None,
+            signature: None,
             request_id: RequestId {
                 lease: self.lease,
                 sequence,

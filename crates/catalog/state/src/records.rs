@@ -2,7 +2,7 @@
 
 use crate::limits::Limits;
 use bytes::Bytes;
-use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::command::{CatalogPosition, SignatureDate};
 use coravel_types::tagged;
 use coravel_types::{
     CatalogIncarnation, CommitIndex, Digest, GatewayId, Geometry, GroupId, LeaseId,
@@ -101,6 +101,10 @@ pub(crate) struct WriteOrder {
     /// Also set if it was backdated. A mutation that it would overtake is refused.
     #[n(1)]
     pub is_conditional: bool,
+    /// The latest date from the last signer that changed the key or its tags. `None` below
+    /// feature level 5.
+    #[n(2)]
+    pub signature: Option<SignatureDate>,
 }
 
 /// The current version of a key.
@@ -130,6 +134,9 @@ pub(crate) struct ObjectRecord {
     /// The catalog's time at the commit. `None` below feature level 4.
     #[n(8)]
     pub committed_unix_ms: Option<u64>,
+    /// The catalog's time before which `SetTags` is refused. `None` below feature level 5.
+    #[n(9)]
+    pub tags_locked_until_unix_ms: Option<u64>,
 }
 
 impl ObjectRecord {

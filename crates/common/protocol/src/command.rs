@@ -118,6 +118,29 @@ pub struct Mutation {
     /// deadline. The mutation discards tags with a lower order index, and keeps its own.
     #[n(4)]
     pub tags_index: Option<CommitIndex>,
+    /// `None` unless the request was signed just before it was sent. Ignored below feature level 5.
+    #[n(5)]
+    pub signature: Option<MutationSignature>,
+}
+
+/// Who signed a request, and when by its own clock. The dates of one signer reveal a request that
+/// waited where no gateway could observe it, as in a proxy's queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct SignatureDate {
+    /// A hash of the access key, address and software of the client.
+    #[n(0)]
+    pub signer: u32,
+    #[n(1)]
+    pub unix_s: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct MutationSignature {
+    #[n(0)]
+    pub date: SignatureDate,
+    /// The signer may have abandoned the request before it signed one with a later date than this.
+    #[n(1)]
+    pub deadline_unix_s: u64,
 }
 
 /// Gives a mutation its order index (I11). A mutation is overtaken if one with the same or a
@@ -460,6 +483,14 @@ pub enum Refusal {
     #[error("the key's tags were set by a mutation that is ordered later")]
     #[n(46)]
     TagsConflict,
+    /// From feature level 5.
+    #[error("the key was changed by a request that its client signed later")]
+    #[n(60)]
+    SignedTooEarly,
+    /// From feature level 5.
+    #[error("the key's tags are locked for the retry of a write")]
+    #[n(61)]
+    TagsLocked,
 }
 
 impl Refusal {

@@ -112,7 +112,10 @@ impl From<Refusal> for ClientError {
             Refusal::LeaseClosed | Refusal::WrongIncarnation => Self::CatalogUnavailable {
                 reason: refusal.to_string(),
             },
-            Refusal::ModifiedTimeTooEarly { .. } | Refusal::TagsConflict => Self::OrderUnknown,
+            Refusal::ModifiedTimeTooEarly { .. }
+            | Refusal::TagsConflict
+            | Refusal::TagsLocked
+            | Refusal::SignedTooEarly => Self::OrderUnknown,
             refusal => Self::Refused(refusal),
         }
     }

@@ -30,7 +30,9 @@ pub use buckets::SettingDocument;
 pub use client::Client;
 pub use config::{AuditConfig, ClientConfig};
 pub use coravel_admission::Reservation;
-pub use coravel_protocol::command::{ObjectName, Precondition, Refusal, SettingName};
+pub use coravel_protocol::command::{
+    ObjectName, Precondition, Refusal, SettingName, SignatureDate,
+};
 pub use coravel_protocol::query::{BucketEntry, ListPage, ListRange};
 pub use coravel_segment::{
     Checksum, ChecksumAlgorithm, ETag, Keyring, ObjectAttributes, ObjectMetadata,
@@ -41,5 +43,5 @@ pub use multipart::{PartList, StoredPart, UploadInfo};
 pub use objects::{ListedObject, ObjectInfo, StoredObject, Tags};
 pub use ordering::ORDERING_TOLERANCE;
 pub use read::{ObjectReader, OpenObject};
-pub use requester::{Requester, run_for_requester};
+pub use requester::{Requester, SignedHeader, run_for_requester, run_with_signed_header};
 pub use write::{ObjectWriter, PartWriter};

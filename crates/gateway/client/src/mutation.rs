@@ -10,10 +10,14 @@ use coravel_rpc::CatalogError;
 use coravel_types::{ClusterMap, CommitIndex, MapVersion};
 use futures::future::join;
 use std::sync::Arc;
+use std::time::Duration;
 
 /// Each attempt includes the catalog client's own failover and retries.
 const MAX_ATTEMPT_COUNT: u32 = 2;
 const MAX_TAGS_CONFLICT_COUNT: u32 = 32;
+const TAGS_LOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Outlasts two of the catalog's locks.
+const MAX_TAGS_LOCK_RETRY_COUNT: u32 = 100;
 
 impl Client {
     pub(crate) async fn query_position(&self) -> Result<PositionResponse> {
@@ -72,7 +76,7 @@ impl Client {
         if let Operation::SetTags { .. } | Operation::SetSetting { .. } = operation {
             ordering.check_lookup_order()?;
         }
-        let mut has_replaced_lease = false;
+        let (mut has_replaced_lease, mut lock_retry_count) = (false, 0);
         loop {
             let lease = self.0.leases.acquire_lease().await?;
             check_requester()?;
@@ -82,6 +86,12 @@ impl Client {
             {
                 Err(CatalogError::Refused(Refusal::LeaseClosed)) if !has_replaced_lease => {
                     has_replaced_lease = true;
+                }
+                Err(CatalogError::Refused(Refusal::TagsLocked))
+                    if lock_retry_count < MAX_TAGS_LOCK_RETRY_COUNT =>
+                {
+                    lock_retry_count += 1;
+                    tokio::time::sleep(TAGS_LOCK_RETRY_DELAY).await;
                 }
                 Err(CatalogError::Refused(refusal)) => {
                     ordering.recover_from_refusal(self, refusal).await?;
@@ -130,6 +140,7 @@ impl Client {
             operation: operation.clone(),
             order: ordering.order,
             tags_index,
+            signature: ordering.signature,
         };
         let catalog = self.0.monitor.get_view().get_catalog();
         let mut outcome = Ok(());

@@ -6,9 +6,9 @@
 //! `ORDERING_TOLERANCE` before that arrival, so that no abandoned mutation supersedes it.
 
 use crate::positions::{KnownPosition, SAMPLING_INTERVAL};
-use crate::requester::get_arrival_interval;
+use crate::requester::{build_signature, get_arrival_interval};
 use crate::{Client, ClientError, Result};
-use coravel_protocol::command::{CatalogPosition, MutationOrder, Refusal};
+use coravel_protocol::command::{CatalogPosition, MutationOrder, MutationSignature, Refusal};
 use coravel_types::{CommitIndex, FeatureLevel};
 use std::ops::Range;
 use std::time::Duration;
@@ -34,6 +34,7 @@ pub(crate) struct MutationStart {
 pub(crate) struct MutationOrdering {
     pub start: CatalogPosition,
     pub order: MutationOrder,
+    pub signature: Option<MutationSignature>,
     /// When the last byte of the request arrived. `None` without a requester.
     arrival: Option<Range<Instant>>,
     /// Whether the attempt's position comes from the history, so that no later one is allowed.
@@ -134,6 +135,7 @@ impl MutationOrdering {
         let mut ordering = Self {
             start: start.position,
             order: MutationOrder::StartOrConflict,
+            signature: build_signature(),
             arrival: get_arrival_interval(),
             is_backdated: false,
             may_be_overtaken: true,

@@ -1,9 +1,14 @@
 //! The party that waits for a mutation, such as the gateway's HTTP client (I11).
 
 use crate::{ClientError, Result};
+use coravel_protocol::command::{MutationSignature, SignatureDate};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::time::Instant;
+
+/// A request is not refused for its date unless it took longer than this to reach the gateway.
+const MAX_HEADER_DELAY: Duration = Duration::from_millis(500);
 
 pub trait Requester: Send + Sync {
     /// A proxy or a partition can keep this true after the requester has disconnected.
@@ -17,8 +22,36 @@ pub trait Requester: Send + Sync {
     fn record_queue_delay(&self, _queued_at: Instant) {}
 }
 
+/// The header of a request that was signed just before it was sent, unlike a presigned URL.
+#[derive(Clone, Copy)]
+pub struct SignedHeader {
+    pub date: SignatureDate,
+    pub received_at: Instant,
+}
+
 tokio::task_local! {
     static REQUESTER: Arc<dyn Requester>;
+    static SIGNED_HEADER: Option<SignedHeader>;
+}
+
+/// Runs `future`, whose mutations fail instead of undoing one that the signer of `header` signed
+/// after the request should have arrived. Has an effect only inside `run_for_requester`.
+pub fn run_with_signed_header<F: Future>(
+    header: Option<SignedHeader>,
+    future: F,
+) -> impl Future<Output = F::Output> {
+    SIGNED_HEADER.scope(header, future)
+}
+
+/// Must be called on the task that started the mutation, after its last byte has been read. The
+/// transfer of the body extends the deadline, so that a slow upload still supersedes other writes.
+pub(crate) fn build_signature() -> Option<MutationSignature> {
+    let SignedHeader { date, received_at } = SIGNED_HEADER.try_get().ok()??;
+    let duration = get_arrival_interval()?.end - received_at + MAX_HEADER_DELAY;
+    Some(MutationSignature {
+        date,
+        deadline_unix_s: date.unix_s + duration.as_millis().div_ceil(1000) as u64,
+    })
 }
 
 /// Runs `future`, whose mutations fail instead of undoing a write that `requester` may have made

@@ -30,6 +30,7 @@ fn apply_old_commands(machine: &StateMachine) {
         Command::Mutate(Box::new(Mutation {
             order: MutationOrder::Start,
             tags_index: None,
+            signature: None,
             request_id: RequestId { lease, sequence },
             start: CatalogPosition {
                 incarnation,

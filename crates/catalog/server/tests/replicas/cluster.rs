@@ -415,6 +415,7 @@ impl Writer {
             .run_command(Command::Mutate(Box::new(Mutation {
                 order: MutationOrder::Start,
                 tags_index: None,
+                signature: None,
                 request_id,
                 start,
                 operation,

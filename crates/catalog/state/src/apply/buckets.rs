@@ -121,6 +121,7 @@ impl Batch<'_> {
         let order = WriteOrder {
             start: request.start,
             is_conditional: false,
+            signature: None,
         };
         Ok(self.add_marker(&marker_key, order)?)
     }
@@ -134,6 +135,7 @@ impl Batch<'_> {
         let order = WriteOrder {
             start: request.start,
             is_conditional: false,
+            signature: None,
         };
         self.add_marker(key, order)
     }

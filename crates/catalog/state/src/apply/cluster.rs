@@ -72,6 +72,7 @@ impl Batch<'_> {
         let order = WriteOrder {
             start: CommitIndex(0),
             is_conditional: false,
+            signature: None,
         };
         for key in marker_keys {
             self.add_marker(&key, order)?;

@@ -85,6 +85,7 @@ impl Batch<'_> {
                 _ => None,
             },
             tags_index: mutation.tags_index,
+            signature: mutation.signature.filter(|_| self.has_strict_recovery()),
             must_take_effect: mutation.order == MutationOrder::StartOrConflict,
         };
         let key =

@@ -25,7 +25,7 @@ use crate::state_hash::StateHash;
 use crate::tables::{FINDINGS, GROUP_SUMMARIES, WriteTables};
 use crate::validation::{build_denial, check_not_revoked, require_gateway};
 use coravel_protocol::catalog::CommandOutcome;
-use coravel_protocol::command::{Command, Operation};
+use coravel_protocol::command::{Command, MutationSignature, Operation};
 use coravel_types::{CommitIndex, GroupId, HospitalId, Identity, LeaseId};
 use objects::ObjectWrite;
 use std::collections::BTreeSet;
@@ -51,6 +51,8 @@ struct Request {
     /// The index of `MutationOrder::Backdated`.
     backdated_index: Option<CommitIndex>,
     tags_index: Option<CommitIndex>,
+    /// `None` below feature level 5.
+    signature: Option<MutationSignature>,
 }
 
 impl<'a> Batch<'a> {

@@ -8,13 +8,15 @@ use crate::records::{
 };
 use crate::tables::{MARKER_QUEUE, MARKERS, NAMES, OBJECTS};
 use bytes::Bytes;
-use coravel_protocol::command::{ObjectName, Precondition, Refusal, StoredManifest};
+use coravel_protocol::command::{ObjectName, Precondition, Refusal, SignatureDate, StoredManifest};
 use coravel_types::{CommitIndex, FeatureLevel, VersionId};
 
 /// The resolution of `Last-Modified` and of the date conditions.
 const HTTP_DATE_RESOLUTION_MS: u64 = 1000;
 /// The documented limit of a day. A version that is dated further ahead does not date its successors.
 const MAX_CLOCK_SKEW_MS: u64 = 86_400_000;
+/// Covers the backoff of an SDK's first retry.
+const TAGS_LOCK_DURATION_MS: u64 = 2000;
 
 /// The fields that `PutObject` and `CompleteUpload` share.
 pub(super) struct ObjectWrite<'a> {
@@ -41,6 +43,7 @@ impl ObjectWrite<'_> {
             tags_start: CommitIndex(0),
             segments,
             committed_unix_ms: None,
+            tags_locked_until_unix_ms: None,
         }
     }
 }
@@ -87,6 +90,25 @@ impl Request {
         Ok(is_overtaken)
     }
 
+    /// Refuses the mutation if its signer signed `last` after its deadline. Returns the date that
+    /// the key stores next. The clocks of different signers are not comparable.
+    fn check_signature_date(
+        &self,
+        last: Option<SignatureDate>,
+    ) -> Result<Option<SignatureDate>, Refusal> {
+        let Some(signature) = self.signature else {
+            return Ok(last);
+        };
+        let mut date = signature.date;
+        if let Some(last) = last.filter(|last| last.signer == date.signer) {
+            if last.unix_s > signature.deadline_unix_s {
+                return Err(Refusal::SignedTooEarly);
+            }
+            date.unix_s = date.unix_s.max(last.unix_s);
+        }
+        Ok(Some(date))
+    }
+
     /// Refuses a backdated mutation unless it follows the change with the order index `last_index`.
     pub(super) fn check_backdated_index(&self, last_index: CommitIndex) -> Result<(), Refusal> {
         match self.backdated_index {
@@ -99,6 +121,10 @@ impl Request {
 impl Batch<'_> {
     pub(super) fn has_strict_ordering(&self) -> bool {
         self.state.map.membership.feature_level >= FeatureLevel::STRICT_ORDERING
+    }
+
+    pub(super) fn has_strict_recovery(&self) -> bool {
+        self.state.map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY
     }
 
     pub(super) fn put_object(
@@ -163,6 +189,10 @@ impl Batch<'_> {
         }
         // The gateway may have looked up `version` long after the request arrived.
         request.check_backdated_index(record.order.start)?;
+        record.order.signature = request.check_signature_date(record.order.signature)?;
+        if self.are_tags_locked(&record) {
+            return Err(Refusal::TagsLocked.into());
+        }
         if !request.check_overtaken(record.tags_start)? {
             record.tags_start = request.order_index;
             record.sealed_tags = sealed_tags.clone();
@@ -171,8 +201,24 @@ impl Batch<'_> {
         Ok(())
     }
 
+    fn are_tags_locked(&self, record: &ObjectRecord) -> bool {
+        Some(self.unix_ms) < record.tags_locked_until_unix_ms
+    }
+
+    /// Keeps the tags unchanged for the retry of a write that they have refused. Tags that change
+    /// faster than a write commits would otherwise refuse every attempt.
+    fn lock_tags(&mut self, key: &Key) -> StateResult<()> {
+        let mut record = self.tables.get_required(OBJECTS, key)?;
+        if self.has_strict_recovery() && !self.are_tags_locked(&record) {
+            record.tags_locked_until_unix_ms = Some(self.unix_ms + TAGS_LOCK_DURATION_MS);
+            self.tables.insert(OBJECTS, key, &record)?;
+        }
+        Ok(())
+    }
+
+    /// Writes nothing, except that `TagsConflict` locks the tags.
     pub(super) fn check_key_change(
-        &self,
+        &mut self,
         request: &Request,
         bucket: BucketNumber,
         key: &str,
@@ -192,6 +238,7 @@ impl Batch<'_> {
             start: request.order_index,
             // A backdated mutation may be older than those that it would overtake.
             is_conditional: precondition != Precondition::None || request.backdated_index.is_some(),
+            signature: request.check_signature_date(last_order.and_then(|last| last.signature))?,
         };
         let overtaking_order = match last_order {
             Some(last) if request.check_overtaken(last.start)? => Some(last),
@@ -208,6 +255,7 @@ impl Batch<'_> {
         let keeps_tags = matches!(precondition, Precondition::Unmodified { .. });
         let tags_index = request.tags_index.max(Some(request.get_checked_index()));
         if !keeps_tags && tags_start >= tags_index {
+            self.lock_tags(&Key::for_object(bucket, key))?;
             return Err(Refusal::TagsConflict.into());
         }
         Ok(KeyChange {

@@ -43,7 +43,7 @@ define_frozen! {
         request_id: RequestId,
         start: CatalogPosition,
         operation: Operation,
-    } with { order: live::MutationOrder::Start, tags_index: None }
+    } with { order: live::MutationOrder::Start, tags_index: None, signature: None }
 
     struct RequestId => live::RequestId {
         lease: LeaseId,

@@ -153,7 +153,7 @@ define_frozen! {
     struct WriteOrder => live::WriteOrder {
         start: CommitIndex,
         is_conditional: bool,
-    }
+    } with { signature: None }
 
     struct SegmentKey => live::SegmentKey {
         lease: LeaseNumber,
@@ -170,7 +170,7 @@ define_frozen! {
         sealed_tags: Option<Bytes>,
         tags_start: CommitIndex,
         segments: Vec<SegmentKey>,
-    } with { committed_unix_ms: None }
+    } with { committed_unix_ms: None, tags_locked_until_unix_ms: None }
 
     struct UploadRecord => live::UploadRecord {
         created_at: CommitIndex,

@@ -181,6 +181,7 @@ impl Writer {
             operation,
             order: MutationOrder::Start,
             tags_index: None,
+            signature: None,
         }))
     }
 

@@ -411,3 +411,82 @@ fn previous_owners_confirm_parts_but_no_new_segment() {
         }
     }
 }
+
+const RECENT_LEVELS: [FeatureLevel; 2] =
+    [FeatureLevel::STRICT_ORDERING, FeatureLevel::STRICT_RECOVERY];
+
+fn mutate_signed(harness: &mut Harness, signer: u32, unix_s: u64, operation: Operation) -> Outcome {
+    let start = harness.machine.get_position();
+    let Command::Mutate(mut mutation) = harness.writer.build_mutation(start, operation) else {
+        unreachable!("build_mutation returns a mutation");
+    };
+    mutation.signature = Some(MutationSignature {
+        date: SignatureDate { signer, unix_s },
+        deadline_unix_s: unix_s + 1,
+    });
+    harness.apply_client(CALLER, Command::Mutate(mutation))
+}
+
+#[test]
+fn mutation_undoes_none_that_its_signer_signed_after_its_deadline() {
+    for level in RECENT_LEVELS {
+        let mut harness = create_harness(level);
+        let expected = match level {
+            FeatureLevel::STRICT_RECOVERY => Err(Refusal::SignedTooEarly),
+            _ => Ok(()),
+        };
+        let put_object = |harness: &mut Harness, signer, unix_s| {
+            let put = build_put("a", &harness.build_object(&[0]), Precondition::None);
+            mutate_signed(harness, signer, unix_s, put)
+        };
+        for unix_s in [100, 99] {
+            assert_eq!(put_object(&mut harness, 1, unix_s), Ok(()));
+        }
+        // A mutation without a signature keeps the date.
+        let object = harness.put_object("a");
+        let [tags, deletion] = [
+            build_set_tags(&object, "tags"),
+            build_delete("a", Precondition::None),
+        ];
+        assert_eq!(mutate_signed(&mut harness, 1, 98, tags.clone()), expected);
+        assert_eq!(mutate_signed(&mut harness, 1, 200, tags), Ok(()));
+        assert_eq!(put_object(&mut harness, 1, 198), expected);
+        assert_eq!(
+            mutate_signed(&mut harness, 1, 198, deletion.clone()),
+            expected
+        );
+        assert_eq!(mutate_signed(&mut harness, 1, 300, deletion), Ok(()));
+        assert_eq!(put_object(&mut harness, 1, 298), expected);
+        assert_eq!(put_object(&mut harness, 2, 0), Ok(()));
+    }
+}
+
+#[test]
+fn tags_that_refuse_a_write_are_locked_until_its_retry_or_a_timeout() {
+    for level in RECENT_LEVELS {
+        let mut harness = create_harness(level);
+        let expected = match level {
+            FeatureLevel::STRICT_RECOVERY => Err(Refusal::TagsLocked),
+            _ => Ok(()),
+        };
+        let tags = build_set_tags(&harness.put_object("a"), "tags");
+        let object = harness.build_object(&[0]);
+        let put = build_put("a", &object, Precondition::None);
+        for _ in 0..2 {
+            let start = harness.machine.get_position();
+            assert_eq!(harness.mutate_now(tags.clone()), Ok(()));
+            // The second refusal does not extend the lock.
+            for _ in 0..2 {
+                let outcome = harness.mutate_from(start, put.clone());
+                assert_eq!(outcome, Err(Refusal::TagsConflict));
+                assert_eq!(harness.mutate_now(tags.clone()), expected);
+                harness.catalog.unix_ms += 1000;
+            }
+        }
+        let start = harness.machine.get_position();
+        harness.mutate_now(tags).unwrap();
+        harness.mutate_from(start, put.clone()).unwrap_err();
+        assert_eq!(harness.mutate_now(put), Ok(()));
+        assert_eq!(harness.mutate_now(build_set_tags(&object, "tags")), Ok(()));
+    }
+}

@@ -211,6 +211,7 @@ async fn check_other_hospital(fixture: &RelayedCluster, manifest: Manifest) -> R
         Command::Mutate(Box::new(Mutation {
             order: MutationOrder::Start,
             tags_index: None,
+            signature: None,
             request_id,
             start,
             operation,

@@ -17,7 +17,7 @@ use crate::audit::{AuditLog, AuditRecord, ResponseFailure};
 use crate::error::IntoS3Result;
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayConfig, LimitsConfig, cors};
-use coravel_client::{Client, Direction};
+use coravel_client::{Client, Direction, SignedHeader, run_with_signed_header};
 use coravel_runtime::CpuClass;
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, HeaderValue};
@@ -87,7 +87,13 @@ impl RequestHandler {
         let routing = async {
             buffer_small_body(self.route_request(parts, &state, admission).await?, is_head).await
         };
-        let result = routing.await;
+        let signed_header = state.head.signature.as_ref().and_then(|signature| {
+            Some(SignedHeader {
+                date: signature.build_signature_date(&state.head.headers, client_address.ip())?,
+                received_at: state.started_at.into(),
+            })
+        });
+        let result = run_with_signed_header(signed_header, routing).await;
         if let Some(permit) = state.permit.get() {
             permit.finish_processing();
         }

@@ -8,10 +8,13 @@ mod version4;
 
 pub(crate) use version4::ChunkVerifier;
 
-use crate::http::Query;
+use crate::http::{Query, get_header_text};
+use aws_lc_rs::digest;
+use coravel_client::SignatureDate;
 use hyper::HeaderMap;
 use hyper::http::request::Parts;
 use s3s::{S3Error, S3Result, s3_error};
+use std::net::IpAddr;
 use time::{Duration, OffsetDateTime};
 
 const MAX_PRESIGNED_LIFETIME: Duration = Duration::days(7);
@@ -43,6 +46,8 @@ pub(crate) enum SignatureClaim<'a> {
 /// A request that meets every condition on its signature that does not depend on the secret key.
 pub(crate) struct SignedRequest {
     pub access_key_id: String,
+    /// `None` for a presigned URL, which may be used long after its date.
+    date: Option<OffsetDateTime>,
     message: SignedMessage,
 }
 
@@ -110,7 +115,10 @@ impl<'a> SignatureClaim<'a> {
                 SignedMessage::Version4(claim.build_message(request, query, now)?)
             }
         };
+        let has_header = request.headers.contains_key("authorization");
+        let date = has_header.then(|| check_date(&request.headers, version4::parse_date, now));
         Ok(SignedRequest {
+            date: date.transpose()?,
             access_key_id: self.get_access_key_id().to_owned(),
             message,
         })
@@ -118,6 +126,24 @@ impl<'a> SignatureClaim<'a> {
 }
 
 impl SignedRequest {
+    /// Identifies the signer as narrowly as the request allows, because two hosts that count as one
+    /// signer cause refusals if their clocks differ. SDKs vary the rest of `User-Agent` by operation.
+    pub fn build_signature_date(
+        &self,
+        headers: &HeaderMap,
+        peer_address: IpAddr,
+    ) -> Option<SignatureDate> {
+        let unix_s = self.date?.unix_timestamp().try_into().ok()?;
+        let forwarded_address = get_header_text(headers, "x-forwarded-for");
+        let address = forwarded_address.map_or_else(|| peer_address.to_string(), str::to_owned);
+        let user_agent = get_header_text(headers, "user-agent").unwrap_or_default();
+        let product = user_agent.split(' ').next()?;
+        let text = [&self.access_key_id, &address, product].join("\n");
+        let hash = digest::digest(&digest::SHA256, text.as_bytes());
+        let signer = u32::from_be_bytes(*hash.as_ref().first_chunk()?);
+        Some(SignatureDate { signer, unix_s })
+    }
+
     /// Compares the signature in constant time. For version 4, returns the verifier of the chunk
     /// signatures that may follow it.
     pub fn verify_signature(&self, secret: &str) -> S3Result<Option<ChunkVerifier>> {
@@ -178,7 +204,7 @@ fn check_date(
     } else {
         "date"
     };
-    let date = crate::http::get_header_text(headers, name)
+    let date = get_header_text(headers, name)
         .and_then(parse_date)
         .ok_or_else(|| s3_error!(AccessDenied, "header {name} must be a valid date"))?;
     check_skew((now - date).abs())?;

@@ -46,6 +46,10 @@ fn parse_timestamp(text: &str) -> Option<OffsetDateTime> {
     OffsetDateTime::parse(text, &Iso8601::DEFAULT).ok()
 }
 
+pub(super) fn parse_date(text: &str) -> Option<OffsetDateTime> {
+    parse_timestamp(text).or_else(|| parse_http_date(text))
+}
+
 impl<'a> Claim<'a> {
     pub(super) fn from_header(fields: &'a str) -> S3Result<Self> {
         let mut fields = fields.split(',').map(str::trim_ascii);
@@ -168,11 +172,7 @@ impl<'a> Claim<'a> {
             check_skew(date - now)?;
             date
         } else {
-            check_date(
-                headers,
-                |text| parse_timestamp(text).or_else(|| parse_http_date(text)),
-                now,
-            )?
+            check_date(headers, parse_date, now)?
         };
         let date = date.to_utc();
         let day = format!(

@@ -1,0 +1,57 @@
+"""A request that waited in a proxy's queue does not undo a write that its client signed later (I11)."""
+
+import time
+
+import pytest
+
+from raw_client import RawClient, read_response
+from samples import check_object
+
+
+def create_earlier_client(cluster, age_s):
+    client = RawClient(cluster, 1)
+    client.timestamp = time.strftime("%Y%m%dT%H%M%SZ", time.gmtime(time.time() - age_s))
+    client.scope = client.timestamp[:8] + client.scope[8:]
+    return client
+
+
+@pytest.mark.parametrize(
+    ("method", "suffix", "body"), [("PUT", "", b"older"), ("DELETE", "", b""), ("DELETE", "?tagging", b"")]
+)
+def test_request_that_was_signed_before_a_newer_write_is_refused(cluster, raw, s3, bucket, method, suffix, body):
+    queued, path = create_earlier_client(cluster, 60), f"/{bucket}/key"
+    assert raw.send_signed("PUT", path, {"x-amz-tagging": "state=newer"}, b"newer").status == 200
+    assert queued.send_signed(method, path + suffix, body=body).outcome == (503, "ServiceUnavailable")
+    check_object(s3, bucket, "key", b"newer")
+    assert s3.get_object_tagging(Bucket=bucket, Key="key")["TagSet"] == [{"Key": "state", "Value": "newer"}]
+
+
+def send_until_acknowledged(send_request):
+    """Repeat a refusal that a stall of the machine has caused. One for a date would persist."""
+    assert any(send_request().status == 200 for _ in range(3))
+
+
+@pytest.mark.parametrize("headers", [{"x-forwarded-for": "192.0.2.1"}, {"user-agent": "modality/1"}])
+def test_other_client_with_a_slow_clock_overwrites(cluster, raw, s3, bucket, headers):
+    slow, path = create_earlier_client(cluster, 600), f"/{bucket}/key"
+    assert raw.send_signed("PUT", path, body=b"older").status == 200
+    send_until_acknowledged(lambda: slow.send_signed("PUT", path, headers, b"newer"))
+    check_object(s3, bucket, "key", b"newer")
+
+
+def test_slow_upload_supersedes_a_write_that_its_client_signed_later(cluster, s3, bucket):
+    path = f"/{bucket}/key"
+
+    def send_slow_upload():
+        slow = RawClient(cluster)
+        headers = slow.sign_v4("PUT", path, {"content-length": "5"})
+        with slow.open_connection() as connection:
+            connection.sendall(slow.encode_head("PUT", path, headers) + b"newe")
+            time.sleep(3)
+            RawClient(cluster).send_signed("PUT", path, body=b"older")
+            time.sleep(1)
+            connection.sendall(b"r")
+            return read_response(connection)
+
+    send_until_acknowledged(send_slow_upload)
+    check_object(s3, bucket, "key", b"newer")
