@@ -15,6 +15,8 @@ enum MarkerKind {
     DeletedBucket = 1,
     ReleasedOwner = 2,
     RemovedSetting = 3,
+    /// From feature level 5. It has no entry in the marker queue.
+    ExpiredLease = 4,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -114,6 +116,14 @@ impl Key {
     pub fn for_setting_marker(hospital: HospitalId, name: &SettingName) -> Self {
         Self::from_integer(MarkerKind::RemovedSetting as u8)
             .add_bytes(Self::for_setting(hospital, name).as_bytes())
+    }
+
+    pub fn for_expired_lease_prefix() -> Self {
+        Self::from_integer(MarkerKind::ExpiredLease as u8)
+    }
+
+    pub fn for_expired_lease_marker(lease: LeaseNumber) -> Self {
+        Self::for_expired_lease_prefix().add_integer(lease.0)
     }
 
     pub fn for_finding(node: NodeId, segment: SegmentId) -> Self {

@@ -94,7 +94,7 @@ pub(crate) struct BucketRecord {
 }
 
 /// The mutation that wrote an object, a part or a delete marker.
-#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub(crate) struct WriteOrder {
     #[n(0)]
     pub start: CommitIndex,

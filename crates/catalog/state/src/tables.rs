@@ -123,7 +123,7 @@ define_tables! {
     13 SEGMENTS: SegmentRecord;
     /// Group, commit index, lease number, counter.
     14 GROUP_INDEX: IndexRecord;
-    /// Kind, then the deleted object, deleted bucket or released owner.
+    /// Kind, then the deleted object, deleted bucket, released owner, setting or expired lease.
     15 MARKERS: MarkerRecord;
     /// Time, key in `SEGMENTS`.
     16 GRACE_QUEUE: ();

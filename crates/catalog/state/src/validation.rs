@@ -4,7 +4,8 @@ use crate::apply::structure::check_operation_structure;
 use crate::error::ensure_valid;
 use bytes::Bytes;
 use coravel_protocol::command::{
-    AdminCommand, Command, ObjectName, Operation, Refusal, SettingName, StoredManifest,
+    AdminCommand, Command, MAX_ABANDONED_SEGMENT_COUNT, ObjectName, Operation, Refusal,
+    SettingName, StoredManifest,
 };
 use coravel_protocol::process::{MAX_PROBLEM_COUNT, MAX_PROBLEM_SIZE};
 use coravel_types::{
@@ -50,6 +51,14 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
         }
         Command::RenewLease { .. } | Command::CloseLease { .. } => {
             require_gateway(caller).map(drop)
+        }
+        Command::AbandonSegments { segments, .. } => {
+            require_gateway(caller)?;
+            check_range(
+                "segment count",
+                segments.len(),
+                0..=MAX_ABANDONED_SEGMENT_COUNT,
+            )
         }
         Command::Mutate(mutation) => {
             require_gateway(caller)?;

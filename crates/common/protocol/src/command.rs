@@ -6,12 +6,15 @@ use crate::process::ProcessHealth;
 use bytes::Bytes;
 use coravel_types::tagged;
 use coravel_types::{
-    CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, LeaseId, Manifest, NodeId,
-    NodeRegistration, OperatorId, Revocation, SegmentId, SignedRevocation, SlotGrant, Software,
-    UploadId, VersionId,
+    CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GroupId, LeaseId, Manifest,
+    NodeId, NodeRegistration, OperatorId, Revocation, SegmentId, SignedRevocation, SlotGrant,
+    Software, UploadId, VersionId,
 };
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
+
+/// The most segments in one `Command::AbandonSegments`.
+pub const MAX_ABANDONED_SEGMENT_COUNT: usize = 1000;
 
 /// Every command can be retried: it is idempotent or carries a request ID.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -62,6 +65,16 @@ pub enum Command {
     /// problem in the status, or an error in a later restore.
     #[n(40)]
     AcceptLoss(#[n(0)] CatalogIncarnation),
+    /// Gateways. Those of `segments` that are not committed become dead, and can never commit. If
+    /// `lease` has expired, the retention of its other segments starts again.
+    #[n(60)]
+    AbandonSegments {
+        #[n(0)]
+        lease: LeaseId,
+        /// The group and the counter of each.
+        #[n(1)]
+        segments: Vec<(GroupId, u32)>,
+    },
 }
 
 impl Command {
@@ -80,6 +93,7 @@ impl Command {
             | Self::RegisterSoftware(_)
             | Self::FinalizeUpgrade { .. } => FeatureLevel::INITIAL,
             Self::ReportHealth(_) => FeatureLevel::HEALTH_REPORTS,
+            Self::AbandonSegments { .. } => FeatureLevel::STRICT_RECOVERY,
             Self::AcceptLoss(_) => FeatureLevel::BATCHED_REPAIR,
         }
     }

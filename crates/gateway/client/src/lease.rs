@@ -2,9 +2,12 @@
 
 use crate::positions::PositionHistory;
 use crate::{ClientError, Result};
-use coravel_protocol::command::{Command, Refusal, RequestId};
+use coravel_protocol::command::{Command, MAX_ABANDONED_SEGMENT_COUNT, Refusal, RequestId};
 use coravel_rpc::{CatalogError, ClusterView};
-use coravel_types::{CatalogIncarnation, GroupId, HospitalId, LeaseId, SegmentId};
+use coravel_types::{CatalogIncarnation, FeatureLevel, GroupId, HospitalId, LeaseId, SegmentId};
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,12 +17,14 @@ use tokio_util::sync::CancellationToken;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-/// Abandoned segments are collected only after their lease closes.
+/// Abandoned segments that the catalog was not told of are collected only after their lease closes.
 const MAX_LEASE_AGE: Duration = Duration::from_secs(300);
 /// The catalog trims no tombstone that is younger than its oldest open lease.
 const MAX_UNUSED_LEASE_AGE: Duration = Duration::from_hours(1);
 /// The catalog keeps each request's outcome until its lease closes.
 const MAX_REQUEST_COUNT: u64 = 20_000;
+/// Further abandoned segments are freed when their lease closes.
+const MAX_QUEUED_SEGMENT_COUNT: usize = 65_536;
 const ACQUISITION_TIMEOUT: Duration = Duration::from_secs(5);
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -32,7 +37,8 @@ pub(crate) struct Lease {
     segment_count: AtomicU32,
     request_count: AtomicU64,
     is_invalid: AtomicBool,
-    has_abandoned_write: AtomicBool,
+    /// Stored segments that no write will commit, until the catalog has declared them dead.
+    abandoned_segments: Mutex<Vec<(GroupId, u32)>>,
 }
 
 impl Lease {
@@ -45,7 +51,7 @@ impl Lease {
             segment_count: AtomicU32::new(0),
             request_count: AtomicU64::new(0),
             is_invalid: AtomicBool::new(false),
-            has_abandoned_write: AtomicBool::new(false),
+            abandoned_segments: Mutex::default(),
         }
     }
 
@@ -79,11 +85,6 @@ impl Lease {
         !self.is_invalid.load(Relaxed)
     }
 
-    /// Has the lease replaced at its next renewal, so that nodes can free the write's segments.
-    pub fn record_abandoned_write(&self) {
-        self.has_abandoned_write.store(true, Relaxed);
-    }
-
     fn needs_rotation(&self) -> bool {
         let request_count = self.request_count.load(Relaxed);
         let is_used = request_count > 0 || self.segment_count.load(Relaxed) > 0;
@@ -92,9 +93,53 @@ impl Lease {
         } else {
             MAX_UNUSED_LEASE_AGE
         };
-        self.has_abandoned_write.load(Relaxed)
-            || request_count >= MAX_REQUEST_COUNT
-            || self.opened_at.elapsed() >= max_age
+        request_count >= MAX_REQUEST_COUNT || self.opened_at.elapsed() >= max_age
+    }
+}
+
+/// One write's use of a lease. Dropping it abandons the segments that the write has not committed.
+/// That is safe after an unknown outcome too, because the catalog skips a committed segment.
+pub(crate) struct WriteLease {
+    lease: Arc<Lease>,
+    uncommitted_segments: Mutex<BTreeSet<(GroupId, u32)>>,
+}
+
+impl WriteLease {
+    pub fn new(lease: Arc<Lease>) -> Arc<Self> {
+        Arc::new(Self {
+            lease,
+            uncommitted_segments: Mutex::default(),
+        })
+    }
+
+    /// Must precede the message that lets a node store `segment`.
+    pub fn record_stored_segment(&self, segment: SegmentId) {
+        let mut uncommitted = self.uncommitted_segments.lock();
+        uncommitted.insert((segment.group, segment.counter));
+    }
+
+    pub fn record_commit(&self, segments: impl Iterator<Item = SegmentId>) {
+        let mut uncommitted = self.uncommitted_segments.lock();
+        for segment in segments {
+            uncommitted.remove(&(segment.group, segment.counter));
+        }
+    }
+}
+
+impl Deref for WriteLease {
+    type Target = Lease;
+
+    fn deref(&self) -> &Lease {
+        &self.lease
+    }
+}
+
+impl Drop for WriteLease {
+    fn drop(&mut self) {
+        let segments = std::mem::take(self.uncommitted_segments.get_mut());
+        let mut queue = self.lease.abandoned_segments.lock();
+        let free_count = MAX_QUEUED_SEGMENT_COUNT - queue.len();
+        queue.extend(segments.into_iter().take(free_count));
     }
 }
 
@@ -174,8 +219,8 @@ impl LeaseManager {
         };
         shutdown.run_until_cancelled(maintenance).await;
         self.current.send_replace(None);
-        let closures = leases.iter().filter(|lease| lease.is_valid());
-        let closures = futures::future::join_all(closures.map(|lease| self.close_lease(lease)));
+        let closures =
+            futures::future::join_all(leases.iter().map(|lease| self.close_lease(lease)));
         // The catalog closes a lease by itself when its renewals stop.
         let _ = timeout(CLOSE_TIMEOUT, closures).await;
     }
@@ -194,20 +239,54 @@ impl LeaseManager {
         {
             lease.is_invalid.store(true, Relaxed);
         }
-        for lease in leases.iter().filter(|lease| lease.is_valid()) {
-            // `leases` holds one reference; `current` and running writes hold the others.
-            match Arc::strong_count(lease) {
-                1 => self.close_lease(lease).await?,
-                _ => self.renew_lease(lease).await?,
+        leases.retain(|lease| lease.incarnation == incarnation);
+        for index in (0..leases.len()).rev() {
+            // `leases` holds one reference; `current` and running writes hold the others. Closing
+            // an expired lease ends the retention of its segments.
+            if Arc::strong_count(&leases[index]) == 1 {
+                self.close_lease(&leases[index]).await?;
+                leases.remove(index);
+            } else if leases[index].is_valid() {
+                self.renew_lease(&leases[index]).await?;
             }
         }
-        leases.retain(|lease| lease.is_valid());
-        let is_usable = |lease: &Arc<Lease>| lease.is_valid() && !lease.needs_rotation();
+        // Below this level, only the closure of their lease frees abandoned segments.
+        let can_abandon =
+            self.view.get_map().membership.feature_level >= FeatureLevel::STRICT_RECOVERY;
+        let is_usable = |lease: &Arc<Lease>| {
+            lease.is_valid()
+                && !lease.needs_rotation()
+                && (can_abandon || lease.abandoned_segments.lock().is_empty())
+        };
         if !self.current.borrow().as_ref().is_some_and(is_usable) {
             let lease = Arc::new(Lease::new(self.hospital, incarnation));
             self.renew_lease(&lease).await?;
             leases.push(lease.clone());
             self.current.send_replace(Some(lease));
+        }
+        for lease in leases.iter().filter(|_| can_abandon) {
+            // A full catalog refuses the command, and must not shorten the renewal interval.
+            if let Err(error) = self.report_abandoned_segments(lease).await {
+                tracing::debug!(%error, "cannot report abandoned segments");
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends one command, so that no backlog delays a renewal. For an expired lease, even an empty
+    /// one retains the segments of running writes. A renewal could open it in a rolled-back catalog.
+    async fn report_abandoned_segments(&self, lease: &Lease) -> Result<(), CatalogError> {
+        let segments: Vec<_> = (lease.abandoned_segments.lock().iter().copied())
+            .take(MAX_ABANDONED_SEGMENT_COUNT)
+            .collect();
+        let count = segments.len();
+        if count > 0 || !lease.is_valid() {
+            let command = Command::AbandonSegments {
+                lease: lease.id,
+                segments,
+            };
+            self.run_lease_command(lease, command).await?;
+            lease.abandoned_segments.lock().drain(..count);
         }
         Ok(())
     }
@@ -257,5 +336,19 @@ mod tests {
         assert_eq!(list_due_rotations(), [true, true, false]);
         advance(MAX_UNUSED_LEASE_AGE).await;
         assert_eq!(list_due_rotations(), [true; 3]);
+    }
+
+    #[test]
+    fn write_abandons_only_its_uncommitted_segments_and_rotates_no_lease() {
+        let lease = Arc::new(Lease::new(HospitalId(1), CatalogIncarnation(1)));
+        let write = WriteLease::new(lease.clone());
+        let [retried, committed] = [3, 4].map(|group| lease.allocate_segment_id(GroupId(group)));
+        write.record_stored_segment(retried);
+        write.record_stored_segment(committed);
+        write.record_commit([committed].into_iter());
+        assert_eq!(*lease.abandoned_segments.lock(), []);
+        drop(write);
+        assert_eq!(*lease.abandoned_segments.lock(), [(GroupId(3), 0)]);
+        assert!(!lease.needs_rotation());
     }
 }

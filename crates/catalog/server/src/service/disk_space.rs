@@ -176,6 +176,9 @@ impl DiskSpace {
     pub fn admit_command(&self, command: &Command) -> Result<(), Refusal> {
         let (class, key_count) = match command {
             Command::Mutate(mutation) => classify_operation(&mutation.operation),
+            Command::AbandonSegments { segments, .. } if !segments.is_empty() => {
+                (SpaceClass::Deletion, segments.len())
+            }
             _ => (SpaceClass::Control, 1),
         };
         let charge = Charge::estimate(encode_value(command).len(), key_count);

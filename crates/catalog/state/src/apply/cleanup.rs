@@ -3,7 +3,7 @@
 use super::Batch;
 use crate::error::StateResult;
 use crate::keys::Key;
-use crate::records::{IndexRecord, SegmentRecord};
+use crate::records::{IndexRecord, SegmentKey, SegmentRecord};
 use crate::tables::*;
 use coravel_types::CommitIndex;
 
@@ -74,17 +74,21 @@ impl<T: RawTable> Tables<T> {
 impl Batch<'_> {
     pub(super) fn end_grace_periods(&mut self, through_unix_ms: u64) -> StateResult<()> {
         let batch_size = self.state.header.limits.cleanup_batch_size;
-        let index = self.get_index();
         for entry in (self.tables).list_due_entries(GRACE_QUEUE, through_unix_ms, batch_size)? {
             let key = &entry.target_key;
             self.tables.remove(GRACE_QUEUE, &entry.queue_key)?;
-            self.tables.insert(SEGMENTS, key, &SegmentRecord::Dead)?;
             let segment = GRACE_QUEUE.decode_key(key, |key| key.read_segment())?;
-            self.add_index_entry(segment, IndexRecord::Dead)?;
-            let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
-            self.tables.insert(DEAD_QUEUE, &queue_key, &index)?;
+            self.add_dead_segment(segment)?;
         }
         Ok(())
+    }
+
+    pub(super) fn add_dead_segment(&mut self, segment: SegmentKey) -> StateResult<()> {
+        let (key, index) = (Key::for_segment(segment), self.get_index());
+        self.tables.insert(SEGMENTS, &key, &SegmentRecord::Dead)?;
+        self.add_index_entry(segment, IndexRecord::Dead)?;
+        let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
+        self.tables.insert(DEAD_QUEUE, &queue_key, &index)
     }
 
     pub(super) fn trim_tables(&mut self, through_unix_ms: u64) -> StateResult<()> {

@@ -4,11 +4,11 @@ use super::structure::check_operation_structure;
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid, extract_outcome};
 use crate::keys::Key;
-use crate::records::{LeaseNumber, LeaseRecord, OpenLease};
-use crate::tables::{LEASE_NUMBERS, LEASES, OPEN_LEASES, OUTCOMES};
+use crate::records::{LeaseNumber, LeaseRecord, MarkerRecord, OpenLease, SegmentKey, WriteOrder};
+use crate::tables::{LEASE_NUMBERS, LEASES, MARKERS, OPEN_LEASES, OUTCOMES, SEGMENTS};
 use crate::validation::build_denial;
 use coravel_protocol::command::{Mutation, MutationOrder, Refusal};
-use coravel_types::{CatalogIncarnation, CommitIndex, GatewayId, LeaseId};
+use coravel_types::{CatalogIncarnation, CommitIndex, GatewayId, GroupId, LeaseId};
 
 impl Batch<'_> {
     pub(super) fn renew_lease(
@@ -44,6 +44,9 @@ impl Batch<'_> {
     }
 
     pub(super) fn close_lease(&mut self, gateway: GatewayId, id: LeaseId) -> RequestResult<()> {
+        if let Some(number) = self.find_expired_lease(gateway, id)? {
+            return Ok((self.tables).remove(MARKERS, &Key::for_expired_lease_marker(number))?);
+        }
         match extract_outcome(self.require_open_lease(gateway, id))? {
             Ok(number) => Ok((self.tables).remove(OPEN_LEASES, &Key::from_integer(number.0))?),
             Err(Refusal::LeaseClosed) => Ok(()),
@@ -51,15 +54,84 @@ impl Batch<'_> {
         }
     }
 
-    pub(super) fn expire_leases(&mut self, leases: &[(LeaseId, CommitIndex)]) -> StateResult<()> {
-        for &(id, renewed_at) in leases {
-            if let Some((number, open)) = self.find_open_lease(id)?
-                && open.renewed_at <= renewed_at
-            {
-                (self.tables).remove(OPEN_LEASES, &Key::from_integer(number.0))?;
+    /// A dead row refuses a later commit of its segment, and is not trimmed while the lease is open.
+    pub(super) fn abandon_segments(
+        &mut self,
+        gateway: GatewayId,
+        id: LeaseId,
+        segments: &[(GroupId, u32)],
+    ) -> RequestResult<()> {
+        let group_count = self.state.map.groups.len();
+        for &(GroupId(group), _) in segments {
+            ensure_valid!(
+                usize::from(group) < group_count,
+                "group must be below {group_count}, got {group}"
+            );
+        }
+        let lease = match self.find_expired_lease(gateway, id)? {
+            Some(number) => self.retain_expired_lease(number).map(|()| number)?,
+            None => self.require_open_lease(gateway, id)?,
+        };
+        for &(group, counter) in segments {
+            let segment = SegmentKey {
+                lease,
+                counter,
+                group,
+            };
+            if (self.tables.get(SEGMENTS, &Key::for_segment(segment))?).is_none() {
+                self.add_dead_segment(segment)?;
             }
         }
         Ok(())
+    }
+
+    /// From feature level 5, a lease's first expiry keeps its uncommitted segments, so that a
+    /// gateway that was only cut off can store them again. Its second expiry frees them.
+    pub(super) fn expire_leases(&mut self, leases: &[(LeaseId, CommitIndex)]) -> StateResult<()> {
+        for &(id, renewed_at) in leases {
+            let Some(number) = self.tables.find_lease_number(id)? else {
+                continue;
+            };
+            let key = Key::from_integer(number.0);
+            let marker_key = Key::for_expired_lease_marker(number);
+            if let Some(open) = self.tables.get(OPEN_LEASES, &key)?
+                && open.renewed_at <= renewed_at
+            {
+                self.tables.remove(OPEN_LEASES, &key)?;
+                if self.has_strict_recovery() {
+                    self.retain_expired_lease(number)?;
+                }
+            } else if let Some(marker) = self.tables.get(MARKERS, &marker_key)?
+                && marker.recorded_at <= renewed_at
+            {
+                self.tables.remove(MARKERS, &marker_key)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn retain_expired_lease(&mut self, number: LeaseNumber) -> StateResult<()> {
+        let marker = MarkerRecord {
+            order: WriteOrder::default(),
+            recorded_at: self.get_index(),
+            version_times: None,
+        };
+        (self.tables).insert(MARKERS, &Key::for_expired_lease_marker(number), &marker)
+    }
+
+    /// Returns the number of an expired lease of `gateway` whose segments are retained.
+    fn find_expired_lease(
+        &self,
+        gateway: GatewayId,
+        id: LeaseId,
+    ) -> StateResult<Option<LeaseNumber>> {
+        let Some(number) = self.tables.find_lease_number(id)? else {
+            return Ok(None);
+        };
+        let marker = (self.tables).get(MARKERS, &Key::for_expired_lease_marker(number))?;
+        let lease = (self.tables).get_required(LEASES, &Key::from_integer(number.0))?;
+        let is_current = number.0 >= self.state.header.incarnation_started_at.0;
+        Ok((marker.is_some() && is_current && lease.gateway == gateway).then_some(number))
     }
 
     /// Applies the mutation unless its request ID already has an outcome.

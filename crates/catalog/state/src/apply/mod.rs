@@ -143,6 +143,9 @@ impl<'a> Batch<'a> {
             Command::AcceptLoss(incarnation) => self.accept_loss(*incarnation),
             Command::ReportHealth(health) => self.report_health(caller, health),
             Command::CloseLease { lease } => self.close_lease(require_gateway(caller)?, *lease),
+            Command::AbandonSegments { lease, segments } => {
+                self.abandon_segments(require_gateway(caller)?, *lease, segments)
+            }
             Command::Mutate(mutation) => self.apply_mutation(require_gateway(caller)?, mutation),
             Command::RegisterNode(_) | Command::Administer(_) | Command::Revoke(_) => {
                 Err(build_denial("only the leader's plan changes the cluster map".into()).into())

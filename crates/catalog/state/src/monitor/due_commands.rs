@@ -3,11 +3,14 @@
 use super::Monitor;
 use super::node_state::NodeObservation;
 use crate::error::{StateError, StateResult};
+use crate::keys::Key;
 use crate::limits::Limits;
 use crate::log_command::{InternalCommand, Release};
 use crate::machine::{StateMachine, View};
 use crate::planner::Draft;
-use crate::tables::{DEAD_QUEUE, GRACE_QUEUE, MARKER_QUEUE, OPEN_LEASES, UPLOAD_QUEUE};
+use crate::tables::{
+    DEAD_QUEUE, GRACE_QUEUE, LEASES, MARKER_QUEUE, MARKERS, OPEN_LEASES, UPLOAD_QUEUE,
+};
 use coravel_protocol::command::Refusal;
 use coravel_types::{DiskHealth, NodeId, NodeState, OperatorId};
 use std::collections::BTreeMap;
@@ -16,6 +19,9 @@ use std::time::{Duration, Instant};
 const MAX_RELEASE_COUNT: usize = 4096;
 /// Bounds the cleanup of one poll. At four polls a second it allows 16,384 rows a second.
 const MAX_CLEANUP_COMMAND_COUNT: usize = 8;
+/// An expired lease's segments are kept for this many times `lease_timeout`, or for `grace_period`
+/// if that is shorter.
+const LEASE_RETENTION_FACTOR: u32 = 4;
 const MARK_OUT_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Monitor {
@@ -63,15 +69,27 @@ impl Monitor {
     ) -> StateResult<Option<InternalCommand>> {
         let mut renewals = BTreeMap::new();
         let mut expired_leases = Vec::new();
-        for (_, open) in view.tables.list_all_rows(OPEN_LEASES)? {
-            let seen_at = match self.lease_renewals.get(&open.lease.id) {
-                Some(&(renewed_at, seen_at)) if renewed_at == open.renewed_at => seen_at,
+        let mut check_lease = |id, renewed_at, timeout| {
+            let seen_at = match self.lease_renewals.get(&id) {
+                Some(&(index, seen_at)) if index == renewed_at => seen_at,
                 _ => now,
             };
-            renewals.insert(open.lease.id, (open.renewed_at, seen_at));
-            if now.saturating_duration_since(seen_at) >= self.config.lease_timeout {
-                expired_leases.push((open.lease.id, open.renewed_at));
+            renewals.insert(id, (renewed_at, seen_at));
+            if now.saturating_duration_since(seen_at) >= timeout {
+                expired_leases.push((id, renewed_at));
             }
+        };
+        let (tables, timeout) = (&view.tables, self.config.lease_timeout);
+        for (_, open) in tables.list_all_rows(OPEN_LEASES)? {
+            check_lease(open.lease.id, open.renewed_at, timeout);
+        }
+        let retention =
+            (timeout.saturating_mul(LEASE_RETENTION_FACTOR)).min(self.config.grace_period);
+        let prefix = Key::for_expired_lease_prefix();
+        for (key, marker) in tables.list_rows(MARKERS, &prefix, usize::MAX)? {
+            let lease_key = Key::from_bytes(&key.as_bytes()[prefix.as_bytes().len()..]);
+            let lease = tables.get_required(LEASES, &lease_key)?;
+            check_lease(lease.id, marker.recorded_at, retention);
         }
         self.lease_renewals = renewals;
         expired_leases.truncate(view.state.header.limits.cleanup_batch_size);

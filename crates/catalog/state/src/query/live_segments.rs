@@ -84,13 +84,15 @@ impl View {
         let object = (self.tables).get(OBJECTS, &Key::for_object(name.bucket, &name.key))?;
         let object = object.filter(|object| object.named_at == named_at);
         Ok(Some(
-            object.map_or(Parent::Upload(named_at), Parent::Object),
+            object
+                .map(Box::new)
+                .map_or(Parent::Upload(named_at), Parent::Object),
         ))
     }
 }
 
 enum Parent {
-    Object(ObjectRecord),
+    Object(Box<ObjectRecord>),
     /// The index that created it.
     Upload(CommitIndex),
 }

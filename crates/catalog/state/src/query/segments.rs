@@ -5,7 +5,7 @@ use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::machine::View;
 use crate::records::{LiveRecord, SegmentKey, SegmentRecord};
-use crate::tables::{BUCKETS, NAMES, OBJECTS, OPEN_LEASES, SEGMENTS};
+use crate::tables::{BUCKETS, MARKERS, NAMES, OBJECTS, OPEN_LEASES, SEGMENTS};
 use crate::validation::{build_denial, check_range, require_gateway};
 use coravel_protocol::query::{LiveSegment, SampleSegments, Verdict};
 use coravel_protocol::status::AffectedObject;
@@ -44,6 +44,7 @@ impl View {
             return Ok(Verdict::Unknown);
         };
         let lease_key = Key::from_integer(key.lease.0);
+        let marker_key = Key::for_expired_lease_marker(key.lease);
         Ok(match self.tables.get(SEGMENTS, &Key::for_segment(key))? {
             Some(SegmentRecord::Live(record)) => Verdict::Live(record.to_live_segment(id)),
             Some(SegmentRecord::Retained) => Verdict::Retained,
@@ -53,6 +54,7 @@ impl View {
             None if Some(CommitIndex(key.lease.0)) < self.state.header.rollback_reported_at => {
                 Verdict::Unknown
             }
+            None if self.tables.get(MARKERS, &marker_key)?.is_some() => Verdict::Retained,
             None => Verdict::Dead,
         })
     }

@@ -165,3 +165,45 @@ fn command_with_an_earlier_time_does_not_shorten_the_grace_period() {
     assert_eq!(harness.get_verdict(segment), Verdict::Retained);
     assert_eq!(harness.machine.get_unix_ms(), Some(unix_ms));
 }
+
+#[test]
+fn abandoned_segment_is_dead_and_never_commits_and_a_committed_one_stays() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+    let committed = get_first_segment(&harness.put_object("committed"));
+    let object = harness.build_object(&[0]);
+    let abandoned = get_first_segment(&object);
+    let running = get_first_segment(&harness.build_object(&[0]));
+    let build_command = |segments: &[SegmentId]| Command::AbandonSegments {
+        lease: abandoned.lease,
+        segments: segments.iter().map(|id| (id.group, id.counter)).collect(),
+    };
+    let other_gateway = Identity::Gateway(GatewayId {
+        index: 9,
+        ..GATEWAY
+    });
+    let outcome = harness.apply_client(other_gateway, build_command(&[running]));
+    assert!(matches!(outcome, Err(Refusal::PermissionDenied { .. })));
+    let unplaced = SegmentId {
+        group: GroupId(u16::MAX),
+        ..running
+    };
+    let outcome = harness.apply_client(CALLER, build_command(&[running, unplaced]));
+    assert_invalid(outcome, "group must be below");
+
+    for _ in 0..2 {
+        let command = build_command(&[committed, abandoned]);
+        harness.apply_client(CALLER, command).unwrap();
+    }
+    harness.trim_tables();
+    assert!(matches!(harness.get_verdict(committed), Verdict::Live(_)));
+    assert_eq!(harness.get_verdict(running), Verdict::Retained);
+    assert_eq!(harness.get_verdict(abandoned), Verdict::Dead);
+    assert!(harness.list_index(9).contains(&IndexEntry::Dead(abandoned)));
+    let put = build_put("a", &object, Precondition::None);
+    assert_invalid(harness.mutate_now(put), "already been committed");
+
+    harness.rotate_lease();
+    harness.trim_tables();
+    assert_eq!(harness.get_verdict(abandoned), Verdict::Dead);
+    assert!(!harness.list_index(9).contains(&IndexEntry::Dead(abandoned)));
+}

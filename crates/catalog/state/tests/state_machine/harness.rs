@@ -31,6 +31,13 @@ impl Harness {
         Self::with_size(3, GROUP_COUNT.into())
     }
 
+    pub fn with_level(level: FeatureLevel) -> Self {
+        let harness = Self::new();
+        let command = InternalCommand::RaiseFeatureLevel(level);
+        harness.apply_internal(command).unwrap();
+        harness
+    }
+
     pub fn with_size(nodes_per_operator: u32, group_count: u32) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let mut catalog = Catalog::open(&directory.path().join("catalog"), CACHE_SIZE_BYTES);

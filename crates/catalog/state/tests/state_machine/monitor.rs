@@ -430,3 +430,44 @@ fn hints_tell_a_failed_disk_from_a_full_one() {
     leader.send_report(full, |report| report.disk_health = DiskHealth::Full);
     assert_eq!(leader.get_hints().failed_nodes, [failed].into());
 }
+
+#[test]
+fn expired_lease_keeps_its_segments_until_its_gateway_closes_it_or_stays_silent() {
+    for is_closed in [false, true] {
+        let (mut leader, timeout) = (Leader::new(), MonitorConfig::default().lease_timeout);
+        let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY);
+        leader.harness.apply_internal(command).unwrap();
+        let object = leader.harness.build_object(&[0]);
+        let segment = get_first_segment(&object);
+        let get_verdict_after = |leader: &mut Leader, duration| {
+            leader.apply_due_commands();
+            leader.advance_time(duration);
+            leader.apply_due_commands();
+            leader.harness.get_verdict(segment)
+        };
+        assert_eq!(get_verdict_after(&mut leader, timeout), Verdict::Retained);
+        let put = build_put("b", &object, Precondition::None);
+        assert_eq!(leader.harness.mutate_now(put), Err(Refusal::LeaseClosed));
+
+        let lease = segment.lease;
+        let other_gateway = Identity::Gateway(GatewayId {
+            index: 9,
+            ..GATEWAY
+        });
+        let closure = Command::CloseLease { lease };
+        leader.harness.apply_client(other_gateway, closure).unwrap();
+        for _ in 0..2 {
+            let verdict = get_verdict_after(&mut leader, 3 * timeout);
+            assert_eq!(verdict, Verdict::Retained);
+            let segments = Vec::new();
+            let command = Command::AbandonSegments { lease, segments };
+            leader.harness.apply_client(CALLER, command).unwrap();
+        }
+        let mut duration = 4 * timeout;
+        if is_closed {
+            leader.harness.close_lease(&leader.harness.writer);
+            duration = Duration::ZERO;
+        }
+        assert_eq!(get_verdict_after(&mut leader, duration), Verdict::Dead);
+    }
+}

@@ -144,18 +144,11 @@ fn change_of_tags_fails_the_precondition_unmodified() {
 
 const LEVELS: [FeatureLevel; 2] = [FeatureLevel::BATCHED_REPAIR, FeatureLevel::STRICT_ORDERING];
 
-fn create_harness(level: FeatureLevel) -> Harness {
-    let harness = Harness::new();
-    let command = InternalCommand::RaiseFeatureLevel(level);
-    harness.apply_internal(command).unwrap();
-    harness
-}
-
 /// `prepare` returns a stalled operation, and a newer one that it would undo. Level 3 must keep
 /// the outcome that release 0.3 gives it.
 fn check_conflict_from_level_4(prepare: impl Fn(&mut Harness) -> (Operation, Operation)) {
     for level in LEVELS {
-        let mut harness = create_harness(level);
+        let mut harness = Harness::with_level(level);
         let (stalled, newer) = prepare(&mut harness);
         let start = harness.machine.get_position();
         let expected = match newer {
@@ -263,7 +256,7 @@ fn stalled_setting_undoes_no_newer_removal() {
 
 #[test]
 fn backdated_setting_ignores_unrelated_commits() {
-    let mut harness = create_harness(FeatureLevel::STRICT_ORDERING);
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_ORDERING);
     let order = MutationOrder::Backdated(harness.machine.get_position().index);
     harness.put_object("a");
     let (start, operation) = (
@@ -278,7 +271,7 @@ fn backdated_setting_ignores_unrelated_commits() {
 
 #[test]
 fn modification_time_of_a_key_advances_whatever_the_gateways_clocks() {
-    let mut harness = create_harness(FeatureLevel::BATCHED_REPAIR);
+    let mut harness = Harness::with_level(FeatureLevel::BATCHED_REPAIR);
     let put_object = |harness: &mut Harness, delay_ms: u64, modified_unix_ms| {
         harness.catalog.unix_ms += delay_ms;
         let mut object = harness.build_object(&[0]);
@@ -320,7 +313,7 @@ fn modification_time_of_a_key_advances_whatever_the_gateways_clocks() {
 
 #[test]
 fn tags_keep_their_order_in_a_replacement_and_yield_to_a_later_tags_index() {
-    let mut harness = create_harness(FeatureLevel::STRICT_ORDERING);
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_ORDERING);
     let original = harness.put_object("a");
     let copy_start = harness.machine.get_position();
     harness.put_object("b");
@@ -353,7 +346,7 @@ fn tags_keep_their_order_in_a_replacement_and_yield_to_a_later_tags_index() {
 
 #[test]
 fn backdated_write_enters_a_newer_bucket_unless_that_name_was_deleted_meanwhile() {
-    let mut harness = create_harness(FeatureLevel::STRICT_ORDERING);
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_ORDERING);
     let deletion = Operation::DeleteBucket {
         bucket: BUCKET.into(),
     };
@@ -380,7 +373,7 @@ fn backdated_write_enters_a_newer_bucket_unless_that_name_was_deleted_meanwhile(
 #[test]
 fn previous_owners_confirm_parts_but_no_new_segment() {
     for level in LEVELS {
-        let mut harness = create_harness(level);
+        let mut harness = Harness::with_level(level);
         harness
             .mutate_now(build_create_upload("a", UPLOAD))
             .unwrap();
@@ -430,7 +423,7 @@ fn mutate_signed(harness: &mut Harness, signer: u32, unix_s: u64, operation: Ope
 #[test]
 fn mutation_undoes_none_that_its_signer_signed_after_its_deadline() {
     for level in RECENT_LEVELS {
-        let mut harness = create_harness(level);
+        let mut harness = Harness::with_level(level);
         let expected = match level {
             FeatureLevel::STRICT_RECOVERY => Err(Refusal::SignedTooEarly),
             _ => Ok(()),
@@ -464,13 +457,14 @@ fn mutation_undoes_none_that_its_signer_signed_after_its_deadline() {
 #[test]
 fn tags_that_refuse_a_write_are_locked_until_its_retry_or_a_timeout() {
     for level in RECENT_LEVELS {
-        let mut harness = create_harness(level);
+        let mut harness = Harness::with_level(level);
         let expected = match level {
             FeatureLevel::STRICT_RECOVERY => Err(Refusal::TagsLocked),
             _ => Ok(()),
         };
         let tags = build_set_tags(&harness.put_object("a"), "tags");
-        let object = harness.build_object(&[0]);
+        let mut object = harness.build_object(&[0]);
+        object.manifest.summary.modified_unix_ms += 4000;
         let put = build_put("a", &object, Precondition::None);
         for _ in 0..2 {
             let start = harness.machine.get_position();

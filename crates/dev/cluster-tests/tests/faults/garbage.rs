@@ -6,7 +6,9 @@ use coravel_cluster_tests::{
     BlockedTraffic, SEGMENT_SIZE, TestCluster, TestOptions, generate_content, wait_until,
 };
 use coravel_devcluster::Role;
-use std::fs;
+use coravel_s3_client::S3Error;
+use std::{fs, time::Duration};
+use tokio::{sync::oneshot, task::JoinHandle};
 
 const SETTINGS: [&str; 3] = [
     "catalog.monitor.grace_period=200ms",
@@ -155,4 +157,60 @@ async fn wait_for_failed_sweep(cluster: &TestCluster, name: &str) -> Result<()> 
         Ok(cluster.read_log(name)?.contains("the orphan sweep failed"))
     })
     .await
+}
+
+/// Starts a PUT of four segments, and returns when every node has stored the first three.
+async fn start_slow_put(
+    cluster: &TestCluster,
+    key: &str,
+) -> Result<(oneshot::Sender<()>, JoinHandle<Result<String, S3Error>>)> {
+    let nodes = cluster.list_names(Role::Node);
+    let expected_count = count_projections(cluster, &nodes)? + 3 * nodes.len();
+    let put = start_partial_put(&cluster.s3[0], key, generate_content(2, 4 * SEGMENT_SIZE));
+    wait_until("uncommitted projections", async || {
+        Ok(count_projections(cluster, &nodes)? == expected_count)
+    })
+    .await?;
+    Ok(put)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn put_that_breaks_off_is_collected_beside_a_slow_one() -> Result<()> {
+    let cluster = TestCluster::start(&TestOptions::default()).await?;
+    let (slow_sender, slow_put) = start_slow_put(&cluster, "slow").await?;
+    let (_sender, put) = start_slow_put(&cluster, "abandoned").await?;
+    put.abort();
+    let nodes = cluster.list_names(Role::Node);
+    wait_until("the collection", async || {
+        Ok(count_projections(&cluster, &nodes)? == 3 * nodes.len())
+    })
+    .await?;
+    drop(slow_sender);
+    slow_put.await??;
+    wait_for_collection(&cluster, 4).await?;
+    let content = cluster.s3[0].get_object("slow").await?;
+    assert!(content == generate_content(2, 4 * SEGMENT_SIZE));
+    cluster.finish()
+}
+
+/// The lease expires before each renewal, and the nodes ask for verdicts at every sweep.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn put_succeeds_after_its_lease_has_expired() -> Result<()> {
+    let settings = [
+        "catalog.monitor.lease_timeout=6s",
+        "node.sweep_interval=300ms",
+    ];
+    let cluster = TestCluster::start(&TestOptions::default().with_settings(&settings)).await?;
+    let (sender, put) = start_slow_put(&cluster, "slow").await?;
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    drop(sender);
+    put.await??;
+    let retry_count = cluster
+        .read_metric("gateway0", "client_segment_retries")
+        .await?;
+    assert!(retry_count >= 3.0, "the lease did not expire");
+    wait_for_collection(&cluster, 4).await?;
+    let content = cluster.s3[0].get_object("slow").await?;
+    assert!(content == generate_content(2, 4 * SEGMENT_SIZE));
+    cluster.finish()
 }

@@ -4,7 +4,7 @@ use super::placement::{GroupChoice, PlacementInput, list_owners};
 use super::transfer::{TransferProgress, TransferSet};
 use crate::admission::get_current_tenant;
 use crate::health::NodeMonitor;
-use crate::lease::Lease;
+use crate::lease::{Lease, WriteLease};
 use crate::{Client, ClientError, ObjectReader, Result};
 use coravel_admission::Tenant;
 use coravel_runtime::{Buffer, PlaintextBuffer};
@@ -43,7 +43,7 @@ impl StoredSegment {
 pub(super) struct SegmentWriter {
     client: Client,
     tenant: Tenant,
-    lease: Arc<Lease>,
+    lease: Arc<WriteLease>,
     geometry: Geometry,
     data_size: usize,
     written_size: usize,
@@ -64,14 +64,18 @@ struct Attempt {
 
 impl SegmentWriter {
     /// `record` gives the segment's size and bounds the size of its final record.
-    pub async fn start(client: Client, lease: Arc<Lease>, record: &RecoveryRecord) -> Result<Self> {
+    pub async fn start(
+        client: Client,
+        lease: Arc<WriteLease>,
+        record: &RecoveryRecord,
+    ) -> Result<Self> {
         Self::start_for_tenant(client, get_current_tenant(), lease, record).await
     }
 
     async fn start_for_tenant(
         client: Client,
         tenant: Tenant,
-        lease: Arc<Lease>,
+        lease: Arc<WriteLease>,
         record: &RecoveryRecord,
     ) -> Result<Self> {
         let (stripe_data_size, data_size) =
@@ -213,6 +217,7 @@ impl SegmentWriter {
         self.stripes
             .push(PlaintextBuffer::copy_from_bytes(&record.to_bytes()));
         loop {
+            self.lease.record_stored_segment(self.attempt.segment);
             match self.attempt.finish(&self.stripes).await {
                 Ok((descriptor, progress)) => {
                     self.client.0.metrics.segment_writes.inc();

@@ -2,6 +2,7 @@
 
 use super::segment_writer::{SegmentWriter, StoredSegment};
 use super::version_writer::VersionSegments;
+use crate::lease::WriteLease;
 use crate::ordering::MutationOrdering;
 use crate::requester::check_requester;
 use crate::{ObjectInfo, ObjectReader, Result};
@@ -62,7 +63,8 @@ impl UncommittedVersion {
                 Err(error) => return Err(error.into()),
             }
         }
-        self.segments.is_committed = true;
+        let VersionSegments { lease, stored, .. } = &self.segments;
+        lease.record_commit(stored.iter().map(|stored| stored.segment.descriptor.id));
         let template = &self.segments.template;
         Ok(ObjectInfo {
             version: template.version,
@@ -176,7 +178,9 @@ impl UncommittedVersion {
             }
         };
         if !self.segments.lease.is_valid() {
-            self.segments.lease = self.segments.client.0.leases.acquire_lease().await?;
+            let lease = WriteLease::new(self.segments.client.0.leases.acquire_lease().await?);
+            let expired = std::mem::replace(&mut self.segments.lease, lease);
+            self.segments.expired_leases.push(expired);
         }
         let map = self.segments.client.refresh_map().await?;
         for index in 0..self.segments.stored.len() {

@@ -3,7 +3,7 @@
 use super::segment_writer::{SegmentWriter, StoredSegment};
 use super::uncommitted_version::{ConfirmedSegment, UncommittedVersion};
 use crate::admission::{Direction, TransferPermit};
-use crate::lease::Lease;
+use crate::lease::WriteLease;
 use crate::ordering::{MutationOrdering, MutationStart};
 use crate::requester::check_requester;
 use crate::{Client, ClientError, Result};
@@ -28,24 +28,17 @@ pub(crate) struct VersionWriter {
 /// The new segments of a version, and the resources that they hold until the commit is decided.
 pub(super) struct VersionSegments {
     pub client: Client,
-    pub lease: Arc<Lease>,
+    pub lease: Arc<WriteLease>,
+    /// The catalog retains their segments, which are read back, while the write holds them.
+    pub expired_leases: Vec<Arc<WriteLease>>,
     /// The fields that all of the version's records share.
     pub template: RecoveryRecord,
     pub stored: Vec<StoredSegment>,
     body_size: u64,
-    pub is_committed: bool,
     /// Supplies a position from the time of the last byte, which is known only in retrospect.
     _position_sampler: AbortOnDropHandle<()>,
     /// Runs `advance_idle_catalog` from the last byte on.
     _catalog_advancer: Option<AbortOnDropHandle<Option<()>>>,
-}
-
-impl Drop for VersionSegments {
-    fn drop(&mut self) {
-        if !self.is_committed {
-            self.lease.record_abandoned_write();
-        }
-    }
 }
 
 async fn join_task<T>(task: AbortOnDropHandle<Result<T>>) -> Result<T> {
@@ -98,12 +91,12 @@ impl VersionWriter {
         let version = VersionSegments {
             _position_sampler: position_sampler,
             _catalog_advancer: None,
-            lease: client.0.leases.acquire_lease().await?,
+            lease: WriteLease::new(client.0.leases.acquire_lease().await?),
+            expired_leases: Vec::new(),
             client: client.clone(),
             template,
             body_size,
             stored: Vec::new(),
-            is_committed: false,
         };
         let current = SegmentWriter::start(
             client.clone(),
