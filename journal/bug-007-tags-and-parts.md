@@ -24,8 +24,14 @@ gets 503. And a copy onto itself kept the tags but not their order, which it now
 `overwrites_succeed_while_the_tags_change_continually` and
 `tags_keep_their_order_in_a_replacement_and_yield_to_a_later_tags_index`. Both of the tester's scripts pass.
 
-**Open, a regression of this fix:** a model tester found that with a round trip of 20 ms to the catalog, a loop of 40
+**A regression of this fix:** a model tester found that with a round trip of 20 ms to the catalog, a loop of 40
 to 100 tag changes a second fails nearly every write of its key with 503: 74 of 75 PUTs without retries, and 4 of 4 with
 boto3's. 0.3.0 serves them, and without the latency 2 of 255 fail. The load average was 150 to 200. Only about two
 commits fit before the deadline. Tags from after it may have been sent after the write was abandoned, so discarding them
-would bring this bug back. No fix was built. The first fix stays, because a refusal loses no acknowledged tags.
+would bring this bug back.
+
+**Its fix** makes the tags wait instead. From feature level 5, `TagsConflict` locks them for 2 s or until the next version, so the
+gateway's next commit, or else the SDK's retry, meets no newer ones. Keeping the newer tags on the new version was rejected, because they
+describe the old one. `tags_that_refuse_a_write_are_locked_until_its_retry_or_a_timeout` shows both levels, and the tester's script passes.
+A change of tags can now take 2 s. A write whose first commit comes after its deadline still gets one 503, and an upload whose retry takes over
+2 s can get it again.

@@ -4,7 +4,9 @@
 
 **Cause.** Without a lease's row, its deleted segments would be `Unknown` to a node that returns late. A restored map releases no earlier owner.
 
-**Open.** There was no time for a fix.
+**Closed leases: reduced, and open.** A failed write no longer rotates the lease ([bug 93](bug-093-broken-uploads.md)), so a gateway leaves about 100 bytes
+every 5 minutes or 20,000 requests, instead of every 10 s. Trimming was designed and not built. A lease ID would have to carry its age, so that an absent old
+lease means `Dead`. But a lease that an undetected rollback has lost is absent too, and nodes would then delete the only copy of its acknowledged writes.
 
 **Expected failure:** `closed_leases_do_not_grow_the_state`.
 

@@ -1,15 +1,14 @@
 # Abandoned writes that still undo newer ones
 
-## In a proxy's own queue: no fix is possible in the gateway
+## In a proxy's own queue: no complete fix is possible in the gateway
 
 Take two runs. In the first, a client sends A, a proxy holds it, the client leaves, B is acknowledged, and the proxy
 forwards A. In the second, B is acknowledged, and then a client sends A, which the proxy forwards at once. Every
 Coravel process receives the same bytes at the same times in both. P2 requires A to supersede B in the second run, so it
 does in the first. Refusing A in both would refuse every overwrite.
 
-The signed date does not separate the runs: the second client's clock may be slow by the time that A waited, within the
-15 minutes that signatures allow, and a presigned URL is older still. Only the proxy knows that the client has left.
-HAProxy's manual says that `option abortonclose` drops such a request, so the manual for load balancers now names it.
+The signed date does not separate the runs if the clients differ: the second one's clock may be slow by the time that A waited,
+within the 15 minutes that signatures allow. It does for one client, which [bug 340](bug-340-queued-write.md) uses.
 
 ## Before `upgrade finalize`: partly fixed
 

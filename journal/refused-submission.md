@@ -14,5 +14,4 @@ These are not taken over yet:
 
 | Fix | State |
 |---|---|
-| Expired leases and abandoned segments | Bugs 76 and 93 |
 | A node that is catching up refuses an upload of an older segment | It protected locked versions from their own hospital's gateway, which here may delete any object anyway |

@@ -1,4 +1,4 @@
-"""An upload whose lease expires must be stored again under a new lease, as journal/writes.md says and 0.1.0 did."""
+"""An upload must be stored again under a new lease, also if its gateway was silent for six times lease_timeout."""
 
 import http.client
 import os
@@ -15,7 +15,7 @@ with Cluster("expired-lease", settings={"catalog.monitor.lease_timeout": '"15s"'
     stream.sendall(body[:35_000_000])
     time.sleep(1)
     cluster.send_signal("gateway0", signal.SIGSTOP)
-    time.sleep(30)
+    time.sleep(90)
     cluster.send_signal("gateway0", signal.SIGCONT)
     stream.sendall(body[35_000_000:])
     response = http.client.HTTPResponse(stream)
