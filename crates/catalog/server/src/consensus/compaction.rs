@@ -67,14 +67,25 @@ pub async fn run_compaction(
     }
 }
 
+/// Returns half of the space above the reserve that is free or holds the log. Commands are refused
+/// before the free space reaches the reserve, so a log that may take all of it is never purged.
+fn compute_log_allowance(log_bytes: u64, free_bytes: u64, reserved_bytes: u64) -> u64 {
+    (log_bytes + free_bytes).saturating_sub(reserved_bytes) / 2
+}
+
 async fn purge_log(
     replica: &Replica,
     snapshots: &SnapshotCounter,
     max_retained_bytes: u64,
 ) -> Result<(), ReplicaError> {
     let retained_bytes = max_retained_bytes.min(replica.config.storage.retained_log_bytes);
-    let max_bytes = replica.config.storage.max_log_bytes;
+    let max_log_bytes = replica.config.storage.max_log_bytes;
+    let free_bytes = replica.directory.measure_space()?.free_bytes;
+    let reserved_bytes = replica.disk_space.get_local_report().reserved_bytes;
     let inspection = replica.log.inspect_files(move |files| {
+        let max_bytes = compute_log_allowance(files.get_size(), free_bytes, reserved_bytes)
+            .max(retained_bytes)
+            .min(max_log_bytes);
         (
             files.get_size(),
             files.find_suffix_start(max_bytes),
@@ -156,4 +167,17 @@ fn find_first_needed_index(replica: &Replica, snapshots: &SnapshotCounter) -> u6
     members
         .map(|member| member.next_index)
         .fold(archive_index, u64::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn log_leaves_half_of_the_space_above_the_reserve() {
+        for log_bytes in [0, 20, 46] {
+            assert_eq!(compute_log_allowance(log_bytes, 62 - log_bytes, 16), 23);
+        }
+        assert_eq!(compute_log_allowance(4, 8, 16), 0);
+    }
 }
