@@ -7,6 +7,8 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 const CHECKPOINT_INTERVAL: Duration = Duration::from_millis(20);
+/// Holds the entries before `commit_large_entries`, so that no replica needs a snapshot until then.
+const SMALL_LOG_BYTES: u64 = 1 << 20;
 
 /// Commits more than socket buffers hold, and waits for several checkpoints.
 async fn commit_large_entries(cluster: &Cluster) {
@@ -27,7 +29,7 @@ async fn commit_large_entries(cluster: &Cluster) {
 async fn wipe_third_replica(max_log_bytes: u64) -> Cluster {
     let mut cluster = Cluster::create();
     cluster.adjust_config = Box::new(move |config| {
-        config.storage.retained_log_bytes = 0;
+        config.storage.retained_log_bytes = SMALL_LOG_BYTES;
         config.storage.max_log_bytes = max_log_bytes;
         config.storage.checkpoint_interval = CHECKPOINT_INTERVAL;
     });
@@ -53,7 +55,7 @@ async fn log_is_kept_while_two_replicas_are_down() {
 #[tokio::test]
 #[should_panic = "known issue"]
 async fn two_replicas_beyond_max_log_bytes_recover_beside_a_wiped_one() {
-    let mut cluster = wipe_third_replica(0).await;
+    let mut cluster = wipe_third_replica(SMALL_LOG_BYTES).await;
     let result = timeout(Duration::from_secs(8), cluster.start_hosts(&[])).await;
     assert!(
         result.is_ok(),
@@ -66,8 +68,8 @@ async fn replica_restarts_beside_two_that_await_a_snapshot() {
     let mut cluster = Cluster::create();
     cluster.adjust_config = Box::new(|config| {
         if !config.data_dir.ends_with("data0") {
-            config.storage.retained_log_bytes = 0;
-            config.storage.max_log_bytes = 0;
+            config.storage.retained_log_bytes = SMALL_LOG_BYTES;
+            config.storage.max_log_bytes = SMALL_LOG_BYTES;
             config.storage.checkpoint_interval = CHECKPOINT_INTERVAL;
         }
     });
