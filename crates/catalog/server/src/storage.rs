@@ -47,7 +47,7 @@ fn identify_catalog(
     if directory.get_state_size() == 0 || !directory.get_log_path().exists() {
         return Ok(None);
     }
-    let state = match directory.open_offline_state() {
+    let state = match directory.detect_bad_sector(|| directory.open_offline_state()) {
         Err(error) if matches!(find_fault(&error), Some(StorageFault::Corrupt(_))) => {
             return Ok(None);
         }
@@ -80,7 +80,7 @@ impl Storage {
             let owned_directory = directory.clone();
             let loading = run_blocking(move || {
                 owned_directory.check_formats()?;
-                owned_directory.load_record(host)
+                owned_directory.detect_bad_sector(|| owned_directory.load_record(host))
             });
             let record = match loading.await {
                 Err(error @ ReplicaError::Corrupt { .. }) if !was_refilled => {
@@ -156,17 +156,20 @@ impl Storage {
         needs_scrub: bool,
     ) -> Result<Self, ReplicaError> {
         directory.check_state_exists(&record)?;
-        let state = directory.open_state(cache_size_bytes)?;
-        if needs_scrub {
-            integrity::scrub_rows(&state, usize::MAX)?;
-        }
+        // redb refuses every request after an I/O error, so each attempt opens the file again.
+        let (state, state_store) = directory.detect_bad_sector(|| {
+            let state = directory.open_state(cache_size_bytes)?;
+            if needs_scrub {
+                integrity::scrub_rows(&state, usize::MAX)?;
+            }
+            Ok((state.clone(), StateStore::new(state)?))
+        })?;
         if record.cluster.is_none() {
             verify_slot_grants(&state, anchor)
                 .map_err(|error| build_foreign_error(&directory, error))?;
             record.cluster = Some(anchor.get_cluster_id());
             directory.save_record(&record)?;
         }
-        let state_store = StateStore::new(state.clone())?;
         let applied = *state_store.subscribe_applied().borrow();
         let record_position = |error: &ReplicaError| {
             let quarantine = Quarantine::for_replica(directory.get_path(), record.id);
@@ -176,8 +179,8 @@ impl Storage {
                 quarantine.record_position(position);
             }
         };
-        let log =
-            LogStore::open(directory.clone(), record, applied).inspect_err(record_position)?;
+        let open_log = || LogStore::open(directory.clone(), record, applied);
+        let log = (directory.detect_bad_sector(open_log)).inspect_err(record_position)?;
         Ok(Self {
             directory,
             state,

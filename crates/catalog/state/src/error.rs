@@ -22,6 +22,19 @@ pub enum StateError {
     InvalidSnapshot { reason: String },
 }
 
+impl StateError {
+    pub fn get_io_error(&self) -> Option<&std::io::Error> {
+        match self {
+            Self::Io(error) => Some(error),
+            Self::Database(error) => match &**error {
+                redb::Error::Io(error) => Some(error),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+}
+
 macro_rules! convert_database_errors {
     ($($error:ident),*) => {$(
         impl From<redb::$error> for StateError {

@@ -1,5 +1,6 @@
 //! The layout of a data directory, and the creation of a catalog.
 
+use super::bad_sector::is_media_error;
 use super::log_scan::check_log_version;
 use super::record::{
     append_record, check_magic_version, create_directory, decode_record, evict_cached_pages,
@@ -191,9 +192,17 @@ impl DataDir {
         check_magic_version(&self.0.join(RECORD_NAME), RECORD_MAGIC)?;
         check_log_version(&self.get_log_path())?;
         let path = self.0.join(STATE_NAME);
-        check_file_version(&path).map_err(|error| match error {
+        let result = check_file_version(&path).map_err(|error| match error {
             StateError::Io(error) => ReplicaError::Io { path, error },
             error => ReplicaError::from_unknown_format(&path, error),
+        });
+        // `open_state` repeats the check, and its caller decides about an unreadable header.
+        result.or_else(|error| {
+            if is_media_error(&error) {
+                Ok(())
+            } else {
+                Err(error)
+            }
         })
     }
 

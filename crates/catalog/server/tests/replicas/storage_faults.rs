@@ -157,3 +157,20 @@ async fn damaged_record_or_state_file_is_refilled() {
     }
     cluster.assert_buckets(&["first"]).await;
 }
+
+#[tokio::test]
+async fn unreadable_record_or_log_file_is_refilled() {
+    let mut cluster = Cluster::start().await;
+    cluster.create_bucket("first").await;
+    cluster.assert_buckets(&["first"]).await;
+    for (host, name) in [(0, "replica"), (1, "log/0.end")] {
+        cluster.crash_hosts(&[host]).await;
+        let path = cluster.get_data_dir(host).join(name);
+        fs::remove_file(&path).unwrap();
+        // Address 0 is not mapped, so a read of this file fails with EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        cluster.start_hosts(&[host]).await;
+        assert_eq!(cluster.get_metric(host, "refills_total"), 1.0, "{name}");
+    }
+    cluster.assert_buckets(&["first"]).await;
+}
