@@ -68,7 +68,7 @@ pub struct Host {
     pub(super) is_crashing: bool,
     pub(super) wakeup_time: Option<Duration>,
     pub(super) cpu_idle_time: Duration,
-    disk_idle_time: Duration,
+    pub disk_idle_time: Duration,
 }
 
 pub(super) enum Event {

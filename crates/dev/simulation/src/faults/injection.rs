@@ -60,9 +60,23 @@ impl Run {
                 self.recorder.get_time_us(),
             );
         }
+        self.drain_slow_disks(faults);
         faults
             .iter()
             .try_for_each(|fault| self.administer_recovery(fault))
+    }
+
+    /// A request's completion is scheduled when it is queued, so a disk stays slow until it has
+    /// served the requests from the time of its fault.
+    fn drain_slow_disks(&mut self, faults: &[Fault]) {
+        let slow_faults = faults.iter().filter(|it| it.kind == FaultKind::Slow);
+        let hosts = slow_faults.flat_map(|fault| &fault.hosts);
+        let end_time = with_world(|world| hosts.map(|&it| world.hosts[it].disk_idle_time).max());
+        let delay = (end_time.unwrap_or_default()).saturating_sub(get_elapsed_time());
+        if !delay.is_zero() {
+            self.log_step(format!("wait {delay:?} for the queues of slow disks"));
+            self.cluster.processes.advance_time(delay);
+        }
     }
 
     fn prepare_fault(&mut self, fault: &Fault) -> Result<()> {
