@@ -74,5 +74,8 @@ def test_hung_log_withholds_responses_and_ends_readiness(cluster, raw, bucket, l
         assert raw.send_signed("GET", path).outcome == (503, "ServiceUnavailable")
         log_path.unlink()
         pipe.read()
-        assert read_response(connection).status == 200
+        response = read_response(connection)
+        assert response.status == 200
+        # The log was rotated during the write, so the old file may be gone.
+        assert response.headers["x-amz-request-id"] in [it["request_id"] for it in cluster.read_audit_records()]
     wait_until(lambda: raw.send_signed("GET", path).status == 200, "recovery")

@@ -15,6 +15,11 @@ use std::time::{Duration, Instant};
 
 /// Bounds the rate of attempts after a failure.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A rotation may create the new file before it sets the owner.
+const MAX_OPEN_ATTEMPT_COUNT: u32 = 50;
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// Bounds the writes of one batch on a file system whose inode numbers are not stable.
+const MAX_WRITE_COUNT: u32 = 4;
 /// Exceeds the record of a DeleteObjects with 1,000 keys.
 const MAX_LINE_SIZE: u64 = 8 << 20;
 
@@ -63,6 +68,7 @@ pub(crate) struct AuditWriter {
     unsynced_lines: Vec<u8>,
     unsynced_offset: u64,
     sync_file: fn(&File) -> io::Result<()>,
+    open_file: fn(&Path) -> io::Result<File>,
 }
 
 impl AuditWriter {
@@ -75,6 +81,7 @@ impl AuditWriter {
             unsynced_lines: Vec::new(),
             unsynced_offset: 0,
             sync_file: File::sync_data,
+            open_file,
         })
     }
 
@@ -144,19 +151,51 @@ impl AuditWriter {
 
     /// Leaves exactly the lines that are not durable in `unwritten_lines`, also on failure.
     fn commit_lines(&mut self) -> io::Result<()> {
-        let append_result = self.append_lines();
-        append_result.and(self.sync_lines())
+        let mut write_count = 0;
+        loop {
+            if self.is_rotated()? {
+                self.open_rotated_file()?;
+            }
+            let append_result = self.append_lines();
+            write_count += 1;
+            if append_result.is_err()
+                || write_count == MAX_WRITE_COUNT
+                || self.is_rotated().is_ok_and(|it| !it)
+            {
+                return append_result.and(self.sync_lines());
+            }
+            // The rotation may have compressed the file before the write.
+            self.revert_unsynced_lines();
+        }
+    }
+
+    /// Returns whether `path` no longer names `file`.
+    fn is_rotated(&self) -> io::Result<bool> {
+        let get_file_id = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let file_id = get_file_id(self.file.metadata()?);
+        Ok(fs::metadata(&self.path).ok().map(get_file_id) != Some(file_id))
+    }
+
+    fn open_rotated_file(&mut self) -> io::Result<()> {
+        let mut attempt_count = 1;
+        self.file = loop {
+            match (self.open_file)(&self.path) {
+                Err(error)
+                    if error.kind() == io::ErrorKind::PermissionDenied
+                        && attempt_count < MAX_OPEN_ATTEMPT_COUNT =>
+                {
+                    attempt_count += 1
+                }
+                result => break result?,
+            }
+            thread::sleep(OPEN_RETRY_INTERVAL);
+        };
+        Ok(())
     }
 
     /// Moves the lines that it writes completely to `unsynced_lines`, also on failure.
     fn append_lines(&mut self) -> io::Result<()> {
-        let mut metadata = self.file.metadata()?;
-        let get_file_id = |metadata: &fs::Metadata| (metadata.dev(), metadata.ino());
-        let path_id = fs::metadata(&self.path).ok().as_ref().map(get_file_id);
-        if path_id != Some(get_file_id(&metadata)) {
-            self.file = open_file(&self.path)?;
-            metadata = self.file.metadata()?;
-        }
+        let metadata = self.file.metadata()?;
         self.unsynced_offset = metadata.len();
         let (mut written_size, mut result) = (0, Ok(()));
         while result.is_ok() && written_size < self.unwritten_lines.len() {
@@ -203,21 +242,25 @@ impl AuditWriter {
 
     /// Empties `unsynced_lines`. On failure, they return to `unwritten_lines`.
     fn sync_lines(&mut self) -> io::Result<()> {
-        let lines = std::mem::take(&mut self.unsynced_lines);
-        if lines.is_empty() || self.file.metadata().is_ok_and(|it| !it.is_file()) {
-            return Ok(());
+        if !self.unsynced_lines.is_empty() && !self.file.metadata().is_ok_and(|it| !it.is_file()) {
+            // After a failure the kernel marks the pages as clean, so another sync would prove nothing.
+            (self.sync_file)(&self.file).inspect_err(|_| self.revert_unsynced_lines())?;
         }
-        (self.sync_file)(&self.file).inspect_err(|_| {
-            // The kernel has marked the pages as clean, so another sync would prove nothing.
-            self.remove_tail(self.unsynced_offset, lines.len());
-            self.unwritten_lines.splice(..0, lines);
-        })
+        self.unsynced_lines.clear();
+        Ok(())
+    }
+
+    fn revert_unsynced_lines(&mut self) {
+        self.remove_tail(self.unsynced_offset, self.unsynced_lines.len());
+        self.unwritten_lines
+            .splice(..0, self.unsynced_lines.drain(..));
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::sync::atomic::AtomicU32;
     use tempfile::TempDir;
 
     fn open_writer() -> (TempDir, AuditWriter) {
@@ -288,6 +331,20 @@ mod tests {
         fs::remove_file(&writer.path).unwrap();
         writer.recover_from_failure().unwrap();
         assert!(fs::read_to_string(&writer.path).unwrap() == long_line);
+    }
+
+    #[test]
+    fn rotation_may_set_the_owner_of_the_new_file_late() {
+        static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
+        let (_directory, mut writer) = open_writer();
+        writer.open_file = |path| match ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed) {
+            ..3 => Err(io::ErrorKind::PermissionDenied.into()),
+            _ => open_file(path),
+        };
+        fs::remove_file(&writer.path).unwrap();
+        append_text(&mut writer, "{1}\n");
+        assert!(!writer.is_failing());
+        assert_eq!(fs::read_to_string(&writer.path).unwrap(), "{1}\n");
     }
 
     #[test]
