@@ -75,6 +75,23 @@ def test_access_keys_and_cors_rules_survive_the_loss_of_the_sealing_key(cluster,
     assert survivor.get_bucket_cors(Bucket=bucket)["CORSRules"] == CORS_RULES
 
 
+def test_gateway_with_a_backup_from_before_the_activation_seals_with_the_new_key(cluster):
+    path, backup, gateway = get_keyring_path(cluster, 0), cluster.directory / "backup", cluster.get_gateway(1)
+    key_id = int(run_command(BINARY, "keyring", "add-key", "--file", path).split()[2])
+    run_command(BINARY, "keyring", "backup", "--file", path, "--output", backup)
+    merge_keyring(cluster, 0, 1)
+    run_command(BINARY, "keyring", "activate-key", key_id, "--file", path, "--backup", backup)
+
+    def seals_with_new_key():
+        return cluster.get_metric("coravel_keyring_sealing_key_id", 1) == key_id
+
+    wait_until(seals_with_new_key, "activation by the catalog")
+    cluster.stop_process(gateway)
+    cluster.start_process(gateway)
+    wait_until(seals_with_new_key, "activation after a restart")
+    wait_for_readiness(cluster, [True, True])
+
+
 def test_gateways_that_activate_different_keys_are_not_ready(cluster):
     rotate_key(cluster, 0)
     wait_for_readiness(cluster, [True, False])

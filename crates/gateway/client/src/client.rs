@@ -194,9 +194,25 @@ impl Client {
         self.0.monitor.get_view().get_map().version
     }
 
-    /// New segments and documents are sealed under the sealing key of `keyring`.
+    /// New segments and documents are sealed under the sealing key of `keyring`. A key that this
+    /// client has activated does not become pending again.
     pub fn replace_keyring(&self, keyring: Keyring) {
-        self.0.keyring.store(Arc::new(keyring));
+        self.0.keyring.rcu(|current| {
+            let mut keyring = keyring.clone();
+            for key in current.list_keys().filter(|key| !key.is_pending) {
+                drop(keyring.activate_key(key.id));
+            }
+            keyring
+        });
+    }
+
+    /// Activates key `id` in this client's keyring, if that has the key.
+    pub fn activate_key(&self, id: coravel_segment::KeyId) {
+        self.0.keyring.rcu(|current| {
+            let mut keyring = Keyring::clone(current);
+            drop(keyring.activate_key(id));
+            keyring
+        });
     }
 
     /// Returns the nodes that are up and do not answer this client, with their addresses.

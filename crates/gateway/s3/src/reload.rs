@@ -88,8 +88,7 @@ pub(crate) async fn watch_keyring(
     metrics: KeyringMetrics,
 ) {
     let paths = vec![path.clone()];
-    metrics.record_keyring(&current);
-    let reload = move || {
+    let reload = || {
         let keyring = load_keyring(&path)?;
         if !keyring.includes_keyring(&current) {
             return Err(create_file_error(
@@ -100,10 +99,17 @@ pub(crate) async fn watch_keyring(
         }
         current = keyring.clone();
         client.replace_keyring(keyring);
-        metrics.record_keyring(&current);
+        metrics.record_keyring(&client.get_keyring());
         Ok(())
     };
-    watch_files(paths, reload).await;
+    // The catalog can activate a key too.
+    let update_metrics = async {
+        loop {
+            metrics.record_keyring(&client.get_keyring());
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    };
+    tokio::join!(watch_files(paths, reload), update_metrics);
 }
 
 pub(crate) async fn watch_tls_config(files: TlsConfig, current: Arc<ArcSwap<ServerConfig>>) {

@@ -65,6 +65,21 @@ impl ActivatedKeys {
         required_ids.find(|&id| keyring.list_keys().all(|key| key.id != id))
     }
 
+    /// Activates the pending keys of `client` that another gateway has activated. Its file may be a
+    /// backup from before the activation, whose sealing key may have been disclosed.
+    pub fn activate_pending_keys(&self, client: &Client) {
+        for key in client
+            .get_keyring()
+            .list_keys()
+            .filter(|key| key.is_pending)
+        {
+            if self.activated_ids.contains(&key.id) && !self.lost_ids.contains(&key.id) {
+                tracing::info!(id = %key.id, "another gateway has activated the pending key");
+                client.activate_key(key.id);
+            }
+        }
+    }
+
     /// Adds the keyring of `client` to the setting, unless this copy already reflects it.
     /// A key that `keyring_file` no longer has is lost at the next restart, so then nothing is added.
     pub async fn record_keyring(

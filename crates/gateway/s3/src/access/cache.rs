@@ -187,6 +187,7 @@ impl AccessKeyCache {
     ) -> Result<(), GatewayError> {
         let client = &self.0.client;
         let activated_keys = ActivatedKeys::read_setting(client).await?;
+        activated_keys.activate_pending_keys(client);
         let missing_id = activated_keys.find_missing_key(&client.get_keyring());
         let problem = find_missing_key(client).await?.or(missing_id).map(|id| {
             format!(
