@@ -7,10 +7,11 @@ use coravel_client::{RequestPermit, Reservation};
 use coravel_transport::{read_peer_window, read_unread_data_age};
 use parking_lot::Mutex;
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -22,6 +23,11 @@ const MAX_CREDITED_WINDOW_SIZE: u32 = 32 << 20;
 const WINDOW_CREDIT_DIVISOR: u32 = 4;
 /// A smaller write is not worth the system call that reads the window.
 const MIN_WINDOW_SAMPLE_SIZE: usize = 16 << 10;
+/// A proxy's send buffer takes several MiB, and accepts more only once a third of it is free. So the
+/// bytes written within this range count as credit, whatever the proxy's own window.
+const CREDITED_WRITE_RANGE: Range<u64> = 2 << 20..4 << 20;
+/// A wait is charged in steps of at most this, so that a pause of this process costs only one.
+const MAX_WAIT_STEP: Duration = Duration::from_millis(500);
 
 /// The permit of a connection's latest admitted request, and its part of `ConnectionShares`. Both
 /// last until the connection is idle.
@@ -36,7 +42,9 @@ pub(super) struct RateGuard {
     /// Extends `max_budget` by the time for which a reader at the minimum rate may seem stopped.
     window_credit: Duration,
     min_bytes_per_second: f64,
-    is_waiting: bool,
+    written_size: u64,
+    /// The start of the current step of a wait.
+    waiting_since: Option<Instant>,
     timer: Option<Pin<Box<Sleep>>>,
     sampler: WaitSampler,
     permit: CurrentPermit,
@@ -49,7 +57,8 @@ impl RateGuard {
             max_budget: limits.body_timeout,
             window_credit: Duration::ZERO,
             min_bytes_per_second: limits.min_bytes_per_second.get() as f64,
-            is_waiting: false,
+            written_size: 0,
+            waiting_since: None,
             timer: None,
             sampler: WaitSampler::default(),
             permit,
@@ -73,29 +82,52 @@ impl RateGuard {
                 .is_some_and(|(permit, _)| permit.is_link_congested())
         });
         self.report_conclusion(conclusion);
-        let timer = self
-            .timer
-            .get_or_insert_with(|| Box::pin(tokio::time::sleep(self.budget)));
-        if !std::mem::replace(&mut self.is_waiting, true) {
-            timer.as_mut().reset(Instant::now() + self.budget);
+        loop {
+            let step = self.budget.min(MAX_WAIT_STEP);
+            let timer = (self.timer).get_or_insert_with(|| Box::pin(tokio::time::sleep(step)));
+            if self.waiting_since.is_none() {
+                let now = *self.waiting_since.insert(Instant::now());
+                timer.as_mut().reset(now + step);
+            }
+            ready!(timer.as_mut().poll(context));
+            self.charge_wait();
+            if self.budget.is_zero() {
+                return Poll::Ready(());
+            }
         }
-        timer.as_mut().poll(context)
+    }
+
+    fn charge_wait(&mut self) {
+        if let Some(time) = self.waiting_since.take() {
+            self.budget = self
+                .budget
+                .saturating_sub(time.elapsed().min(MAX_WAIT_STEP));
+        }
     }
 
     pub fn record_progress(&mut self, byte_count: usize) {
         let conclusion = self.sampler.record_progress(byte_count);
         self.report_conclusion(conclusion);
-        if let (true, Some(timer)) = (std::mem::take(&mut self.is_waiting), &self.timer) {
-            self.budget = timer.deadline().saturating_duration_since(Instant::now());
-        }
+        self.charge_wait();
         let credit = Duration::from_secs_f64(byte_count as f64 / self.min_bytes_per_second);
         self.budget =
             (self.budget + credit).min(self.max_budget.saturating_add(self.window_credit));
     }
 
     fn record_peer_window(&mut self, window_size: u32) {
-        let size = window_size.min(MAX_CREDITED_WINDOW_SIZE) / WINDOW_CREDIT_DIVISOR;
-        let credit = Duration::from_secs_f64(f64::from(size) / self.min_bytes_per_second);
+        self.raise_credit(
+            (window_size.min(MAX_CREDITED_WINDOW_SIZE) / WINDOW_CREDIT_DIVISOR).into(),
+        );
+    }
+
+    fn record_write(&mut self, byte_count: usize) {
+        self.written_size = (self.written_size + byte_count as u64).min(CREDITED_WRITE_RANGE.end);
+        self.raise_credit(self.written_size.saturating_sub(CREDITED_WRITE_RANGE.start));
+        self.record_progress(byte_count);
+    }
+
+    fn raise_credit(&mut self, size: u64) {
+        let credit = Duration::from_secs_f64(size as f64 / self.min_bytes_per_second);
         self.window_credit = self.window_credit.max(credit);
     }
 }
@@ -153,7 +185,7 @@ impl AsyncWrite for GuardedSocket<'_> {
                 {
                     self.guard.record_peer_window(window_size);
                 }
-                self.guard.record_progress(byte_count);
+                self.guard.record_write(byte_count);
                 Poll::Ready(Ok(byte_count))
             }
             Poll::Pending => {
@@ -173,5 +205,45 @@ impl AsyncWrite for GuardedSocket<'_> {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.socket).poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::future::poll_fn;
+    use std::task::Waker;
+
+    /// Returns the time until `guard` expires.
+    async fn wait_for_expiry(guard: &mut RateGuard) -> Duration {
+        let started_at = Instant::now();
+        poll_fn(|context| guard.poll_expiry(context)).await;
+        started_at.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_of_the_process_does_not_count_against_the_client() {
+        let limits = LimitsConfig::default();
+        let mut guard = RateGuard::new(&limits, CurrentPermit::default());
+        let result = guard.poll_expiry(&mut Context::from_waker(Waker::noop()));
+        assert!(result.is_pending());
+        tokio::time::advance(2 * limits.body_timeout).await;
+        let expected = limits.body_timeout - MAX_WAIT_STEP;
+        assert_eq!(
+            wait_for_expiry(&mut guard).await.as_secs(),
+            expected.as_secs()
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_client_that_took_several_mib_has_time_to_drain_a_proxy() {
+        for (written_mib, expected_seconds) in [(1, 60), (5, 60 + 512), (100, 60 + 512)] {
+            let mut guard = RateGuard::new(&LimitsConfig::default(), CurrentPermit::default());
+            (0..written_mib).for_each(|_| guard.record_write(1 << 20));
+            assert_eq!(
+                wait_for_expiry(&mut guard).await.as_secs(),
+                expected_seconds
+            );
+        }
     }
 }
