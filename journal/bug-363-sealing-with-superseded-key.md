@@ -1,0 +1,13 @@
+# Bug 363: a restored gateway sealed under a superseded key
+
+**Found by:** a tester, a model. The keyring from before a rotation decoded an object that a ready gateway wrote afterwards.
+
+**Cause:** the rotation's stored backup has the new key as pending. A gateway that was restored from it could open every object
+and marker, so it was ready, and sealed with the old key.
+
+**Fix:** a gateway activates a pending key in memory once `activated-keys` lists it and it is not declared lost. That precedes
+its readiness, and a reload keeps it. Ending readiness instead would cause an outage in each rotation.
+
+**Test:** `test_gateway_with_a_backup_from_before_the_activation_seals_with_the_new_key` fails without the fix. The tester's script passes.
+
+**Cost:** the sealing key can differ from what `keyring list` shows for the file. Other gateways follow an activation within about a second.
