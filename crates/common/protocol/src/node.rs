@@ -111,6 +111,12 @@ pub enum NodeRequest {
     /// grant to the operator that any of the node's maps has had.
     #[n(31)]
     FindSlotGrant(#[n(0)] OperatorId),
+    /// Administrators, for the list of unrecoverable objects. Reply: `StoredProjections`.
+    #[n(32)]
+    FindProjections {
+        #[n(0)]
+        segments: Vec<SegmentId>,
+    },
 }
 
 impl NodeRequest {
@@ -120,7 +126,9 @@ impl NodeRequest {
             Self::ReadProjection { .. } | Self::ComputeTerm(_) | Self::RepairBatch(_) => {
                 MAX_DATA_MESSAGE_SIZE
             }
-            Self::StatProjections { segments } => MAX_SMALL_REPLY_SIZE + segments.len(),
+            Self::StatProjections { segments } | Self::FindProjections { segments } => {
+                MAX_SMALL_REPLY_SIZE + segments.len()
+            }
             Self::ConfirmProjections { headers, .. } => MAX_SMALL_REPLY_SIZE + headers.len(),
             _ => MAX_SMALL_REPLY_SIZE,
         }

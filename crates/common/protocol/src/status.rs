@@ -4,11 +4,11 @@ use crate::process::ProcessSummary;
 use crate::query::IndexCursor;
 use coravel_types::{
     CatalogHostId, CatalogIncarnation, CommitIndex, DiskHealth, DiskIncarnation, GroupId,
-    HospitalId, MapVersion, NodeId, NodeState, SLOT_COUNT, SegmentId, Slot,
+    HospitalId, MapVersion, NodeId, NodeState, SLOT_COUNT, SegmentId, Slot, SlotSet,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// The most `IncompleteGroup::missing_segments` in one report.
 pub const MAX_MISSING_SEGMENT_COUNT: usize = 128;
@@ -136,6 +136,9 @@ pub struct ClusterHints {
     /// Those of `unwritable_nodes` whose disk has failed or stalled.
     #[cbor(n(4), default)]
     pub failed_nodes: BTreeSet<NodeId>,
+    /// Nodes that are behind, and may lack what they acknowledged through this index.
+    #[cbor(n(5), default)]
+    pub refilling_nodes: BTreeMap<NodeId, CommitIndex>,
 }
 
 impl ClusterHints {
@@ -302,6 +305,23 @@ pub struct AffectedObjectPage {
     /// `None` on the last page.
     #[n(1)]
     pub next_cursor: Option<AffectedObjectCursor>,
+    /// For each of `objects`, the segments whose confirmation would show that it is readable. Empty
+    /// for an object that is known not to be.
+    #[cbor(n(2), default)]
+    pub unconfirmed_segments: Vec<Vec<UnconfirmedSegment>>,
+}
+
+/// A segment that may have four reachable projections, although the reports do not show them.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct UnconfirmedSegment {
+    #[n(0)]
+    pub id: SegmentId,
+    /// The slots in which it is known to be reachable.
+    #[n(1)]
+    pub reachable_slots: SlotSet,
+    /// The nodes of other slots that are up, and may store it.
+    #[n(2)]
+    pub sources: Vec<(NodeId, Slot)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

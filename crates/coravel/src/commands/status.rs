@@ -4,11 +4,12 @@ use super::admin::AdminArguments;
 use crate::terminal::{ProgressBar, format_bytes, print_diagnostic, print_line};
 use anyhow::Result;
 use clap::Args;
-use coravel_admin::Administrator;
+use coravel_admin::{Administrator, confirm_affected_objects};
 use coravel_protocol::process::{ProcessSummary, ReleaseStatus};
 use coravel_protocol::status::{
     AffectedObject, AffectedObjectCursor, CatalogStatus, ClusterStatus, NodeStatus, OperatorStatus,
 };
+use coravel_rpc::NodeClient;
 use coravel_types::{DiskHealth, NodeId, ROW_COUNT};
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
@@ -87,15 +88,24 @@ impl StatusArguments {
 /// Holds one page in memory.
 async fn print_affected_objects(administrator: &Administrator, is_json: bool) -> Result<()> {
     let mut next_cursor = Some(AffectedObjectCursor::default());
+    let (client, mut unknown_count) = (NodeClient::new(administrator.open_view().await?), 0);
     while let Some(cursor) = next_cursor {
         let page = (administrator.get_catalog().list_affected_objects(cursor)).await?;
-        for object in &page.objects {
+        next_cursor = page.next_cursor;
+        let (objects, count) = confirm_affected_objects(&client, page).await;
+        unknown_count += count;
+        for object in &objects {
             print_line(match is_json {
                 true => serde_json::to_string(object)?,
                 false => format_object(object),
             })?;
         }
-        next_cursor = page.next_cursor;
+    }
+    if unknown_count > 0 {
+        print_diagnostic(format_args!(
+            "warning: {unknown_count} of these objects may be readable, because a node did not \
+             answer: check each with `coravel object inspect` before you delete it"
+        ));
     }
     Ok(())
 }

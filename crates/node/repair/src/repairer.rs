@@ -41,6 +41,9 @@ pub trait RepairHost: Send + Sync + 'static {
 
     /// Names the groups whose segments are to be added ahead of those of other groups.
     fn set_urgent_groups(&self, groups: BTreeSet<GroupId>);
+
+    /// A helper of `group` has returned, so its earlier failures say nothing about the present.
+    fn reset_failures(&self, group: GroupId);
 }
 
 /// What the batch tasks share.
@@ -292,6 +295,7 @@ impl<Host: RepairHost> Driver<Host> {
                 self.probes.insert(node, task);
             }
             RepairAction::ReportUrgentGroups(groups) => self.host.set_urgent_groups(groups),
+            RepairAction::ReportReturnedHelper(group) => self.host.reset_failures(group),
             RepairAction::ReportOutcome(segment, outcome) => {
                 self.host.record_outcome(segment, outcome)
             }

@@ -318,6 +318,10 @@ impl RepairHost for NodeContext {
         self.update_planner(|planner| planner.set_urgent_groups(groups));
     }
 
+    fn reset_failures(&self, group: GroupId) {
+        self.update_planner(|planner| planner.reset_failures(group));
+    }
+
     fn record_outcome(&self, segment: SegmentId, outcome: RepairOutcome) {
         self.update_planner(|planner| match outcome {
             RepairOutcome::Stored => planner.remove_pending(segment),

@@ -4,8 +4,10 @@ use super::Monitor;
 use super::node_state::NodeObservation;
 use crate::machine::View;
 use coravel_protocol::query::LiveSegment;
-use coravel_protocol::status::MovingGroup;
-use coravel_types::{CommitIndex, GroupId, SLOT_COUNT, SegmentId, Slot, SlotSet};
+use coravel_protocol::status::{MovingGroup, UnconfirmedSegment};
+use coravel_types::{
+    CommitIndex, GroupId, NodeId, ROW_COUNT, SLOT_COUNT, SegmentId, Slot, SlotSet,
+};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
@@ -27,6 +29,10 @@ struct SlotCoverage {
     previous_complete_through: CommitIndex,
     /// The owner's check of the segments that follow the move.
     owner_check: Option<MovingGroup>,
+    /// The owner, if its disk works.
+    owner: Option<NodeId>,
+    /// Those whose disk works.
+    previous_owners: Vec<NodeId>,
 }
 
 impl SlotCoverage {
@@ -88,6 +94,28 @@ impl GroupCoverage {
         (Slot::ALL.into_iter().zip(&self.0))
             .filter(|(slot, coverage)| coverage.is_reachable(*slot, segment))
             .count()
+    }
+
+    /// Returns `None` if fewer than four slots can have `segment` within reach.
+    pub fn list_possible_sources(&self, segment: &LiveSegment) -> Option<UnconfirmedSegment> {
+        let id = segment.descriptor.id;
+        let (mut reachable_slots, mut sources) = (SlotSet::default(), Vec::new());
+        for (slot, coverage) in Slot::ALL.into_iter().zip(&self.0) {
+            if coverage.is_reachable(slot, segment) {
+                reachable_slots.insert(slot);
+            } else {
+                let owner = (coverage.owner).filter(|_| !coverage.missing_segments.contains(&id));
+                let nodes = owner.iter().chain(&coverage.previous_owners);
+                sources.extend(nodes.map(|&node| (node, slot)));
+            }
+        }
+        let slots: SlotSet =
+            (reachable_slots.iter().chain(sources.iter().map(|it| it.1))).collect();
+        (slots.count_slots() >= ROW_COUNT).then_some(UnconfirmedSegment {
+            id,
+            reachable_slots,
+            sources,
+        })
     }
 
     pub fn list_missing_segments(&self) -> BTreeSet<SegmentId> {
@@ -186,11 +214,19 @@ impl Monitor {
             lost_range: None,
             previous_complete_through: CommitIndex(0),
             owner_check: None,
+            owner: None,
+            previous_owners: Vec::new(),
         };
         let Some(assignment) = map.get_assignment(group, slot) else {
             return coverage;
         };
         let find_working_node = |id| self.nodes.get(id).filter(|node| node.has_working_disk());
+        let previous_owners = map.get_previous_owners(group, slot);
+        coverage.owner = find_working_node(&assignment.owner).map(|_| assignment.owner);
+        coverage.previous_owners = (previous_owners.iter())
+            .filter(|id| **id != assignment.owner && find_working_node(id).is_some())
+            .copied()
+            .collect();
         if let Some(node) = find_working_node(&assignment.owner)
             && let Some(owned) = node.find_group(group)
         {
@@ -207,7 +243,6 @@ impl Monitor {
             return coverage;
         }
         // The map does not say which of several previous owners holds a segment.
-        let previous_owners = map.get_previous_owners(group, slot);
         let is_source = |id| find_working_node(id).is_some_and(NodeObservation::has_projections);
         if !previous_owners.is_empty() && previous_owners.iter().all(is_source) {
             coverage.moved_at = assignment.epoch;

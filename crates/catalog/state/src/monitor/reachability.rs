@@ -5,7 +5,9 @@ use super::coverage::{GroupBounds, GroupCoverage};
 use crate::error::{StateError, StateResult};
 use crate::machine::{StateMachine, View};
 use coravel_protocol::query::{IndexCursor, LiveSegment};
-use coravel_protocol::status::{AffectedObject, AffectedObjectCursor, AffectedObjectPage};
+use coravel_protocol::status::{
+    AffectedObject, AffectedObjectCursor, AffectedObjectPage, UnconfirmedSegment,
+};
 use coravel_types::{CommitIndex, GroupId, ROW_COUNT, SLOT_COUNT, SegmentId};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
@@ -17,6 +19,8 @@ const ROUTINE_ROW_LIMIT: usize = 512;
 /// A page of affected objects ends after about this many rows.
 const PAGE_ROW_LIMIT: usize = 4096;
 const ROWS_PER_SCAN: usize = 64;
+/// Bounds the size of a page. An object beyond it is listed without a confirmation.
+const MAX_UNCONFIRMED_COUNT: usize = 32_768;
 
 /// Element `n` is the number of live segments with `n` reachable projections.
 pub(super) type SegmentCounts = [u64; SLOT_COUNT + 1];
@@ -131,7 +135,7 @@ impl Monitor {
         object_limit: usize,
     ) -> StateResult<AffectedObjectPage> {
         let mut search = Search::new(self, view);
-        let mut objects = Vec::new();
+        let (mut objects, mut unconfirmed_segments) = (Vec::new(), Vec::new());
         let mut index = start.index;
         let remaining_groups = (0..=u16::MAX).map(GroupId).zip(groups);
         for (group, bounds) in remaining_groups.skip(start.group.0.into()) {
@@ -146,12 +150,16 @@ impl Monitor {
                     return Ok(AffectedObjectPage {
                         objects,
                         next_cursor,
+                        unconfirmed_segments,
                     });
                 }
                 let scan = view.scan_live_segments(group, index, ROWS_PER_SCAN)?;
                 search.row_count += scan.row_count;
                 for segment in &scan.segments {
-                    objects.extend(search.find_affected_object(segment)?);
+                    if let Some(object) = search.find_affected_object(segment)? {
+                        objects.push(object);
+                        unconfirmed_segments.push(search.list_unconfirmed_siblings(segment)?);
+                    }
                 }
                 cursor = scan.next_cursor;
             }
@@ -159,6 +167,7 @@ impl Monitor {
         Ok(AffectedObjectPage {
             objects,
             next_cursor: None,
+            unconfirmed_segments,
         })
     }
 }
@@ -172,6 +181,7 @@ struct Search<'a> {
     reported_groups: BTreeSet<GroupId>,
     coverages: BTreeMap<GroupId, GroupCoverage>,
     row_count: usize,
+    unconfirmed_count: usize,
 }
 
 impl<'a> Search<'a> {
@@ -188,6 +198,7 @@ impl<'a> Search<'a> {
             reported_segments,
             coverages: BTreeMap::new(),
             row_count: 0,
+            unconfirmed_count: 0,
         }
     }
 
@@ -197,6 +208,32 @@ impl<'a> Search<'a> {
             .or_insert_with(|| self.monitor.build_group_coverage(self.view, id.group));
         coverage.count_reachable_projections(segment) < ROW_COUNT
             || self.reported_segments.contains(&id)
+    }
+
+    /// Returns the unrecoverable segments of the object of `segment`, or none if one of them is
+    /// known to be.
+    fn list_unconfirmed_siblings(
+        &mut self,
+        segment: &LiveSegment,
+    ) -> StateResult<Vec<UnconfirmedSegment>> {
+        let (view, mut segments) = (self.view, Vec::new());
+        for sibling in view.list_sibling_segments(segment.descriptor.id)? {
+            let sibling = sibling?;
+            self.row_count += 1;
+            if !self.is_unrecoverable(&sibling) {
+                continue;
+            }
+            let id = sibling.descriptor.id;
+            let unconfirmed = (self.coverages[&id.group].list_possible_sources(&sibling))
+                .filter(|_| !self.reported_segments.contains(&id))
+                .filter(|_| self.unconfirmed_count + segments.len() < MAX_UNCONFIRMED_COUNT);
+            match unconfirmed {
+                Some(unconfirmed) => segments.push(unconfirmed),
+                None => return Ok(Vec::new()),
+            }
+        }
+        self.unconfirmed_count += segments.len();
+        Ok(segments)
     }
 
     /// Returns the object of `segment` if that is its first unrecoverable segment, which lists

@@ -73,6 +73,16 @@ impl Monitor {
                 hints.unwritable_nodes.insert(id);
                 (hints.failed_nodes).extend((!node.has_working_disk()).then_some(id));
             }
+            let is_behind = |index: &CommitIndex| {
+                (node.groups.iter()).any(|owned| {
+                    owned.listed_through.is_none() && owned.watermark.is_some_and(|it| it < *index)
+                })
+            };
+            (hints.refilling_nodes).extend(
+                node.reporting_since
+                    .filter(is_behind)
+                    .map(|index| (id, index)),
+            );
         }
         for (index, operator) in view
             .state
@@ -121,7 +131,9 @@ impl Monitor {
             let start = AffectedObjectCursor::default();
             let page =
                 self.read_affected_objects(&view, &groups, start, row_limit, object_limit)?;
-            unrecoverable_objects.extend(page.objects.into_iter().take(object_limit));
+            let objects = page.objects.into_iter().zip(page.unconfirmed_segments);
+            let known = objects.filter(|(_, unconfirmed)| unconfirmed.is_empty());
+            unrecoverable_objects.extend(known.map(|(object, _)| object).take(object_limit));
         }
         let mut processes = view.summarize_processes(wall_clock_ms)?;
         for (&id, node) in &self.nodes {

@@ -365,3 +365,34 @@ fn checked_move_raises_no_alarm_after_an_election_with_two_operators_down() {
         assert_eq!(leader.list_affected_keys().0, ["after"]);
     }
 }
+
+#[test]
+fn object_above_the_watermarks_is_listed_with_the_nodes_that_can_confirm_it() {
+    let mut leader = Leader::new();
+    leader.send_reports_except(&[]);
+    let behind_nodes = leader.list_owners(0, &[0, 1, 2]);
+    for &node in &behind_nodes {
+        leader.send_report(node, |report| {
+            report.groups[0].complete_through = CommitIndex(0);
+            report.incomplete_groups.push(IncompleteGroup {
+                group: GroupId(0),
+                listed_through: None,
+                missing_segments: Vec::new(),
+            });
+        });
+    }
+    assert_eq!(leader.get_status().unrecoverable_objects, []);
+    let (machine, cursor) = (&leader.harness.machine, AffectedObjectCursor::default());
+    let page = (leader.monitor).list_affected_objects(machine, cursor, leader.now);
+    let segment = &page.unwrap().unconfirmed_segments[0][0];
+    assert_eq!(segment.reachable_slots.count_slots(), 3);
+    assert_eq!(
+        Vec::from_iter(segment.sources.iter().map(|it| it.0)),
+        behind_nodes
+    );
+    let hints = leader.monitor.compute_hints(machine, leader.now);
+    assert_eq!(
+        Vec::from_iter(hints.refilling_nodes.into_keys()),
+        behind_nodes
+    );
+}

@@ -366,7 +366,9 @@ impl Scheduler {
 
     /// The segment holds no capacity until a helper returns, the map changes or a backoff passes.
     pub(super) fn park_segment(&mut self, id: SegmentId, mut outcome: RepairOutcome, now: Instant) {
-        let reachable_slots = self.list_group_sources(id.group, now).get_reachable_slots();
+        let sources = self.list_group_sources(id.group, now);
+        let (reachable_slots, usable_slots) =
+            (sources.get_reachable_slots(), sources.get_usable_slots());
         let Some(entry) = self.queue.get_segment_mut(id) else {
             return;
         };
@@ -377,6 +379,16 @@ impl Scheduler {
             outcome = RepairOutcome::Failed;
         } else if history.has_source_failure() {
             entry.failed_slots = Some(reachable_slots);
+        }
+        if outcome == RepairOutcome::Unrecoverable {
+            let slots = self
+                .unrecoverable_groups
+                .entry(id.group)
+                .or_insert(usable_slots);
+            *slots = slots
+                .iter()
+                .filter(|&it| usable_slots.contains(it))
+                .collect();
         }
         let earliest = now + MIN_PARKING_DELAY;
         self.queue

@@ -81,8 +81,10 @@ pub enum RepairAction {
     /// Asks for probes until `NodeAnswered`, and for a `ProbeFailed` after each that fails.
     ProbeNode(NodeId),
     ReportOutcome(SegmentId, RepairOutcome),
-    /// The target's groups that have exactly four reachable slots, and have not stalled.
+    /// The target's groups that have exactly four reachable slots, not counting refilling ones, and have not stalled.
     ReportUrgentGroups(BTreeSet<GroupId>),
+    /// The group has a usable slot that it lacked when a segment was `Unrecoverable`.
+    ReportReturnedHelper(GroupId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -20,7 +20,7 @@ use crate::RepairConfig;
 use batches::BatchTable;
 use coravel_peers::{PeerTable, TransferSample};
 use coravel_protocol::query::LiveSegment;
-use coravel_types::{GroupId, NodeId, ROW_COUNT, SLOT_COUNT, SegmentId, Slot};
+use coravel_types::{GroupId, NodeId, SLOT_COUNT, SegmentId, Slot, SlotSet};
 use queue::{Demotion, QueuedSegment, ReadyQueue, SegmentQueue, SegmentState};
 use rand::{SeedableRng, rngs::SmallRng};
 use selection::{GroupSources, Preferences};
@@ -65,6 +65,8 @@ pub struct Scheduler {
     demoted_batch_limit: usize,
     /// As in the last `ReportUrgentGroups`.
     urgent_groups: BTreeSet<GroupId>,
+    /// For each group with an `Unrecoverable` outcome, the slots that were usable at all of them.
+    unrecoverable_groups: BTreeMap<GroupId, SlotSet>,
     /// When the queue was last empty.
     active_since: Option<Instant>,
     /// Whether a change of reachability, hints or `stalled_groups` may have changed a segment's queue.
@@ -95,6 +97,7 @@ impl Scheduler {
             stalled_groups: BTreeSet::new(),
             demoted_batch_limit: usize::MAX,
             urgent_groups: BTreeSet::new(),
+            unrecoverable_groups: BTreeMap::new(),
             active_since: None,
             is_urgency_stale: true,
             rng: SmallRng::seed_from_u64(seed),
@@ -179,6 +182,7 @@ impl Scheduler {
         if std::mem::take(&mut self.is_urgency_stale) {
             self.update_urgency(now);
             self.report_urgent_groups(now);
+            self.report_returned_helpers(now);
         }
         if self.actions.is_empty() {
             self.start_next_batch(now);
@@ -287,14 +291,25 @@ impl Scheduler {
             .filter(|(_, assignments)| assignments[slot.to_index()].owner == *target)
             .map(|(group, _)| group)
             .filter(|group| {
-                let slots = self.list_group_sources(*group, now).get_reachable_slots();
-                slots.count_slots() == ROW_COUNT && !self.stalled_groups.contains(group)
+                self.list_group_sources(*group, now).is_group_urgent()
+                    && !self.stalled_groups.contains(group)
             })
             .collect();
         if groups != self.urgent_groups {
             self.urgent_groups = groups.clone();
             self.actions
                 .push_back(RepairAction::ReportUrgentGroups(groups));
+        }
+    }
+
+    fn report_returned_helpers(&mut self, now: Instant) {
+        for (group, old_slots) in std::mem::take(&mut self.unrecoverable_groups) {
+            let slots = self.list_group_sources(group, now).get_usable_slots();
+            if slots.iter().all(|slot| old_slots.contains(slot)) {
+                self.unrecoverable_groups.insert(group, old_slots);
+            } else {
+                (self.actions).push_back(RepairAction::ReportReturnedHelper(group));
+            }
         }
     }
 

@@ -5,7 +5,7 @@ use super::history::AttemptHistory;
 use coravel_chain::{HELPER_COUNT, Source};
 use coravel_peers::{PeerTable, Reachability};
 use coravel_protocol::query::LiveSegment;
-use coravel_types::{GroupId, Identity, NodeId, ROW_COUNT, SLOT_COUNT, Slot, SlotSet};
+use coravel_types::{CommitIndex, GroupId, Identity, NodeId, ROW_COUNT, SLOT_COUNT, Slot, SlotSet};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,6 +70,7 @@ pub(super) struct SourceChoice {
 pub(super) struct GroupSources<'a> {
     cluster: &'a ClusterState,
     peers: &'a PeerTable,
+    group: GroupId,
     now: Instant,
     /// In slot order, each slot's owner first.
     candidates: Vec<Candidate>,
@@ -119,6 +120,7 @@ impl<'a> GroupSources<'a> {
         Self {
             cluster,
             peers,
+            group,
             now,
             candidates: candidates.collect(),
             reachable_slots,
@@ -129,9 +131,38 @@ impl<'a> GroupSources<'a> {
         self.reachable_slots
     }
 
+    /// Unlike `get_reachable_slots`, it omits a node whose first probe has not ended.
+    pub fn get_usable_slots(&self) -> SlotSet {
+        self.list_live_candidates().map(|it| it.slot).collect()
+    }
+
+    fn list_live_candidates(&self) -> impl Iterator<Item = &Candidate> {
+        (self.candidates.iter()).filter(|it| it.rank != Rank::ReportedDown)
+    }
+
+    /// Returns the index through which the acknowledgements of `slot` show nothing, because its only
+    /// source is refilling.
+    fn get_refill_index(&self, slot: Slot) -> Option<CommitIndex> {
+        let owner = self.cluster.map.get_owner(self.group, slot)?;
+        let index = self.cluster.hints.refilling_nodes.get(&owner)?;
+        let mut others = self.list_live_candidates().filter(|it| it.node != owner);
+        others.all(|it| it.slot != slot).then_some(*index)
+    }
+
+    /// Returns whether the group's old segments may have only four reachable projections.
+    pub fn is_group_urgent(&self) -> bool {
+        let is_refilling = |&slot: &Slot| {
+            self.get_refill_index(slot) > Some(self.cluster.hints.get_watermark(self.group, slot))
+        };
+        let count = self.reachable_slots.count_slots();
+        let refilling_count = self.reachable_slots.iter().filter(is_refilling).count();
+        (count - refilling_count..=count).contains(&ROW_COUNT)
+    }
+
     fn is_confirmed(&self, segment: &LiveSegment, slot: Slot) -> bool {
         slot == self.cluster.slot
-            || segment.acknowledged_slots.contains(slot)
+            || (segment.acknowledged_slots.contains(slot)
+                && self.get_refill_index(slot) < Some(segment.committed_at))
             || self
                 .cluster
                 .hints

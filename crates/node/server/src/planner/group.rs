@@ -23,8 +23,11 @@ pub struct GroupState {
     /// The index just before the earliest deferred segment: one that failed when the pending set
     /// had no capacity to keep it. A later pass from this index finds it again.
     pub deferred_floor: Option<CommitIndex>,
-    /// Whether the cursor is in another pass over deferred segments.
+    /// Whether the cursor is in another pass over deferred segments, which have failed with the
+    /// present helpers.
     pub is_retrying: bool,
+    /// Whether a helper has returned since the last such pass started.
+    has_returned_helper: bool,
     pub deferred: Backlog,
     pub deferred_unrecoverable_count: u64,
     /// The same count at the end of the previous pass, while the next pass is in progress.
@@ -57,6 +60,7 @@ impl GroupState {
             pending: BTreeSet::new(),
             deferred_floor: None,
             is_retrying: false,
+            has_returned_helper: false,
             deferred: Backlog::default(),
             deferred_unrecoverable_count: 0,
             previous_unrecoverable_count: 0,
@@ -79,6 +83,14 @@ impl GroupState {
     pub fn estimate_unrecoverable_count(&self) -> u64 {
         let known_count = self.deferred.count + self.unlisted.count + self.pending.len() as u64;
         (self.previous_unrecoverable_count.min(known_count)).max(self.deferred_unrecoverable_count)
+    }
+
+    pub fn reset_failures(&mut self) {
+        (
+            self.deferred_unrecoverable_count,
+            self.previous_unrecoverable_count,
+        ) = (0, 0);
+        (self.is_retrying, self.has_returned_helper) = (false, true);
     }
 
     pub fn is_complete(&self) -> bool {
@@ -126,7 +138,7 @@ impl GroupState {
     pub fn rewind_to_deferred(&mut self) {
         if let Some(floor) = self.deferred_floor.take() {
             self.rewind_cursor(floor);
-            self.is_retrying = true;
+            self.is_retrying = !std::mem::take(&mut self.has_returned_helper);
             self.unlisted = std::mem::take(&mut self.deferred);
             self.previous_unrecoverable_count =
                 std::mem::take(&mut self.deferred_unrecoverable_count);

@@ -345,6 +345,18 @@ impl<Handle> Planner<Handle> {
         };
     }
 
+    /// Stops counting the failed segments of a group as unrecoverable, until they fail again.
+    pub fn reset_failures(&mut self, id: GroupId) {
+        let Some(group) = self.groups.get_mut(&id) else {
+            return;
+        };
+        group.reset_failures();
+        for (_, segment) in &group.pending {
+            self.unrecoverable.remove(segment);
+        }
+        self.signals.needs_listing = true;
+    }
+
     /// Makes `awaits_outcome` true for a pending `segment` until its next success or failure.
     pub fn expect_outcome(&mut self, segment: SegmentId) {
         if let Some(repair) = self.pending.get_mut(&segment) {

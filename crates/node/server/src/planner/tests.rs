@@ -392,3 +392,36 @@ fn urgent_groups_are_listed_while_no_other_repair_ends() {
         simulation.run_until(Simulation::is_complete);
     }
 }
+
+#[test]
+fn returned_helper_ends_the_unrecoverable_count_and_permits_urgent_listings() {
+    for is_in_next_pass in [false, true] {
+        let mut simulation = Simulation::new(2);
+        simulation.irreparable = simulation.commit_segments(100).into_iter().collect();
+        for _ in 0..1000 {
+            simulation.advance_listing();
+            simulation.finish_repair();
+        }
+        let planner = &mut simulation.planner;
+        if is_in_next_pass {
+            planner.retry_deferred();
+        }
+        (0..GROUP_COUNT).for_each(|group| planner.reset_failures(GroupId(group)));
+        planner.retry_deferred();
+        assert_eq!(planner.summarize_backlog().unrecoverable_count, 0);
+        (0..20).for_each(|_| simulation.advance_listing());
+        assert!(
+            simulation
+                .planner
+                .plan_listing(ListingScope::AllGroups)
+                .is_none()
+        );
+        simulation.planner.set_urgent_groups([GroupId(1)].into());
+        assert!(
+            simulation
+                .planner
+                .plan_listing(ListingScope::AllGroups)
+                .is_some()
+        );
+    }
+}

@@ -19,7 +19,10 @@ pub async fn authorize_request(
     match (request, caller) {
         (NodeRequest::Probe | NodeRequest::IsSuperseded(_), _)
         | (
-            NodeRequest::Scrub | NodeRequest::Revoke(_) | NodeRequest::FindSlotGrant(_),
+            NodeRequest::Scrub
+            | NodeRequest::Revoke(_)
+            | NodeRequest::FindSlotGrant(_)
+            | NodeRequest::FindProjections { .. },
             Identity::Admin,
         )
         | (NodeRequest::GetForegroundLoad, Identity::Node(_)) => Ok(()),
@@ -78,9 +81,13 @@ pub async fn authorize_request(
             }
             check_assignment(&map, group, slot, assignment, headers)
         }
-        (NodeRequest::Scrub | NodeRequest::Revoke(_) | NodeRequest::FindSlotGrant(_), _) => {
-            Err(deny_request(format!("{caller} is not an administrator")))
-        }
+        (
+            NodeRequest::Scrub
+            | NodeRequest::Revoke(_)
+            | NodeRequest::FindSlotGrant(_)
+            | NodeRequest::FindProjections { .. },
+            _,
+        ) => Err(deny_request(format!("{caller} is not an administrator"))),
         (NodeRequest::GetForegroundLoad | NodeRequest::ConfirmProjections { .. }, _) => {
             Err(deny_request(format!("{caller} is not a node")))
         }

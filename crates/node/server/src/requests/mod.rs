@@ -177,7 +177,8 @@ impl RequestServer {
                 let permit = self.admit_read(caller, stream.get_priority()).await?;
                 transfer::send_projection(context, stream, header, &stripes, permit).await
             }
-            NodeRequest::StatProjections { segments } => {
+            NodeRequest::StatProjections { segments }
+            | NodeRequest::FindProjections { segments } => {
                 let _token = self.transfers.token();
                 let permit = self.admit_read(caller, stream.get_priority()).await?;
                 let reply = presence::stat_projections(context, &segments).await?;
@@ -260,6 +261,7 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::ComputeTerm(_) => "compute_term",
         NodeRequest::RepairBatch(_) => "repair_batch",
         NodeRequest::ConfirmProjections { .. } => "confirm_projections",
+        NodeRequest::FindProjections { .. } => "find_projections",
         NodeRequest::Scrub => "scrub",
         NodeRequest::Revoke(_) => "revoke",
         NodeRequest::IsSuperseded(_) => "is_superseded",

@@ -108,6 +108,17 @@ async fn only_the_hospital_and_the_owner_in_the_same_slot_read() {
         assert_denied(node.call_node::<StoredProjections>(caller, request).await);
     }
     assert_denied(node.call_node::<()>(GATEWAY, NodeRequest::Scrub).await);
+    let find_projections = |caller| {
+        let segments = vec![segment];
+        node.call_node::<StoredProjections>(caller, NodeRequest::FindProjections { segments })
+    };
+    assert_eq!(
+        find_projections(Identity::Admin).await.unwrap().is_stored,
+        [true]
+    );
+    for caller in [GATEWAY, nodes[0]] {
+        assert_denied(find_projections(caller).await);
+    }
 
     // The owner of another slot names its own slot, or a false map gives it this one.
     let relabelled = ProjectionHeader {

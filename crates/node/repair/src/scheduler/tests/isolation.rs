@@ -168,3 +168,38 @@ fn helper_with_a_failed_disk_counts_as_lost_for_urgency() {
     model.run_for(15.0);
     assert_eq!(model.pending.len(), 0);
 }
+
+#[test]
+fn groups_with_unrecoverable_segments_are_reported_when_a_helper_returns() {
+    let mut model = build_model(0);
+    model.set_behavior(&[list_nodes(0), list_nodes(1)].concat(), Behavior::Dead);
+    let segments = model.add_segments(100, LARGE_SIZE, GROUP_COUNT);
+    model.run_for(20.0);
+    assert_eq!(model.reset_groups, [].into());
+    model.behaviors.clear();
+    model.run_for(1.0);
+    assert_eq!(
+        model.reset_groups,
+        segments.iter().map(|it| it.group).collect()
+    );
+}
+
+#[test]
+fn segments_that_a_refilling_helper_lacks_are_urgent() {
+    let config = RepairConfig {
+        max_bytes_per_second: 1,
+        ..RepairConfig::default()
+    };
+    let mut model = Model::new(config, 0);
+    let refilling_node = get_node(0, 0);
+    let index = coravel_types::CommitIndex(u64::MAX);
+    model.edit_cluster(|_, hints| hints.refilling_nodes.extend([(refilling_node, index)]));
+    let mut urgent = model.add_segments(100, LARGE_SIZE, GROUP_COUNT);
+    urgent.retain(|&segment| model.get_helper(segment, 0) == refilling_node);
+    model.run_for(15.0);
+    assert_eq!(
+        model.urgent_groups,
+        urgent.iter().map(|it| it.group).collect()
+    );
+    assert_eq!(model.pending.len(), 100 - urgent.len());
+}

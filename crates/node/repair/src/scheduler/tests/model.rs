@@ -76,6 +76,7 @@ pub struct Model {
     /// The wait for a batch's first byte, per running batch.
     pub queue_delay: Duration,
     pub urgent_groups: BTreeSet<GroupId>,
+    pub reset_groups: BTreeSet<GroupId>,
     pub plans: Vec<BatchPlan>,
     pub restored_bytes: f64,
     pub received_bytes: f64,
@@ -120,6 +121,7 @@ impl Model {
             is_saturated: false,
             queue_delay: Duration::ZERO,
             urgent_groups: BTreeSet::new(),
+            reset_groups: BTreeSet::new(),
             plans: Vec::new(),
             restored_bytes: 0.0,
             received_bytes: 0.0,
@@ -274,6 +276,7 @@ impl Model {
                 }
             }
             RepairAction::ReportUrgentGroups(groups) => self.urgent_groups = groups,
+            RepairAction::ReportReturnedHelper(group) => drop(self.reset_groups.insert(group)),
             RepairAction::ProbeNode(node) => self.probed_nodes.extend([(node, self.now)]),
             RepairAction::ReportOutcome(segment, RepairOutcome::Stored) => {
                 assert!(

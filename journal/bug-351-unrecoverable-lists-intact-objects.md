@@ -1,0 +1,17 @@
+# Bug 351: `status --unrecoverable` listed intact objects
+
+**Found by** a model tester. After the restore of a backup older than `grace_period`, it listed 407 objects, of which 107 were intact. The runbook's
+remedy for that list is to delete.
+
+**Cause.** A report names 128 missing segments. Beyond them, everything above the watermark counted as unreachable.
+
+**Fix.** With each object whose state is only unknown, the catalog sends its segments and the nodes that may store them. The command asks those
+(`FindProjections`), and omits an object if each segment is in four slots. It warns if a node does not answer. The status names no such object.
+
+**Tests.** `object_above_the_watermarks_is_listed_with_the_nodes_that_can_confirm_it` and
+`object_is_omitted_only_if_each_segment_is_confirmed_in_four_slots`. The tester's script passes, with exactly 300 objects.
+
+**Cost.** A new request, which earlier nodes refuse. Beyond 32,768 such segments in a page, an object is listed without a confirmation.
+
+**Open.** The counts in `status` are still bounds, so they include those intact segments. The leader computes them every 2 s from bounded reports, and
+an exact one needs every missing segment; that was not tried. Expected failure: `unrecoverable_count_after_restore`.
