@@ -6,7 +6,7 @@
 //! 1. While a quorum is active, the leader commits a fresh entry. The replica refuses every Raft
 //!    message until then, so the quorum is one without it. It then follows leaders from that one
 //!    on, and votes once it has applied the entry.
-//! 2. Otherwise, or if that quorum commits nothing, the replicas move to a new *epoch*, the high half of a term. Enough of them to
+//! 2. Otherwise the replicas move to a new *epoch*, the high half of a term. Enough of them to
 //!    contain a majority of current disks promise to ignore earlier epochs, and the most
 //!    up-to-date log among them is the least that a candidate must have. No replica votes in an
 //!    epoch before those promises are durable, so a new epoch is beyond every forgotten vote.
@@ -121,8 +121,6 @@ pub struct RestartState {
     promised_epoch: Epoch,
     /// An epoch in which no earlier process of this replica can have taken part.
     first_unused_epoch: Option<Epoch>,
-    /// Whether the active quorum has failed to commit a fresh entry for this process.
-    is_quorum_stalled: bool,
 }
 
 impl RestartState {
@@ -132,7 +130,6 @@ impl RestartState {
             phase: Phase::Probing,
             promised_epoch,
             first_unused_epoch: None,
-            is_quorum_stalled: false,
         }
     }
 
@@ -186,17 +183,6 @@ impl RestartState {
         }
     }
 
-    /// Takes the timeout of `Step::RequestFreshEntry`. A member of the active quorum may await a
-    /// snapshot, whose hash this replica can confirm only after a commit.
-    pub fn handle_fresh_entry_timeout(&mut self) {
-        self.is_quorum_stalled = true;
-    }
-
-    /// Returns whether this replica asks for a new epoch although a quorum is active.
-    pub fn bypasses_active_quorum(&self) -> bool {
-        self.is_quorum_stalled && self.phase == Phase::Probing
-    }
-
     pub fn handle_applied_entry(&mut self, applied: LogId) {
         let is_current = match self.phase {
             Phase::Probing => false,
@@ -230,10 +216,10 @@ impl RestartState {
 
         let has_open_promise = own_reply.promised_epoch > own_reply.vote_epoch;
         let is_restarted_voter = !self.is_active() && witnesses.includes_voter(self.id);
+        // An active quorum is awaited however slow it is: two of the witnesses may have old disks.
         let needs_epoch = (has_open_promise || is_restarted_voter)
             && witnesses.is_sufficient()
-            && (self.bypasses_active_quorum()
-                || !has_active_quorum(current, own_reply.promised_epoch));
+            && !has_active_quorum(current, own_reply.promised_epoch);
         if needs_epoch {
             let min_epoch = self.first_unused_epoch.filter(|_| !self.is_active());
             let epoch = max_promise.max(min_epoch.unwrap_or_default());

@@ -249,21 +249,3 @@ fn disk_with_another_raft_id_is_not_the_fourth_witness() {
         assert_eq!(decide_step(&round, &round), Step::Wait);
     }
 }
-
-#[test]
-fn simulation_commits_one_sequence_if_requests_for_a_fresh_entry_time_out() {
-    for seed in 0..get_seed_count() {
-        let result = Simulation::run_with_join_timeouts(seed);
-        assert_eq!(result.err(), None, "seed {seed}");
-    }
-}
-
-#[test]
-fn simulation_recovers_beside_two_replicas_that_await_a_snapshot() {
-    for seed in 0..get_seed_count() / 10 {
-        let has_recovered = Simulation::run_with_pending_snapshots(seed, None);
-        assert!(has_recovered, "seed {seed}");
-    }
-    let weakening = Some(Weakening::AwaitEveryQuorum);
-    assert!(!Simulation::run_with_pending_snapshots(0, weakening));
-}

@@ -9,8 +9,7 @@ use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::{
-    Epoch, ProbeReply, ProbeRound, RestartState, Step, find_leader, get_latest_voter_sets,
-    has_active_quorum,
+    Epoch, ProbeReply, ProbeRound, Step, find_leader, get_latest_voter_sets, has_active_quorum,
 };
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId};
 use coravel_protocol::catalog::CatalogFailure;
@@ -133,7 +132,6 @@ async fn probe_until_settled(replica: &Replica) -> Result<(), ReplicaError> {
     let mut warning_time = start + WARNING_INTERVAL;
     let mut previous = ProbeRound::new();
     let mut promise = Epoch::default();
-    let mut first_join_time = None;
     while !is_settled(replica) {
         let probes = probe_hosts(replica, std::mem::take(&mut promise)).await;
         check_own_commits(replica, &probes)?;
@@ -147,11 +145,7 @@ async fn probe_until_settled(replica: &Replica) -> Result<(), ReplicaError> {
             Step::RequestPromises(epoch) => promise = epoch,
             Step::EnterEpoch(epoch) => enter_epoch(replica, epoch).await,
             Step::RequestFreshEntry(leader) => {
-                let first_join_time = first_join_time.get_or_insert_with(Instant::now);
-                join_error = join_group(replica, leader).await?.err();
-                if join_error.is_some() && first_join_time.elapsed() >= JOIN_TIMEOUT {
-                    (replica.restart).send_modify(RestartState::handle_fresh_entry_timeout);
-                }
+                join_error = join_group(replica, leader).await?.err()
             }
             Step::Wait => {
                 let leader = find_leader(&current, Epoch::default());
@@ -245,7 +239,6 @@ async fn probe_hosts(replica: &Replica, promise: Epoch) -> BTreeMap<ReplicaId, H
         }
         let round = build_round(&probes);
         if group.is_some()
-            && !replica.restart.borrow().bypasses_active_quorum()
             && has_active_quorum(&round, promised_epoch)
             && find_leader(&round, promised_epoch).is_some()
         {

@@ -37,8 +37,6 @@ pub enum Weakening {
     CopyUnconfirmedState,
     /// A replica with a corruption marker waits for a quorum, and never starts on its files.
     TrustEveryMarker,
-    /// A restarted replica waits for an active quorum that commits nothing.
-    AwaitEveryQuorum,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -138,10 +136,6 @@ pub struct Simulation {
     coverage: Coverage,
     /// The host that runs on an image from before a refill, and so only answers probes.
     former_voter: Option<usize>,
-    /// The probability that a request for a fresh entry times out.
-    join_timeout_rate: f64,
-    /// Hosts that acknowledge no entry until three others are active, and confirm a snapshot.
-    snapshot_hosts: BTreeSet<usize>,
 }
 
 fn get_id(host: usize) -> ReplicaId {
@@ -172,8 +166,6 @@ impl Simulation {
             has_conflict: false,
             coverage: Coverage::default(),
             former_voter: None,
-            join_timeout_rate: 0.0,
-            snapshot_hosts: BTreeSet::new(),
         }
     }
 
@@ -189,27 +181,6 @@ impl Simulation {
         former_voter_step: usize,
     ) -> Result<Coverage, Violation> {
         Self::new(seed, weakening).run_steps(former_voter_step)
-    }
-
-    /// Requests for a fresh entry time out at random, also while the quorum commits.
-    pub fn run_with_join_timeouts(seed: u64) -> Result<Coverage, Violation> {
-        let mut simulation = Self::new(seed, None);
-        simulation.join_timeout_rate = 0.3;
-        simulation.run_steps(FAULT_STEP_COUNT)
-    }
-
-    /// Two active replicas await a snapshot, and a third restarts.
-    pub fn run_with_pending_snapshots(seed: u64, weakening: Option<Weakening>) -> bool {
-        let mut simulation = Self::new(seed, weakening);
-        let hosts = Vec::from_iter(0..REPLICA_COUNT);
-        assert!(simulation.recover_hosts(&hosts));
-        simulation.snapshot_hosts = [3, 4].into();
-        // A shorter log keeps them from leading.
-        (0..REPLICA_COUNT).for_each(|host| simulation.replicate_log(host));
-        while simulation.deliver_message() {}
-        simulation.hosts[2].process = None;
-        simulation.join_timeout_rate = 0.3;
-        simulation.recover_hosts(&hosts) && !simulation.has_conflict
     }
 
     /// Hosts 0, 3 and 4 commit an entry. Host 3 then dies, host 0 is rolled back, and host 4 gets an

@@ -122,12 +122,6 @@ impl Simulation {
             }
             Step::EnterEpoch(_) => {}
             Step::RequestFreshEntry(leader) => {
-                if self.join_timeout_rate > 0.0
-                    && self.weakening != Some(Weakening::AwaitEveryQuorum)
-                    && self.random.random_bool(self.join_timeout_rate)
-                {
-                    process.rule.handle_fresh_entry_timeout();
-                }
                 self.send_message(index, leader.host.0 as usize, None, Body::Join)
             }
         }
@@ -151,12 +145,6 @@ impl Simulation {
             }
             _ => false,
         };
-        let can_confirm_snapshot = |host: &usize| {
-            let process = self.hosts[*host].process.as_ref();
-            !self.snapshot_hosts.contains(host) && process.is_some_and(|it| it.rule.is_active())
-        };
-        let awaits_snapshot = self.snapshot_hosts.contains(&index)
-            && (0..REPLICA_COUNT).filter(can_confirm_snapshot).count() < QUORUM;
         let Host { disk, process, .. } = &mut self.hosts[index];
         let process = process.as_mut()?;
         match body {
@@ -184,9 +172,6 @@ impl Simulation {
                     return Some(Body::Reject(disk.vote));
                 }
                 (disk.vote, process.role) = (vote, Role::Follower);
-                if awaits_snapshot {
-                    return None;
-                }
                 let common_count = disk
                     .log
                     .iter()
