@@ -15,16 +15,16 @@ no test of its own.
 | Cause | Fix | Test, which fails without it |
 |---|---|---|
 | The log was purged when only three voters had it, so one lost disk left two | Every replica keeps an entry until four voters have applied it. A silent voter counts as empty | `log_is_kept_while_two_replicas_are_down` |
-| A restarted replica waited for a fresh entry from an active quorum that could not commit without it | After 5 s of failed requests it asks for a new epoch, under the unchanged rule for witnesses | `replica_restarts_beside_two_that_await_a_snapshot` |
 
-The restart simulation lets such requests time out at random and finds no conflict. Beside two replicas that await a snapshot it
-recovers only with the second rule. Both scripts pass. Seeds 9100880 and 7001034 pass, but a seed's run depends on the build.
+Both scripts pass. Seeds 9100880 and 7001034 pass, but a seed's run depends on the build.
 
-**Costs.** While two voters are down, the log grows to `max_log_bytes` or a sixteenth of the file system. A restart beside a quorum
-that commits nothing for 5 s causes one election.
+**Costs.** While two voters are down, the log grows to `max_log_bytes` or a sixteenth of the file system.
+
+**A fix that was undone.** A restarted replica waits for a fresh entry from an active quorum, which cannot commit while two of it await a
+snapshot. It was made to start an epoch after 5 s. That lost commits ([bug 337](bug-337-epoch-beside-active-quorum.md)).
 
 **Open.** Beyond those limits the log is purged. Two replicas that need a snapshot, or one beside two lost hosts, can then leave only
-two current states, and the catalog waits for `confirm-disk`. Copying a state that two of five confirm was rejected: the copy gets a
+two current states, or a restarted third that cannot catch up. The catalog then waits for `confirm-disk`. Copying a state that two of five confirm was rejected: the copy gets a
 vote, so two equally wrong replicas would become a majority (I18).
 
-**Expected failure:** `two_replicas_beyond_max_log_bytes_recover_beside_a_wiped_one`.
+**Expected failures:** `two_replicas_beyond_max_log_bytes_recover_beside_a_wiped_one` and `replica_restarts_beside_two_that_await_a_snapshot`.
