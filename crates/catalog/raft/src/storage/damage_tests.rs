@@ -195,3 +195,23 @@ async fn damage_that_a_read_finds_stops_the_store() {
     assert!(store.blocking_append([build_entry(1, 3, 5)]).await.is_err());
     assert!(open_store(directory.path(), None).is_err());
 }
+
+#[test]
+fn read_error_loses_only_the_entries_that_it_hides() {
+    for (name, expected) in [
+        (format!("{:020}.log", 1), [true, false, true]),
+        ("0.end".to_owned(), [true; 3]),
+    ] {
+        let directory = create_log(8 << 20);
+        let path = directory.path().join(name);
+        fs::remove_file(&path).unwrap();
+        // Address 0 is not mapped, so a read there fails with EIO.
+        std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
+        let (files, damage) = LogFiles::open_damaged(directory.path(), true).unwrap();
+        let is_readable = [0, 1, 2].map(|index| files.read_entry(index).unwrap().is_some());
+        assert_eq!(is_readable, expected);
+        assert_eq!(Vec::from_iter(damage.iter().map(|it| &it.path)), [&path]);
+        let error = LogFiles::open(directory.path()).err().unwrap();
+        assert!(matches!(error, ReplicaError::Io { .. }), "{error}");
+    }
+}

@@ -5,8 +5,9 @@
 
 use super::record::{create_directory, replace_file};
 use crate::error::{PathContext, ReplicaError};
+use rustix::io::Errno;
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -19,6 +20,7 @@ pub enum StoredEnd {
     Index(u64),
     Absent,
     Damaged,
+    Unreadable,
 }
 
 pub fn get_marker_path(directory: &Path) -> PathBuf {
@@ -32,10 +34,15 @@ fn encode_marker(end_index: u64) -> Vec<u8> {
     bytes
 }
 
+pub fn is_media_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
 pub fn read_marker(directory: &Path) -> Result<StoredEnd, ReplicaError> {
     let path = get_marker_path(directory);
     let bytes = match fs::read(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(StoredEnd::Absent),
+        Err(error) if is_media_error(&error) => return Ok(StoredEnd::Unreadable),
         result => result.with_path(&path)?,
     };
     Ok(bytes

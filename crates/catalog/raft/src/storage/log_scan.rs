@@ -1,15 +1,18 @@
 //! Indexes the files of a log directory, and distinguishes an interrupted append from damage.
 
-use super::log_end::{StoredEnd, get_marker_path, read_marker};
+use super::log_end::{StoredEnd, get_marker_path, is_media_error, read_marker};
 use super::record::{HEADER_SIZE, check_magic_version, split_record};
 use crate::error::{PathContext, ReplicaError};
+use rustix::io::Errno;
 use std::collections::VecDeque;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
 pub const MAGIC: &[u8] = b"CVRLOG02";
 /// The same records, in a log that may lack an end marker.
 const VERSION_1_MAGIC: &[u8] = b"CVRLOG01";
+const READ_ERROR_REASON: &str = "a read fails with an I/O error";
 
 pub struct LogFile {
     pub path: PathBuf,
@@ -66,6 +69,11 @@ pub struct LogDamage {
 
 impl From<LogDamage> for ReplicaError {
     fn from(damage: LogDamage) -> Self {
+        // The error may be transient, so it is no evidence of corruption.
+        if damage.reason == READ_ERROR_REASON {
+            let (path, error) = (damage.path, Errno::IO.into());
+            return Self::Io { path, error };
+        }
         let reason = format!("{}; lost: {}", damage.reason, damage.lost_entries);
         Self::from_corruption(&damage.path, reason)
     }
@@ -85,6 +93,7 @@ enum FileTail {
     Truncated,
     BadChecksum,
     BadMagic,
+    Unreadable,
 }
 
 impl FileTail {
@@ -114,6 +123,7 @@ impl FileTail {
             Self::Truncated => "it is truncated",
             Self::BadChecksum => "a record fails its checksum",
             Self::BadMagic => "its format marker is unknown",
+            Self::Unreadable => READ_ERROR_REASON,
         }
     }
 }
@@ -142,17 +152,23 @@ pub fn check_log_version(directory: &Path) -> Result<(), ReplicaError> {
 }
 
 fn index_records(file: &mut LogFile) -> Result<FileTail, ReplicaError> {
-    let bytes = fs::read(&file.path).with_path(&file.path)?;
+    let mut bytes = Vec::new();
+    // The bytes before a bad sector stay in `bytes`.
+    let result = fs::File::open(&file.path).and_then(|mut it| it.read_to_end(&mut bytes));
+    let read_failure = match result {
+        Err(error) if is_media_error(&error) => Some(FileTail::Unreadable),
+        result => result.map(|_| None).with_path(&file.path)?,
+    };
     file.is_version_1 = bytes.starts_with(VERSION_1_MAGIC);
     if !file.is_version_1 && !bytes.starts_with(MAGIC) {
-        return Ok(FileTail::BadMagic);
+        return Ok(read_failure.unwrap_or(FileTail::BadMagic));
     }
     let mut remainder = &bytes[MAGIC.len()..];
     while let Some((_, following)) = split_record(remainder) {
         remainder = following;
         file.offsets.push((bytes.len() - remainder.len()) as u64);
     }
-    Ok(FileTail::from_bytes(remainder))
+    Ok(read_failure.unwrap_or_else(|| FileTail::from_bytes(remainder)))
 }
 
 /// Reads `directory` and changes nothing. Only a log of format version 1 may lack its end marker.
@@ -173,7 +189,7 @@ pub fn scan_log(directory: &Path, needs_marker: bool) -> Result<LogScan, Replica
     };
     let marked_end = match stored_end {
         StoredEnd::Index(end_index) => Some(end_index),
-        StoredEnd::Absent | StoredEnd::Damaged => None,
+        StoredEnd::Absent | StoredEnd::Damaged | StoredEnd::Unreadable => None,
     };
     for file_index in 0..files.len() {
         let successor_index = files.get(file_index + 1).map(|file| file.first_index);
@@ -181,7 +197,7 @@ pub fn scan_log(directory: &Path, needs_marker: bool) -> Result<LogScan, Replica
         let tail = index_records(file)?;
         let next_index = file.get_next_index();
         let is_intact = match (successor_index, marked_end) {
-            _ if tail == FileTail::BadMagic => false,
+            _ if matches!(tail, FileTail::BadMagic | FileTail::Unreadable) => false,
             (Some(successor_index), _) => next_index == successor_index,
             (None, Some(end_index)) => next_index >= end_index,
             (None, None) => tail != FileTail::BadChecksum,
@@ -203,6 +219,7 @@ pub fn scan_log(directory: &Path, needs_marker: bool) -> Result<LogScan, Replica
             add_damage(&marker_path, "it is missing", next_index, None)
         }
         StoredEnd::Damaged => add_damage(&marker_path, "it fails its checksum", next_index, None),
+        StoredEnd::Unreadable => add_damage(&marker_path, READ_ERROR_REASON, next_index, None),
         StoredEnd::Index(_) | StoredEnd::Absent => {}
     }
     Ok(LogScan {
