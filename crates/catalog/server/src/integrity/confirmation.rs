@@ -13,6 +13,7 @@ use coravel_runtime::Priority;
 use coravel_types::{Identity, tagged::encode_value};
 use crc_fast::CrcAlgorithm;
 use futures::{StreamExt, stream, stream::FuturesUnordered};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{future::ready, pin::pin, time::Duration};
 use tokio::time::{sleep, timeout};
@@ -85,7 +86,10 @@ impl MapConfirmation {
             return Ok(());
         }
         let expected = Some(compute_map_checksum(replica));
-        let calls: FuturesUnordered<_> = (replica.list_voter_hosts().into_iter())
+        // A restored catalog has no second voter. A learner's snapshot was verified as it was sent.
+        let membership = replica.get_view().membership;
+        let hosts = BTreeSet::from_iter(membership.nodes().map(|(id, _)| id.host));
+        let calls: FuturesUnordered<_> = (hosts.into_iter())
             .filter(|&host| host != replica.id.host)
             .map(|host| replica.poll_host(host, PeerRequest::GetMapChecksum))
             .collect();

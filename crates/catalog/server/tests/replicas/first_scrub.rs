@@ -1,12 +1,13 @@
 //! Answers between a replica's start and the end of its first scrub (I16).
 
-use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer};
+use crate::backups::{destroy_catalog, restore_host};
+use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use bytes::Bytes;
 use coravel_catalog_state::tampering::{StoredHash, add_filler_rows, edit_map, remove_all_rows};
 use coravel_protocol::catalog::CatalogRequest;
 use coravel_protocol::command::{Command, SettingName};
 use coravel_rpc::CatalogError;
-use coravel_types::{Identity, Software};
+use coravel_types::{CatalogHostId, Identity, Software};
 use std::{path::Path, time::Duration};
 
 /// A scrub of this many rows takes over 15 s.
@@ -98,4 +99,36 @@ async fn status_does_not_come_from_an_unverified_row() {
         let gateway_count: u32 = releases.iter().map(|it| it.gateway_count).sum();
         assert_eq!(gateway_count, 1, "known issue: the status omits a gateway");
     }
+}
+
+#[tokio::test]
+async fn restored_catalog_gains_its_voters_before_the_first_scrub_ends() {
+    let mut cluster = Cluster::start().await;
+    cluster.create_bucket("scans").await;
+    let backup = cluster.get_path("backup");
+    cluster.create_admin().write_backup(&backup).await.unwrap();
+    destroy_catalog(&mut cluster).await;
+    restore_host(&cluster, 0, &backup).unwrap();
+    // A learner joins only beside a third host. That one has a wrong address, and so stays empty.
+    let addresses = cluster.addresses.clone();
+    let stopped_address = addresses[&CatalogHostId(3)].clone();
+    cluster.addresses.insert(CatalogHostId(0), stopped_address);
+    cluster.spawn_host(4);
+    cluster.addresses = addresses;
+    // An export would find the filler rows, so the learners copy the state first. One is not promoted.
+    for host in [1, 2] {
+        [0, host].into_iter().for_each(|it| cluster.spawn_host(it));
+        wait_until("the learner has caught up", async || {
+            (cluster.describe_host(host).await.phase == "active").then_some(())
+        })
+        .await;
+        cluster.stop_host(host).await;
+        cluster.stop_host(0).await;
+    }
+    cluster.stop_host(4).await;
+    let path = cluster.get_data_dir(0).join("state.redb");
+    add_filler_rows(&path, FILLER_ROW_COUNT).unwrap();
+    // It fails if host 0 exits, which it does at the end of its scrub.
+    cluster.start_hosts(&[0, 1, 2]).await;
+    cluster.assert_buckets(&["scans"]).await;
 }
