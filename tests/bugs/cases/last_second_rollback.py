@@ -23,7 +23,11 @@ from known_support import (
     sum_metric,
 )
 
-SETTINGS = {"catalog.monitor.lease_timeout": '"15s"', "node.sweep_interval": '"2s"'}
+SETTINGS = {
+    "catalog.monitor.lease_timeout": '"15s"',
+    "catalog.monitor.grace_period": '"2s"',  # Bounds the retention of an expired lease's segments.
+    "node.sweep_interval": '"2s"',
+}
 
 
 def is_salvageable(cluster):
