@@ -1,6 +1,6 @@
 //! Creates a new catalog incarnation from a backup.
 
-use super::selection::{ArchivedIncarnation, list_incarnations};
+use super::selection::{ArchivedIncarnation, Recency, list_incarnations};
 use super::sources::Sources;
 use crate::clock::CatalogClock;
 use crate::internal::Addresses;
@@ -70,7 +70,7 @@ pub fn restore_data_dir(
     options: &RestoreOptions,
 ) -> Result<RestoreSummary, ReplicaError> {
     check_host_is_listed(host, catalog_addresses)?;
-    let (sources, selection, others) = open_sources(&options.paths)?;
+    let (sources, selection, recency, others) = open_sources(&options.paths)?;
     sources.check_logs_agree()?;
     let directory = DataDir::open_empty(data_dir)?;
     let restore = || {
@@ -93,7 +93,7 @@ pub fn restore_data_dir(
         check_cluster(&state, options, &snapshot_path)?;
         let restored_position = state.get_position();
         let (lineage, branches) = (state.read_lineage()?, state.read_branches()?);
-        let omitted = (others.iter()).filter(|it| !it.is_included_in(&lineage, &branches));
+        let omitted = (others.iter()).filter(|it| !it.is_included_in(&lineage, &branches, recency));
         let omissions = Vec::from_iter(omitted.map(ArchivedIncarnation::describe_commits));
         if !omissions.is_empty() && !options.accepts_loss {
             return Err(ReplicaError::OmittedCommits {
@@ -119,16 +119,18 @@ pub fn restore_data_dir(
     restore().inspect_err(|_| directory.discard_state())
 }
 
-/// Returns the sources to restore, their description, and the other incarnations under `paths`.
+/// Returns the sources to restore, their description and recency, and the other incarnations
+/// under `paths`.
 fn open_sources(
     paths: &[PathBuf],
-) -> Result<(Sources, String, Vec<ArchivedIncarnation>), ReplicaError> {
+) -> Result<(Sources, String, Recency, Vec<ArchivedIncarnation>), ReplicaError> {
     if let [path] = paths
         && !path.is_dir()
     {
         return Ok((
             Sources::from_backup_file(path)?,
             path.display().to_string(),
+            Recency::default(),
             Vec::new(),
         ));
     }
@@ -136,8 +138,8 @@ fn open_sources(
     let selected = incarnations.pop().ok_or(ReplicaError::NoBackup {
         path: PathBuf::new(),
     })?;
-    let description = selected.describe_commits();
-    Ok((selected.sources, description, incarnations))
+    let (description, recency) = (selected.describe_commits(), selected.get_recency());
+    Ok((selected.sources, description, recency, incarnations))
 }
 
 fn check_cluster(

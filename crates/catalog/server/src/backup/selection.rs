@@ -13,6 +13,9 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
 
+/// The Unix times in milliseconds of the last generation or branch, and of the last branch.
+pub type Recency = (u64, u64);
+
 /// One history of an incarnation.
 pub struct ArchivedIncarnation {
     pub sources: Sources,
@@ -24,21 +27,25 @@ pub struct ArchivedIncarnation {
 }
 
 impl ArchivedIncarnation {
-    pub fn is_included_in(&self, lineage: &Lineage, branches: &Branches) -> bool {
+    /// `recency` is that of the history with `lineage` and `branches`. Its accepted loss does not
+    /// cover an incarnation that ran later, as after a restore that was undone.
+    pub fn is_included_in(&self, lineage: &Lineage, branches: &Branches, recency: Recency) -> bool {
         self.history.as_ref().is_some_and(|history| {
             let end = history.end;
+            if lineage.is_loss_accepted(end.incarnation) {
+                return self.get_recency() <= recency;
+            }
             let has_index = match self.is_diverged {
                 false => lineage.includes_position(end),
                 // These generations were restored.
                 true => lineage.get_last_index(end.incarnation) == end.index,
             };
-            (has_index && !history.conflicts_with_branches(branches))
-                || lineage.is_loss_accepted(end.incarnation)
+            has_index && !history.conflicts_with_branches(branches)
         })
     }
 
     /// A history that follows a rollback may have no generation of its own, but has a new leader.
-    fn get_recency(&self) -> (u64, u64) {
+    pub fn get_recency(&self) -> Recency {
         let branch = (self.history.as_ref()).map(|it| it.branches.get_last_branch());
         let started_unix_ms = branch.unwrap_or_default().started_unix_ms;
         (self.created_unix_ms.max(started_unix_ms), started_unix_ms)
@@ -73,10 +80,14 @@ pub fn list_incarnations(paths: &[PathBuf]) -> Result<Vec<ArchivedIncarnation>, 
             });
         }
     }
-    let histories = Vec::from_iter(incarnations.iter().filter_map(|it| it.history.clone()));
+    let histories = Vec::from_iter(
+        incarnations
+            .iter()
+            .filter_map(|it| Some((it.history.clone()?, it.get_recency()))),
+    );
     incarnations.sort_by_key(|incarnation| {
-        let is_included =
-            (histories.iter()).any(|it| incarnation.is_included_in(&it.lineage, &it.branches));
+        let is_included = (histories.iter())
+            .any(|(it, recency)| incarnation.is_included_in(&it.lineage, &it.branches, *recency));
         (
             incarnation.history.is_some(),
             !is_included,

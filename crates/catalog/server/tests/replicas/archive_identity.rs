@@ -225,7 +225,7 @@ async fn archive_history(
     }
     cluster.crash_hosts(&[1]).await;
     let (archive, copy) = (cluster.get_path("archive/host-1"), cluster.get_path(name));
-    fs::remove_dir_all(&archive).unwrap();
+    drop(fs::remove_dir_all(&archive));
     cluster.start_hosts(&[1]).await;
     wait_for_archive(cluster, 1).await;
     cluster.crash_hosts(&HOSTS).await;
@@ -261,4 +261,45 @@ async fn unmarked_histories_are_distinguished_without_an_overlap_of_their_logs()
         let summary = restore_paths(&cluster, &paths, true).unwrap();
         assert_eq!(summary.restored_position.index, expected);
     }
+}
+
+#[tokio::test]
+async fn accepted_loss_does_not_cover_an_incarnation_that_ran_again_later() {
+    let mut cluster = start_with_archive(Duration::from_millis(300)).await;
+    commit_and_archive(&cluster, "first", &[1]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    for host in HOSTS {
+        cluster.save_disk(host, &format!("image{host}"));
+        cluster.wipe_disk(host);
+    }
+    let [archive, old, abandoned] =
+        ["archive/host-1", "old", "abandoned"].map(|it| cluster.get_path(it));
+    fs::rename(&archive, &old).unwrap();
+    let summary = restore_host(&cluster, 0, &old).unwrap();
+    let incarnation = summary.restored_position.incarnation;
+    cluster.start_hosts(&HOSTS).await;
+    cluster.create_bucket("abandoned").await;
+    let admin = cluster.create_client(coravel_types::Identity::Admin);
+    (admin.run_command(Command::AcceptLoss(incarnation)).await).unwrap();
+    // The next snapshot has the accepted loss.
+    cluster.crash_hosts(&[1]).await;
+    drop(fs::remove_dir_all(&archive));
+    cluster.start_hosts(&[1]).await;
+    wait_for_archive(&cluster, 1).await;
+    cluster.crash_hosts(&HOSTS).await;
+    fs::rename(&archive, &abandoned).unwrap();
+    restore_paths(&cluster, &[&old, &abandoned], false).unwrap();
+
+    let (current, expected) = archive_history(&mut cluster, "current", 1).await;
+    let result = restore_paths(&cluster, &[&current, &abandoned], false);
+    assert!(
+        matches!(result, Err(ReplicaError::OmittedCommits { .. })),
+        "{result:?}"
+    );
+    let summary = restore_paths(&cluster, &[&current, &abandoned], true).unwrap();
+    let position = summary.restored_position;
+    assert_eq!(
+        (position.incarnation, position.index),
+        (incarnation, expected)
+    );
 }
