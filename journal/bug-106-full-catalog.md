@@ -7,3 +7,8 @@
 **Open.** There was no time for a fix. On file systems of 64 MiB, 4,512 objects were still undeleted after 40 s of attempts.
 
 **Expected failure:** `full_catalog`.
+
+**A second look built no fix either.** redb reports its free pages only through `stats`, which walks every tree inside the write transaction, so
+admission cannot poll it. By calculation, a deletion's charge of 32 KiB per key admits about 50 keys a second at the threshold of that file system, so part
+of the symptom may be a rate limit. A lower charge was not tried, because it is what keeps the log writable. The script did not finish filling the catalog within 200 s
+on a busy machine, nor within 100 s on a quieter one.
