@@ -7,6 +7,7 @@ acknowledged objects, 336 returned 404.
 rolled-back replicas then see no active quorum, and the four elect a leader without the only current log.
 
 **Open.** No fix was tried, for lack of time. A stalled replica could still report its last applied entry, and a restarted one could take the
-highest of any probe as its minimum log. That would not cover a leader that is cut off.
+highest of any probe as its minimum log. That would not cover a leader that is cut off. The lagging followers could also report
+the commit that the leader last announced. In a debug build they panic after the wrong election, in openraft's assertion on their committed log ID.
 
 **Expected failure:** `old_disks_beside_stalled_leader`.

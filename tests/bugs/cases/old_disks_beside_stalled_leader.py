@@ -74,7 +74,7 @@ def run_scenario():
             for key in keys[:: 1 if writable_after_s is not None else 200]
         )
         log_message(f"{writable_after_s=} GET statuses={dict(statuses)}")
-        return statuses[404] > 0
+        return writable_after_s is None or statuses[404] > 0
 
 
 run_case(run_scenario)
