@@ -6,17 +6,20 @@ use coravel_protocol::node::NodeRequest;
 use coravel_transport::{PermanentRevocations, StreamOptions};
 use coravel_types::{ClusterMap, FeatureLevel, NodeId, NodeState, Slot};
 use futures::stream::{FuturesUnordered, StreamExt};
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// The result is permanent, so three operators that collude must not cause it.
 const MIN_WITNESS_COUNT: usize = 4;
 const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// While no node of a slot has answered, one more is asked at this interval.
+const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_NODES_PER_SLOT: usize = 8;
 
 impl NodeClient {
-    /// Asks one random node of each slot. If enough of them have left the incarnation of the map,
-    /// this process never uses it again.
+    /// Gets the answer of one random node of each slot. If enough of them have left the incarnation
+    /// of the map, this process never uses it again.
     pub async fn check_incarnation(&self) {
         let map = self.get_view().get_map();
         if map.membership.feature_level < FeatureLevel::STRICT_RECOVERY {
@@ -25,20 +28,21 @@ impl NodeClient {
         let incarnation = map.version.incarnation;
         let endpoint = self.get_view().get_endpoint();
         let request = &NodeRequest::IsSuperseded(incarnation);
-        let ask_node = async |node, slot| {
-            let call = self.call_node(node, slot, request, StreamOptions::default());
-            matches!(timeout(REPLY_TIMEOUT, call).await, Ok(Ok(true)))
+        let ask_slot = |slot| {
+            let options = StreamOptions::default;
+            let ask_node = move |node| async move {
+                self.call_node(node, slot, request, options()).await.ok()
+            };
+            fetch_first_answer(choose_nodes(&map, slot), ask_node)
         };
-        let mut replies: FuturesUnordered<_> = (Slot::ALL.into_iter())
-            .filter_map(|slot| Some(ask_node(choose_node(&map, slot)?, slot)))
-            .collect();
+        let mut replies: FuturesUnordered<_> = (Slot::ALL.into_iter()).map(ask_slot).collect();
         drop(map);
         let mut witness_count = 0;
         while witness_count < MIN_WITNESS_COUNT {
             if witness_count + replies.len() < MIN_WITNESS_COUNT {
                 return;
             }
-            witness_count += usize::from(replies.next().await == Some(true));
+            witness_count += usize::from(replies.next().await == Some(Some(true)));
         }
         if !(endpoint.get_superseded_incarnations()).contains(&incarnation) {
             tracing::error!(
@@ -54,9 +58,53 @@ impl NodeClient {
     }
 }
 
-fn choose_node(map: &ClusterMap, slot: Slot) -> Option<NodeId> {
-    let operator = map.membership.slot_operators[slot.to_index()]?;
+/// Returns `None` if none of `nodes` answers within `REPLY_TIMEOUT`.
+async fn fetch_first_answer<N, F: Future<Output = Option<bool>>>(
+    nodes: Vec<N>,
+    ask_node: impl Fn(N) -> F,
+) -> Option<bool> {
+    let calls = FuturesUnordered::new();
+    for (index, node) in (0..).zip(nodes) {
+        let call = ask_node(node);
+        calls.push(async move {
+            sleep(HEDGE_INTERVAL * index).await;
+            call.await
+        });
+    }
+    let mut answers = calls.filter_map(std::future::ready);
+    timeout(REPLY_TIMEOUT, answers.next()).await.ok()?
+}
+
+fn choose_nodes(map: &ClusterMap, slot: Slot) -> Vec<NodeId> {
+    let operator = map.membership.slot_operators[slot.to_index()];
     let nodes = (map.nodes.iter())
-        .filter(|(id, record)| id.operator == operator && record.state == NodeState::In);
-    nodes.map(|(&id, _)| id).choose(&mut rand::rng())
+        .filter(|(id, record)| Some(id.operator) == operator && record.state == NodeState::In);
+    let mut nodes = Vec::from_iter(nodes.map(|(&id, _)| id));
+    nodes.shuffle(&mut rand::rng());
+    nodes.truncate(MAX_NODES_PER_SLOT);
+    nodes
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::cell::Cell;
+
+    #[tokio::test(start_paused = true)]
+    async fn next_node_is_asked_only_while_no_node_has_answered() {
+        let call_count = &Cell::new(0);
+        let ask_node = |node| async move {
+            call_count.set(call_count.get() + 1);
+            match node {
+                "unreachable" => std::future::pending().await,
+                "failing" => None,
+                _ => Some(true),
+            }
+        };
+        let nodes = vec!["unreachable", "failing", "running", "running"];
+        assert_eq!(fetch_first_answer(nodes, ask_node).await, Some(true));
+        assert_eq!(call_count.get(), 3);
+        let nodes = vec!["unreachable", "failing"];
+        assert_eq!(fetch_first_answer(nodes, ask_node).await, None);
+    }
 }
