@@ -20,6 +20,7 @@ mod placement;
 mod planner;
 mod query;
 mod records;
+mod rollbacks;
 mod snapshot;
 mod state_file;
 mod state_hash;

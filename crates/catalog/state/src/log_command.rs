@@ -5,8 +5,8 @@ use crate::limits::Limits;
 use coravel_protocol::command::Command;
 use coravel_protocol::history::Branch;
 use coravel_types::{
-    CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GroupId,
-    Identity, LeaseId, MapDelta, NodeId, OperatorId, SegmentId,
+    CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GatewayId,
+    GroupId, Identity, LeaseId, MapDelta, NodeId, OperatorId, SegmentId,
 };
 use minicbor::{Decode, Encode};
 use std::collections::BTreeMap;
@@ -99,10 +99,11 @@ pub enum InternalCommand {
     /// From `FeatureLevel::STRICT_RECOVERY`. Precedes the commands that a leader accepts.
     #[n(41)]
     StartBranch(#[n(0)] Branch),
-    /// From `FeatureLevel::STRICT_RECOVERY`. A gateway has reported an acknowledged mutation that
-    /// the catalog lacks, so no segment of an existing lease is dead merely because it has no record.
+    /// From `FeatureLevel::STRICT_RECOVERY`. The gateway has reported an acknowledged mutation that
+    /// the catalog lacks, so no segment of its hospital's existing leases is dead merely because it
+    /// has no record.
     #[n(42)]
-    RecordRollback,
+    RecordRollback(#[n(0)] GatewayId),
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

@@ -55,9 +55,6 @@ pub(crate) struct Header {
     pub rebuilding_operators: [Option<OperatorId>; SLOT_COUNT],
     #[cbor(n(10), default)]
     pub limits: Limits,
-    /// Leases with a lower number may have committed segments that the catalog has lost.
-    #[n(11)]
-    pub rollback_reported_at: Option<CommitIndex>,
 }
 
 impl Header {

@@ -11,8 +11,7 @@ use coravel_protocol::history::BranchPosition;
 use coravel_protocol::status::ClusterStatus;
 use coravel_types::{CatalogIncarnation, GatewayId, Identity};
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
-use tokio::sync::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_REPORTING_GATEWAY_COUNT: usize = 4096;
 
@@ -21,14 +20,15 @@ const MAX_REPORTING_GATEWAY_COUNT: usize = 4096;
 pub struct PositionReports {
     /// The lost positions in each gateway's last `CatalogRequest::ReportPositions`.
     positions: Mutex<BTreeMap<GatewayId, Vec<BranchPosition>>>,
-    /// Set once this leader has committed `InternalCommand::RecordRollback`.
-    rollback_record: OnceCell<()>,
+    /// The gateways for which this leader has committed `InternalCommand::RecordRollback`.
+    recorded_gateways: Mutex<BTreeSet<GatewayId>>,
 }
 
 struct CatalogHistory {
     incarnation: CatalogIncarnation,
     lineage: Lineage,
     branches: Branches,
+    rollback_reporters: Vec<GatewayId>,
 }
 
 impl CatalogHistory {
@@ -39,6 +39,7 @@ impl CatalogHistory {
                 incarnation: state.get_position().incarnation,
                 lineage: state.read_lineage()?,
                 branches: state.read_branches()?,
+                rollback_reporters: state.list_rollback_reporters()?,
             })
         };
         (run_blocking(read_rows).await).map_err(|error| replica.stop_with_error(error))
@@ -79,16 +80,12 @@ pub async fn check_positions(
         .iter()
         .any(|it: &BranchPosition| it.incarnation == history.incarnation)
         && replica.state.get_branch_position().is_some()
+        && !reports.recorded_gateways.lock().contains(&gateway)
     {
-        let record_rollback = async || {
-            tracing::error!(%gateway, "the catalog has lost commits that it has acknowledged");
-            let commands = vec![InternalCommand::RecordRollback];
-            (run_internal_commands(replica, leadership.clock, commands).await).map(drop)
-        };
-        reports
-            .rollback_record
-            .get_or_try_init(record_rollback)
-            .await?;
+        tracing::error!(%gateway, "the catalog has lost commits that it has acknowledged");
+        let commands = vec![InternalCommand::RecordRollback(gateway)];
+        (run_internal_commands(replica, leadership.clock, commands).await).map(drop)?;
+        reports.recorded_gateways.lock().insert(gateway);
     }
     let mut reported = reports.positions.lock();
     if reported.len() < MAX_REPORTING_GATEWAY_COUNT {
@@ -108,7 +105,8 @@ pub async fn add_loss_problems(
         let lost = positions.iter().filter(|it| history.has_lost_position(it));
         losses.extend(lost.map(|position| (position.incarnation, gateway)));
     }
-    for (incarnation, gateway) in losses {
+    let rollbacks = (history.rollback_reporters.iter()).map(|&it| (history.incarnation, it));
+    for (incarnation, gateway) in BTreeSet::from_iter(rollbacks.chain(losses)) {
         let description = if incarnation == history.incarnation {
             "it has acknowledged writes that the catalog has lost in a rollback: restore from an \
              archive that has them, or salvage them, take a backup and restore that"

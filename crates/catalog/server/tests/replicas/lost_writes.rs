@@ -88,6 +88,12 @@ async fn rollback_of_the_last_write_is_reported_and_keeps_the_segments_of_its_le
     assert_eq!(close_lease(&cluster, segments[1]).await, Verdict::Unknown);
     let problem = wait_for_problem(&cluster).await;
     assert!(problem.contains("lost in a rollback"), "{problem}");
+
+    // The next leader receives no report.
+    cluster.crash_hosts(&HOSTS).await;
+    cluster.start_hosts(&HOSTS).await;
+    let find = || find_problem(&cluster);
+    assert_eq!(wait_until("the status has a problem", find).await, problem);
 }
 
 async fn wait_for_problem(cluster: &Cluster) -> String {

@@ -7,6 +7,7 @@ use crate::log_command::Release;
 use crate::machine::{BRANCHES_ROW, LINEAGE_ROW};
 use crate::map_store::{find_held_slot, store_map};
 use crate::records::WriteOrder;
+use crate::rollbacks::ROLLBACKS_ROW;
 use crate::tables::{OPEN_LEASES, UPLOAD_QUEUE};
 use coravel_protocol::command::{CatalogPosition, Refusal};
 use coravel_protocol::history::Branch;
@@ -108,17 +109,29 @@ impl Batch<'_> {
         )?)
     }
 
-    pub(super) fn record_rollback(&mut self) -> RequestResult<()> {
+    pub(super) fn record_rollback(&mut self, gateway: GatewayId) -> RequestResult<()> {
         self.require_feature_level(FeatureLevel::STRICT_RECOVERY)?;
-        self.state.header.rollback_reported_at = Some(self.get_index());
+        let mut reports = self.tables.read_rollback_reports()?;
+        reports.insert(gateway, self.get_index());
+        (self.tables).insert(
+            ROLLBACKS_ROW.0,
+            &Key::from_integer(ROLLBACKS_ROW.1),
+            &reports,
+        )?;
         // A lost commit may have completed any upload, so none is aborted for its age (I13).
-        Ok(self.tables.remove_rows(UPLOAD_QUEUE, &Key::default())?)
+        for (key, hospital) in (self.tables).list_rows(UPLOAD_QUEUE, &Key::default(), usize::MAX)? {
+            if hospital == gateway.hospital {
+                self.tables.remove(UPLOAD_QUEUE, &key)?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn start_restored_incarnation(
         &mut self,
         incarnation: CatalogIncarnation,
     ) -> RequestResult<()> {
+        (self.tables).remove(ROLLBACKS_ROW.0, &Key::from_integer(ROLLBACKS_ROW.1))?;
         self.extend_lineage(CatalogPosition {
             incarnation: self.state.header.incarnation,
             index: CommitIndex(self.get_index().0 - 1),

@@ -228,7 +228,7 @@ impl<'a> Batch<'a> {
                 self.start_restored_incarnation(*incarnation)
             }
             InternalCommand::StartBranch(branch) => self.start_branch(*branch),
-            InternalCommand::RecordRollback => self.record_rollback(),
+            InternalCommand::RecordRollback(gateway) => self.record_rollback(*gateway),
             InternalCommand::SetCatalogAddresses(addresses) => self.update_map(|map| {
                 map.membership.catalog_addresses = addresses.clone();
                 Ok(())

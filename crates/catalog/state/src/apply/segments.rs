@@ -165,12 +165,15 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// Supersedes the segments of a part. One from before a restore may belong to an object whose
-    /// completion was lost, so it becomes unknown instead, and nodes keep it for salvage (I13).
+    /// Supersedes the segments of a part. One from before a restore or a reported rollback may belong
+    /// to an object whose completion was lost, so it becomes unknown instead, and nodes keep it for
+    /// salvage (I13).
     pub(super) fn discard_part_segments(&mut self, segments: &[SegmentKey]) -> StateResult<()> {
         let is_enabled = self.state.map.membership.feature_level >= FeatureLevel::BATCHED_REPAIR;
         for &segment in segments {
-            if is_enabled && segment.lease.0 < self.state.header.incarnation_started_at.0 {
+            if (is_enabled && segment.lease.0 < self.state.header.incarnation_started_at.0)
+                || self.tables.precedes_rollback_report(segment.lease)?
+            {
                 self.remove_live_segment(segment)?;
                 self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
             } else {

@@ -121,7 +121,7 @@ define_frozen! {
         segment_count: u64,
         allow_shared_hosts: bool,
         rebuilding_operators: [Option<OperatorId>; 6],
-    } with { limits: crate::Limits::INITIAL, rollback_reported_at: None }
+    } with { limits: crate::Limits::INITIAL }
 
     struct GroupSummary => crate::group_summary::GroupSummary {
         live_count: u64,

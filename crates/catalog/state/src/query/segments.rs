@@ -51,9 +51,7 @@ impl View {
             Some(SegmentRecord::Dead) => Verdict::Dead,
             None if key.lease.0 < self.state.header.incarnation_started_at.0 => Verdict::Unknown,
             None if self.tables.get(OPEN_LEASES, &lease_key)?.is_some() => Verdict::Retained,
-            None if Some(CommitIndex(key.lease.0)) < self.state.header.rollback_reported_at => {
-                Verdict::Unknown
-            }
+            None if self.tables.precedes_rollback_report(key.lease)? => Verdict::Unknown,
             None if self.tables.get(MARKERS, &marker_key)?.is_some() => Verdict::Retained,
             None => Verdict::Dead,
         })

@@ -180,6 +180,50 @@ fn uploads_and_parts_are_listed_in_pages() {
     );
 }
 
+/// Returns the verdict of a part that precedes a rollback report of `reporter`, after `end_upload`.
+fn get_verdict_after_report(reporter: GatewayId, end_upload: impl FnOnce(&mut Harness)) -> Verdict {
+    let (mut harness, parts) = create_upload();
+    for command in [
+        InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY),
+        InternalCommand::RecordRollback(reporter),
+    ] {
+        harness.apply_internal(command).unwrap();
+    }
+    end_upload(&mut harness);
+    harness.end_grace_periods(u64::MAX);
+    harness.get_verdict(get_first_segment(&parts[0].1))
+}
+
+#[test]
+fn abort_after_a_reported_rollback_keeps_the_earlier_parts() {
+    let abort_upload = |harness: &mut Harness| {
+        harness.mutate_now(build_abort()).unwrap();
+    };
+    assert_eq!(
+        get_verdict_after_report(GATEWAY, abort_upload),
+        Verdict::Unknown
+    );
+}
+
+#[test]
+fn rollback_report_stops_the_expiry_of_only_its_own_hospitals_uploads() {
+    let expire_uploads = |harness: &mut Harness| {
+        let through_unix_ms = u64::MAX;
+        (harness.apply_internal(InternalCommand::AbortUploads { through_unix_ms })).unwrap();
+    };
+    let verdict = get_verdict_after_report(GATEWAY, expire_uploads);
+    assert!(matches!(verdict, Verdict::Live(_)), "{verdict:?}");
+    let hospital = HospitalId(GATEWAY.hospital.0 + 1);
+    let other = GatewayId {
+        hospital,
+        ..GATEWAY
+    };
+    assert_eq!(
+        get_verdict_after_report(other, expire_uploads),
+        Verdict::Dead
+    );
+}
+
 #[test]
 fn parts_of_an_upload_whose_completion_a_restore_lost_never_become_dead() {
     let (mut harness, parts) = create_upload();
