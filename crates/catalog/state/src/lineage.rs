@@ -66,6 +66,11 @@ impl<T: RawTable> Tables<T> {
 }
 
 impl StateMachine {
+    /// Returns the wall clock of the restore that started the incarnation, if it is recorded.
+    pub fn get_restored_unix_ms(&self) -> Option<u64> {
+        self.get_view().state.header.restored_unix_ms
+    }
+
     /// Returns whether the incarnation has a command beyond those of the restore that started it.
     pub fn has_commands_after_restore(&self) -> bool {
         let view = self.get_view();

@@ -95,7 +95,13 @@ pub enum InternalCommand {
     /// `StartIncarnation` for a restore. It is applied offline and reaches the other replicas in a
     /// snapshot, so it is never logged and needs no feature level.
     #[n(40)]
-    StartRestoredIncarnation(#[n(0)] CatalogIncarnation),
+    StartRestoredIncarnation {
+        #[n(0)]
+        incarnation: CatalogIncarnation,
+        /// The wall clock of the restoring host.
+        #[n(1)]
+        restored_unix_ms: u64,
+    },
     /// From `FeatureLevel::STRICT_RECOVERY`. Precedes the commands that a leader accepts.
     #[n(41)]
     StartBranch(#[n(0)] Branch),

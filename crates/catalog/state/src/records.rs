@@ -55,6 +55,9 @@ pub(crate) struct Header {
     pub rebuilding_operators: [Option<OperatorId>; SLOT_COUNT],
     #[cbor(n(10), default)]
     pub limits: Limits,
+    /// The wall clock of the restore that started the incarnation. `None` below feature level 5.
+    #[n(11)]
+    pub restored_unix_ms: Option<u64>,
 }
 
 impl Header {

@@ -73,6 +73,9 @@ pub struct CommitHistory {
     pub last_index: u64,
     #[n(3)]
     pub term_starts: TermStarts,
+    /// The wall clock of the restore that started `incarnation`. `None` below feature level 5.
+    #[n(4)]
+    pub restored_unix_ms: Option<u64>,
 }
 
 impl CommitHistory {

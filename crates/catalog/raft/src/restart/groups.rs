@@ -13,6 +13,28 @@ pub struct GroupRound {
     pub hosts: BTreeSet<CatalogHostId>,
     /// The restored groups that this one has superseded, if that replica reports them.
     pub ancestors: Option<BTreeSet<RaftGroupId>>,
+    /// The wall clock of the restore that created the group, if that replica reports it.
+    pub restored_unix_ms: Option<u64>,
+}
+
+/// Returns a host of `group` whose replica belongs to a later restore that a majority has joined.
+/// `group` was then abandoned, unless it is established too.
+pub fn find_later_restore(
+    group: &GroupRound,
+    groups: &BTreeMap<RaftGroupId, GroupRound>,
+) -> Option<CatalogHostId> {
+    let (ancestors, restored_unix_ms) = group.ancestors.as_ref().zip(group.restored_unix_ms)?;
+    let later_groups = groups.iter().filter(|(id, other)| {
+        other.restored_unix_ms > Some(restored_unix_ms)
+            && !ancestors.contains(id)
+            && has_host_majority(
+                get_latest_voter_sets(other.round.values()),
+                other.hosts.len(),
+            )
+    });
+    let ids = later_groups.flat_map(|(_, other)| other.round.keys());
+    ids.map(|id| id.host)
+        .find(|host| group.hosts.contains(host))
 }
 
 /// Returns whether more than half of `host_count` hosts vote. A restored group starts with one
@@ -28,34 +50,21 @@ pub fn select_group(
     groups: &BTreeMap<RaftGroupId, GroupRound>,
     empty_hosts: &BTreeSet<CatalogHostId>,
 ) -> Option<RaftGroupId> {
-    let is_joinable = |GroupRound {
-                           round,
-                           hosts,
-                           ancestors,
-                       }: &GroupRound| {
+    let is_joinable = |group: &GroupRound| {
+        let GroupRound { round, hosts, .. } = group;
         let is_available = |host: &&CatalogHostId| {
             empty_hosts.contains(host) || round.keys().any(|id| id.host == **host)
         };
         // Commands need all hosts but one. If two have another group's data, that may be current.
         let other_ids = groups.values().flat_map(|group| group.round.keys());
         let other_ids = other_ids.filter(|id| hosts.contains(&id.host) && !round.contains_key(id));
-        // Another restore that a majority has joined may be the repetition of this one.
-        let is_repetition = |(id, other): (&RaftGroupId, &GroupRound)| {
-            *id != RaftGroupId::FOUNDING
-                && ancestors.as_ref().is_some_and(|it| !it.contains(id))
-                && other.round.keys().any(|it| hosts.contains(&it.host))
-                && has_host_majority(
-                    get_latest_voter_sets(other.round.values()),
-                    other.hosts.len(),
-                )
-        };
         hosts.contains(&own_host)
             && has_active_quorum(round, Epoch::default())
             && find_leader(round, Epoch::default()).is_some()
             && (has_host_majority(get_latest_voter_sets(round.values()), hosts.len())
                 || (hosts.iter().filter(is_available).count() > hosts.len() / 2
                     && other_ids.count() < 2
-                    && !groups.iter().any(is_repetition)))
+                    && find_later_restore(group, groups).is_none()))
     };
     let mut joinable = groups.iter().filter(|(_, group)| is_joinable(group));
     match (joinable.next(), joinable.next()) {

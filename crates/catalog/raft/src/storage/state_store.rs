@@ -66,6 +66,7 @@ impl AppliedState {
             last_term: self.last_applied.map_or(0, |log_id| log_id.leader_id.term),
             last_index: self.last_applied.map_or(0, |log_id| log_id.index),
             term_starts: self.term_starts.clone(),
+            restored_unix_ms: state.get_restored_unix_ms(),
         }
     }
 

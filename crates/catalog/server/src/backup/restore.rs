@@ -13,6 +13,7 @@ use coravel_catalog_raft::types::{RaftGroupId, ReplicaId, encode_value};
 use coravel_catalog_state::{Durability, InternalCommand, LogCommand, StateMachine};
 use coravel_pki::TrustAnchor;
 use coravel_protocol::command::CatalogPosition;
+use coravel_runtime::read_wall_clock_ms;
 use coravel_types::{CatalogHostId, CatalogIncarnation};
 use openraft::LogIdOptionExt;
 use std::fs::File;
@@ -184,7 +185,10 @@ fn start_incarnation(
 ) -> Result<CatalogIncarnation, ReplicaError> {
     let incarnation = CatalogIncarnation(rand::random_range(1..=u64::MAX));
     let commands = [
-        InternalCommand::StartRestoredIncarnation(incarnation),
+        InternalCommand::StartRestoredIncarnation {
+            incarnation,
+            restored_unix_ms: read_wall_clock_ms(),
+        },
         InternalCommand::SetCatalogAddresses(addresses.clone()),
     ];
     let commands = commands.map(|command| LogCommand::Internal {

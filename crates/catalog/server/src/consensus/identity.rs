@@ -6,7 +6,9 @@ use crate::internal::{HostProbe, InternalRequest, PeerRequest, RaftMessage};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::Epoch;
-use coravel_catalog_raft::restart::groups::{GroupRound, has_host_majority, select_group};
+use coravel_catalog_raft::restart::groups::{
+    GroupRound, find_later_restore, has_host_majority, select_group,
+};
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId};
 use coravel_catalog_state::{InternalCommand, LogCommand};
 use coravel_pki::Credentials;
@@ -15,7 +17,7 @@ use coravel_types::{CatalogHostId, CatalogIncarnation};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::{EntryPayload, LogIdOptionExt};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -59,7 +61,7 @@ pub async fn detect_superseding_restore(replica: Arc<Replica>) -> Result<(), Rep
                  and move data_dir away, or start every other host with an empty one"
             );
             *replica.superseding_host.lock() = Some(host);
-            while !are_other_hosts_empty(&replica).await {
+            while !has_empty_majority(&replica).await {
                 sleep(PROBE_INTERVAL).await;
             }
             *replica.superseding_host.lock() = None;
@@ -87,12 +89,13 @@ async fn probe_other_hosts(replica: &Replica) -> Vec<Result<HostProbe, RequestEr
     join_all(others.map(|host| fetch_probe(replica, host))).await
 }
 
-/// Returns whether every other host of the map answers, and none has another Raft group's data.
-async fn are_other_hosts_empty(replica: &Replica) -> bool {
-    let own_group = replica.log.get_record().group;
-    let mut results = probe_other_hosts(replica).await.into_iter();
-    results
-        .all(|result| result.is_ok_and(|probe| probe.group.is_none() || probe.group == own_group))
+/// Returns whether a majority of the map's hosts, not counting this one, answers without another
+/// Raft group's data. The other group can then have no quorum on these hosts.
+async fn has_empty_majority(replica: &Replica) -> bool {
+    let (hosts, own_group) = (list_hosts(replica), replica.log.get_record().group);
+    let probes = probe_other_hosts(replica).await.into_iter().flatten();
+    let probes = probes.filter(|probe| probe.group.is_none() || probe.group == own_group);
+    probes.count() > hosts.len() / 2
 }
 
 /// If a majority of the map's hosts is active in other Raft groups, returns one of those hosts.
@@ -207,11 +210,26 @@ pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes) {
             group.round.insert(probe.id, probe.reply.clone());
             group.hosts = probe.addresses.keys().copied().collect();
             group.ancestors.clone_from(&probe.ancestors);
+            group.restored_unix_ms = probe.history.as_ref().and_then(|it| it.restored_unix_ms);
         } else {
             empty_hosts.insert(probe.id.host);
         }
     }
     let selected = select_group(own_id.host, &groups, &empty_hosts);
+    if selected.is_none()
+        && let Some(host) = groups
+            .values()
+            .find_map(|it| find_later_restore(it, &groups))
+    {
+        static WARNING: Once = Once::new();
+        WARNING.call_once(|| {
+            tracing::warn!(
+                %host,
+                "not joining a restored catalog, because this host has a later restore; if the \
+                 earlier one is intended, stop this host's replica and move its data_dir away"
+            );
+        });
+    }
     probes.retain(|&id, probe| id == own_id || (selected.is_some() && probe.group == selected));
 }
 

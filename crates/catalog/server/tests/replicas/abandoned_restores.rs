@@ -3,6 +3,7 @@
 use crate::backups::restore_host;
 use crate::cluster::{Cluster, HOSTS, wait_until};
 use crate::identity::start_single_voter;
+use crate::restarts::wait_for_voters;
 use std::path::PathBuf;
 use std::time::Duration;
 use tokio::time::timeout;
@@ -60,8 +61,8 @@ async fn abandoned_restore_gains_no_replica_of_its_ancestor() {
     );
 }
 
-#[tokio::test]
-async fn restore_that_has_met_the_old_quorum_resumes_once_the_other_hosts_are_empty() {
+/// Returns once host 0 counts its restore as abandoned, and the others are stopped and empty.
+async fn start_restore_beside_old_quorum() -> Cluster {
     let mut cluster = Cluster::start().await;
     restore_first_host(&mut cluster).await;
     cluster.spawn_host(0);
@@ -73,6 +74,40 @@ async fn restore_that_has_met_the_old_quorum_resumes_once_the_other_hosts_are_em
     .await;
     cluster.crash_hosts(&HOSTS[1..]).await;
     HOSTS[1..].iter().for_each(|&host| cluster.wipe_disk(host));
+    cluster
+}
+
+#[tokio::test]
+async fn restore_that_has_met_the_old_quorum_resumes_once_the_other_hosts_are_empty() {
+    let mut cluster = start_restore_beside_old_quorum().await;
     cluster.start_hosts(&HOSTS[1..]).await;
+    cluster.create_bucket("first").await;
+}
+
+#[tokio::test]
+async fn repeated_restore_gains_replicas_beside_a_replica_of_the_earlier_one() {
+    let mut cluster = Cluster::start().await;
+    let backup = restore_first_host(&mut cluster).await;
+    cluster.crash_hosts(&HOSTS[1..]).await;
+    HOSTS[1..].iter().for_each(|&host| cluster.wipe_disk(host));
+    cluster.start_hosts(&HOSTS).await;
+    wait_for_voters(&cluster, &HOSTS).await;
+    cluster.create_bucket("abandoned").await;
+    cluster.crash_hosts(&HOSTS).await;
+    HOSTS[..4].iter().for_each(|&host| cluster.wipe_disk(host));
+    restore_host(&cluster, 0, &backup).unwrap();
+    cluster.spawn_host(4);
+    cluster.describe_host(4).await;
+    HOSTS[..4].iter().for_each(|&host| cluster.spawn_host(host));
+    let are_ready =
+        async || (HOSTS[..4].iter().all(|&host| cluster.is_host_ready(host))).then_some(());
+    wait_until("the replicas of the second restore are ready", are_ready).await;
+    cluster.create_bucket("first").await;
+}
+
+#[tokio::test]
+async fn restore_that_has_met_the_old_quorum_resumes_while_a_host_is_down() {
+    let mut cluster = start_restore_beside_old_quorum().await;
+    cluster.start_hosts(&HOSTS[1..4]).await;
     cluster.create_bucket("first").await;
 }

@@ -130,7 +130,11 @@ impl Batch<'_> {
     pub(super) fn start_restored_incarnation(
         &mut self,
         incarnation: CatalogIncarnation,
+        restored_unix_ms: u64,
     ) -> RequestResult<()> {
+        if self.state.map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY {
+            self.state.header.restored_unix_ms = Some(restored_unix_ms);
+        }
         (self.tables).remove(ROLLBACKS_ROW.0, &Key::from_integer(ROLLBACKS_ROW.1))?;
         self.extend_lineage(CatalogPosition {
             incarnation: self.state.header.incarnation,

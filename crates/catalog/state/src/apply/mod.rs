@@ -224,9 +224,10 @@ impl<'a> Batch<'a> {
     fn apply_internal_command(&mut self, command: &InternalCommand) -> RequestResult<()> {
         match command {
             InternalCommand::StartIncarnation(incarnation) => self.start_incarnation(*incarnation),
-            InternalCommand::StartRestoredIncarnation(incarnation) => {
-                self.start_restored_incarnation(*incarnation)
-            }
+            InternalCommand::StartRestoredIncarnation {
+                incarnation,
+                restored_unix_ms,
+            } => self.start_restored_incarnation(*incarnation, *restored_unix_ms),
             InternalCommand::StartBranch(branch) => self.start_branch(*branch),
             InternalCommand::RecordRollback(gateway) => self.record_rollback(*gateway),
             InternalCommand::SetCatalogAddresses(addresses) => self.update_map(|map| {

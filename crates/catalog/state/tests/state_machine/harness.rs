@@ -73,7 +73,10 @@ impl Harness {
 
     pub fn restore_backup(&self, backup: &[u8], incarnation: u64) {
         self.machine.import_snapshot(backup).unwrap();
-        let command = InternalCommand::StartRestoredIncarnation(CatalogIncarnation(incarnation));
+        let command = InternalCommand::StartRestoredIncarnation {
+            incarnation: CatalogIncarnation(incarnation),
+            restored_unix_ms: self.unix_ms,
+        };
         self.apply_internal(command).unwrap();
     }
 

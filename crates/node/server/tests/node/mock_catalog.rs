@@ -188,6 +188,7 @@ impl MockCatalog {
                         last_term: state.term,
                         last_index: state.get_index().0,
                         term_starts: state.term_starts.clone(),
+                        restored_unix_ms: None,
                     }
                 });
                 stream.send_message(&CatalogReply::Ok(history)).await
