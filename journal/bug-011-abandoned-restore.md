@@ -17,4 +17,7 @@ The condition on the first command keeps the rule away from later membership cha
 until its replica restarts. That state prevents a capture of emptied replicas, so it stays, and the error names the restart.
 
 **Second fix.** The replica now resumes once every other host answers and none has another group's data, which leaves nothing to capture.
-`restore_that_has_met_the_old_quorum_resumes_once_the_other_hosts_are_empty` fails without it. While a host is down, it still takes a restart.
+`restore_that_has_met_the_old_quorum_resumes_once_the_other_hosts_are_empty` fails without it.
+
+**Third fix.** That still took a restart while a host was down. A majority of such hosts now suffices, because the other group has then lost its quorum's disks.
+The test is `restore_that_has_met_the_old_quorum_resumes_while_a_host_is_down`.
