@@ -14,12 +14,15 @@ pub enum StorageFault {
 
 /// Keeps the first fault. redb reports it to one caller only, and `PreviousIo` to the others.
 #[derive(Clone, Debug, Default)]
-pub struct FaultLatch(Arc<OnceLock<StorageFault>>);
+pub struct FaultLatch {
+    fault: Arc<OnceLock<StorageFault>>,
+    unreadable_offset: Arc<OnceLock<u64>>,
+}
 
 impl FaultLatch {
     /// Returns `fault`.
     pub fn record_fault(&self, fault: StorageFault) -> StorageFault {
-        self.0.get_or_init(|| fault.clone());
+        self.fault.get_or_init(|| fault.clone());
         fault
     }
 
@@ -38,6 +41,19 @@ impl FaultLatch {
     }
 
     pub fn get_fault(&self) -> Option<StorageFault> {
-        self.0.get().cloned()
+        self.fault.get().cloned()
+    }
+
+    pub(crate) fn record_unreadable_page(&self, offset: u64) {
+        self.unreadable_offset.get_or_init(|| offset);
+    }
+
+    /// Returns a fault if the read of a page has failed with `EIO`. `get_fault` omits it, because
+    /// the opening of a file is retried after that error.
+    pub fn get_media_fault(&self) -> Option<StorageFault> {
+        let offset = self.unreadable_offset.get()?;
+        Some(StorageFault::Corrupt(format!(
+            "the device cannot read the page at offset {offset} of the state file"
+        )))
     }
 }

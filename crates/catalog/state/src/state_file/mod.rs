@@ -21,6 +21,7 @@ use header::{HEADER_BLOCK_COUNT, HeaderCopies, HeaderCopy, check_header_size, fi
 use parking_lot::{RwLock, RwLockReadGuard};
 use redb::backends::FileBackend;
 use redb::{BackendError, Database, StorageBackend};
+use rustix::io::Errno;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::ops::Bound;
@@ -195,7 +196,15 @@ impl<B: StorageBackend> StorageBackend for VerifiedBackend<B> {
         }
         (get_first_page_index(offset, output.len())?..)
             .zip(output.chunks_mut(BLOCK_SIZE))
-            .try_for_each(|(page_index, page)| self.read_page(page_index, page))
+            .try_for_each(|(page_index, page)| {
+                self.read_page(page_index, page).inspect_err(|error| {
+                    if let BackendError::Io(error) = error
+                        && Errno::from_io_error(error) == Some(Errno::IO)
+                    {
+                        (self.integrity.faults).record_unreadable_page(get_page_offset(page_index));
+                    }
+                })
+            })
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> BackendResult<()> {

@@ -18,6 +18,7 @@ struct DiskState {
     /// The synced and the written contents before each sync.
     sync_history: Option<Vec<(Vec<u8>, Vec<u8>)>>,
     fails_sync: bool,
+    fails_reads: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -30,6 +31,9 @@ impl StorageBackend for Disk {
 
     fn read(&self, offset: u64, output: &mut [u8]) -> BackendResult<()> {
         let state = self.0.lock();
+        if state.fails_reads {
+            return Err(io::Error::from(Errno::IO).into());
+        }
         let mut bytes = state.bytes.get(offset as usize..).unwrap_or_default();
         Ok(bytes.read_exact(output)?)
     }
@@ -330,4 +334,20 @@ fn no_sync_covers_both_header_copies() {
         blocks.take(2).filter(|(old, new)| old != new).count()
     });
     assert_eq!(changed_counts.max(), Some(1));
+}
+
+#[test]
+fn unreadable_page_is_a_media_fault() {
+    let (disk, faults) = (Disk::default(), FaultLatch::default());
+    let database = disk.open_database(&faults).unwrap();
+    let (mut rows, mut random) = (Rows::new(), StdRng::seed_from_u64(1));
+    change_rows(&database, &mut rows, &mut random, Durability::Immediate).unwrap();
+    assert_eq!(faults.get_media_fault(), None);
+    disk.0.lock().fails_reads = true;
+    change_rows(&database, &mut rows, &mut random, Durability::Immediate).unwrap_err();
+    assert!(matches!(
+        faults.get_media_fault(),
+        Some(StorageFault::Corrupt(_))
+    ));
+    assert_eq!(faults.get_fault(), None);
 }
