@@ -25,7 +25,11 @@ impl Default for Branches {
 }
 
 impl Branches {
+    /// Ignores a repetition of the last branch, which a leader's retry commits.
     pub fn add_branch(&mut self, first_index: CommitIndex, branch: Branch) {
+        if branch == self.get_last_branch() {
+            return;
+        }
         self.0.push((first_index, branch));
         if self.0.len() > MAX_BRANCH_COUNT {
             self.0.remove(0);
@@ -57,6 +61,19 @@ impl<T: RawTable> Tables<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn repeated_branch_evicts_no_earlier_one() {
+        let mut branches = Branches::default();
+        let branch = Branch {
+            id: BranchId(1),
+            started_unix_ms: 0,
+        };
+        for index in 10..=10 + MAX_BRANCH_COUNT as u64 {
+            branches.add_branch(CommitIndex(index), branch);
+        }
+        assert!(branches.conflicts_with_commit(BranchId(2), CommitIndex(9)));
+    }
 
     #[test]
     fn commit_conflicts_outside_its_branch_unless_it_precedes_the_list() {

@@ -126,7 +126,7 @@ async fn maintain_membership(replica: &Replica) {
 
 /// Applies every earlier commit, and starts the first incarnation of a new catalog. Returns the
 /// result of `start_branch`.
-async fn prepare_leadership(replica: &Replica) -> Result<bool, RequestError> {
+async fn prepare_leadership(replica: &Replica, branch: Branch) -> Result<bool, RequestError> {
     wait_for_commits(replica).await?;
     // Report streams end while this is false, which it briefly is after a long election.
     wait_for_flag(&replica.is_connected, true).await;
@@ -151,25 +151,30 @@ async fn prepare_leadership(replica: &Replica) -> Result<bool, RequestError> {
     {
         return Err(build_unavailable("too few catalog hosts have joined").into());
     }
-    start_branch(replica, CatalogClock::resume_from(&replica.state)).await
+    start_branch(replica, CatalogClock::resume_from(&replica.state), branch).await
 }
 
 /// Returns whether it has started a branch, which the feature level may not allow yet.
-async fn start_branch(replica: &Replica, clock: CatalogClock) -> Result<bool, RequestError> {
+async fn start_branch(
+    replica: &Replica,
+    clock: CatalogClock,
+    branch: Branch,
+) -> Result<bool, RequestError> {
     if replica.state.get_map().membership.feature_level < FeatureLevel::STRICT_RECOVERY {
         return Ok(false);
     }
-    let command = InternalCommand::StartBranch(Branch {
-        id: BranchId(rand::random_range(1..=u64::MAX)),
-        started_unix_ms: read_wall_clock_ms(),
-    });
+    let command = InternalCommand::StartBranch(branch);
     run_internal_commands(replica, clock, vec![command]).await??;
     Ok(true)
 }
 
 async fn run_monitor(replica: &Replica) {
+    let branch = Branch {
+        id: BranchId(rand::random_range(1..=u64::MAX)),
+        started_unix_ms: read_wall_clock_ms(),
+    };
     let mut has_branch = loop {
-        match prepare_leadership(replica).await {
+        match prepare_leadership(replica, branch).await {
             Ok(has_branch) => break has_branch,
             Err(error) => tracing::debug!(%error, "the leader is not ready"),
         }
@@ -193,7 +198,7 @@ async fn run_monitor(replica: &Replica) {
     let start_branch_after_upgrade = async {
         while !has_branch {
             sleep(POLL_INTERVAL).await;
-            has_branch = (start_branch(replica, leadership.clock).await).unwrap_or(false);
+            has_branch = (start_branch(replica, leadership.clock, branch).await).unwrap_or(false);
         }
     };
     tokio::join!(
