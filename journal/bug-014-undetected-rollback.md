@@ -36,3 +36,5 @@ Only a durable confirmation by the nodes between each commit and its response wo
 **A corrupt replica.** By reading, one that was marked corrupt before the rollback still refilled. It now stores its last applied entry beside the marker,
 or reads it from the state file if only the log or `replica` is damaged, and compares it with the leader's history before a refill.
 `corrupt_replica_with_lost_commits_is_not_refilled` fails without the comparison. If the state file is found damaged only at a start, no entry is known, and the replica refills.
+That is open (`state_file_damaged_while_stopped_is_not_refilled_over_lost_commits`). The log cannot supply the entry, because its end may be uncommitted.
+A checksummed `last-commit` file, written at every checkpoint, could; it has not been tried.

@@ -25,3 +25,4 @@ index. The gateway writes its positions to a file before it responds, and reads 
 **Costs.** Each mutation waits for a write to the page cache, which concurrent ones share, for at most 100 ms; this was not measured.
 The file is synced once a second, because an fsync would delay every write. So a gateway that loses power in the same second as the catalog's
 disks are lost can still forget that second.
+That is open (`lost_write_is_reported_after_a_power_loss_of_its_gateway`). A shared fsync before the response would close it, and has not been tried.

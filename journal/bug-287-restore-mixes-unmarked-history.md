@@ -29,3 +29,5 @@ A hash of each term's first entry would have needed no command, but two leaders 
 
 **Costs.** Feature level 5; earlier archives open as before, and keep the fault. One more commit per election, and up to 30 kB of state.
 A restore reads each generation's log once more. `--accept-loss` still selects the most recent history by the hosts' clocks.
+
+**Still open** (`restore_mixes_old_histories`). Archives from before level 5 hold nothing that identifies their history, and their format is frozen.

@@ -373,6 +373,23 @@ async fn corrupt_replica_with_lost_commits_is_not_refilled() {
 }
 
 #[tokio::test]
+#[should_panic = "known issue"]
+async fn state_file_damaged_while_stopped_is_not_refilled_over_lost_commits() {
+    let mut cluster = prepare_lost_commit().await;
+    cluster.stop_host(2).await;
+    let path = cluster.get_data_dir(2).join("state.redb");
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+    restart_on_two_old_disks(&mut cluster).await;
+    cluster.start_hosts(&[2]).await;
+    let refill_count = cluster.get_metric(2, "refills_total");
+    assert_eq!(
+        refill_count, 0.0,
+        "known issue: the refill deletes the log with the lost commits"
+    );
+}
+
+#[tokio::test]
 async fn history_reveals_lost_commits_and_their_last_replica_keeps_its_files() {
     let mut cluster = prepare_lost_commit().await;
     let client = cluster.create_client(GATEWAY);
