@@ -6,6 +6,7 @@
 //! grows with the buffers in use, and not with the threads that a task has run on.
 
 use crate::buffer::{CACHE_LINE_SIZE, PAGE_SIZE};
+use crate::page_range::{PageAllocator, PageRange};
 use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -32,6 +33,7 @@ const HUGE_PAGE_SIZE: usize = 2 << 20;
 const MIN_HUGE_CAPACITY: usize = 1 << 20;
 
 static POOLS: [[Shard; SHARD_COUNT]; 3] = [const { [const { Shard::new() }; SHARD_COUNT] }; 3];
+static PAGE_ALLOCATOR: PageAllocator = PageAllocator::new();
 static FREE_BYTES: AtomicUsize = AtomicUsize::new(0);
 static IS_TRIMMER_RUNNING: AtomicBool = AtomicBool::new(false);
 static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -68,7 +70,7 @@ impl Shard {
 }
 
 struct Mapping {
-    memory: MmapMut,
+    memory: PageRange,
     offset: usize,
 }
 
@@ -78,7 +80,7 @@ impl Mapping {
             Pool::Message | Pool::Plaintext => Self::create_staggered(capacity),
             Pool::Disk if capacity >= MIN_HUGE_CAPACITY => Self::create_huge(capacity),
             Pool::Disk => {
-                let memory = MmapMut::map_anon(capacity).ok()?;
+                let memory = PAGE_ALLOCATOR.allocate_pages(capacity)?;
                 Some(Self { memory, offset: 0 })
             }
         }
@@ -97,11 +99,12 @@ impl Mapping {
             let tail_offset = offset + capacity - capacity % HUGE_PAGE_SIZE;
             let _ = memory.advise_range(Advice::NoHugePage, tail_offset, size - tail_offset);
         }
+        let memory = PageRange::from_mapping(memory);
         Some(Self { memory, offset })
     }
 
     fn create_staggered(capacity: usize) -> Option<Self> {
-        let memory = MmapMut::map_anon(capacity + OFFSET_RANGE).ok()?;
+        let memory = PAGE_ALLOCATOR.allocate_pages(capacity + OFFSET_RANGE)?;
         let index = MAPPING_COUNT.fetch_add(1, Ordering::Relaxed);
         let offset = index.wrapping_mul(OFFSET_STEP) % OFFSET_RANGE;
         Some(Self { memory, offset })
