@@ -146,9 +146,12 @@ class Cluster:
     def wait_for_exit(self, process: dict[str, Any]) -> None:
         wait_until(lambda: not is_running(self.get_pid(process)), f"exit of {process['name']}")
 
-    def start_process(self, process: dict[str, Any]) -> None:
+    def spawn_process(self, process: dict[str, Any]) -> None:
         with open(process["log_file"], "ab") as log:
             self.restarted[process["name"]] = subprocess.Popen(process["command"], stdout=log, stderr=log)
+
+    def start_process(self, process: dict[str, Any]) -> None:
+        self.spawn_process(process)
         wait_until(lambda: self.is_ready(process), f"readiness of {process['name']}")
 
     def is_ready(self, process: dict[str, Any]) -> bool:

@@ -1,23 +1,56 @@
-"""Modification times from a gateway whose clock is wrong."""
+"""Modification times beside a gateway or a replica whose clock is wrong."""
 
 import shutil
 import time
 
 import pytest
 
-from cluster import run_command, start_cluster
+from cluster import run_command, start_cluster, wait_until
+
+pytestmark = pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
 
 
-@pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
-def test_fast_gateway_dates_no_version_in_the_future():
+def add_faketime(process, *settings):
     library = run_command("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD").strip()
-    variables = [f"LD_PRELOAD={library}", "FAKETIME=+600", "DONT_FAKE_MONOTONIC=1"]
+    variables = [f"LD_PRELOAD={library}", "DONT_FAKE_MONOTONIC=1", *settings]
+    return process | {"command": ["env", *variables, *process["command"]]}
+
+
+def replace_text(path, text):
+    temporary_path = path.with_suffix(".new")
+    temporary_path.write_text(text)
+    temporary_path.replace(path)
+
+
+def test_fast_gateway_dates_no_version_in_the_future():
     with start_cluster("--gateways", 2) as cluster:
         gateway, bucket = cluster.get_gateway(1), cluster.create_bucket()
         cluster.stop_process(gateway)
-        cluster.start_process(gateway | {"command": ["env", *variables, *gateway["command"]]})
+        cluster.start_process(add_faketime(gateway, "FAKETIME=+600"))
         for gateway_index in [1, 0]:
             client, started_at = cluster.create_client(gateway_index), time.time()
             client.put_object(Bucket=bucket, Key="report", Body=b"scan")
             modified_at = client.head_object(Bucket=bucket, Key="report")["LastModified"].timestamp()
             assert started_at - 2 < modified_at < started_at + 300
+
+
+def test_one_slow_replica_dates_no_version_in_the_past(tmp_path):
+    with start_cluster() as cluster:
+        client, bucket = cluster.create_client(), cluster.create_bucket()
+        replicas = cluster.list_processes(role="catalog")
+        clock_files = [tmp_path / replica["name"] for replica in replicas]
+        for replica in replicas:
+            cluster.stop_process(replica)
+        # The catalog's time, which is a lower bound of a replica's, stops without a leader.
+        time.sleep(6)
+        for replica, clock_file in zip(replicas, clock_files, strict=True):
+            clock_file.write_text("+0")
+            cluster.spawn_process(add_faketime(replica, f"FAKETIME_TIMESTAMP_FILE={clock_file}", "FAKETIME_NO_CACHE=1"))
+        wait_until(lambda: all(map(cluster.is_ready, [*replicas, cluster.get_gateway()])), "readiness", 90)
+        cluster.wait_for_full_redundancy()
+        for clock_file in clock_files:
+            replace_text(clock_file, "-300")
+            started_at = time.time()
+            client.put_object(Bucket=bucket, Key=clock_file.name, Body=b"scan")
+            assert client.head_object(Bucket=bucket, Key=clock_file.name)["LastModified"].timestamp() > started_at - 2
+            replace_text(clock_file, "+0")

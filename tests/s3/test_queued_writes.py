@@ -39,6 +39,14 @@ def test_other_client_with_a_slow_clock_overwrites(cluster, raw, s3, bucket, hea
     check_object(s3, bucket, "key", b"newer")
 
 
+def test_client_overwrites_after_it_has_corrected_a_fast_clock(cluster, s3, bucket):
+    path = f"/{bucket}/key"
+    assert create_earlier_client(cluster, -600).send_signed("PUT", path, body=b"older").status == 200
+    assert create_earlier_client(cluster, -540).send_signed("PUT", path, body=b"queued").status == 503
+    send_until_acknowledged(lambda: RawClient(cluster).send_signed("PUT", path, body=b"newer"))
+    check_object(s3, bucket, "key", b"newer")
+
+
 def test_slow_upload_supersedes_a_write_that_its_client_signed_later(cluster, s3, bucket):
     path = f"/{bucket}/key"
 

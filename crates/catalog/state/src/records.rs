@@ -137,6 +137,9 @@ pub(crate) struct ObjectRecord {
     /// The catalog's time before which `SetTags` is refused. `None` below feature level 5.
     #[n(9)]
     pub tags_locked_until_unix_ms: Option<u64>,
+    /// The last `SetTags` of another signer than the version's. `None` below feature level 5.
+    #[n(10)]
+    pub tags_signature: Option<SignatureDate>,
 }
 
 impl ObjectRecord {

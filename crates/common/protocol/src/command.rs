@@ -155,6 +155,9 @@ pub struct MutationSignature {
     /// The signer may have abandoned the request before it signed one with a later date than this.
     #[n(1)]
     pub deadline_unix_s: u64,
+    /// A stored date after this one is from a clock that the signer has since corrected.
+    #[n(2)]
+    pub max_unix_s: u64,
 }
 
 /// Gives a mutation its order index (I11). A mutation is overtaken if one with the same or a

@@ -91,7 +91,10 @@ impl Event {
             Action::Write {
                 outcome: Outcome::Refused | Outcome::Unknown,
                 ..
-            } => !self.detail.contains("HTTP 409") && !self.detail.ends_with(CONFLICT_MESSAGE),
+            } => {
+                !(self.detail.contains("HTTP 409")
+                    || self.detail.contains("HTTP 503") && self.detail.ends_with(CONFLICT_MESSAGE))
+            }
             _ => false,
         }
     }

@@ -8,12 +8,16 @@ use coravel_types::CommitIndex;
 use parking_lot::Mutex;
 use std::collections::VecDeque;
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// Entries within this duration are merged, so the history covers at least 20 s.
 const RESOLUTION: Duration = Duration::from_millis(5);
 const MAX_ENTRY_COUNT: usize = 8192;
 pub(crate) const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
+/// The wall clock dates versions unless it is further ahead of the replicas' clocks.
+const MAX_CLOCK_LEAD_MS: u64 = 500;
+const CLOCK_QUERY_INTERVAL: Duration = Duration::from_secs(10);
+const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(crate) struct KnownPosition {
@@ -28,7 +32,8 @@ pub(crate) struct PositionHistory {
     /// Ascending in time and in index, and of one incarnation.
     entries: Mutex<VecDeque<KnownPosition>>,
     last_query_at: Mutex<Option<Instant>>,
-    /// The time in the last response, and the start of its query.
+    /// While the wall clock is ahead of a replica's: the later time of two replicas, and the start
+    /// of its query.
     replica_time: Mutex<Option<(u64, Instant)>>,
 }
 
@@ -40,13 +45,33 @@ impl PositionHistory {
     ) -> Result<PositionResponse, CatalogError> {
         let queried_at = Some(Instant::now());
         *self.last_query_at.lock() = queried_at;
+        let min_unix_ms = read_wall_clock_ms().saturating_sub(MAX_CLOCK_LEAD_MS);
         let response = catalog.run_query(GetPosition {}).await?;
         self.record_position(response.position, queried_at);
-        *self.replica_time.lock() = response.unix_ms.zip(queried_at);
+        if response.unix_ms.is_some_and(|it| it < min_unix_ms) {
+            Box::pin(self.refresh_replica_time(catalog)).await;
+        } else {
+            *self.replica_time.lock() = None;
+        }
         Ok(response)
     }
 
-    /// Returns the wall clock, unless it is ahead of the replica's. A version that is dated in the
+    /// Asks two replicas, because the clock of one may be slow. If only one answers, the wall clock
+    /// counts as correct.
+    async fn refresh_replica_time(&self, catalog: &CatalogClient) {
+        let (last_time, queried_at) = (*self.replica_time.lock(), Instant::now());
+        if last_time.is_some_and(|(_, time)| queried_at < time + CLOCK_QUERY_INTERVAL) {
+            return;
+        }
+        let query = catalog.run_query_twice(GetPosition {});
+        let unix_ms = match timeout(CLOCK_QUERY_TIMEOUT, query).await {
+            Ok(Ok([first, second])) => first.unix_ms.max(second.unix_ms),
+            _ => None,
+        };
+        *self.replica_time.lock() = Some((unix_ms.unwrap_or(u64::MAX), queried_at));
+    }
+
+    /// Returns the wall clock, unless it is ahead of two replicas'. A version that is dated in the
     /// future would pass its date on to the key's later versions.
     pub fn read_modified_unix_ms(&self) -> u64 {
         let replica_time = *self.replica_time.lock();

@@ -2,6 +2,7 @@
 
 use crate::{ClientError, Result};
 use coravel_protocol::command::{MutationSignature, SignatureDate};
+use coravel_runtime::read_wall_clock_ms;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,6 +10,10 @@ use tokio::time::Instant;
 
 /// A request is not refused for its date unless it took longer than this to reach the gateway.
 const MAX_HEADER_DELAY: Duration = Duration::from_millis(500);
+/// An SDK that adopts the `Date` of a response signs within this of the gateway's clock.
+const MAX_CURRENT_SKEW_S: u64 = 3;
+/// Twice the clock skew that a signature may have.
+const MAX_DATE_DIFFERENCE_S: u64 = 1800;
 
 pub trait Requester: Send + Sync {
     /// A proxy or a partition can keep this true after the requester has disconnected.
@@ -48,9 +53,19 @@ pub fn run_with_signed_header<F: Future>(
 pub(crate) fn build_signature() -> Option<MutationSignature> {
     let SignedHeader { date, received_at } = SIGNED_HEADER.try_get().ok()??;
     let duration = get_arrival_interval()?.end - received_at + MAX_HEADER_DELAY;
+    let deadline_unix_s = date.unix_s + duration.as_millis().div_ceil(1000) as u64;
+    let received_unix_ms =
+        read_wall_clock_ms().saturating_sub(received_at.elapsed().as_millis() as u64);
+    // A request with a current date has waited in a queue only if its signer's clock is fast by as much.
+    let max_lead_s = if date.unix_s.abs_diff(received_unix_ms / 1000) <= MAX_CURRENT_SKEW_S {
+        2 * MAX_CURRENT_SKEW_S
+    } else {
+        MAX_DATE_DIFFERENCE_S
+    };
     Some(MutationSignature {
         date,
-        deadline_unix_s: date.unix_s + duration.as_millis().div_ceil(1000) as u64,
+        deadline_unix_s,
+        max_unix_s: date.unix_s + received_at.elapsed().as_secs() + max_lead_s,
     })
 }
 

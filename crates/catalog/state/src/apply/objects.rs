@@ -44,6 +44,7 @@ impl ObjectWrite<'_> {
             segments,
             committed_unix_ms: None,
             tags_locked_until_unix_ms: None,
+            tags_signature: None,
         }
     }
 }
@@ -100,7 +101,10 @@ impl Request {
             return Ok(last);
         };
         let mut date = signature.date;
-        if let Some(last) = last.filter(|last| last.signer == date.signer) {
+        if let Some(last) = last
+            && last.signer == date.signer
+            && last.unix_s <= signature.max_unix_s
+        {
             if last.unix_s > signature.deadline_unix_s {
                 return Err(Refusal::SignedTooEarly);
             }
@@ -189,7 +193,12 @@ impl Batch<'_> {
         }
         // The gateway may have looked up `version` long after the request arrived.
         request.check_backdated_index(record.order.start)?;
-        record.order.signature = request.check_signature_date(record.order.signature)?;
+        let date = request.check_signature_date(record.order.signature)?;
+        if date.map(|it| it.signer) == record.order.signature.map(|it| it.signer) {
+            record.order.signature = date;
+        } else {
+            record.tags_signature = request.check_signature_date(record.tags_signature)?;
+        }
         if self.are_tags_locked(&record) {
             return Err(Refusal::TagsLocked.into());
         }
@@ -234,6 +243,7 @@ impl Batch<'_> {
                     (Some(marker.order), marker.version_times)
                 }),
         };
+        request.check_signature_date(current.as_ref().and_then(|it| it.tags_signature))?;
         let order = WriteOrder {
             start: request.order_index,
             // A backdated mutation may be older than those that it would overtake.

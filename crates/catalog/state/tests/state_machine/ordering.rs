@@ -416,6 +416,7 @@ fn mutate_signed(harness: &mut Harness, signer: u32, unix_s: u64, operation: Ope
     mutation.signature = Some(MutationSignature {
         date: SignatureDate { signer, unix_s },
         deadline_unix_s: unix_s + 1,
+        max_unix_s: unix_s + 1801,
     });
     harness.apply_client(CALLER, Command::Mutate(mutation))
 }
@@ -482,5 +483,43 @@ fn tags_that_refuse_a_write_are_locked_until_its_retry_or_a_timeout() {
         harness.mutate_from(start, put.clone()).unwrap_err();
         assert_eq!(harness.mutate_now(put), Ok(()));
         assert_eq!(harness.mutate_now(build_set_tags(&object, "tags")), Ok(()));
+    }
+}
+
+#[test]
+fn date_from_a_corrected_clock_refuses_no_mutation() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+    let refusal = Err(Refusal::SignedTooEarly);
+    for (unix_s, expected) in [
+        (5000, Ok(())),
+        (3199, refusal.clone()),
+        (3198, Ok(())),
+        (3100, refusal),
+        (3200, Ok(())),
+    ] {
+        let put = build_put("a", &harness.build_object(&[0]), Precondition::None);
+        assert_eq!(
+            mutate_signed(&mut harness, 1, unix_s, put),
+            expected,
+            "unix_s={unix_s}"
+        );
+    }
+}
+
+#[test]
+fn tags_of_another_signer_keep_the_date_of_the_version() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+    let object = harness.build_object(&[0]);
+    let (put, tags) = (
+        build_put("a", &object, Precondition::None),
+        build_set_tags(&object, "tags"),
+    );
+    mutate_signed(&mut harness, 1, 100, put).unwrap();
+    mutate_signed(&mut harness, 2, 500, tags.clone()).unwrap();
+    for (signer, unix_s) in [(1, 98), (2, 498)] {
+        for operation in [build_delete("a", Precondition::None), tags.clone()] {
+            let outcome = mutate_signed(&mut harness, signer, unix_s, operation);
+            assert_eq!(outcome, Err(Refusal::SignedTooEarly), "signer={signer}");
+        }
     }
 }
