@@ -25,6 +25,5 @@ the real time catches up. An earlier date would bring back the wrong 304 for a c
 replica's wall clock, or the catalog's time if that is later, and the gateway takes the earlier of that and its own. No log
 entry changes. `test_fast_gateway_dates_no_version_in_the_future` fails on 0.4.0, and both scripts pass.
 
-A future date now needs a fast gateway and also a fast replica, or a catalog that was created by one. A replica with a slow clock dates
-versions back by the smaller of its error and the time that the catalog has spent without a leader; a key's dates still
-only advance. Dates that 0.4.0 stored stay.
+A future date now needs a fast gateway and also a fast replica, or a catalog that was created by one. One slow replica then dated
+versions back ([bug 450](bug-450-slow-replica-backdates-versions.md)). Dates that 0.4.0 stored stay.

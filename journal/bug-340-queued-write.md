@@ -19,8 +19,8 @@ earlier by more than its transfer took. That covers PUT, copy, completion, DELET
 `test_queued_writes.py`, whose three refusals fail on 0.4.0.
 
 **Cost.** About 12 bytes per object and marker, from which the catalog can tell which keys share a writer. Hosts that share an access key,
-an address and their software count as one client, and the slower one gets 503 for the other's recent keys. So does a client whose
-clock is set back.
+an address and their software count as one client, and the slower one gets 503 for the other's recent keys. Bugs [451](bug-451-corrected-client-clock.md) and
+[452](bug-452-tags-replace-signed-date.md) followed.
 
 **Open.** The newer write is from another client, is presigned, or is signed under 2 s later. For another client the earlier argument
 holds: no gateway can tell. Parts, aborts and bucket operations store no date; that was not tried. **Expected failure:** `queued_write_of_another_client`.
