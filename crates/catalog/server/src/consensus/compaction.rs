@@ -3,12 +3,12 @@
 use super::{membership::list_replicas, network::SnapshotCounter};
 use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
-use coravel_catalog_raft::{ReplicaError, types::ReplicaId};
+use coravel_catalog_raft::ReplicaError;
 use coravel_runtime::Priority;
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::watch::WatchReceiver;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, atomic::Ordering};
 use tokio::time::{sleep, timeout};
 
@@ -109,9 +109,10 @@ async fn purge_log(
     Ok(())
 }
 
-/// Returns the first index that some active replica lacks, or that too few voters have. A follower
-/// keeps the log from there, because it may lead next: if two replicas need a snapshot and a third
-/// fails, no majority confirms that snapshot's state hash.
+/// Returns the first index that some active replica lacks, or that some voter has not applied. A
+/// silent voter counts as empty. A follower keeps the log from there, because it may lead next: if
+/// two replicas need a snapshot and a third fails, no majority confirms that snapshot's state hash.
+/// A rollback can make any replica the second.
 async fn fetch_min_next_index(replica: &Replica) -> u64 {
     let promise = Default::default();
     let request = &replica.wrap_request(PeerRequest::Probe { promise });
@@ -132,23 +133,12 @@ async fn fetch_min_next_index(replica: &Replica) -> u64 {
     let mut indexes = BTreeMap::from_iter(probes.iter().map(|probe| (probe.id, get_index(probe))));
     indexes.insert(replica.id, u64::MAX);
     let membership = replica.get_view().membership;
-    let voter_sets = membership.membership().get_joint_config().iter();
+    let voter_ids = membership.voter_ids();
     let active_replies = probes.iter().map(|it| &it.reply).filter(|it| it.is_active);
     active_replies
         .map(|it| it.last_log_id.next_index())
-        .chain(voter_sets.map(|voters| find_redundant_index(voters, &indexes)))
+        .chain(voter_ids.map(|id| indexes.get(&id).copied().unwrap_or(0)))
         .fold(u64::MAX, u64::min)
-}
-
-/// Returns the highest index that a majority of `voters` still has after the loss of any one disk.
-/// A voter without an entry in `indexes` counts as empty.
-fn find_redundant_index(voters: &BTreeSet<ReplicaId>, indexes: &BTreeMap<ReplicaId, u64>) -> u64 {
-    let get_index = |id| indexes.get(id).copied().unwrap_or(0);
-    let mut indexes = Vec::from_iter(voters.iter().map(get_index));
-    indexes.sort_unstable();
-    let holder_count = voters.len() / 2 + 2;
-    let position = indexes.len().saturating_sub(holder_count);
-    indexes.get(position).copied().unwrap_or(0)
 }
 
 /// A replica that receives a snapshot needs the log from the start of the transfer. Without it, a

@@ -149,8 +149,9 @@ async fn two_followers_rejoin_beside_one_with_a_frozen_disk() {
     cluster.create_bucket("second").await;
 }
 
+/// The target is a learner, because a silent voter retains a sixteenth of the file system.
 #[tokio::test]
-async fn paused_follower_does_not_retain_the_log() {
+async fn silent_snapshot_target_does_not_retain_the_log() {
     let mut cluster = Cluster::create();
     cluster.adjust_config = Box::new(|config| {
         config.storage.checkpoint_interval = Duration::from_millis(200);
@@ -158,9 +159,16 @@ async fn paused_follower_does_not_retain_the_log() {
     });
     cluster.start_hosts(&HOSTS).await;
     let leader = cluster.find_leader().await;
-    let _pause = cluster.pause_host((leader + 1) % 5).await;
+    let proxy = Proxy::start(cluster.add_address(5), Duration::ZERO).await;
+    proxy.is_blocked.store(true, Relaxed);
+    replace_host(&cluster, (leader + 1) % 5, 5, proxy.address.clone()).await;
+    cluster.spawn_host(5);
+    wait_until("the learner has joined", async || {
+        (cluster.describe_host(5).await.phase == "catching up").then_some(())
+    })
+    .await;
     let writer = Writer::open(cluster.create_client(GATEWAY)).await;
-    // The first purge makes the follower need a snapshot. Each round fills more than one log file.
+    // Each round fills more than one log file.
     for _ in 0..3 {
         for _ in 0..SETTING_COUNT {
             let sealed = vec![0; SETTING_SIZE_BYTES].into();

@@ -25,8 +25,7 @@ async fn commit_large_entries(cluster: &Cluster) {
     sleep(Duration::from_secs(1)).await;
 }
 
-/// Two replicas miss entries, and start again after a third has lost its disk.
-async fn wipe_third_replica(max_log_bytes: u64) -> Cluster {
+async fn start_with_small_log(max_log_bytes: u64) -> Cluster {
     let mut cluster = Cluster::create();
     cluster.adjust_config = Box::new(move |config| {
         config.storage.retained_log_bytes = SMALL_LOG_BYTES;
@@ -34,6 +33,12 @@ async fn wipe_third_replica(max_log_bytes: u64) -> Cluster {
         config.storage.checkpoint_interval = CHECKPOINT_INTERVAL;
     });
     cluster.start_hosts(&HOSTS).await;
+    cluster
+}
+
+/// Two replicas miss entries, and start again after a third has lost its disk.
+async fn wipe_third_replica(max_log_bytes: u64) -> Cluster {
+    let mut cluster = start_with_small_log(max_log_bytes).await;
     let followers = list_other_hosts(&[cluster.find_leader().await]);
     cluster.crash_hosts(&followers[..2]).await;
     commit_large_entries(&cluster).await;
@@ -49,6 +54,22 @@ async fn wipe_third_replica(max_log_bytes: u64) -> Cluster {
 async fn log_is_kept_while_two_replicas_are_down() {
     let mut cluster = wipe_third_replica(1 << 30).await;
     cluster.start_hosts(&[]).await;
+    cluster.assert_buckets(&["first"]).await;
+}
+
+#[tokio::test]
+async fn stopped_replica_catches_up_beside_an_old_disk_and_a_wiped_one() {
+    let mut cluster = start_with_small_log(1 << 30).await;
+    let followers = list_other_hosts(&[cluster.find_leader().await]);
+    cluster.stop_host(followers[1]).await;
+    cluster.save_disk(followers[1], "image");
+    cluster.start_hosts(&followers[1..2]).await;
+    cluster.stop_host(followers[0]).await;
+    commit_large_entries(&cluster).await;
+    cluster.crash_hosts(&followers[1..3]).await;
+    cluster.roll_back_disk(followers[1], "image");
+    cluster.wipe_disk(followers[2]);
+    cluster.start_hosts(&followers[..3]).await;
     cluster.assert_buckets(&["first"]).await;
 }
 
