@@ -94,6 +94,9 @@ pub enum PeerRequest {
     /// Reply: `bool`, whether the replica is ready, and has not recently handed over at such a request.
     #[n(32)]
     AcceptsHandover,
+    /// Reply: `HostLogReport`. Releases before 0.5.0 refuse it.
+    #[n(40)]
+    GetLogReport,
     /// Reply: `HashReply`.
     #[n(11)]
     GetStateHash {

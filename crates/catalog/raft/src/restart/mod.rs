@@ -10,6 +10,7 @@
 //!    contain a majority of current disks promise to ignore earlier epochs, and the most
 //!    up-to-date log among them is the least that a candidate must have. No replica votes in an
 //!    epoch before those promises are durable, so a new epoch is beyond every forgotten vote.
+//!    They wait while a `LogReport` names an entry that all their logs lack.
 //!
 //! `docs/catalog.md` has the argument and the tolerated faults.
 
@@ -97,6 +98,25 @@ pub struct ProbeReply {
     pub voter_sets: Vec<BTreeSet<ReplicaId>>,
 }
 
+/// Entries that a new epoch must keep. A process reports them from memory, so one with a stalled
+/// disk, which is no witness, still exposes a second old disk among the witnesses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct LogReport {
+    /// The last entry that the process knows to be committed. Its own log may lack that entry.
+    #[cbor(n(0), with = "tagged::named")]
+    pub committed: Option<LogId>,
+    /// The last entry that may be committed, or may commit without another acknowledgement.
+    #[cbor(n(1), with = "tagged::named")]
+    pub undecided: Option<LogId>,
+}
+
+/// Returns the last entry that a leader commits once its own write ends. `matched` has the last
+/// acknowledged entry of each other voter.
+pub fn find_committable_entry(mut matched: Vec<Option<LogId>>) -> Option<LogId> {
+    matched.sort_unstable();
+    matched.get(matched.len() / 2).copied().flatten()
+}
+
 /// The replies to one probe of every host, the prober's own included.
 pub type ProbeRound = BTreeMap<ReplicaId, ProbeReply>;
 
@@ -121,6 +141,10 @@ pub struct RestartState {
     promised_epoch: Epoch,
     /// An epoch in which no earlier process of this replica can have taken part.
     first_unused_epoch: Option<Epoch>,
+    /// The last commit that this process has learned of.
+    committed: Option<LogId>,
+    /// From the last round only, because the entry may be lost with the process that reported it.
+    undecided: Option<LogId>,
 }
 
 impl RestartState {
@@ -130,6 +154,8 @@ impl RestartState {
             phase: Phase::Probing,
             promised_epoch,
             first_unused_epoch: None,
+            committed: None,
+            undecided: None,
         }
     }
 
@@ -166,7 +192,7 @@ impl RestartState {
         self.permits_replication(candidate)
             && match self.phase {
                 Phase::Probing | Phase::CatchingUp { .. } => false,
-                Phase::Electing { min_log_id, .. } => last_log_id >= min_log_id,
+                Phase::Electing { min_log_id, .. } => last_log_id >= min_log_id.max(self.committed),
                 Phase::Active => true,
             }
     }
@@ -195,6 +221,33 @@ impl RestartState {
         }
     }
 
+    /// Takes a commit that a leader has announced.
+    pub fn handle_commit(&mut self, committed: Option<LogId>) {
+        self.committed = self.committed.max(committed);
+    }
+
+    /// Takes the reports of the round that `handle_probe_rounds` receives next.
+    pub fn handle_log_reports(&mut self, reports: impl IntoIterator<Item = LogReport>) {
+        self.undecided = None;
+        for report in reports {
+            self.handle_commit(report.committed);
+            self.undecided = self.undecided.max(report.undecided);
+        }
+    }
+
+    /// `undecided` is a follower's last entry, or the result of `find_committable_entry`.
+    pub fn build_log_report(&self, applied: Option<LogId>, undecided: Option<LogId>) -> LogReport {
+        LogReport {
+            committed: self.committed.max(applied.filter(|_| self.is_active())),
+            undecided: undecided.filter(|_| self.is_active()),
+        }
+    }
+
+    /// Returns the entry that a witness must have before this replica starts an epoch.
+    pub fn get_required_log_id(&self) -> Option<LogId> {
+        self.committed.max(self.undecided)
+    }
+
     /// Takes an administrator's assertion that the disk has not been rolled back.
     pub fn confirm_disk(&mut self) {
         self.phase = Phase::Active;
@@ -218,7 +271,7 @@ impl RestartState {
         let is_restarted_voter = !self.is_active() && witnesses.includes_voter(self.id);
         // An active quorum is awaited however slow it is: two of the witnesses may have old disks.
         let needs_epoch = (has_open_promise || is_restarted_voter)
-            && witnesses.is_sufficient()
+            && self.accepts_witnesses(&witnesses)
             && !has_active_quorum(current, own_reply.promised_epoch);
         if needs_epoch {
             let min_epoch = self.first_unused_epoch.filter(|_| !self.is_active());
@@ -237,8 +290,14 @@ impl RestartState {
         }
     }
 
+    /// An active replica sets no minimum log, so the required entry does not concern it.
+    fn accepts_witnesses(&self, witnesses: &Witnesses) -> bool {
+        witnesses.is_sufficient()
+            && (self.is_active() || witnesses.get_max_log_id() >= self.get_required_log_id())
+    }
+
     fn advance_to_epoch(&mut self, epoch: Epoch, witnesses: &Witnesses) -> Step {
-        if !witnesses.is_sufficient() {
+        if !self.accepts_witnesses(witnesses) {
             return Step::RequestPromises(epoch);
         }
         if !self.is_active() {

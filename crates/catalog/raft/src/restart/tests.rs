@@ -249,3 +249,53 @@ fn disk_with_another_raft_id_is_not_the_fourth_witness() {
         assert_eq!(decide_step(&round, &round), Step::Wait);
     }
 }
+
+#[test]
+fn simulation_with_two_old_disks_awaits_the_replica_with_every_commit() {
+    use super::simulation::Absence::*;
+    for absence in [StalledLeader, StalledFollower, PartitionedLeader] {
+        for seed in 0..get_seed_count().div_ceil(100) {
+            let find_violation =
+                |weakening| Simulation::run_with_absent_replica(seed, weakening, absence).err();
+            assert_eq!(find_violation(None), None, "{absence:?}, seed {seed}");
+            assert_eq!(
+                find_violation(Some(Weakening::IgnoreLogReports)),
+                Some(Violation::ConflictingCommit),
+                "{absence:?}, seed {seed}"
+            );
+        }
+    }
+}
+
+#[test]
+fn only_a_committed_entry_is_required_after_its_reporter_is_gone() {
+    let round = build_round(&[0, 1, 2, 3], &[&[0, 1, 2, 3, 4]], Epoch(0));
+    let log_id = Some(LogId::new(build_leader_id(1), 9));
+    for (committed, undecided, expected) in [
+        (log_id, None, Step::Wait),
+        (None, log_id, Step::RequestPromises(Epoch(1))),
+    ] {
+        let mut rule = RestartState::new(get_id(0), Epoch(0));
+        rule.handle_log_reports([LogReport {
+            committed,
+            undecided,
+        }]);
+        assert_eq!(rule.handle_probe_rounds(&round, &round), Step::Wait);
+        rule.handle_log_reports([]);
+        assert_eq!(rule.handle_probe_rounds(&round, &round), expected);
+    }
+}
+
+#[test]
+fn entry_is_committable_once_a_majority_less_the_leader_has_it() {
+    for (indexes, expected) in [
+        (&[9, 3, 7, 5][..], Some(7)),
+        (&[9, 3, 7], Some(7)),
+        (&[9, 3], Some(9)),
+        (&[], None),
+    ] {
+        let build_log_id = |&index| Some(LogId::new(build_leader_id(1), index));
+        let entry = find_committable_entry(indexes.iter().map(build_log_id).collect());
+        assert_eq!(entry.map(|log_id| log_id.index), expected);
+    }
+}

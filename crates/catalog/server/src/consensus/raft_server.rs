@@ -45,6 +45,11 @@ pub async fn serve_raft_message(
     let raft = &replica.raft;
     match message {
         RaftMessage::Append(request) => {
+            // No task waits for this change.
+            replica.restart.send_if_modified(|rule| {
+                rule.handle_commit(request.leader_commit);
+                false
+            });
             if request.vote >= replica.view.borrow().vote {
                 *replica.last_contact.lock() = Instant::now();
                 let commit_end = request.leader_commit.next_index();

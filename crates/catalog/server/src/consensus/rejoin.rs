@@ -4,6 +4,7 @@ use super::identity::{
     check_own_commits, find_logged_incarnation, is_same_catalog, list_ancestors,
     retain_selected_group,
 };
+use super::log_reports::collect_log_reports;
 use crate::error::{RequestError, build_unavailable};
 use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
@@ -16,7 +17,7 @@ use coravel_protocol::catalog::CatalogFailure;
 use coravel_runtime::Priority;
 use coravel_types::{CatalogIncarnation, tagged::Named};
 use futures::{StreamExt, stream::FuturesUnordered};
-use openraft::{Vote, raft::VoteRequest};
+use openraft::{LogIdOptionExt, Vote, raft::VoteRequest};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -133,7 +134,8 @@ async fn probe_until_settled(replica: &Replica) -> Result<(), ReplicaError> {
     let mut previous = ProbeRound::new();
     let mut promise = Epoch::default();
     while !is_settled(replica) {
-        let probes = probe_hosts(replica, std::mem::take(&mut promise)).await;
+        let probe_round = probe_hosts(replica, std::mem::take(&mut promise));
+        let probes = collect_log_reports(replica, probe_round).await;
         check_own_commits(replica, &probes)?;
         let current = build_round(&probes);
         let mut step = Step::Wait;
@@ -162,7 +164,8 @@ async fn probe_until_settled(replica: &Replica) -> Result<(), ReplicaError> {
             let hosts: Vec<_> = current.keys().map(|id| id.host.0).collect();
             let error = join_error.map(|error| error.to_string());
             let non_voter_hosts = list_non_voter_hosts(&current);
-            tracing::warn!(?phase, answering_hosts = ?hosts, ?non_voter_hosts, error, "the replica is not serving yet");
+            let required_index = replica.restart.borrow().get_required_log_id().index();
+            tracing::warn!(?phase, required_index, answering_hosts = ?hosts, ?non_voter_hosts, error, "the replica is not serving yet");
         }
         if !previous.is_empty() && !matches!(step, Step::RequestPromises(_)) {
             sleep((start.elapsed() / 20).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL)).await;
@@ -180,7 +183,7 @@ fn list_non_voter_hosts(round: &ProbeRound) -> Vec<u32> {
     non_voters.map(|id| id.host.0).collect()
 }
 
-fn build_round(probes: &BTreeMap<ReplicaId, HostProbe>) -> ProbeRound {
+pub fn build_round(probes: &BTreeMap<ReplicaId, HostProbe>) -> ProbeRound {
     probes
         .iter()
         .map(|(id, probe)| (*id, probe.reply.clone()))

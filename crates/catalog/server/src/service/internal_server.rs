@@ -3,7 +3,8 @@
 use super::dispatch::{build_role_failure, send_reply};
 use super::{feed, map_changes, reads};
 use crate::consensus::{
-    accepts_handover, admit_replica, answer_probe, send_export, serve_raft_message,
+    accepts_handover, admit_replica, answer_probe, build_log_report, send_export,
+    serve_raft_message,
 };
 use crate::error::{RequestError, build_unavailable};
 use crate::integrity::{answer_hash_request, compute_map_checksum, open_confirmed_snapshot};
@@ -85,6 +86,7 @@ async fn serve_peer_request(
         PeerRequest::Probe { promise } => {
             send_reply(stream, answer_probe(replica, promise).await?).await
         }
+        PeerRequest::GetLogReport => send_reply(stream, build_log_report(replica)).await,
         PeerRequest::Join { id } if id.host == host => {
             let group = replica
                 .log

@@ -2,7 +2,7 @@
 
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use crate::proxy::Proxy;
-use crate::restarts::{list_other_hosts, wait_for_voters};
+use crate::restarts::{assert_unavailable, list_other_hosts, wait_for_voters};
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, SettingName};
 use coravel_rpc::CatalogClient;
@@ -147,6 +147,83 @@ async fn two_followers_rejoin_beside_one_with_a_frozen_disk() {
     })
     .await;
     cluster.create_bucket("second").await;
+}
+
+/// Commits the bucket `first` on the leader and two followers, then stops those two and rolls them
+/// back. The leader's links to the others pass no read above `max_size_bytes`.
+/// Returns the leader and the hosts with old disks.
+async fn roll_back_beside_lagging_followers(
+    cluster: &mut Cluster,
+    proxies: &BTreeMap<(u32, u32), Proxy>,
+    max_size_bytes: usize,
+) -> (u32, [u32; 2]) {
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    let leader = cluster.find_leader().await;
+    let followers = list_other_hosts(&[leader]);
+    for &host in &followers[2..] {
+        (proxies[&(leader, host)].max_size_bytes).store(max_size_bytes, Relaxed);
+    }
+    let old_hosts = [followers[0], followers[1]];
+    for host in old_hosts {
+        let _pause = cluster.pause_host(host).await;
+        cluster.save_disk(host, &format!("image{host}"));
+    }
+    let name = SettingName {
+        bucket: None,
+        name: "setting".into(),
+    };
+    let sealed = vec![0; SETTING_SIZE_BYTES].into();
+    writer.create_setting(name, sealed).await.unwrap();
+    writer.create_bucket("first").await.unwrap();
+    // Several heartbeats.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster.crash_hosts(&old_hosts).await;
+    for host in old_hosts {
+        cluster.roll_back_disk(host, &format!("image{host}"));
+    }
+    (leader, old_hosts)
+}
+
+#[tokio::test]
+async fn two_old_disks_await_a_paused_leader_that_announced_its_commit() {
+    let (mut cluster, proxies) = start_with_proxies().await;
+    let (leader, old_hosts) =
+        roll_back_beside_lagging_followers(&mut cluster, &proxies, 8192).await;
+    let pause = cluster.pause_host(leader).await;
+    old_hosts.iter().for_each(|&host| cluster.spawn_host(host));
+    // Each of the four probe rounds before an epoch awaits the leader for 500 ms.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert_unavailable(&cluster, &old_hosts).await;
+    for proxy in proxies.values() {
+        proxy.max_size_bytes.store(usize::MAX, Relaxed);
+    }
+    drop(pause);
+    cluster.assert_buckets(&["first"]).await;
+}
+
+#[tokio::test]
+async fn two_old_disks_await_a_leader_with_a_frozen_disk() {
+    let (mut cluster, proxies) = start_with_proxies().await;
+    let (leader, old_hosts) = roll_back_beside_lagging_followers(&mut cluster, &proxies, 0).await;
+    stall_log(&cluster, leader);
+    old_hosts.iter().for_each(|&host| cluster.spawn_host(host));
+    // The write of their fresh entry counts as stalled after 5 s. Until then a quorum is active.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    assert_unavailable(&cluster, &old_hosts).await;
+}
+
+#[tokio::test]
+async fn two_old_disks_await_an_active_quorum_that_commits_nothing() {
+    let (mut cluster, proxies) = start_with_proxies().await;
+    let (_, old_hosts) = roll_back_beside_lagging_followers(&mut cluster, &proxies, 0).await;
+    old_hosts.iter().for_each(|&host| cluster.spawn_host(host));
+    // Their first request for a fresh entry times out after 5 s.
+    tokio::time::sleep(Duration::from_secs(7)).await;
+    assert_unavailable(&cluster, &old_hosts).await;
+    for proxy in proxies.values() {
+        proxy.max_size_bytes.store(usize::MAX, Relaxed);
+    }
+    cluster.assert_buckets(&["first"]).await;
 }
 
 /// The target is a learner, because a silent voter retains a sixteenth of the file system.

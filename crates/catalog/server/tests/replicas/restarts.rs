@@ -26,7 +26,7 @@ async fn prepare_minimal_commit_with_rollback() -> Cluster {
     cluster
 }
 
-async fn assert_unavailable(cluster: &Cluster, hosts: &[u32]) {
+pub async fn assert_unavailable(cluster: &Cluster, hosts: &[u32]) {
     for &host in hosts {
         cluster.describe_host(host).await;
     }

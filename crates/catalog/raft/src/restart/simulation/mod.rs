@@ -8,7 +8,7 @@ mod model;
 mod restored_groups;
 pub mod wrong_states;
 
-use super::{Epoch, ProbeReply, ProbeRound, RestartState};
+use super::{Epoch, LogReport, ProbeReply, ProbeRound, RestartState};
 use crate::types::{LeaderId, LogId, ReplicaId};
 use coravel_types::CatalogHostId;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::IndexedRandom};
@@ -31,12 +31,24 @@ pub enum Weakening {
     IgnoreMinLog,
     /// Two replicas have old disks at the same time.
     AllowTwoOldDisks,
+    /// A restarted replica ignores every `LogReport`.
+    IgnoreLogReports,
     /// A majority of the replicas that answer decides about a state hash.
     IgnoreAbsentVoters,
     /// A snapshot is sent unless a voter disputes its hash.
     CopyUnconfirmedState,
     /// A replica with a corruption marker waits for a quorum, and never starts on its files.
     TrustEveryMarker,
+}
+
+/// Why the only replica with every commit answers no probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absence {
+    StalledLeader,
+    /// The leader is one of the two that are rolled back, and has not announced the last commit.
+    StalledFollower,
+    /// Its last heartbeat has reached a lagging follower.
+    PartitionedLeader,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -90,6 +102,7 @@ struct Process {
     commit_count: usize,
     round_id: u64,
     rounds: [ProbeRound; 2],
+    reports: Vec<LogReport>,
     next_promise: Epoch,
 }
 
@@ -113,6 +126,8 @@ enum Body {
     Reject(LeaderId),
     Probe(u64, Epoch),
     AnswerProbe(u64, ProbeReply),
+    ReportLog(u64, LogReport),
+    AnnounceCommit(LeaderId, Option<LogId>),
     Join,
     Admit(LogId),
 }
@@ -136,6 +151,8 @@ pub struct Simulation {
     coverage: Coverage,
     /// The host that runs on an image from before a refill, and so only answers probes.
     former_voter: Option<usize>,
+    /// The host that handles no message, except that it answers a probe with its `LogReport`.
+    stalled_host: Option<usize>,
 }
 
 fn get_id(host: usize) -> ReplicaId {
@@ -166,6 +183,7 @@ impl Simulation {
             has_conflict: false,
             coverage: Coverage::default(),
             former_voter: None,
+            stalled_host: None,
         }
     }
 
@@ -200,6 +218,44 @@ impl Simulation {
         simulation.has_conflict
     }
 
+    /// Hosts 0, 1 and 2 commit an entry while hosts 3 and 4 lag. Hosts 1 and 2 are then rolled back,
+    /// and host 0 is absent for a while.
+    pub fn run_with_absent_replica(
+        seed: u64,
+        weakening: Option<Weakening>,
+        absence: Absence,
+    ) -> Result<Coverage, Violation> {
+        let mut simulation = Self::new(seed, weakening);
+        assert!(simulation.recover_hosts(&[0, 1, 2, 3, 4]));
+        let leader = usize::from(absence == Absence::StalledFollower);
+        while simulation.deliver_message() {}
+        simulation.start_election(leader);
+        while simulation.deliver_message() {}
+        for host in &mut simulation.hosts {
+            host.images = vec![host.disk.clone()];
+        }
+        let initial_count = simulation.committed.len();
+        simulation.replicate_log(leader);
+        simulation.messages.retain(|message| message.receiver < 3);
+        while simulation.deliver_message() {}
+        assert!(simulation.committed.len() > initial_count);
+        if absence == Absence::PartitionedLeader {
+            simulation.announce_commit(leader);
+            simulation.messages.retain(|message| message.receiver == 3);
+            while simulation.deliver_message() {}
+            simulation.partition_hosts([true, false, false, false, false]);
+        } else {
+            simulation.stalled_host = Some(0);
+        }
+        simulation.roll_back_disk(1);
+        simulation.hosts[1].has_old_disk = false;
+        simulation.roll_back_disk(2);
+        simulation.recover_hosts(&[1, 2, 3, 4]);
+        (simulation.stalled_host, simulation.is_blocked) = Default::default();
+        let has_recovered = simulation.recover_hosts(&[0, 1, 2, 3, 4]);
+        simulation.build_result(has_recovered)
+    }
+
     fn run_steps(self, former_voter_step: usize) -> Result<Coverage, Violation> {
         let mut simulation = self;
         // Each run has its own mix, so that some are mostly sequential and others mostly
@@ -220,10 +276,14 @@ impl Simulation {
             let _ = (0..delivery_count).all(|_| simulation.deliver_message());
         }
         let has_recovered = simulation.recover_with_one_host_down();
-        match (simulation.has_conflict, has_recovered) {
+        simulation.build_result(has_recovered)
+    }
+
+    fn build_result(&self, has_recovered: bool) -> Result<Coverage, Violation> {
+        match (self.has_conflict, has_recovered) {
             (true, _) => Err(Violation::ConflictingCommit),
             (false, false) => Err(Violation::NoRecovery),
-            (false, true) => Ok(simulation.coverage),
+            (false, true) => Ok(self.coverage),
         }
     }
 
@@ -240,11 +300,15 @@ impl Simulation {
         }
     }
 
+    fn partition_hosts(&mut self, sides: [bool; REPLICA_COUNT]) {
+        self.is_blocked = sides.map(|side| sides.map(|other| side != other));
+    }
+
     fn inject_fault(&mut self, host: usize) {
         match self.random.random_range(0..26) {
             0..4 => {
-                let sides: [bool; REPLICA_COUNT] = self.random.random();
-                self.is_blocked = sides.map(|side| sides.map(|other| side != other));
+                let sides = self.random.random();
+                self.partition_hosts(sides);
             }
             4..7 => {
                 self.is_blocked = self

@@ -3,7 +3,9 @@
 use super::{
     Address, Body, Disk, Host, Process, QUORUM, REPLICA_COUNT, Role, Simulation, Weakening, get_id,
 };
-use crate::restart::{Epoch, Phase, ProbeReply, RestartState, Step};
+use crate::restart::{
+    Epoch, LogReport, Phase, ProbeReply, RestartState, Step, find_committable_entry,
+};
 use crate::types::{LeaderId, LogId, ReplicaId};
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -22,6 +24,7 @@ impl Simulation {
             commit_count: 0,
             round_id: 0,
             rounds: Default::default(),
+            reports: Vec::new(),
             next_promise: Epoch::default(),
         });
     }
@@ -96,6 +99,13 @@ impl Simulation {
         }
     }
 
+    /// Sends a heartbeat without entries.
+    pub(super) fn announce_commit(&mut self, index: usize) {
+        let Host { disk, process, .. } = &self.hosts[index];
+        let committed = find_applied_entry(disk, process.as_ref().expect("the leader runs"));
+        self.broadcast_message(index, Body::AnnounceCommit(disk.vote, committed));
+    }
+
     /// Every replica probes, since any of them may have lost contact with its leader.
     pub(super) fn finish_probe_round(&mut self, index: usize) {
         if self.former_voter == Some(index) {
@@ -111,6 +121,10 @@ impl Simulation {
         };
         let [previous, current] = std::mem::take(&mut process.rounds);
         process.round_id += 1;
+        let reports = std::mem::take(&mut process.reports);
+        if self.weakening != Some(Weakening::IgnoreLogReports) {
+            process.rule.handle_log_reports(reports);
+        }
         let step = process.rule.handle_probe_rounds(&previous, &current);
         process.rounds[0] = current;
         match step {
@@ -138,6 +152,15 @@ impl Simulation {
         sender: Address,
         body: Body,
     ) -> Option<Body> {
+        let Host { disk, process, .. } = &self.hosts[index];
+        if let Body::Probe(round_id, _) = body {
+            let report =
+                Body::ReportLog(round_id, build_log_report(index, disk, process.as_ref()?));
+            self.send_message(index, sender.0, Some(sender.1), report);
+        }
+        if self.stalled_host == Some(index) {
+            return None;
+        }
         let is_vote_permitted = match &body {
             Body::RequestVote(vote, last_log_id) => self.permits_vote(index, vote, *last_log_id),
             Body::GrantVote(vote) => {
@@ -172,6 +195,8 @@ impl Simulation {
                     return Some(Body::Reject(disk.vote));
                 }
                 (disk.vote, process.role) = (vote, Role::Follower);
+                let committed = log[..commit_count].last().map(|entry| entry.0);
+                process.rule.handle_commit(committed);
                 let common_count = disk
                     .log
                     .iter()
@@ -209,6 +234,12 @@ impl Simulation {
                 let host = get_id(sender.0).host;
                 let id = *reply.voter_sets[0].iter().find(|id| id.host == host)?;
                 process.rounds[1].insert(id, reply);
+            }
+            Body::ReportLog(round_id, report) if round_id == process.round_id => {
+                process.reports.push(report)
+            }
+            Body::AnnounceCommit(vote, committed) if process.rule.permits_replication(&vote) => {
+                process.rule.handle_commit(committed)
             }
             Body::Join => {
                 let Role::Leader { joins, .. } = &mut process.role else {
@@ -282,6 +313,24 @@ impl Simulation {
             host.has_old_disk &= !process.rule.is_active();
         }
     }
+}
+
+fn find_applied_entry(disk: &Disk, process: &Process) -> Option<LogId> {
+    let applied = disk.log.iter().take(process.commit_count);
+    applied.map(|entry| entry.0).next_back()
+}
+
+fn build_log_report(index: usize, disk: &Disk, process: &Process) -> LogReport {
+    let undecided = match &process.role {
+        Role::Leader { matched, .. } => {
+            let followers = (0..REPLICA_COUNT).filter(|&host| host != index);
+            let get_matched = |host: usize| disk.log[..matched[host]].last().map(|entry| entry.0);
+            find_committable_entry(followers.map(get_matched).collect())
+        }
+        _ => disk.get_last_log_id(),
+    };
+    let applied = find_applied_entry(disk, process);
+    process.rule.build_log_report(applied, undecided)
 }
 
 fn build_probe_reply(disk: &Disk, process: &Process) -> ProbeReply {
