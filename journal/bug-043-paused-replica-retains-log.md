@@ -7,4 +7,4 @@
 
 **Fix.** A transfer counts only once its target has accepted it, and a low disk takes precedence.
 
-**Test.** `paused_follower_does_not_retain_the_log` fails without the fix. The script passes.
+**Test.** `silent_snapshot_target_does_not_retain_the_log` fails without the fix. The script passes.

@@ -6,8 +6,16 @@ acknowledged objects, 336 returned 404.
 **Cause,** inferred from the code. A replica whose log write has taken 5 s answers no probe ([bug 45](bug-045-frozen-follower.md)). The
 rolled-back replicas then see no active quorum, and the four elect a leader without the only current log.
 
-**Open.** No fix was tried, for lack of time. A stalled replica could still report its last applied entry, and a restarted one could take the
-highest of any probe as its minimum log. That would not cover a leader that is cut off. The lagging followers could also report
-the commit that the leader last announced. In a debug build they panic after the wrong election, in openraft's assertion on their committed log ID.
+**Fix.** Beside each probe, a restarted replica asks every host for a `LogReport`, which needs no disk. It has the last commit that
+the process has applied or heard of, and the last entry that may be committed: a follower's last entry, or the last that two
+followers have acknowledged to a leader. No epoch starts until a witness has both.
 
-**Expected failure:** `old_disks_beside_stalled_leader`.
+**A paused or cut-off leader** is covered for each commit that it has announced to a follower that still runs. For the others no fix is
+possible. Three replicas must commit without the other two (CAT-1). After the rollback, the four then have exactly the state of four
+whose leader died before that commit, and those must recover (CAT-2).
+
+**Tests.** `two_old_disks_await_a_leader_with_a_frozen_disk`, `two_old_disks_await_a_paused_leader_that_announced_its_commit`, and
+`simulation_with_two_old_disks_awaits_the_replica_with_every_commit`, which must find a conflict without the reports.
+
+**Cost.** One more request per host and probe round, `GetLogReport`. Earlier releases refuse it, and so give no protection. A frozen
+follower with an entry that no other log has blocks a new epoch until its disk returns or its process is stopped.
