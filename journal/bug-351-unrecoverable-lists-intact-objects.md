@@ -13,5 +13,10 @@ remedy for that list is to delete.
 
 **Cost.** A new request, which earlier nodes refuse. Beyond 32,768 such segments in a page, an object is listed without a confirmation.
 
-**Open.** The counts in `status` are still bounds, so they include those intact segments. The leader computes them every 2 s from bounded reports, and
-an exact one needs every missing segment; that was not tried. Expected failure: `unrecoverable_count_after_restore`.
+**The counts in `status`** included those intact segments too. A node that cannot name its missing segments now reports their number and a
+hash of their IDs, per group. If four owners lack the same set, the group's other segments count as readable. That is still a lower bound, and
+no guard reads it. Earlier releases ignore the new field. Tests: `segments_outside_the_equal_gaps_of_four_owners_count_as_readable` and
+`test_intact_segments_do_not_count_as_unrecoverable`.
+
+**Open.** The count is too high if no four owners lack the same set, and while they list a group again, which they do periodically beyond
+4,096 failed repairs each. Expected failure: `segments_outside_unequal_gaps_count_as_readable`.

@@ -83,6 +83,39 @@ pub struct IncompleteGroup {
     pub listed_through: Option<CommitIndex>,
     #[n(2)]
     pub missing_segments: Vec<SegmentId>,
+    /// Replaces the two fields above if the node knows its missing segments and does not name them.
+    #[n(3)]
+    #[serde(default)]
+    pub gap_summary: Option<GapSummary>,
+}
+
+/// The node holds every live segment of a group through `listed_through`, except `missing`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct GapSummary {
+    #[n(0)]
+    pub listed_through: CommitIndex,
+    #[n(1)]
+    pub missing: SegmentSetDigest,
+}
+
+/// Identifies a set of segments, whatever the order of their insertion.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+pub struct SegmentSetDigest {
+    #[n(0)]
+    pub count: u64,
+    /// The wrapping sum of XXH3-64 of each ID.
+    #[n(1)]
+    pub hash: u64,
+}
+
+impl SegmentSetDigest {
+    #[must_use]
+    pub fn add_segment(self, id: SegmentId) -> Self {
+        Self {
+            count: self.count.saturating_add(1),
+            hash: (self.hash).wrapping_add(twox_hash::XxHash3_64::oneshot(&id.to_bytes())),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -3,7 +3,9 @@
 use super::ReportStreamId;
 use crate::machine::CachedState;
 use coravel_protocol::command::Refusal;
-use coravel_protocol::status::{IncompleteGroup, MovingGroup, NodeReport};
+use coravel_protocol::status::{
+    GapSummary, IncompleteGroup, MovingGroup, NodeReport, SegmentSetDigest,
+};
 use coravel_types::{ClusterMap, CommitIndex, DiskHealth, GroupId, NodeId, SegmentId};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -116,6 +118,21 @@ impl NodeObservation {
         let reported = incomplete.into_iter().flat_map(|it| &it.missing_segments);
         let found = self.findings.iter().filter(move |it| it.group == group);
         reported.chain(found).copied()
+    }
+
+    /// Returns `None` unless all that the node lacks in `group` is known.
+    pub fn summarize_gaps(&self, group: GroupId) -> Option<GapSummary> {
+        let owned = self.find_group(group).filter(|it| it.watermark.is_some())?;
+        let mut summary = match owned.listed_through {
+            Some(listed_through) => GapSummary {
+                listed_through,
+                missing: SegmentSetDigest::default(),
+            },
+            None => find_incomplete_group(self.report.as_ref()?, group)?.gap_summary?,
+        };
+        summary.missing = (self.list_missing_segments(group))
+            .fold(summary.missing, SegmentSetDigest::add_segment);
+        Some(summary)
     }
 
     pub fn get_silence(&self, now: Instant) -> Duration {

@@ -8,7 +8,7 @@ use coravel_protocol::query::{IndexCursor, LiveSegment};
 use coravel_protocol::status::{
     AffectedObject, AffectedObjectCursor, AffectedObjectPage, UnconfirmedSegment,
 };
-use coravel_types::{CommitIndex, GroupId, ROW_COUNT, SLOT_COUNT, SegmentId};
+use coravel_types::{CommitIndex, GroupId, ROW_COUNT, SLOT_COUNT, SegmentId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Instant;
 
@@ -24,6 +24,10 @@ const MAX_UNCONFIRMED_COUNT: usize = 32_768;
 
 /// Element `n` is the number of live segments with `n` reachable projections.
 pub(super) type SegmentCounts = [u64; SLOT_COUNT + 1];
+
+pub(super) fn count_unreadable_segments(counts: &SegmentCounts) -> u64 {
+    counts[..ROW_COUNT].iter().sum()
+}
 
 impl Monitor {
     /// Never counts a segment at more projections than the nodes' reports show.
@@ -47,17 +51,45 @@ impl Monitor {
                 true => None,
                 false => self.count_group_segments(view, group, bounds, is_critical, budget)?,
             };
-            match group_counts {
-                Some(addends) => (counts.iter_mut().zip(addends)).for_each(|(sum, it)| *sum += it),
-                None if is_critical && summary.live_count > 0 => {
+            let mut group_counts = group_counts.unwrap_or_else(|| {
+                let mut count = min_count;
+                if is_critical && summary.live_count > 0 {
                     let coverage = self.build_group_coverage(view, group);
-                    let count = coverage.estimate_reachable_count(summary.last_live_at);
-                    counts[count.max(min_count)] += summary.live_count;
+                    count = count.max(coverage.estimate_reachable_count(summary.last_live_at));
                 }
-                None => counts[min_count] += summary.live_count,
+                let mut counts = SegmentCounts::default();
+                counts[count] = summary.live_count;
+                counts
+            });
+            if count_unreadable_segments(&group_counts) > 0
+                && let Some(other) = self.count_by_shared_gaps(view, group)
+                && count_unreadable_segments(&other) < count_unreadable_segments(&group_counts)
+            {
+                group_counts = other;
             }
+            (counts.iter_mut().zip(group_counts)).for_each(|(sum, addend)| *sum += addend);
         }
         Ok(counts)
+    }
+
+    /// Owners that lack the same set of segments, as after a restore, hold all the others. Returns
+    /// `None` unless that shows four projections of those.
+    fn count_by_shared_gaps(&self, view: &View, group: GroupId) -> Option<SegmentCounts> {
+        let gaps = Slot::ALL.map(|slot| {
+            let owner = view.state.map.get_assignment(group, slot)?.owner;
+            self.nodes.get(&owner)?.summarize_gaps(group)
+        });
+        let summary = view.state.groups.get(group);
+        gaps.iter().flatten().find_map(|candidate| {
+            let equal = (gaps.iter().flatten()).filter(|it| it.missing == candidate.missing);
+            // One owner may not have acknowledged a segment that it has yet to list.
+            let is_unlisted = (equal.clone()).any(|it| it.listed_through < summary.last_live_at);
+            let holder_count = equal.count() - usize::from(is_unlisted);
+            let mut counts = SegmentCounts::default();
+            counts[0] = candidate.missing.count.min(summary.live_count);
+            counts[holder_count] += summary.live_count - counts[0];
+            (holder_count >= ROW_COUNT).then_some(counts)
+        })
     }
 
     /// Returns `None` if that takes more than `budget` rows.

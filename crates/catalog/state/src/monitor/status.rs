@@ -2,14 +2,14 @@
 
 use super::Monitor;
 use super::node_state::{NodeObservation, OwnedGroup};
+use super::reachability::count_unreadable_segments;
 use crate::error::StateError;
 use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
 use coravel_protocol::process::ProcessSummary;
 use coravel_protocol::status::*;
 use coravel_types::{
-    CommitIndex, DiskHealth, Identity, NodeId, NodeRecord, OperatorId, OperatorRecord, ROW_COUNT,
-    WRITE_QUORUM,
+    CommitIndex, DiskHealth, Identity, NodeId, NodeRecord, OperatorId, OperatorRecord, WRITE_QUORUM,
 };
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -122,7 +122,7 @@ impl Monitor {
             false => self.compute_redundancy_lag(&view, &groups, now, wall_clock_ms)?,
         };
         let segment_counts = self.count_segments(&view, &groups)?;
-        let unreadable_count: u64 = segment_counts[..ROW_COUNT].iter().sum();
+        let unreadable_count = count_unreadable_segments(&segment_counts);
         let mut repair = self.sum_repair_progress(&view);
         repair.unrecoverable_count = repair.unrecoverable_count.max(unreadable_count);
         let mut unrecoverable_objects = Vec::new();

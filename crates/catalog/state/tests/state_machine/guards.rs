@@ -230,6 +230,7 @@ fn revocation_does_not_count_a_refilling_owner() {
             group: GroupId(0),
             listed_through: None,
             missing_segments: Vec::new(),
+            gap_summary: None,
         });
     });
     assert_invalid(check_operator_revocation(&mut leader, 2), "slots [3, 4, 5]");
@@ -248,6 +249,7 @@ fn revocation_counts_the_projections_of_each_missing_segment() {
                 group: GroupId(0),
                 listed_through: Some(report.groups[0].complete_through),
                 missing_segments: vec![segments[segment]],
+                gap_summary: None,
             });
             report.groups[0].complete_through = complete_through;
         });

@@ -155,6 +155,7 @@ fn incomplete_group_lowers_no_other_groups_hinted_watermark() {
             group,
             listed_through: None,
             missing_segments: Vec::new(),
+            gap_summary: None,
         });
     });
     let (hints, machine) = (leader.get_hints(), &leader.harness.machine);

@@ -120,6 +120,7 @@ fn counts_and_list_equal_the_contents_of_the_reachable_disks() {
                             group: progress.group,
                             listed_through: Some(listed_through),
                             missing_segments,
+                            gap_summary: None,
                         });
                     }
                 }
@@ -151,6 +152,7 @@ fn node_that_is_behind_counts_only_for_what_it_acknowledged_since_it_started() {
             group: GroupId(0),
             listed_through: None,
             missing_segments: Vec::new(),
+            gap_summary: None,
         });
     });
     leader.harness.put_object("b");
@@ -378,6 +380,7 @@ fn object_above_the_watermarks_is_listed_with_the_nodes_that_can_confirm_it() {
                 group: GroupId(0),
                 listed_through: None,
                 missing_segments: Vec::new(),
+                gap_summary: None,
             });
         });
     }
@@ -395,4 +398,67 @@ fn object_above_the_watermarks_is_listed_with_the_nodes_that_can_confirm_it() {
         Vec::from_iter(hints.refilling_nodes.into_keys()),
         behind_nodes
     );
+}
+
+/// Returns the status of 8 segments whose owners each lack the 2 that their element of `hashes`
+/// identifies. `is_listed` says whether they have listed the last commit.
+fn build_status_with_gaps(hashes: [u64; 6], is_listed: bool) -> ClusterStatus {
+    let mut leader = Leader::new();
+    for index in 0..8 {
+        leader.put_segments(&format!("key{index}"), &[0]);
+    }
+    let owners = leader.list_owners(0, &[0, 1, 2, 3, 4, 5]);
+    // The acknowledgements of an owner that returns behind do not count.
+    leader.stop_nodes(&owners);
+    for (node, hash) in owners.into_iter().zip(hashes) {
+        leader.send_report(node, |report| {
+            let index = std::mem::take(&mut report.groups[0].complete_through);
+            report.incomplete_groups.push(IncompleteGroup {
+                group: GroupId(0),
+                listed_through: None,
+                missing_segments: Vec::new(),
+                gap_summary: Some(GapSummary {
+                    listed_through: CommitIndex(index.0 - u64::from(!is_listed)),
+                    missing: SegmentSetDigest { count: 2, hash },
+                }),
+            });
+        });
+    }
+    leader.get_status()
+}
+
+#[test]
+fn segments_outside_the_equal_gaps_of_four_owners_count_as_readable() {
+    for (hashes, is_listed, expected_holder_count) in [
+        ([1, 1, 1, 1, 1, 1], true, 6),
+        ([2, 1, 1, 3, 1, 1], true, 4),
+        ([2, 1, 1, 1, 1, 1], false, 4),
+    ] {
+        let status = build_status_with_gaps(hashes, is_listed);
+        let counts = status.segments_by_reachable_projections;
+        assert_eq!(status.repair.unrecoverable_count, 2, "hashes={hashes:?}");
+        assert_eq!(counts[expected_holder_count], 6, "counts={counts:?}");
+    }
+}
+
+#[test]
+fn unequal_gaps_count_every_segment_that_may_be_unrecoverable() {
+    for (hashes, is_listed, min_count) in [
+        ([2, 1, 1, 3, 1, 1], false, 3),
+        ([2, 2, 2, 1, 1, 1], true, 4),
+    ] {
+        let status = build_status_with_gaps(hashes, is_listed);
+        assert!(
+            status.repair.unrecoverable_count >= min_count,
+            "hashes={hashes:?}"
+        );
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn segments_outside_unequal_gaps_count_as_readable() {
+    let status = build_status_with_gaps([2, 2, 2, 1, 1, 1], true);
+    let count = status.repair.unrecoverable_count;
+    assert!(count <= 4, "known issue: unrecoverable_count={count}");
 }

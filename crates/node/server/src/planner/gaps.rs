@@ -1,10 +1,11 @@
 //! Tells the catalog what the node lacks above its watermarks.
 
 use super::Planner;
-use coravel_protocol::status::{IncompleteGroup, MAX_MISSING_SEGMENT_COUNT};
+use coravel_protocol::status::{GapSummary, IncompleteGroup, MAX_MISSING_SEGMENT_COUNT};
 
 impl<Handle> Planner<Handle> {
-    /// Names a group's missing segments if all of them are known and fit in the report.
+    /// Names a group's missing segments if all of them are known and fit in the report. If they
+    /// are known and do not fit, it summarizes them.
     pub fn list_incomplete_groups(&self) -> Vec<IncompleteGroup> {
         let mut remaining_count = MAX_MISSING_SEGMENT_COUNT;
         let groups = self.groups.iter().filter(|(_, state)| !state.is_complete());
@@ -15,10 +16,16 @@ impl<Handle> Planner<Handle> {
             let segments = state.pending.iter().filter(|_| is_known);
             let missing_segments: Vec<_> = segments.map(|&(_, segment)| segment).collect();
             remaining_count -= missing_segments.len();
+            let gap_summary = (!is_known && !state.is_behind).then(|| GapSummary {
+                listed_through: state.cursor.complete_through,
+                missing: (state.pending.iter())
+                    .fold(state.deferred_digest, |sum, &(_, id)| sum.add_segment(id)),
+            });
             IncompleteGroup {
                 group,
                 listed_through: is_known.then_some(state.cursor.complete_through),
                 missing_segments,
+                gap_summary,
             }
         });
         groups.collect()

@@ -1,6 +1,7 @@
 //! The reconciliation state of one owned placement group.
 
 use coravel_protocol::query::{GroupPage, IndexCursor, IndexEntry};
+use coravel_protocol::status::SegmentSetDigest;
 use coravel_types::{CommitIndex, SegmentId};
 use std::collections::BTreeSet;
 
@@ -29,6 +30,7 @@ pub struct GroupState {
     /// Whether a helper has returned since the last such pass started.
     has_returned_helper: bool,
     pub deferred: Backlog,
+    pub deferred_digest: SegmentSetDigest,
     pub deferred_unrecoverable_count: u64,
     /// The same count at the end of the previous pass, while the next pass is in progress.
     previous_unrecoverable_count: u64,
@@ -62,6 +64,7 @@ impl GroupState {
             is_retrying: false,
             has_returned_helper: false,
             deferred: Backlog::default(),
+            deferred_digest: SegmentSetDigest::default(),
             deferred_unrecoverable_count: 0,
             previous_unrecoverable_count: 0,
             unlisted: Backlog::default(),
@@ -140,6 +143,7 @@ impl GroupState {
             self.rewind_cursor(floor);
             self.is_retrying = !std::mem::take(&mut self.has_returned_helper);
             self.unlisted = std::mem::take(&mut self.deferred);
+            self.deferred_digest = SegmentSetDigest::default();
             self.previous_unrecoverable_count =
                 std::mem::take(&mut self.deferred_unrecoverable_count);
         }

@@ -379,6 +379,7 @@ impl<Handle> Planner<Handle> {
             group.deferred_floor = Some(group.deferred_floor.map_or(floor, |old| old.min(floor)));
             group.deferred.count += 1;
             group.deferred.bytes += size;
+            group.deferred_digest = group.deferred_digest.add_segment(segment);
             group.deferred_unrecoverable_count +=
                 u64::from(failure == RepairFailure::Unrecoverable);
         });

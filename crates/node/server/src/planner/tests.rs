@@ -3,6 +3,7 @@
 use super::*;
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::{GroupPage, IndexEntry};
+use coravel_protocol::status::SegmentSetDigest;
 use coravel_types::{CatalogIncarnation, Digest, Geometry, SegmentDescriptor, SlotSet};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -422,6 +423,42 @@ fn returned_helper_ends_the_unrecoverable_count_and_permits_urgent_listings() {
                 .planner
                 .plan_listing(ListingScope::AllGroups)
                 .is_some()
+        );
+    }
+}
+
+#[test]
+fn gap_summaries_cover_pending_and_deferred_segments_in_every_pass() {
+    let mut simulation = Simulation::new(2);
+    simulation.irreparable = simulation.commit_segments(300).into_iter().collect();
+    for _ in 0..2 {
+        for _ in 0..3000 {
+            simulation.advance_listing();
+            simulation.finish_repair();
+        }
+        let mut summarized_count = 0;
+        for incomplete in simulation.planner.list_incomplete_groups() {
+            if incomplete.listed_through.is_some() {
+                continue;
+            }
+            let missing = incomplete.gap_summary.unwrap().missing;
+            let segments =
+                (simulation.irreparable.iter()).filter(|id| id.group == incomplete.group);
+            let expected =
+                segments.fold(SegmentSetDigest::default(), |sum, &id| sum.add_segment(id));
+            assert_eq!(missing, expected);
+            summarized_count += missing.count;
+        }
+        assert!(
+            summarized_count > 128,
+            "summarized_count={summarized_count}"
+        );
+        assert!(simulation.planner.retry_deferred());
+        let groups = simulation.planner.list_incomplete_groups();
+        assert!(
+            groups
+                .iter()
+                .any(|it| it.listed_through.is_none() && it.gap_summary.is_none())
         );
     }
 }

@@ -1,0 +1,48 @@
+"""The status after the restore of a catalog backup that is older than `grace_period`."""
+
+import shutil
+import urllib.request
+
+from cluster import BINARY, run_command, start_cluster, wait_until
+
+# More than the 128 missing segments that a node's report can name.
+DELETED_COUNT = 300
+INTACT_COUNT = 200
+
+
+def count_deleted_projections(cluster):
+    lines = []
+    for node in cluster.list_processes(role="node"):
+        with urllib.request.urlopen(node["metrics_url"], timeout=5) as response:
+            lines += response.read().decode().splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith("coravel_node_deleted_projections"))
+
+
+def restore_catalog(cluster, backup_path):
+    replicas = cluster.list_processes(role="catalog")
+    for replica in replicas:
+        cluster.stop_process(replica)
+        shutil.rmtree(replica["data_dir"])
+    run_command(BINARY, "catalog", "restore", "--from", backup_path, "--config", replicas[0]["config_file"])
+    for replica in replicas:
+        cluster.spawn_process(replica)
+    wait_until(lambda: all(map(cluster.is_ready, replicas)), "readiness of the replicas", timeout_s=60)
+
+
+def test_intact_segments_do_not_count_as_unrecoverable():
+    with start_cluster("--set", "catalog.monitor.grace_period=1s") as cluster:
+        s3, bucket, backup_path = cluster.create_client(), cluster.create_bucket(), cluster.directory / "backup"
+        for index in range(DELETED_COUNT + INTACT_COUNT):
+            s3.put_object(Bucket=bucket, Key=str(index), Body=bytes(100))
+        cluster.wait_for_full_redundancy()
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": str(index)} for index in range(DELETED_COUNT)]})
+        wait_until(lambda: count_deleted_projections(cluster) >= 6 * DELETED_COUNT, "deletion on the nodes")
+        restore_catalog(cluster, backup_path)
+
+        def has_exact_counts():
+            status = cluster.get_status()
+            counts = status["repair"]["unrecoverable_count"], status["segments_by_reachable_projections"][6]
+            return counts == (DELETED_COUNT, INTACT_COUNT)
+
+        wait_until(has_exact_counts, f"unrecoverable_count={DELETED_COUNT}")
