@@ -11,3 +11,7 @@ its readiness, and a reload keeps it. Ending readiness instead would cause an ou
 **Test:** `test_gateway_with_a_backup_from_before_the_activation_seals_with_the_new_key` fails without the fix. The tester's script passes.
 
 **Cost:** the sealing key can differ from what `keyring list` shows for the file. Other gateways follow an activation within about a second.
+
+**A gateway that stopped within 0.5 s of an activation** had sealed under a key that `activated-keys` did not list. It now records the
+activation before it loads the keyring, and before its first write after a start. So an activation waits for the catalog.
+`test_activation_is_recorded_before_the_key_seals` fails without that.

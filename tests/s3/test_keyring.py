@@ -3,6 +3,8 @@
 import json
 import re
 import time
+import urllib.error
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -48,6 +50,16 @@ def accept_loss(cluster, gateway_index, key_id):
     run_command(BINARY, "keyring", "accept-loss", key_id, "--config", cluster.get_gateway(gateway_index)["config_file"])
 
 
+def read_readiness_problem(cluster, gateway_index):
+    url = cluster.get_gateway(gateway_index)["metrics_url"].replace("/metrics", "/health/ready")
+    try:
+        with urllib.request.urlopen(url, timeout=5):
+            return ""
+    except urllib.error.HTTPError as error:
+        with error:
+            return error.read().decode()
+
+
 def wait_for_readiness(cluster, expected):
     gateways = cluster.list_processes(role="gateway")
     wait_until(lambda: [cluster.is_ready(gateway) for gateway in gateways] == expected, f"readiness {expected}")
@@ -90,6 +102,20 @@ def test_gateway_with_a_backup_from_before_the_activation_seals_with_the_new_key
     cluster.start_process(gateway)
     wait_until(seals_with_new_key, "activation after a restart")
     wait_for_readiness(cluster, [True, True])
+
+
+def test_activation_is_recorded_before_the_key_seals(cluster):
+    path, backup = get_keyring_path(cluster, 0), cluster.directory / "backup"
+    key_id = int(run_command(BINARY, "keyring", "add-key", "--file", path).split()[2])
+    run_command(BINARY, "keyring", "backup", "--file", path, "--output", backup)
+    with cluster.pause_processes(cluster.list_processes(role="catalog")):
+        run_command(BINARY, "keyring", "activate-key", key_id, "--file", path, "--backup", backup)
+        # The gateway reads its file every 0.5 s.
+        time.sleep(2)
+        assert cluster.get_metric("coravel_keyring_sealing_key_id") == 1
+    wait_until(lambda: cluster.get_metric("coravel_keyring_sealing_key_id") == key_id, "activation")
+    cluster.stop_process(cluster.get_gateway(0))
+    wait_until(lambda: f"lacks key {key_id}" in read_readiness_problem(cluster, 1), "the keyring's problem")
 
 
 def test_gateways_that_activate_different_keys_are_not_ready(cluster):

@@ -1,5 +1,6 @@
 //! Files that the gateway loads at startup and again when they change.
 
+use crate::access::AccessKeyCache;
 use crate::metrics::KeyringMetrics;
 use crate::{GatewayError, TlsConfig};
 use arc_swap::ArcSwap;
@@ -83,21 +84,22 @@ pub(crate) fn load_tls_config(files: &TlsConfig) -> Result<Arc<ServerConfig>, Ga
 
 pub(crate) async fn watch_keyring(
     path: PathBuf,
-    mut current: Keyring,
+    access_keys: AccessKeyCache,
     client: Client,
     metrics: KeyringMetrics,
 ) {
     let paths = vec![path.clone()];
-    let reload = || {
+    let reload = || async {
         let keyring = load_keyring(&path)?;
-        if !keyring.includes_keyring(&current) {
+        if !keyring.includes_keyring(&client.get_keyring()) {
             return Err(create_file_error(
                 "keyring_file",
                 &path,
                 "it lacks a key that is in use",
             ));
         }
-        current = keyring.clone();
+        // An upload in progress seals its next segment under the new key.
+        access_keys.record_activation(&keyring).await?;
         client.replace_keyring(keyring);
         metrics.record_keyring(&client.get_keyring());
         Ok(())
@@ -117,7 +119,7 @@ pub(crate) async fn watch_tls_config(files: TlsConfig, current: Arc<ArcSwap<Serv
         files.certificate_file.clone(),
         files.private_key_file.clone(),
     ];
-    watch_files(paths, || {
+    watch_files(paths, || async {
         load_tls_config(&files).map(|config| current.store(config))
     })
     .await;
@@ -126,7 +128,10 @@ pub(crate) async fn watch_tls_config(files: TlsConfig, current: Arc<ArcSwap<Serv
 /// Calls `reload` at once, which covers a change since the first load, and after every change of
 /// a file in `paths`. If it fails, the previous contents stay in use until a retry succeeds.
 /// Never returns.
-async fn watch_files(paths: Vec<PathBuf>, mut reload: impl FnMut() -> Result<(), GatewayError>) {
+async fn watch_files<F>(paths: Vec<PathBuf>, mut reload: impl FnMut() -> F)
+where
+    F: Future<Output = Result<(), GatewayError>>,
+{
     let (mut previous_versions, mut is_loaded) = (Vec::new(), false);
     loop {
         let mut versions = Vec::new();
@@ -138,7 +143,7 @@ async fn watch_files(paths: Vec<PathBuf>, mut reload: impl FnMut() -> Result<(),
         }
         let has_changed = versions != previous_versions;
         if has_changed || !is_loaded {
-            let result = reload();
+            let result = reload().await;
             is_loaded = result.is_ok();
             match result {
                 Ok(()) => tracing::info!(?paths, "loaded"),
@@ -167,10 +172,10 @@ async fn failed_reload_is_retried_until_it_succeeds() {
     let (file, mut attempt_count) = (tempfile::NamedTempFile::new().unwrap(), 0);
     let watching = watch_files(vec![file.path().into()], || {
         attempt_count += 1;
-        match attempt_count {
+        std::future::ready(match attempt_count {
             ..3 => Err(create_file_error("keyring_file", file.path(), "EMFILE")),
             _ => Ok(()),
-        }
+        })
     });
     tokio::time::timeout(10 * POLL_INTERVAL, watching)
         .await

@@ -64,18 +64,18 @@ pub async fn run_gateway(
     background_tasks.spawn(audit_log.clone().detect_stalls());
     let listener = bind_listener(config.listen_address)?;
     let record = SafetyRecord::open(&config, &context.endpoint).await?;
-    let client = Client::start(&context, config.client.clone(), keyring.clone())?;
+    let client = Client::start(&context, config.client.clone(), keyring)?;
     record.record_acknowledgements(&client).await;
-    let access_keys = AccessKeyCache::new(client.clone(), record.clone());
+    let access_keys =
+        AccessKeyCache::new(client.clone(), record.clone(), config.keyring_file.clone());
     background_tasks
         .spawn((record.clone()).maintain_record(client.clone(), context.metrics.clone()));
     let s3_service = build_s3_service(&config, &client, &access_keys)?;
 
-    let keyring_file = config.keyring_file.clone();
     let keyring_metrics = KeyringMetrics::register_metrics(&context.metrics);
     background_tasks.spawn(watch_keyring(
-        keyring_file.clone(),
-        keyring,
+        config.keyring_file.clone(),
+        access_keys.clone(),
         client.clone(),
         keyring_metrics,
     ));
@@ -91,7 +91,7 @@ pub async fn run_gateway(
         tokio::select! {
             () = access_keys.clone().run_refresh_loop() => {}
             () = access_keys.maintain_document() => {}
-            () = access_keys.track_keyring(&keyring_file, &readiness) => {}
+            () = access_keys.track_keyring(&readiness) => {}
             () = access_keys.track_readiness(&readiness) => {}
             () = shutdown.cancelled() => readiness.set_ready(false),
         }

@@ -80,21 +80,21 @@ impl ActivatedKeys {
         }
     }
 
-    /// Adds the keyring of `client` to the setting, unless this copy already reflects it.
+    /// Adds `keyring` to the setting, unless this copy already reflects it.
     /// A key that `keyring_file` no longer has is lost at the next restart, so then nothing is added.
     pub async fn record_keyring(
         &self,
         client: &Client,
+        keyring: &Keyring,
         keyring_file: &Path,
     ) -> Result<(), GatewayError> {
-        let keyring = client.get_keyring();
-        if self.add_keyring(&keyring) == *self
-            || !load_keyring(keyring_file)?.includes_keyring(&keyring)
+        if self.add_keyring(keyring) == *self
+            || !load_keyring(keyring_file)?.includes_keyring(keyring)
         {
             return Ok(());
         }
         update_setting(client, &get_setting_name(), |stored: Option<Self>| {
-            Ok(Some(stored.unwrap_or_default().add_keyring(&keyring)))
+            Ok(Some(stored.unwrap_or_default().add_keyring(keyring)))
         })
         .await
     }

@@ -8,13 +8,13 @@ use crate::GatewayError;
 use crate::error::IntoS3Result;
 use crate::safety_record::SafetyRecord;
 use arc_swap::ArcSwap;
-use coravel_client::Client;
+use coravel_client::{Client, Keyring};
 use coravel_segment::KeyId;
 use coravel_service::{ProblemKind, Readiness, describe_expiry};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::{S3Result, s3_error};
 use std::collections::{BTreeSet, HashMap};
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -44,6 +44,11 @@ struct Shared {
     /// Of the last periodic refresh.
     refresh_error: ArcSwap<Option<String>>,
     has_checked_keyring: AtomicBool,
+    keyring_file: PathBuf,
+    /// The last sealing key whose activation is in the catalog, or the first key, which needs none.
+    recorded_key_id: ArcSwap<KeyId>,
+    /// Limits the catalog's load to one update, however many writes wait for it.
+    activation_lock: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -63,7 +68,8 @@ impl Snapshot {
 }
 
 impl AccessKeyCache {
-    pub fn new(client: Client, record: SafetyRecord) -> Self {
+    pub fn new(client: Client, record: SafetyRecord, keyring_file: PathBuf) -> Self {
+        let first_key_id = client.get_keyring().select_first_key().get_sealing_key_id();
         Self(Arc::new(Shared {
             client,
             record,
@@ -72,6 +78,9 @@ impl AccessKeyCache {
             read_at: watch::Sender::default(),
             refresh_error: ArcSwap::default(),
             has_checked_keyring: AtomicBool::default(),
+            keyring_file,
+            recorded_key_id: ArcSwap::from_pointee(first_key_id),
+            activation_lock: Mutex::default(),
         }))
     }
 
@@ -159,7 +168,7 @@ impl AccessKeyCache {
     }
 
     /// Reports an outdated keyring, and lets other gateways detect theirs. Never returns.
-    pub async fn track_keyring(&self, keyring_file: &Path, readiness: &Readiness) {
+    pub async fn track_keyring(&self, readiness: &Readiness) {
         let (client, mut marked_ids) = (&self.0.client, BTreeSet::new());
         let (mut version, mut was_failing) = (client.get_map_version(), false);
         loop {
@@ -168,9 +177,7 @@ impl AccessKeyCache {
             if previous.incarnation != version.incarnation {
                 marked_ids.clear();
             }
-            let result = self
-                .check_keyring(keyring_file, readiness, &mut marked_ids)
-                .await;
+            let result = self.check_keyring(readiness, &mut marked_ids).await;
             if let (Err(error), false) = (&result, was_failing) {
                 tracing::warn!(%error, "cannot compare the keyring with the hospital's");
             }
@@ -181,7 +188,6 @@ impl AccessKeyCache {
 
     async fn check_keyring(
         &self,
-        keyring_file: &Path,
         readiness: &Readiness,
         marked_ids: &mut BTreeSet<KeyId>,
     ) -> Result<(), GatewayError> {
@@ -199,9 +205,39 @@ impl AccessKeyCache {
         // Only the hospital's own keyring opens its access keys, so a trial keyring marks nothing.
         if !self.0.snapshot.load().keys.is_empty() {
             mark_superseded_keys(client, marked_ids).await?;
-            activated_keys.record_keyring(client, keyring_file).await?;
+            (self.record_keyring(&activated_keys, &client.get_keyring())).await?;
         }
         Ok(())
+    }
+
+    async fn record_keyring(
+        &self,
+        setting: &ActivatedKeys,
+        keyring: &Keyring,
+    ) -> Result<(), GatewayError> {
+        (setting.record_keyring(&self.0.client, keyring, &self.0.keyring_file)).await?;
+        (self.0.recorded_key_id).store(Arc::new(keyring.get_sealing_key_id()));
+        Ok(())
+    }
+
+    /// Records the activation of the sealing key of `keyring`, which must precede its first use:
+    /// if this gateway stopped in between, gateways that lack the key would stay ready. Does
+    /// nothing while there is no access key, and so no request.
+    pub async fn record_activation(&self, keyring: &Keyring) -> Result<(), GatewayError> {
+        let is_recorded = || **self.0.recorded_key_id.load() == keyring.get_sealing_key_id();
+        if is_recorded() || self.0.snapshot.load().keys.is_empty() {
+            return Ok(());
+        }
+        let recording = async {
+            let _guard = self.0.activation_lock.lock().await;
+            if is_recorded() {
+                return Ok(());
+            }
+            let setting = ActivatedKeys::read_setting(&self.0.client).await?;
+            self.record_keyring(&setting, keyring).await
+        };
+        // Boxed, so that the future of every request does not grow by its size.
+        Box::pin(recording).await
     }
 
     /// Keeps the copy younger than `MAX_AGE`, so that requests do not wait. Never returns.

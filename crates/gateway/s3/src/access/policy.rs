@@ -4,6 +4,7 @@
 //! `DELETE /bucket?unknown` would delete the bucket.
 
 use super::{AccessKey, AccessKeyCache, Right, is_signature_parameter};
+use crate::error::IntoS3Result;
 use crate::http::{
     ConnectionShares, Query, RequestState, get_header_text, is_header_parameter, parse_http_date,
 };
@@ -332,6 +333,11 @@ impl S3Access for AccessPolicy {
         rule.check_parameters(&state.head.query)?;
         rule.check_headers(&state.head.headers)?;
         (state.wait_for_admission(&self.client, &self.connections, &caller.0.id)).await?;
+        if rule.right == WRITE {
+            // The key may have been activated before this process started.
+            let keyring = self.client.get_keyring();
+            self.keys.record_activation(&keyring).await.into_s3()?;
+        }
         // With an object's metadata but no body, as in a copy, `Content-MD5` describes the object.
         let has_document = state.has_unread_body()
             || (rule.right == WRITE && !rule.headers.contains(&CREATE_HEADERS));
