@@ -8,4 +8,7 @@
 
 **Test:** `pause_of_the_process_does_not_count_against_the_client` fails without the fix. The tester's script passed twice.
 
-**Cost:** two timer wakeups a second for each waiting connection. A pause still counts towards `header_timeout`.
+**Cost:** two timer wakeups a second for each waiting connection.
+
+**`header_timeout`** had the same fault. It now passes in 16 steps, as do the waits for a TLS handshake and for a client's close.
+`test_pause_of_the_gateway_does_not_exhaust_header_timeout` fails without that.

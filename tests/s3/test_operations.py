@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import ssl
+import time
 from pathlib import Path
 
 import pytest
@@ -48,6 +49,19 @@ def test_slow_clients_are_disconnected(cluster, s3, raw, bucket):
         assert header.recv(1024) == b""
         wait_until(lambda: cluster.get_metric("coravel_s3_active_requests") == 0, "end of the unread response")
     assert list_keys(cluster.create_client(), bucket) == ["large"]
+
+
+def test_pause_of_the_gateway_does_not_exhaust_header_timeout(cluster, raw, bucket):
+    head = raw.encode_head("HEAD", f"/{bucket}", raw.sign_v4("HEAD", f"/{bucket}", {}))
+    with raw.open_connection() as connection:
+        connection.sendall(head)
+        assert connection.recv(4096).startswith(b"HTTP/1.1 200")
+        with cluster.pause_processes([cluster.get_gateway()]):
+            time.sleep(3)
+        # An expired timer closes the connection as soon as the gateway resumes.
+        time.sleep(0.2)
+        connection.sendall(head)
+        assert connection.recv(4096).startswith(b"HTTP/1.1 200")
 
 
 def test_excess_connections_are_refused(cluster, raw, bucket):

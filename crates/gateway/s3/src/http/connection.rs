@@ -2,6 +2,7 @@
 
 use super::RequestHandler;
 use super::arrival::{ArrivalClock, StallMonitor};
+use super::client_timer::{ClientTimer, wait_for_client};
 use super::connection_limit::{ConnectionLimit, MAX_WAITING_COUNT};
 use super::interim_response::{InterimResponse, InterimStream};
 use super::rate_guard::{CurrentPermit, GuardedSocket, RateGuard};
@@ -17,7 +18,7 @@ use hyper::body::Body;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -242,7 +243,7 @@ impl HttpServer {
                     connection.set_buffer_limit(Some(MAX_BUFFER_SIZE / 2));
                 });
                 let stream = tokio::select! {
-                    stream = timeout(self.limits.header_timeout, handshake) => stream??,
+                    stream = wait_for_client(self.limits.header_timeout, handshake) => stream?,
                     () = self.wait_for_shutdown() => return Ok(()),
                     () = self.connection_limit.wait_for_eviction() => return Ok(()),
                 };
@@ -254,7 +255,7 @@ impl HttpServer {
             let mut sink = tokio::io::sink();
             *requester.permit.lock() = None;
             tokio::select! {
-                result = timeout(LINGER_TIMEOUT, tokio::io::copy(&mut socket, &mut sink)) => result??,
+                result = wait_for_client(LINGER_TIMEOUT, tokio::io::copy(&mut socket, &mut sink)) => result?,
                 () = self.connection_limit.wait_for_eviction() => 0,
             };
         }
@@ -311,7 +312,7 @@ impl HttpServer {
             Ok::<_, Infallible>(response)
         });
         let connection = http1::Builder::new()
-            .timer(TokioTimer::new())
+            .timer(ClientTimer)
             .header_read_timeout(self.limits.header_timeout)
             .max_header_size(MAX_HEADER_SIZE)
             .max_headers(MAX_HEADER_COUNT)

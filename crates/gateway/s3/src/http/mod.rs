@@ -2,6 +2,7 @@
 
 mod arrival;
 mod chunk_decoder;
+mod client_timer;
 mod connection;
 mod connection_limit;
 mod documents;
