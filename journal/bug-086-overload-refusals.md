@@ -17,4 +17,6 @@ a pause or a slow catalog delays still gets `ServiceUnavailable`, as documented.
 **Test:** `test_queued_write_does_not_undo_a_newer_one` now expects `SlowDown`, and fails without the fix. Three runs with 450
 clients had no `ServiceUnavailable`.
 
-**Not examined:** the refusals of up to 20 s on a gateway with one core, which `docs/admission.md` reports.
+**Open:** the refusals of up to 20 s on a gateway with one core, which `docs/admission.md` reports. Pacing explains 3.9 s at 8,192
+connections; the rest was not examined. Without pacing, [goodput fell to 7%](admission.md). Expected failure, for the pacing only:
+`refusals_of_all_connections_meet_the_latency_goal`.

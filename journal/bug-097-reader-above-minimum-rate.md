@@ -17,3 +17,5 @@ minutes.
 
 That time stays: until its window reopens, such a client looks like one that reads at the minimum rate. It holds about 1 MiB of
 its own key's memory, and since the second fix of [bug 83](bug-083-idle-connections.md) a connection of its own key's share.
+
+**Expected failure:** `stopped_reader_with_a_large_window_expires_within_ten_minutes`.

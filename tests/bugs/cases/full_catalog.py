@@ -1,44 +1,52 @@
 """Deleting every object must end the refusals of a catalog whose disks are full. Needs root."""
 
-import sys
-import threading
+import shutil
+import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import Cluster, log_message, wait_until
+from harness import MIB, Cluster, log_message, run_case, wait_until
 
-with Cluster("full-catalog") as cluster:
-    for name in cluster.list_names("catalog"):
-        cluster.kill_process(name)
-        cluster.mount_tmpfs(name, "64m")
-        cluster.start_process(name)
-    client, keys, is_full = cluster.create_client(), [], threading.Event()
-    assert wait_until(lambda: client.send_request("PUT", "/scans/")[0] == 200, 60) is not None
+# Their rows take over 2 MiB, which is 8 times SHORTAGE_BYTES.
+OBJECT_COUNT = 1200
+RESERVED_BYTES = 16 * MIB
+SHORTAGE_BYTES = MIB // 4
 
-    def fill_catalog(thread_index):
-        writer = cluster.create_client()
-        for index in range(thread_index, 100_000, 8):
-            path, headers = f"/scans/{index}", {"x-amz-meta-note": "x" * 1800}
-            # A refusal may end once the catalog has measured the space of recent commands.
-            for _ in range(10):
-                status, body, _ = writer.send_request("PUT", path, b"", headers=headers)
-                if status == 200 or is_full.wait(1):
-                    break
-            if status != 200:
-                assert b"catalog" in body, body
-                is_full.set()
-                return
-            keys.append(str(index))
 
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(fill_catalog, range(8)))
-    assert is_full.is_set()
+def put_object(cluster, key):
+    headers = {"x-amz-meta-note": "x" * 1800}
+    return cluster.create_client(timeout_s=10).send_request("PUT", f"/scans/{key}", b"", headers=headers)[0] == 200
 
-    def delete_objects():
-        while keys and client.delete_keys("scans", keys[-20:])[0] == 200:
-            del keys[-20:]
-        return not keys
 
-    wait_until(delete_objects, 40)
-    recovery_s = wait_until(lambda: client.send_request("PUT", "/scans/new", b"data")[0] == 200, 20)
-    log_message(f"undeleted_count={len(keys)} {recovery_s=}")
-    sys.exit(1 if keys or recovery_s is None else 0)
+def find_bug():
+    with Cluster("full-catalog") as cluster:
+        for name in cluster.list_names("catalog"):
+            cluster.kill_process(name)
+            cluster.mount_tmpfs(name, "96m")
+            cluster.start_process(name)
+        client = cluster.create_client()
+        assert wait_until(lambda: client.send_request("PUT", "/scans/")[0] == 200, 60) is not None
+        pool = ThreadPoolExecutor(8)
+        try:
+            results = pool.map(lambda key: put_object(cluster, key), range(OBJECT_COUNT))
+            keys = [key for key, is_stored in enumerate(results) if is_stored]
+        finally:
+            pool.shutdown(cancel_futures=True)
+        assert len(keys) > OBJECT_COUNT / 2, f"stored_count={len(keys)}"
+        # The rows take their space at the next checkpoint.
+        time.sleep(3)
+        for mount in cluster.mounts:
+            (mount / "padding").write_bytes(bytes(shutil.disk_usage(mount).free - RESERVED_BYTES + SHORTAGE_BYTES))
+        assert wait_until(lambda: cluster.get_status()["catalog"]["is_full"], 20) is not None
+
+        def delete_objects():
+            while keys and client.delete_keys("scans", keys[-20:])[0] == 200:
+                del keys[-20:]
+            return not keys
+
+        deletion_s = wait_until(delete_objects, 40)
+        recovery_s = wait_until(lambda: put_object(cluster, "new"), 20)
+        log_message(f"undeleted_count={len(keys)} {deletion_s=} {recovery_s=}")
+        return bool(keys) or recovery_s is None
+
+
+run_case(find_bug)

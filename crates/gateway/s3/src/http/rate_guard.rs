@@ -246,4 +246,17 @@ mod tests {
             );
         }
     }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "known issue"]
+    async fn stopped_reader_with_a_large_window_expires_within_ten_minutes() {
+        let mut guard = RateGuard::new(&LimitsConfig::default(), CurrentPermit::default());
+        guard.record_peer_window(32 << 20);
+        guard.record_write(32 << 20);
+        let elapsed = wait_for_expiry(&mut guard).await;
+        assert!(
+            elapsed <= Duration::from_mins(10),
+            "known issue: elapsed={elapsed:?}"
+        );
+    }
 }

@@ -46,4 +46,17 @@ mod tests {
         let later = now + Duration::from_secs(1);
         assert_eq!(pacer.schedule_refusal(later), Duration::ZERO);
     }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn refusals_of_all_connections_meet_the_latency_goal() {
+        let (pacer, now) = (RefusalPacer::new(1), Instant::now());
+        let connection_count = 8192;
+        let delays = (0..connection_count).map(|_| pacer.schedule_refusal(now));
+        let max_delay = delays.max().unwrap();
+        assert!(
+            max_delay <= Duration::from_millis(100),
+            "known issue: max_delay={max_delay:?}"
+        );
+    }
 }
