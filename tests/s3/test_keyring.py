@@ -105,6 +105,8 @@ def test_gateway_with_a_backup_from_before_the_activation_seals_with_the_new_key
 
 
 def test_activation_is_recorded_before_the_key_seals(cluster):
+    # A gateway that has not yet read an access key records nothing.
+    cluster.create_bucket()
     path, backup = get_keyring_path(cluster, 0), cluster.directory / "backup"
     key_id = int(run_command(BINARY, "keyring", "add-key", "--file", path).split()[2])
     run_command(BINARY, "keyring", "backup", "--file", path, "--output", backup)

@@ -400,7 +400,7 @@ fn object_above_the_watermarks_is_listed_with_the_nodes_that_can_confirm_it() {
     );
 }
 
-/// Returns the status of 8 segments whose owners each lack the 2 that their element of `hashes`
+/// Returns the status of a group whose owners each lack the 2 segments that their hash in `hashes`
 /// identifies. `is_listed` says whether they have listed the last commit.
 fn build_status_with_gaps(hashes: [u64; 6], is_listed: bool) -> ClusterStatus {
     let mut leader = Leader::new();
@@ -437,7 +437,11 @@ fn segments_outside_the_equal_gaps_of_four_owners_count_as_readable() {
         let status = build_status_with_gaps(hashes, is_listed);
         let counts = status.segments_by_reachable_projections;
         assert_eq!(status.repair.unrecoverable_count, 2, "hashes={hashes:?}");
-        assert_eq!(counts[expected_holder_count], 6, "counts={counts:?}");
+        assert_eq!(
+            counts[expected_holder_count],
+            status.segment_count - 2,
+            "counts={counts:?}"
+        );
     }
 }
 
