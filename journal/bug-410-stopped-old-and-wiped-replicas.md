@@ -11,3 +11,6 @@ of two of them, three replicas needed a snapshot, which only two could confirm.
 [bug 43](bug-043-paused-replica-retains-log.md) now uses a silent learner instead of a paused voter, and still fails without that fix.
 
 **Cost.** While one voter is down, the log grows to `max_log_bytes` or a sixteenth of the file system, whichever is less.
+
+**A second trigger,** from another tester, a model: one follower is paused beyond `retained_log_bytes`, and two others restart. That
+script showed the outage before the fix, and passes with it.
