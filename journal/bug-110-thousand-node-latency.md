@@ -10,6 +10,7 @@
 |---|---|---|---|---|---|
 | 825fc3f with timing logs | 20 | 19.8 | 4,357 | Over 1% failed | 39 |
 | 825fc3f with the fix of bug 109 | 7.5 | 6.7 | 565 | 2,290 | 0 |
+| The same, with `perf` on 24 nodes | 7.5 | 8.3 | 381 | 2,171 | 0 |
 
 In the second run, reads took 43 to 174 ms before the loss. Those that started 0.7 to 1.9 s after it took up to 2.3 s, and
 after 6.4 s they took at most 130 ms again.
@@ -29,6 +30,9 @@ second run's slowest reads:
 A gateway's read threads thus waited seven times as long as they ran. Background threads yielded as intended. The nodes'
 foreground threads also used 7 to 9 cores before any read, while the new operator's nodes joined. In the first run's logs,
 slow stripes waited for many different live nodes, for varying times that match no timeout. Locks within nodes were not sampled.
+
+From the preload to the end of the third run, foreground threads had 88% of the sampled nodes' CPU time. The largest symbol
+was `Vec::from_iter`, with 20%; its caller was not identified.
 
 **Open.** No fix was attempted. A node's share is under 1% of a core, which matters only where hundreds share a host. Control
 traffic in a lower CPU class would delay cluster maps on busy nodes.
