@@ -118,3 +118,38 @@ async fn replica_restarts_beside_two_that_await_a_snapshot() {
         "known issue: the active quorum commits no fresh entry"
     );
 }
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn two_replicas_restart_beside_one_beyond_max_log_bytes() {
+    let mut cluster = start_with_small_log(SMALL_LOG_BYTES).await;
+    let followers = list_other_hosts(&[cluster.find_leader().await]);
+    for &host in &followers[1..3] {
+        cluster.stop_host(host).await;
+        cluster.save_disk(host, &format!("image{host}"));
+        cluster.start_hosts(&[host]).await;
+    }
+    let pause = cluster.pause_host(followers[0]).await;
+    commit_large_entries(&cluster).await;
+    let running_hosts = list_other_hosts(&followers[..1]);
+    wait_until("the logs are purged", async || {
+        let is_purged = |&host: &u32| cluster.get_metric(host, "log_bytes") < 8e6;
+        running_hosts.iter().all(is_purged).then_some(())
+    })
+    .await;
+    cluster.crash_hosts(&followers[1..3]).await;
+    // A snapshot that they have confirmed must time out first.
+    sleep(Duration::from_secs(35)).await;
+    drop(pause);
+    cluster.describe_host(followers[0]).await;
+    for &host in &followers[1..3] {
+        // As after a real crash, which returns the state to its checkpoint, it has no recent hash.
+        cluster.roll_back_disk(host, &format!("image{host}"));
+        cluster.spawn_host(host);
+    }
+    let result = timeout(Duration::from_secs(8), cluster.start_hosts(&[])).await;
+    assert!(
+        result.is_ok(),
+        "known issue: the active quorum commits no fresh entry"
+    );
+}
