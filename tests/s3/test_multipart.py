@@ -119,7 +119,13 @@ def test_full_object_checksum(s3, bucket):
         complete_upload(s3, upload, parts, ChecksumCRC32=compute_crc32(b""))
     with expect_error("BadDigest"):
         complete_upload(s3, upload, parts, ChecksumType="COMPOSITE")
-    complete_upload(s3, upload, parts, ChecksumCRC32=expected, ChecksumType="FULL_OBJECT")
+    size = sum(map(len, CONTENTS))
+    for _ in range(2):
+        complete_upload(s3, upload, parts, ChecksumCRC32=expected, ChecksumType="FULL_OBJECT", MpuObjectSize=size)
+    with expect_error("BadDigest"):
+        complete_upload(s3, upload, parts, ChecksumCRC32=compute_crc32(b""))
+    with expect_error("InvalidRequest"):
+        complete_upload(s3, upload, parts, MpuObjectSize=size + 1)
     assert s3.get_object(Bucket=bucket, Key="k", ChecksumMode="ENABLED")["ChecksumCRC32"] == expected
 
 

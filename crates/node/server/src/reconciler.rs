@@ -4,6 +4,7 @@ use crate::collector::delete_confirmed_dead;
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
 use crate::planner::{Listing, ListingScope, Planner, RepairFailure};
+use crate::scrub::reverify_unrecoverable_segments;
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::{
     GetVerdicts, GroupChanges, GroupPage, IndexEntry, ListGroupChanges, LiveSegment, Verdict,
@@ -46,6 +47,7 @@ pub async fn run_reconciler(context: &Arc<NodeContext>) -> StoreError {
         never = handle_damage(context) => match never {},
         never = handle_absences(context) => match never {},
         never = retry_deferred_segments(context) => match never {},
+        never = reverify_unrecoverable_segments(context) => match never {},
     }
 }
 

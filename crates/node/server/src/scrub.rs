@@ -9,6 +9,7 @@ use coravel_protocol::node::ScrubSummary;
 use coravel_protocol::query::{IndexCursor, IndexEntry, ListGroupChanges, LiveSegment, Verdict};
 use coravel_store::{Presence, StoreError};
 use coravel_types::{DiskHealth, GroupId, MapVersion, SegmentDescriptor, SegmentId, Slot};
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::pin::pin;
@@ -25,6 +26,7 @@ const MAX_TRACKED_DAMAGE_COUNT: usize = 16_384;
 /// A requested scrub stops waiting after this long without a restored byte, once each of its
 /// remaining repairs has failed. A repair that other work starves has not failed.
 const REPAIR_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const REVERIFICATION_INTERVAL: Duration = Duration::from_secs(5);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -112,19 +114,77 @@ pub async fn check_projection(
     Ok(())
 }
 
+/// Ends the repairs that lack helpers and whose local copy is intact: a full disk refused its
+/// rewrite during recovery, or a scrub has cleared its damage mark.
+pub async fn reverify_unrecoverable_segments(context: &NodeContext) -> Infallible {
+    let mut corrupt_segments = BTreeSet::new();
+    loop {
+        sleep(REVERIFICATION_INTERVAL).await;
+        if let Err(error) = run_reverification_pass(context, &mut corrupt_segments).await {
+            tracing::debug!(%error, "cannot verify the copies of unrecoverable segments");
+        }
+    }
+}
+
+/// `corrupt_segments` have failed a verification, and are not read again while marked as damaged.
+async fn run_reverification_pass(
+    context: &NodeContext,
+    corrupt_segments: &mut BTreeSet<SegmentId>,
+) -> Result<(), MaintenanceError> {
+    let store = &context.maintenance_store;
+    let segments = context.planner.lock().get_unrecoverable_segments();
+    corrupt_segments.retain(|segment| segments.contains(segment));
+    let Some(slot) = store.get_slot().filter(|_| !segments.is_empty()) else {
+        return Ok(());
+    };
+    let presences = store
+        .stat_segments(segments.iter().copied().collect())
+        .await?;
+    let mut candidates = Vec::new();
+    for (segment, presence) in segments.into_iter().zip(presences) {
+        match presence {
+            Presence::Absent => {}
+            Presence::Damaged if corrupt_segments.contains(&segment) => {}
+            Presence::Damaged | Presence::Stored => candidates.push(segment),
+        }
+    }
+    for (segment, verdict) in context.fetch_verdicts(&candidates).await? {
+        let Verdict::Live(live) = verdict else {
+            continue;
+        };
+        match verify_digest(context, live.descriptor).await {
+            Ok(()) => {
+                if find_missing(store, slot, vec![live]).await?.is_empty() {
+                    context.update_planner(|planner| planner.remove_pending(segment));
+                }
+            }
+            Err(error)
+                if error.is_damage()
+                    || matches!(error, StoreError::NotFound | StoreError::Io(_)) =>
+            {
+                corrupt_segments.insert(segment);
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+async fn verify_digest(
+    context: &NodeContext,
+    descriptor: SegmentDescriptor,
+) -> Result<(), StoreError> {
+    let store = &context.maintenance_store;
+    let reader = store.open_projection(descriptor.id).await?;
+    reader.verify_digest(descriptor).await
+}
+
 /// Returns whether the projection is on the device and matches `descriptor`.
 async fn verify_projection(
     context: &NodeContext,
     descriptor: SegmentDescriptor,
 ) -> Result<bool, StoreError> {
-    let verify = async {
-        let reader = context
-            .maintenance_store
-            .open_projection(descriptor.id)
-            .await?;
-        reader.verify_digest(descriptor).await
-    };
-    match verify.await {
+    match verify_digest(context, descriptor).await {
         Ok(()) => Ok(true),
         // A full disk can refuse the write that clears a damage mark.
         Err(StoreError::NotFound | StoreError::DiskFull) => Ok(false),

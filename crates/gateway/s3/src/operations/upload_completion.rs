@@ -48,9 +48,11 @@ pub(super) async fn complete_multipart_upload(
                 S3ErrorCode::NoSuchUpload | S3ErrorCode::PreconditionFailed
             ) =>
         {
-            find_completed_object(client, &name, upload, &requested)
+            let info = find_completed_object(client, &name, upload, &requested)
                 .await?
-                .ok_or(error)?
+                .ok_or(error)?;
+            check_declared_values(&info.attributes, input, &request.headers)?;
+            info
         }
         result => result?,
     };

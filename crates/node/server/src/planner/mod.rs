@@ -407,6 +407,10 @@ impl<Handle> Planner<Handle> {
         has_deferred
     }
 
+    pub fn get_unrecoverable_segments(&self) -> BTreeSet<SegmentId> {
+        self.unrecoverable.clone()
+    }
+
     /// Returns the segments whose repairs have failed for the first time since the last call.
     pub fn take_newly_parked(&mut self) -> Vec<SegmentId> {
         std::mem::take(&mut self.newly_parked).into_iter().collect()

@@ -146,6 +146,28 @@ async fn corruption_found_by_a_read_lowers_the_watermark_across_a_restart() {
 }
 
 #[tokio::test]
+async fn intact_copy_with_a_damage_mark_counts_as_stored_again_without_helpers() {
+    let cluster = Cluster::start();
+    let (mut previous, mut owner, [_, marked, _]) = start_moved_group(&cluster, |_| {}).await;
+    previous.stop_process().await;
+    owner.find_stored(&marked).flip_bit().unwrap();
+    let reply = owner
+        .read_ranges(GATEWAY, marked.header, &[marked.get_all_stripes()])
+        .await;
+    assert_eq!(reply.err(), Some(NodeFailure::Corrupt));
+    let is_incomplete = create_incompleteness_check(&cluster, &marked);
+    owner
+        .wait_for_report("the watermark decreases", is_incomplete)
+        .await;
+    owner.stop_process().await;
+    // The second flip restores the record. The index keeps its damage mark.
+    owner.find_stored(&marked).flip_bit().unwrap();
+    owner.start_process();
+    owner.wait_until_complete().await;
+    owner.assert_stored(&marked).await;
+}
+
+#[tokio::test]
 async fn check_projection_restores_a_corrupt_and_an_absent_file() {
     let cluster = Cluster::start();
     let (previous, owner, [corrupt, absent, _]) = start_moved_group(&cluster, |_| {}).await;
