@@ -18,3 +18,5 @@ access key.
 **Cost:** someone with a disclosed keyring and a later catalog backup reads the access keys' IDs, descriptions and rights,
 and the CORS rules, also after a rotation. Secrets are sealed for the gateways' own keys, and are not affected. No format
 changes.
+
+Since the second fix of [bug 66](bug-066-divergent-key-activations.md), `lost_key_locks_out_hospital` fails on readiness: it does not run `keyring accept-loss`.

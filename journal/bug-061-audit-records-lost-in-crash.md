@@ -27,6 +27,11 @@ file could otherwise vanish whole. The sync thread is gone.
 three power failures. The directory's sync has no test.
 
 **Cost:** every response, reads included, waits for one to two `fdatasync` calls of the log's disk. A slow disk now slows every
-request. The published latencies were not measured again.
+request. Three alternating runs of 2 s with 4 KiB objects, on one ext4 disk of an idle 32-core virtual machine, include all other fixes:
+
+| Requests a second | GET, 1 client | GET, 32 clients | PUT, 1 client | PUT, 32 clients |
+|---|---|---|---|---|
+| 0.4.0 | 849, 924, 759 | 10,264, 10,115, 9,699 | 208, 213, 197 | 2,083, 2,048, 1,855 |
+| 2c68180 | 635, 651, 618 | 7,095, 6,855, 6,595 | 164, 178, 175 | 1,814, 1,897, 1,926 |
 
 A request that a crash interrupts, such as a large GET before its last frame, has no record. It was not answered.

@@ -37,6 +37,7 @@ without the fix.
 **Cost.** Up to 64 MiB of untouched address space per process.
 
 **Open.** On saturated CPUs the p99 still exceeds 200 ms, and uploads, which yield to reads, can get `SlowDown`. The
-remaining latency was not traced. The figures with the fix are from 12 cores only.
+remaining latency was not traced. Three more alternating runs of the full load were inconclusive, because the machine waited
+7 to 179 s for its host's CPUs: 713, 210 and 158 requests failed on 0.4.0, and 235, 378 and 29 with the fix.
 
 **Expected failure:** `tests/bugs/test_rebuild_latency.py`, case `full_load`.

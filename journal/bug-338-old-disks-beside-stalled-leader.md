@@ -19,3 +19,4 @@ whose leader died before that commit, and those must recover (CAT-2).
 
 **Cost.** One more request per host and probe round, `GetLogReport`. Earlier releases refuse it, and so give no protection. A frozen
 follower with an entry that no other log has blocks a new epoch until its disk returns or its process is stopped.
+A model tester showed that outage. The fix stays, because the loss was worse. **Expected failure:** `stalled_follower_blocks_epoch`.

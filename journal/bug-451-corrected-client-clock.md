@@ -12,3 +12,4 @@ the present by the client's clock. Otherwise it is 30 minutes after, twice the s
 
 **Cost.** A request from a clock that is over 6 s fast looks new if a proxy has queued it for as long as that error, within 3 s. A gateway cannot tell
 it from a request after a correction. A client whose clock is set back together with its gateway's gets 503 for its recent keys, for up to 30 minutes.
+A model tester showed that 503 also after a correction to a time over 3 s from the gateway's, and after a step back of 3 to 5 s.
