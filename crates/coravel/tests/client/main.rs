@@ -2,6 +2,7 @@
 
 mod commits;
 mod delayed_commits;
+mod delayed_maps;
 mod integrity;
 mod long_transfers;
 mod reads;

@@ -70,7 +70,7 @@ impl MessageQueue {
 enum TransferState {
     Sending { sent_count: usize },
     Durable(Acknowledgement, Instant),
-    Failed(String),
+    Failed { reason: String, is_denied: bool },
 }
 
 /// The state of each transfer, in the order of the targets.
@@ -121,7 +121,7 @@ fn decide_quorum(states: &[TransferState], min_sent_count: usize, quorum: usize)
     let (mut live_count, mut ready_count) = (0, 0);
     for state in states {
         let is_ready = match state {
-            TransferState::Failed(_) => continue,
+            TransferState::Failed { .. } => continue,
             TransferState::Sending { sent_count } => *sent_count >= min_sent_count,
             TransferState::Durable(..) => true,
         };
@@ -129,6 +129,18 @@ fn decide_quorum(states: &[TransferState], min_sent_count: usize, quorum: usize)
         ready_count += usize::from(is_ready);
     }
     (ready_count >= quorum || live_count < quorum).then_some(ready_count >= quorum)
+}
+
+fn has_denial(states: &[TransferState]) -> bool {
+    (states.iter()).any(|state| {
+        matches!(
+            state,
+            TransferState::Failed {
+                is_denied: true,
+                ..
+            }
+        )
+    })
 }
 
 struct Transfer {
@@ -276,6 +288,10 @@ impl TransferSet {
             let receiver = &mut self.progress.states;
             let decision =
                 decide_quorum(&receiver.borrow_and_update(), min_sent_count, self.quorum);
+            if decision == Some(false) && has_denial(&receiver.borrow()) {
+                // The node may have a later map, in which it is no owner. The next attempt needs it.
+                drop(Box::pin(self.client.refresh_map()).await);
+            }
             match decision {
                 Some(true) => return Ok(()),
                 Some(false) if self.quorum > self.min_quorum => self.quorum = self.min_quorum,
@@ -317,7 +333,7 @@ impl TransferSet {
                 .iter()
                 .zip(&self.transfers)
                 .filter_map(|(state, transfer)| match state {
-                    TransferState::Failed(reason) => {
+                    TransferState::Failed { reason, .. } => {
                         Some(format!("node {}: {reason}", transfer.target.node))
                     }
                     _ => None,
@@ -387,7 +403,13 @@ impl ProjectionSender {
             }
             Err(error) => (
                 classify_failure(&error),
-                TransferState::Failed(error.to_string()),
+                TransferState::Failed {
+                    reason: error.to_string(),
+                    is_denied: matches!(
+                        error.get_failure(),
+                        Some(NodeFailure::PermissionDenied { .. })
+                    ),
+                },
             ),
         };
         if let Some(observation) = observation {
@@ -481,9 +503,12 @@ mod tests {
         let mut states = [9, 9, 9, 9, 7, 0].map(build_sending).to_vec();
         assert_eq!(decide_quorum(&states, 7, WRITE_QUORUM), Some(true));
         assert_eq!(decide_quorum(&states, 8, WRITE_QUORUM), None);
-        states[0] = TransferState::Failed(String::new());
+        states[0] = TransferState::Failed {
+            reason: String::new(),
+            is_denied: false,
+        };
         assert_eq!(decide_quorum(&states, 7, WRITE_QUORUM), None);
-        states[1] = TransferState::Failed(String::new());
+        states[1] = states[0].clone();
         assert_eq!(decide_quorum(&states, 0, WRITE_QUORUM), Some(false));
     }
 
