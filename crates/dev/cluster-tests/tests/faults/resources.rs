@@ -70,8 +70,18 @@ async fn read_errors_are_bypassed_and_delete_nothing() -> Result<()> {
         std::os::unix::fs::symlink(path, path)?;
     }
     cluster.check_objects(&objects).await?;
-    let failure_count = cluster.read_metric("gateway0", "client_source_failures");
-    assert!(failure_count.await? > 0.0, "no read got an I/O error");
+    // The gateway may prefer the four intact nodes. While one is paused, a read must try the others.
+    let paused_nodes = ["op2-node0"];
+    cluster.pause_processes(&paused_nodes)?;
+    let resume_after_error = async {
+        wait_until("a read that gets an I/O error", async || {
+            let failure_count = cluster.read_metric("gateway0", "client_source_failures");
+            Ok(failure_count.await? > 0.0)
+        })
+        .await?;
+        Ok(cluster.resume_processes(&paused_nodes)?)
+    };
+    tokio::try_join!(cluster.check_objects(&objects), resume_after_error)?;
     let scrub_arguments = ["scrub", "start", "--wait"];
     let message = cluster
         .run_command(&scrub_arguments)
