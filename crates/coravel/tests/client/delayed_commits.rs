@@ -3,9 +3,9 @@
 use crate::support::*;
 use coravel_client::{ORDERING_TOLERANCE, Precondition, Requester, run_for_requester};
 use coravel_protocol::command::*;
-use coravel_protocol::query::{GetPosition, LookupObject};
+use coravel_protocol::query::{GetPosition, ListParts, LookupObject};
 use coravel_rpc::{CatalogClient, ClusterView};
-use coravel_types::{Assignment, LeaseId};
+use coravel_types::{Assignment, Identity, LeaseId};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -193,4 +193,86 @@ async fn write_that_conditional_writes_overtake_repeatedly_commits_before_its_de
     let write = fixture.put_object("key", &content);
     run_for_requester(request, write).await.unwrap();
     fixture.assert_content("key", &content).await;
+}
+
+/// Runs `action` at the first check of the requester, which follows a completion's confirmation of
+/// its parts and precedes the storage of its own segment.
+struct InterruptedRequest<F> {
+    action: Mutex<Option<F>>,
+}
+
+impl<F: FnOnce() + Send> Requester for InterruptedRequest<F> {
+    fn is_connected(&self) -> bool {
+        if let Some(action) = self.action.lock().unwrap().take() {
+            block_in_place(action);
+        }
+        true
+    }
+
+    fn get_arrival_interval(&self) -> Range<Instant> {
+        Instant::now() + CONDITION_TIMEOUT..Instant::now()
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn completion_is_refused_if_its_part_loses_two_projections_before_the_commit() {
+    let fixture = Fixture::start(2, |_| {}).await;
+    let (client, name) = (fixture.client.clone(), build_name("key"));
+    let (attributes, tags) = (Default::default(), Vec::new());
+    let upload = client
+        .create_upload(&name, &attributes, &tags)
+        .await
+        .unwrap();
+    let mut writer = client.start_part(&name, upload, 1, 4).await.unwrap();
+    writer.write_chunk("part".into()).await.unwrap();
+    writer.commit(&attributes).await.unwrap();
+    let parts = client.list_all_parts(&name, upload).await.unwrap().parts;
+
+    let context = &fixture.context;
+    let catalog = CatalogClient::new(context.endpoint.clone(), context.catalog_addresses.clone());
+    let query = ListParts {
+        name: name.clone(),
+        upload,
+        after_part_number: 0,
+        max_count: 1,
+    };
+    let page = catalog.run_query(query).await.unwrap();
+    let group = page.parts[0].1.segments[0].descriptor.id.group;
+    let version = catalog.run_query(GetPosition {}).await.unwrap().map_version;
+    let map = ClusterView::start(catalog)
+        .wait_for_version(version)
+        .await
+        .unwrap();
+    let owners = &map.groups[usize::from(group.0)][..2];
+    let processes = fixture.cluster.get_description().processes.iter();
+    let lost_nodes: Vec<_> = processes
+        .filter(|process| {
+            owners
+                .iter()
+                .any(|it| process.identity == Identity::Node(it.owner))
+        })
+        .map(|process| process.name.clone())
+        .collect();
+    assert_eq!(lost_nodes.len(), 2);
+
+    let fixture = Arc::new(Mutex::new(fixture));
+    let shared_fixture = fixture.clone();
+    let wipe_nodes = move || {
+        let cluster = &mut shared_fixture.lock().unwrap().cluster;
+        cluster.wipe_processes(&lost_nodes).unwrap();
+    };
+    let request = Arc::new(InterruptedRequest {
+        action: Mutex::new(Some(wipe_nodes)),
+    });
+    let completion = client.complete_upload(
+        &name,
+        upload,
+        &parts,
+        &attributes,
+        &tags,
+        Precondition::None,
+    );
+    let error = run_for_requester(request, completion).await.unwrap_err();
+    let expected = "4 owners confirmed this segment of a part";
+    assert!(error.to_string().contains(expected), "{error}");
 }

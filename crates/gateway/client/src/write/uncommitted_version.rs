@@ -53,7 +53,15 @@ impl UncommittedVersion {
         let mut refusal_count = 0;
         loop {
             let VersionSegments { client, stored, .. } = &mut self.segments;
-            client.confirm_old_acknowledgements(stored).await;
+            let new_confirmation = client.confirm_old_acknowledgements(stored);
+            if self.part_segments.is_empty() {
+                new_confirmation.await;
+            } else {
+                // A node may have lost a part's projection while the new segment was stored.
+                let segments = Vec::from_iter(self.part_segments.iter().map(|part| part.0));
+                let part_confirmation = Box::pin(client.confirm_segments(&segments));
+                self.part_segments = tokio::join!(new_confirmation, part_confirmation).1?;
+            }
             match self.send_commit(&build_operation).await? {
                 Ok(()) => break,
                 Err(CatalogError::Refused(refusal)) if refusal_count < MAX_REFUSAL_COUNT => {
@@ -144,7 +152,7 @@ impl UncommittedVersion {
         }
     }
 
-    /// Stores or confirms the affected segments again if their owners changed, their lease closed
+    /// Stores the affected segments again if their owners changed, their lease closed
     /// or the version was overtaken. Otherwise returns `refusal`.
     async fn recover_from_refusal(&mut self, refusal: Refusal) -> Result<()> {
         let is_new = |id| {
@@ -155,16 +163,7 @@ impl UncommittedVersion {
         };
         let refused_segment = match refusal {
             Refusal::TooFewAcknowledgements { segment, .. } if is_new(segment) => Some(segment),
-            Refusal::TooFewAcknowledgements { .. } => {
-                let segments: Vec<_> = self
-                    .part_segments
-                    .iter()
-                    .map(|(segment, _)| *segment)
-                    .collect();
-                self.part_segments = self.segments.client.confirm_segments(&segments).await?;
-                None
-            }
-            Refusal::LeaseClosed => None,
+            Refusal::TooFewAcknowledgements { .. } | Refusal::LeaseClosed => None,
             refusal => {
                 let client = &self.segments.client;
                 self.ordering.recover_from_refusal(client, refusal).await?;
