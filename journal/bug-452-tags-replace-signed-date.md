@@ -10,3 +10,5 @@ the key again. After another client had tagged the key, the first PUT undid the 
 **Test.** `tags_of_another_signer_keep_the_date_of_the_version` fails without the fix.
 
 **Cost.** About 12 bytes for an object that another client has tagged.
+
+The fix of [bug 551](bug-551-dropped-signed-dates.md) replaced that field.

@@ -5,7 +5,7 @@ import time
 import pytest
 
 from raw_client import RawClient, read_response
-from samples import check_object
+from samples import check_object, list_keys
 
 
 def create_earlier_client(cluster, age_s):
@@ -26,9 +26,27 @@ def test_request_that_was_signed_before_a_newer_write_is_refused(cluster, raw, s
     assert s3.get_object_tagging(Bucket=bucket, Key="key")["TagSet"] == [{"Key": "state", "Value": "newer"}]
 
 
-def send_until_acknowledged(send_request):
+def test_refusal_outlasts_the_tags_of_another_client(cluster, raw, s3, bucket):
+    queued, path = create_earlier_client(cluster, 60), f"/{bucket}/key"
+    s3.put_object(Bucket=bucket, Key="key", Body=b"scan")
+    for headers in [{}, {"user-agent": "modality/1"}]:
+        send_until_acknowledged(lambda headers=headers: raw.send_signed("DELETE", f"{path}?tagging", headers), 204)
+    assert queued.send_signed("DELETE", path).outcome == (503, "ServiceUnavailable")
+    check_object(s3, bucket, "key", b"scan")
+
+
+def test_refusal_outlasts_the_deletion_of_the_bucket(cluster, raw, s3, bucket):
+    queued, path = create_earlier_client(cluster, 60), f"/{bucket}/key"
+    assert raw.send_signed("DELETE", path).status == 204
+    s3.delete_bucket(Bucket=bucket)
+    s3.create_bucket(Bucket=bucket)
+    assert queued.send_signed("PUT", path, body=b"older").outcome == (503, "ServiceUnavailable")
+    assert list_keys(s3, bucket) == []
+
+
+def send_until_acknowledged(send_request, expected_status=200):
     """Repeat a refusal that a stall of the machine has caused. One for a date would persist."""
-    assert any(send_request().status == 200 for _ in range(3))
+    assert any(send_request().status == expected_status for _ in range(3))
 
 
 @pytest.mark.parametrize("headers", [{"x-forwarded-for": "192.0.2.1"}, {"user-agent": "modality/1"}])
@@ -45,6 +63,13 @@ def test_client_overwrites_after_it_has_corrected_a_fast_clock(cluster, s3, buck
     assert create_earlier_client(cluster, -540).send_signed("PUT", path, body=b"queued").status == 503
     send_until_acknowledged(lambda: RawClient(cluster).send_signed("PUT", path, body=b"newer"))
     check_object(s3, bucket, "key", b"newer")
+
+
+@pytest.mark.xfail(reason="known issue", raises=AssertionError)
+def test_client_overwrites_at_once_after_a_clock_correction_of_five_seconds(cluster, bucket):
+    fast, corrected = create_earlier_client(cluster, -5), RawClient(cluster, 1)
+    statuses = [client.send_signed("PUT", f"/{bucket}/key").status for client in [fast, corrected]]
+    assert statuses == [200, 200]
 
 
 def test_slow_upload_supersedes_a_write_that_its_client_signed_later(cluster, s3, bucket):

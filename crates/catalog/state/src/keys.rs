@@ -17,6 +17,8 @@ enum MarkerKind {
     RemovedSetting = 3,
     /// From feature level 5. It has no entry in the marker queue.
     ExpiredLease = 4,
+    /// From feature level 5: a signed date that another signer's has replaced in its key's row.
+    ReplacedDate = 5,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +107,13 @@ impl Key {
         Self::from_integer(MarkerKind::DeletedObject as u8)
             .add_integer(bucket.0)
             .add_text(key)
+    }
+
+    pub fn for_date_marker(bucket: BucketNumber, key: &str, signer: u32) -> Self {
+        Self::from_integer(MarkerKind::ReplacedDate as u8)
+            .add_integer(bucket.0)
+            .add_text(key)
+            .add_integer(signer)
     }
 
     pub fn for_bucket_marker(hospital: HospitalId, bucket: &str) -> Self {

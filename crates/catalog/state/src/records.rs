@@ -91,6 +91,16 @@ pub(crate) struct BucketRecord {
     pub number: BucketNumber,
     #[n(1)]
     pub created_unix_ms: u64,
+    /// The marker number of the deleted bucket of the same name. `None` below feature level 5.
+    #[n(2)]
+    pub inherited_marker_number: Option<BucketNumber>,
+}
+
+impl BucketRecord {
+    /// Returns the number under which the markers of the bucket's keys are stored.
+    pub fn get_marker_number(&self) -> BucketNumber {
+        self.inherited_marker_number.unwrap_or(self.number)
+    }
 }
 
 /// The mutation that wrote an object, a part or a delete marker.
@@ -137,9 +147,6 @@ pub(crate) struct ObjectRecord {
     /// The catalog's time before which `SetTags` is refused. `None` below feature level 5.
     #[n(9)]
     pub tags_locked_until_unix_ms: Option<u64>,
-    /// The last `SetTags` of another signer than the version's. `None` below feature level 5.
-    #[n(10)]
-    pub tags_signature: Option<SignatureDate>,
 }
 
 impl ObjectRecord {
@@ -244,4 +251,7 @@ pub(crate) struct MarkerRecord {
     /// The times of a deleted key's last version. `None` below feature level 4.
     #[n(2)]
     pub version_times: Option<VersionTimes>,
+    /// The marker number of a deleted bucket. `None` below feature level 5.
+    #[n(3)]
+    pub marker_number: Option<BucketNumber>,
 }

@@ -3,7 +3,7 @@
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
-use crate::records::{BucketNumber, BucketRecord, WriteOrder};
+use crate::records::{BucketNumber, BucketRecord, MarkerRecord, WriteOrder};
 use crate::tables::{BUCKETS, MARKERS, OBJECTS, SETTINGS, UPLOADS};
 use bytes::Bytes;
 use coravel_protocol::command::{Refusal, SettingName};
@@ -19,8 +19,9 @@ impl Batch<'_> {
         &self,
         request: &Request,
         bucket: &str,
-    ) -> RequestResult<BucketNumber> {
-        let number = self.tables.require_bucket(request.hospital, bucket)?.number;
+    ) -> RequestResult<BucketRecord> {
+        let record = self.tables.require_bucket(request.hospital, bucket)?;
+        let number = record.number;
         if request.start.0 < number.0 {
             return Err(Refusal::NoSuchBucket.into());
         }
@@ -34,7 +35,7 @@ impl Batch<'_> {
             }
             result => result?,
         }
-        Ok(number)
+        Ok(record)
     }
 
     pub(super) fn create_bucket(
@@ -76,13 +77,15 @@ impl Batch<'_> {
         let record = BucketRecord {
             number: BucketNumber(self.get_index().0),
             created_unix_ms,
+            inherited_marker_number: marker.and_then(|marker| marker.marker_number),
         };
         Arc::make_mut(&mut self.state.bucket_counts).insert(hospital, bucket_count + 1);
         Ok(self.tables.insert(BUCKETS, &key, &record)?)
     }
 
     pub(super) fn delete_bucket(&mut self, request: &Request, bucket: &str) -> RequestResult<()> {
-        let number = self.require_bucket(request, bucket)?;
+        let record = self.require_bucket(request, bucket)?;
+        let number = record.number;
         request.check_backdated_index(CommitIndex(number.0.saturating_sub(1)))?;
         let prefix = Key::from_integer(number.0);
         let limits = self.state.header.limits;
@@ -123,7 +126,13 @@ impl Batch<'_> {
             is_conditional: false,
             signature: None,
         };
-        Ok(self.add_marker(&marker_key, order)?)
+        let marker = MarkerRecord {
+            marker_number: self
+                .has_strict_recovery()
+                .then(|| record.get_marker_number()),
+            ..self.build_marker(order)
+        };
+        Ok(self.insert_marker(&marker_key, &marker)?)
     }
 
     /// Records a mutation that leaves no row, unless the marker at `key` has a later one.

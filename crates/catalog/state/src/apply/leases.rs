@@ -115,6 +115,7 @@ impl Batch<'_> {
             order: WriteOrder::default(),
             recorded_at: self.get_index(),
             version_times: None,
+            marker_number: None,
         };
         (self.tables).insert(MARKERS, &Key::for_expired_lease_marker(number), &marker)
     }

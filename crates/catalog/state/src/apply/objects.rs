@@ -4,7 +4,8 @@ use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{
-    BucketNumber, MarkerRecord, NameRecord, ObjectRecord, SegmentKey, VersionTimes, WriteOrder,
+    BucketNumber, BucketRecord, MarkerRecord, NameRecord, ObjectRecord, SegmentKey, VersionTimes,
+    WriteOrder,
 };
 use crate::tables::{MARKER_QUEUE, MARKERS, NAMES, OBJECTS};
 use bytes::Bytes;
@@ -17,6 +18,9 @@ const HTTP_DATE_RESOLUTION_MS: u64 = 1000;
 const MAX_CLOCK_SKEW_MS: u64 = 86_400_000;
 /// Covers the backoff of an SDK's first retry.
 const TAGS_LOCK_DURATION_MS: u64 = 2000;
+/// Twice the clock skew that a signature may have. No gateway accepts a date that precedes an
+/// accepted one by more.
+const MAX_DATE_DIFFERENCE_S: u64 = 1800;
 
 /// The fields that `PutObject` and `CompleteUpload` share.
 pub(super) struct ObjectWrite<'a> {
@@ -44,7 +48,6 @@ impl ObjectWrite<'_> {
             segments,
             committed_unix_ms: None,
             tags_locked_until_unix_ms: None,
-            tags_signature: None,
         }
     }
 }
@@ -59,6 +62,15 @@ pub(super) struct KeyChange {
     last_times: Option<VersionTimes>,
     /// The order index of the tags that a replacement under `Unmodified` carries over.
     kept_tags_start: Option<CommitIndex>,
+    dates: KeyDates,
+}
+
+/// The signed dates of a key after a mutation.
+struct KeyDates {
+    /// The date for the key's row.
+    last: Option<SignatureDate>,
+    /// The date of another signer that `last` replaces, and the key of its marker.
+    replaced: Option<(Key, SignatureDate)>,
 }
 
 impl Request {
@@ -91,28 +103,6 @@ impl Request {
         Ok(is_overtaken)
     }
 
-    /// Refuses the mutation if its signer signed `last` after its deadline. Returns the date that
-    /// the key stores next. The clocks of different signers are not comparable.
-    fn check_signature_date(
-        &self,
-        last: Option<SignatureDate>,
-    ) -> Result<Option<SignatureDate>, Refusal> {
-        let Some(signature) = self.signature else {
-            return Ok(last);
-        };
-        let mut date = signature.date;
-        if let Some(last) = last
-            && last.signer == date.signer
-            && last.unix_s <= signature.max_unix_s
-        {
-            if last.unix_s > signature.deadline_unix_s {
-                return Err(Refusal::SignedTooEarly);
-            }
-            date.unix_s = date.unix_s.max(last.unix_s);
-        }
-        Ok(Some(date))
-    }
-
     /// Refuses a backdated mutation unless it follows the change with the order index `last_index`.
     pub(super) fn check_backdated_index(&self, last_index: CommitIndex) -> Result<(), Refusal> {
         match self.backdated_index {
@@ -142,10 +132,11 @@ impl Batch<'_> {
         let new_segments = self.check_segments(request, write.object, 0)?;
         self.check_modified_time(&change, write.object)?;
         let named_at = self.get_index();
-        self.add_name(request, bucket, &name.key)?;
+        self.add_name(request, bucket.number, &name.key)?;
         let segments = self.add_segments(new_segments, named_at)?;
         let record = write.build_record(change.order, named_at, segments);
-        Ok(self.store_object(request, &Key::for_object(bucket, &name.key), change, record)?)
+        let key = Key::for_object(bucket.number, &name.key);
+        Ok(self.store_object(request, &key, change, record)?)
     }
 
     /// Deletes every key or, after a refusal, none.
@@ -169,12 +160,20 @@ impl Batch<'_> {
                 continue;
             }
             if let Some(current) = change.current {
-                self.tables.remove(OBJECTS, &Key::for_object(bucket, key))?;
+                self.tables
+                    .remove(OBJECTS, &Key::for_object(bucket.number, key))?;
                 self.supersede_object(request, &current)?;
                 self.state.header.object_count -= 1;
             }
-            let marker_key = Key::for_object_marker(bucket, key);
-            self.add_marker_with_times(&marker_key, change.order, change.last_times)?;
+            self.save_replaced_date(&change.dates)?;
+            let marker = MarkerRecord {
+                version_times: change.last_times,
+                ..self.build_marker(change.order)
+            };
+            self.insert_marker(
+                &Key::for_object_marker(bucket.get_marker_number(), key),
+                &marker,
+            )?;
         }
         Ok(())
     }
@@ -186,28 +185,77 @@ impl Batch<'_> {
         version: VersionId,
         sealed_tags: &Option<Bytes>,
     ) -> RequestResult<()> {
-        let key = Key::for_object(self.require_bucket(request, &name.bucket)?, &name.key);
+        let bucket = self.require_bucket(request, &name.bucket)?;
+        let key = Key::for_object(bucket.number, &name.key);
         let mut record = self.tables.get(OBJECTS, &key)?.ok_or(Refusal::NoSuchKey)?;
         if record.summary.version != version {
             return Err(Refusal::PreconditionFailed.into());
         }
         // The gateway may have looked up `version` long after the request arrived.
         request.check_backdated_index(record.order.start)?;
-        let date = request.check_signature_date(record.order.signature)?;
-        if date.map(|it| it.signer) == record.order.signature.map(|it| it.signer) {
-            record.order.signature = date;
-        } else {
-            record.tags_signature = request.check_signature_date(record.tags_signature)?;
-        }
+        let dates =
+            self.check_signature_date(request, bucket, &name.key, record.order.signature)?;
         if self.are_tags_locked(&record) {
             return Err(Refusal::TagsLocked.into());
         }
         if !request.check_overtaken(record.tags_start)? {
             record.tags_start = request.order_index;
             record.sealed_tags = sealed_tags.clone();
+            record.order.signature = dates.last;
+            self.save_replaced_date(&dates)?;
             self.tables.insert(OBJECTS, &key, &record)?;
         }
         Ok(())
+    }
+
+    /// Refuses the mutation if its signer signed a change of `key` after its deadline. `last` is the
+    /// date in the key's row. The clocks of different signers are not comparable.
+    fn check_signature_date(
+        &self,
+        request: &Request,
+        bucket: BucketRecord,
+        key: &str,
+        last: Option<SignatureDate>,
+    ) -> RequestResult<KeyDates> {
+        let Some(signature) = request.signature else {
+            return Ok(KeyDates {
+                last,
+                replaced: None,
+            });
+        };
+        let mut date = signature.date;
+        let build_key = |signer| Key::for_date_marker(bucket.get_marker_number(), key, signer);
+        let previous = match last {
+            Some(last) if last.signer != date.signer => {
+                let marker = self.tables.get(MARKERS, &build_key(date.signer))?;
+                marker.and_then(|marker| marker.order.signature)
+            }
+            last => last,
+        };
+        if let Some(previous) = previous.filter(|it| it.unix_s <= signature.max_unix_s) {
+            if previous.unix_s > signature.deadline_unix_s {
+                return Err(Refusal::SignedTooEarly.into());
+            }
+            date.unix_s = date.unix_s.max(previous.unix_s);
+        }
+        let min_unix_s = signature.date.unix_s.saturating_sub(MAX_DATE_DIFFERENCE_S);
+        let replaced = last.filter(|last| last.signer != date.signer && last.unix_s >= min_unix_s);
+        Ok(KeyDates {
+            last: Some(date),
+            replaced: replaced.map(|replaced| (build_key(replaced.signer), replaced)),
+        })
+    }
+
+    fn save_replaced_date(&mut self, dates: &KeyDates) -> StateResult<()> {
+        let Some((key, date)) = &dates.replaced else {
+            return Ok(());
+        };
+        // A start of 0 leaves the marker horizon, which concerns deletions, unchanged.
+        let order = WriteOrder {
+            signature: Some(*date),
+            ..WriteOrder::default()
+        };
+        self.add_marker(key, order)
     }
 
     fn are_tags_locked(&self, record: &ObjectRecord) -> bool {
@@ -229,26 +277,31 @@ impl Batch<'_> {
     pub(super) fn check_key_change(
         &mut self,
         request: &Request,
-        bucket: BucketNumber,
+        bucket: BucketRecord,
         key: &str,
         precondition: Precondition,
     ) -> RequestResult<KeyChange> {
-        let current = self.tables.get(OBJECTS, &Key::for_object(bucket, key))?;
+        let object_key = Key::for_object(bucket.number, key);
+        let current = self.tables.get(OBJECTS, &object_key)?;
         check_precondition(precondition, current.as_ref())?;
         let (last_order, last_times) = match &current {
             Some(current) => (Some(current.order), Some(current.get_times())),
             None => self
-                .find_marker(request, &Key::for_object_marker(bucket, key))?
+                .find_marker(
+                    request,
+                    &Key::for_object_marker(bucket.get_marker_number(), key),
+                )?
                 .map_or((None, None), |marker| {
                     (Some(marker.order), marker.version_times)
                 }),
         };
-        request.check_signature_date(current.as_ref().and_then(|it| it.tags_signature))?;
+        let last_date = last_order.and_then(|last| last.signature);
+        let dates = self.check_signature_date(request, bucket, key, last_date)?;
         let order = WriteOrder {
             start: request.order_index,
             // A backdated mutation may be older than those that it would overtake.
             is_conditional: precondition != Precondition::None || request.backdated_index.is_some(),
-            signature: request.check_signature_date(last_order.and_then(|last| last.signature))?,
+            signature: dates.last,
         };
         let overtaking_order = match last_order {
             Some(last) if request.check_overtaken(last.start)? => Some(last),
@@ -265,12 +318,13 @@ impl Batch<'_> {
         let keeps_tags = matches!(precondition, Precondition::Unmodified { .. });
         let tags_index = request.tags_index.max(Some(request.get_checked_index()));
         if !keeps_tags && tags_start >= tags_index {
-            self.lock_tags(&Key::for_object(bucket, key))?;
+            self.lock_tags(&object_key)?;
             return Err(Refusal::TagsConflict.into());
         }
         Ok(KeyChange {
             kept_tags_start: tags_start.filter(|_| keeps_tags),
             order,
+            dates,
             current,
             is_overtaken: overtaking_order.is_some(),
             last_times: last_times.filter(|_| self.has_strict_ordering()),
@@ -318,6 +372,7 @@ impl Batch<'_> {
             Some(current) => self.supersede_object(request, &current)?,
             None => self.state.header.object_count += 1,
         }
+        self.save_replaced_date(&change.dates)?;
         record.tags_start = change.kept_tags_start.unwrap_or_default();
         record.committed_unix_ms = self.has_strict_ordering().then_some(self.unix_ms);
         self.tables.insert(OBJECTS, key, &record)
@@ -356,24 +411,23 @@ impl Batch<'_> {
     }
 
     pub(super) fn add_marker(&mut self, key: &Key, order: WriteOrder) -> StateResult<()> {
-        self.add_marker_with_times(key, order, None)
+        self.insert_marker(key, &self.build_marker(order))
     }
 
-    fn add_marker_with_times(
-        &mut self,
-        key: &Key,
-        order: WriteOrder,
-        version_times: Option<VersionTimes>,
-    ) -> StateResult<()> {
-        let recorded_at = self.get_index();
-        let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
-        self.tables.insert(MARKER_QUEUE, &queue_key, &recorded_at)?;
-        let marker = MarkerRecord {
+    pub(super) fn build_marker(&self, order: WriteOrder) -> MarkerRecord {
+        MarkerRecord {
             order,
-            recorded_at,
-            version_times,
-        };
-        self.tables.insert(MARKERS, key, &marker)
+            recorded_at: self.get_index(),
+            version_times: None,
+            marker_number: None,
+        }
+    }
+
+    pub(super) fn insert_marker(&mut self, key: &Key, marker: &MarkerRecord) -> StateResult<()> {
+        let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
+        self.tables
+            .insert(MARKER_QUEUE, &queue_key, &marker.recorded_at)?;
+        self.tables.insert(MARKERS, key, marker)
     }
 }
 

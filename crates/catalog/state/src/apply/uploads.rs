@@ -20,7 +20,7 @@ impl Batch<'_> {
         created_unix_ms: u64,
         sealed_attributes: &Bytes,
     ) -> RequestResult<()> {
-        let bucket = self.require_bucket(request, &name.bucket)?;
+        let bucket = self.require_bucket(request, &name.bucket)?.number;
         let key = Key::for_upload(bucket, &name.key, id);
         let is_new = self.tables.get(UPLOADS, &key)?.is_none();
         ensure_valid!(is_new, "upload {id} already exists");
@@ -87,8 +87,8 @@ impl Batch<'_> {
     ) -> RequestResult<()> {
         let name = write.name;
         let bucket = self.require_bucket(request, &name.bucket)?;
-        let object_key = Key::for_object(bucket, &name.key);
-        let upload_key = Key::for_upload(bucket, &name.key, id);
+        let object_key = Key::for_object(bucket.number, &name.key);
+        let upload_key = Key::for_upload(bucket.number, &name.key, id);
         let completion = Some(hash_completion(id, parts));
         let Some(upload) = self.tables.get(UPLOADS, &upload_key)? else {
             return match self.tables.get(OBJECTS, &object_key)? {
@@ -197,7 +197,8 @@ impl Batch<'_> {
         name: &ObjectName,
         id: UploadId,
     ) -> RequestResult<(Key, UploadRecord)> {
-        let key = Key::for_upload(self.require_bucket(request, &name.bucket)?, &name.key, id);
+        let bucket = self.require_bucket(request, &name.bucket)?;
+        let key = Key::for_upload(bucket.number, &name.key, id);
         let upload = self
             .tables
             .get(UPLOADS, &key)?

@@ -143,7 +143,7 @@ define_frozen! {
     struct BucketRecord => live::BucketRecord {
         number: BucketNumber,
         created_unix_ms: u64,
-    }
+    } with { inherited_marker_number: None }
 
     struct Setting => coravel_protocol::query::Setting {
         revision: CommitIndex,
@@ -170,7 +170,7 @@ define_frozen! {
         sealed_tags: Option<Bytes>,
         tags_start: CommitIndex,
         segments: Vec<SegmentKey>,
-    } with { committed_unix_ms: None, tags_locked_until_unix_ms: None, tags_signature: None }
+    } with { committed_unix_ms: None, tags_locked_until_unix_ms: None }
 
     struct UploadRecord => live::UploadRecord {
         created_at: CommitIndex,
@@ -207,5 +207,5 @@ define_frozen! {
     struct MarkerRecord => live::MarkerRecord {
         order: WriteOrder,
         recorded_at: CommitIndex,
-    } with { version_times: None }
+    } with { version_times: None, marker_number: None }
 }

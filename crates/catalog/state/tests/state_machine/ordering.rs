@@ -523,3 +523,57 @@ fn tags_of_another_signer_keep_the_date_of_the_version() {
         }
     }
 }
+
+#[test]
+fn date_of_each_signer_outlasts_the_changes_of_other_signers() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+    let [first, second, third] = [(); 3].map(|()| harness.build_object(&[0]));
+    let deletion = build_delete("a", Precondition::None);
+    let operations = [
+        build_put("a", &first, Precondition::None),
+        build_set_tags(&first, "tags"),
+        build_set_tags(&first, "other tags"),
+        build_put("a", &second, Precondition::None),
+        deletion.clone(),
+        build_put("a", &third, Precondition::None),
+    ];
+    for (last_signer, operation) in (0..).zip(operations) {
+        mutate_signed(&mut harness, last_signer, 100, operation).unwrap();
+        for signer in 0..=last_signer {
+            assert_eq!(
+                mutate_signed(&mut harness, signer, 98, deletion.clone()),
+                Err(Refusal::SignedTooEarly),
+                "signer={signer} last_signer={last_signer}"
+            );
+        }
+    }
+    assert_eq!(mutate_signed(&mut harness, 0, 99, deletion), Ok(()));
+}
+
+#[test]
+fn dates_outlast_the_deletion_of_their_bucket() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+    let put_object = |harness: &mut Harness, signer, unix_s| {
+        let put = build_put("a", &harness.build_object(&[0]), Precondition::None);
+        mutate_signed(harness, signer, unix_s, put)
+    };
+    put_object(&mut harness, 1, 100).unwrap();
+    mutate_signed(&mut harness, 2, 100, build_delete("a", Precondition::None)).unwrap();
+    for _ in 0..2 {
+        let bucket = build_lookup("a").name.bucket;
+        let deletion = Operation::DeleteBucket {
+            bucket: bucket.clone(),
+        };
+        harness.mutate_now(deletion).unwrap();
+        let creation = Operation::CreateBucket {
+            bucket,
+            created_unix_ms: 0,
+        };
+        harness.mutate_now(creation).unwrap();
+        for signer in [1, 2] {
+            let outcome = put_object(&mut harness, signer, 98);
+            assert_eq!(outcome, Err(Refusal::SignedTooEarly), "signer={signer}");
+        }
+    }
+    assert_eq!(put_object(&mut harness, 1, 100), Ok(()));
+}
