@@ -10,4 +10,4 @@ a wrong 304, and `aws s3 sync` skipped an overwrite.
 **Test.** `test_one_slow_replica_dates_no_version_in_the_past` fails without the fix.
 
 **Cost.** While the clocks differ, the writes that start at one moment in every 10 s wait for two more queries, at most 1 s.
-Two slow replicas can still backdate versions.
+Two slow replicas can still backdate versions. [Bug 552](bug-552-clock-query-timeout.md) followed.

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from cluster import run_command, start_cluster, wait_until
+from test_queued_writes import create_earlier_client
 
 pytestmark = pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
 
@@ -32,6 +33,18 @@ def test_fast_gateway_dates_no_version_in_the_future():
             client.put_object(Bucket=bucket, Key="report", Body=b"scan")
             modified_at = client.head_object(Bucket=bucket, Key="report")["LastModified"].timestamp()
             assert started_at - 2 < modified_at < started_at + 300
+
+
+@pytest.mark.parametrize("offset", ["-60", "+60"])
+def test_client_overwrites_after_a_clock_correction_beside_a_wrong_gateway_clock(offset):
+    with start_cluster("--gateways", 2) as cluster:
+        gateway, path = cluster.get_gateway(1), f"/{cluster.create_bucket()}/key"
+        cluster.stop_process(gateway)
+        cluster.start_process(add_faketime(gateway, f"FAKETIME={offset}"))
+        assert create_earlier_client(cluster, -600).send_signed("PUT", path).status == 200
+        assert create_earlier_client(cluster, -540).send_signed("PUT", path).status == 503
+        # A slow gateway does not await the comparison of the clocks, and repeats it every 10 s.
+        wait_until(lambda: create_earlier_client(cluster, 0).send_signed("PUT", path).status == 200, "an overwrite", 25)
 
 
 def test_one_slow_replica_dates_no_version_in_the_past(tmp_path):

@@ -168,7 +168,8 @@ impl UncommittedVersion {
                 let client = &self.segments.client;
                 self.ordering.recover_from_refusal(client, refusal).await?;
                 self.segments
-                    .set_record_position(self.ordering.get_position())?;
+                    .set_record_position(self.ordering.get_position())
+                    .await?;
                 // Salvage takes the version's order from the record of its last segment.
                 self.segments
                     .stored

@@ -195,7 +195,7 @@ impl VersionWriter {
         let start = version.client.select_timely_start(start).await?;
         let mut ordering = MutationOrdering::new(&version.client, start)?;
         ordering.may_be_overtaken = !matches!(version.template.role, SegmentRole::Part { .. });
-        version.set_record_position(ordering.get_position())?;
+        version.set_record_position(ordering.get_position()).await?;
         let record_attributes = &mut version.template.attributes;
         record_attributes.etag = attributes.etag;
         record_attributes.checksum.clone_from(&attributes.checksum);
@@ -238,7 +238,9 @@ impl VersionSegments {
 
     /// Sets the position by which salvage orders the version, unless the requester has gone: a
     /// position that was read after that could follow the requester's next write (I11).
-    pub fn set_record_position(&mut self, position: CatalogPosition) -> Result<()> {
+    pub async fn set_record_position(&mut self, position: CatalogPosition) -> Result<()> {
+        let catalog = self.client.0.monitor.get_view().get_catalog();
+        self.client.0.positions.require_clock_check(catalog).await?;
         check_requester()?;
         self.template.start_incarnation = position.incarnation;
         self.template.start_index = position.index;
