@@ -4,6 +4,8 @@ import gzip
 import hashlib
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from urllib.parse import quote
+from xml.etree import ElementTree
 
 import pytest
 from botocore.exceptions import ClientError
@@ -133,6 +135,25 @@ def test_unusual_keys(s3, bucket):
     deleted = s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": key} for key in [*keys, "absent"]]})
     assert [entry["Key"] for entry in deleted["Deleted"]] == [*keys, "absent"]
     assert list_keys(s3, bucket) == ["\x01\n", "copy"]
+
+
+@pytest.mark.parametrize("key", ["a\x01b", "a\uffffb"])
+def test_responses_omit_a_key_that_xml_cannot_represent(s3, bucket, key):
+    upload = {"Bucket": bucket, "Key": key}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    etag = s3.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]
+    assert [part["ETag"] for part in s3.list_parts(**upload)["Parts"]] == [etag]
+    assert s3.list_multipart_uploads(Bucket=bucket, EncodingType="url")["Uploads"][0]["Key"] == quote(key)
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    check_object(s3, bucket, key, b"part")
+    assert s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": key}]})["Deleted"] == [{}]
+    assert list_keys(s3, bucket) == []
+
+
+@pytest.mark.xfail(reason="known issue", raises=ElementTree.ParseError)
+def test_listing_of_a_control_character_is_well_formed_without_encoding_type(s3, raw, bucket):
+    s3.put_object(Bucket=bucket, Key="a\x01b")
+    ElementTree.fromstring(raw.send_signed("GET", f"/{bucket}").body)
 
 
 @pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])

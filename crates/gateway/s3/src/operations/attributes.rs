@@ -32,6 +32,12 @@ const ONLINE_STORAGE_CLASSES: [&str; 5] = [
 const MAX_USER_METADATA_SIZE: usize = 2048;
 const MAX_STORED_HEADERS_SIZE: usize = 4096;
 
+/// Returns a key for a response that only repeats it, unless XML 1.0 cannot represent it.
+pub(super) fn filter_xml_key(key: String) -> Option<String> {
+    let is_allowed = |it| matches!(it, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
+    key.chars().all(is_allowed).then_some(key)
+}
+
 pub(super) fn create_name(bucket: &str, key: &str) -> ObjectName {
     ObjectName {
         bucket: bucket.to_owned(),

@@ -1,6 +1,6 @@
 //! DeleteObject and DeleteObjects.
 
-use super::attributes::create_name;
+use super::attributes::{create_name, filter_xml_key};
 use super::conditions::{convert_commit_result, resolve_precondition};
 use super::{Operations, Reply};
 use crate::error::IntoS3Result;
@@ -76,7 +76,7 @@ pub(super) async fn delete_objects(
         .await
         .into_s3()?;
     let deleted = delete.objects.into_iter().map(|object| DeletedObject {
-        key: Some(object.key),
+        key: filter_xml_key(object.key),
         ..Default::default()
     });
     Ok(S3Response::new(DeleteObjectsOutput {

@@ -2,7 +2,7 @@
 
 use super::attributes::{
     convert_algorithm, convert_checksum_type, convert_time, create_name, create_owner,
-    create_with_checksums, get_storage_class, parse_metadata,
+    create_with_checksums, filter_xml_key, get_storage_class, parse_metadata,
 };
 use super::list::parse_page_size;
 use super::tagging::parse_tag_header;
@@ -66,7 +66,7 @@ pub(super) async fn create_multipart_upload(
         .into_s3()?;
     Ok(S3Response::new(CreateMultipartUploadOutput {
         bucket: Some(input.bucket),
-        key: Some(input.key),
+        key: filter_xml_key(input.key),
         upload_id: Some(upload.to_string()),
         checksum_algorithm: convert_algorithm(&attributes),
         checksum_type: convert_checksum_type(&attributes),
@@ -153,7 +153,7 @@ pub(super) async fn list_parts(
     });
     Ok(S3Response::new(ListPartsOutput {
         bucket: Some(input.bucket),
-        key: Some(input.key),
+        key: filter_xml_key(input.key),
         upload_id: Some(input.upload_id),
         checksum_algorithm: convert_algorithm(&listing.upload.attributes),
         checksum_type: convert_checksum_type(&listing.upload.attributes),

@@ -1,6 +1,8 @@
 //! CompleteMultipartUpload.
 
-use super::attributes::{convert_checksum_type, create_name, create_with_checksums, find_checksum};
+use super::attributes::{
+    convert_checksum_type, create_name, create_with_checksums, filter_xml_key, find_checksum,
+};
 use super::conditions::{convert_commit_result, resolve_precondition};
 use super::multipart::parse_upload_id;
 use super::{Operations, Reply};
@@ -61,7 +63,7 @@ pub(super) async fn complete_multipart_upload(
         CompleteMultipartUploadOutput {
             location: Some(request.uri.path().to_owned()),
             bucket: Some(name.bucket),
-            key: Some(name.key),
+            key: filter_xml_key(name.key),
             checksum_type: convert_checksum_type(&info.attributes),
             ..Default::default()
         }

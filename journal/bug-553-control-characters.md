@@ -1,0 +1,13 @@
+# Bug 553: a control character in a key broke XML responses
+
+**Found by** a model tester. With U+0001 or U+FFFF in the key, boto3 could not parse the response of CreateMultipartUpload, and reported 500.
+
+**Cause.** XML 1.0 cannot represent those characters, not even as references.
+
+**Fix.** The responses that only repeat the request's key omit it then: CreateMultipartUpload, ListParts, CompleteMultipartUpload and DeleteObjects.
+
+**Test.** `test_responses_omit_a_key_that_xml_cannot_represent` fails without the fix.
+
+**Open.** A listing must name the key, which `encoding-type=url` allows. Without that parameter it still has a character reference, which
+strict parsers refuse. Encoding it unasked, or omitting it, would give other parsers a wrong key or an incomplete listing without an error.
+**Expected failure:** `test_listing_of_a_control_character_is_well_formed_without_encoding_type`.
