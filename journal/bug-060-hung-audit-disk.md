@@ -11,4 +11,4 @@ ends readiness, and new requests get 503. The time is counted in polls, so a pau
 
 **Tests:** `test_hung_log_withholds_responses_and_ends_readiness` fails on 0.3.0. The script passes.
 
-**Cost:** requests of those first 10 s wait until the disk returns or their client leaves.
+**Cost:** requests of those first 10 s wait until the disk returns, or [for 20 s](bug-442-hung-audit-disk.md).

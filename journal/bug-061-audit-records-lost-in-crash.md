@@ -24,7 +24,7 @@ sync. A failed sync fails those responses like a failed write. The directory is 
 file could otherwise vanish whole. The sync thread is gone.
 
 **Test:** `response_is_released_only_after_a_successful_sync` fails without the fix. The script passes: 60 of 60 records after
-three power failures. The directory's sync has no test.
+three power failures. `directory_of_a_new_log_is_synced_after_the_file_exists` fails without the directory's sync.
 
 **Cost:** every response, reads included, waits for one to two `fdatasync` calls of the log's disk. A slow disk now slows every
 request. Three alternating runs of 2 s with 4 KiB objects, on one ext4 disk of an idle 32-core virtual machine, include all other fixes:

@@ -79,3 +79,23 @@ def test_hung_log_withholds_responses_and_ends_readiness(cluster, raw, bucket, l
         # The log was rotated during the write, so the old file may be gone.
         assert response.headers["x-amz-request-id"] in [it["request_id"] for it in cluster.read_audit_records()]
     wait_until(lambda: raw.send_signed("GET", path).status == 200, "recovery")
+
+
+def test_response_fails_if_the_log_hangs_for_long(cluster, raw, bucket, log_path):
+    path = f"/{bucket}"
+    wait_until(lambda: cluster.is_ready(cluster.get_gateway()), "readiness")
+    log_path.unlink()
+    os.mkfifo(log_path)
+    with log_path.open("r+b", buffering=0) as pipe, raw.open_connection() as connection:
+        os.set_blocking(pipe.fileno(), False)
+        while pipe.write(bytes(4096)):
+            pass
+        connection.settimeout(90)
+        connection.sendall(raw.encode_head("GET", path, raw.sign_v4("GET", path, {})))
+        response = read_response(connection)
+        log_path.unlink()
+        pipe.read()
+        assert response.outcome == (503, "ServiceUnavailable")
+        wait_until(lambda: raw.send_signed("GET", path).status == 200, "recovery")
+    statuses = {record["request_id"]: record["status"] for record in cluster.read_audit_records()}
+    assert statuses[response.headers["x-amz-request-id"]] == 503

@@ -10,12 +10,14 @@ use serde::Serialize;
 use std::borrow::Cow;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread;
 use std::time::Duration;
 use time::OffsetDateTime;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::time::timeout;
 
 const FORMAT_VERSION: u32 = 1;
 const QUEUE_CAPACITY: usize = 32_768;
@@ -23,6 +25,11 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A stall is counted in polls, so that a pause of the whole process is none.
 const MAX_STALLED_POLL_COUNT: u32 = 10;
+/// A response fails if the stall lasts longer. Clients commonly time out after 60 s.
+const MAX_WAITING_POLL_COUNT: u32 = 20;
+
+/// Resolves to whether the record is durable.
+pub(crate) type Confirmation = Pin<Box<dyn Future<Output = bool> + Send + Sync>>;
 
 #[derive(Clone, Debug, Serialize)]
 pub(crate) struct AuditRecord {
@@ -95,42 +102,86 @@ pub(crate) struct ResponseFailure {
     pub sent_bytes: u64,
 }
 
+struct WaitingResponse {
+    sender: oneshot::Sender<()>,
+    failure: ResponseFailure,
+    /// Set by the writer's release or by the response's timeout, whichever is first.
+    is_decided: Arc<AtomicBool>,
+}
+
+impl WaitingResponse {
+    fn new(failure: ResponseFailure, health: Arc<WriterHealth>) -> (Self, Confirmation) {
+        let (sender, mut receiver) = oneshot::channel();
+        let is_decided = Arc::new(AtomicBool::new(false));
+        let response = Self {
+            sender,
+            failure,
+            is_decided: is_decided.clone(),
+        };
+        let confirmation = async move {
+            loop {
+                if let Ok(result) = timeout(STALL_POLL_INTERVAL, &mut receiver).await {
+                    return result.is_ok();
+                }
+                if health.stalled_poll_count.load(Ordering::Relaxed) > MAX_WAITING_POLL_COUNT
+                    && !is_decided.swap(true, Ordering::Relaxed)
+                {
+                    return false;
+                }
+            }
+        };
+        (response, Box::pin(confirmation))
+    }
+}
+
 /// A record on its way to the writer.
 pub(crate) struct AuditEntry {
     pub record: AuditRecord,
-    waiting_response: Option<(oneshot::Sender<()>, ResponseFailure)>,
+    waiting_response: Option<WaitingResponse>,
     _capacity: OwnedSemaphorePermit,
 }
 
 impl AuditEntry {
     /// Returns an entry whose response becomes a 503 on failure, and its confirmation.
     #[cfg(test)]
-    pub fn create_waiting_entry() -> (Self, oneshot::Receiver<()>) {
-        let (confirmation, receiver) = oneshot::channel();
+    pub fn create_waiting_entry(health: &Arc<WriterHealth>) -> (Self, Confirmation) {
         let failure = ResponseFailure {
             status: Some(503),
             error: "ServiceUnavailable",
             sent_bytes: 0,
         };
+        let (response, confirmation) = WaitingResponse::new(failure, health.clone());
         let address = SocketAddr::from(([127, 0, 0, 1], 1));
         let entry = Self {
             record: AuditRecord::new(OffsetDateTime::UNIX_EPOCH, address, "GET".to_owned()),
-            waiting_response: Some((confirmation, failure)),
+            waiting_response: Some(response),
             _capacity: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
         };
-        (entry, receiver)
+        (entry, confirmation)
     }
 
-    pub fn release_response(self) {
-        if let Some((confirmation, _)) = self.waiting_response {
-            let _ = confirmation.send(());
+    /// Call before the record is written. Puts a timeout of the response into the record.
+    pub fn record_timeout(&mut self) {
+        let has_timed_out = |it: &mut WaitingResponse| it.is_decided.load(Ordering::Relaxed);
+        if let Some(response) = self.waiting_response.take_if(has_timed_out) {
+            self.record.record_failure(response.failure);
         }
+    }
+
+    /// Returns a corrected record instead if the response timed out while its record was written.
+    pub fn release_response(self) -> Option<AuditRecord> {
+        let is_decided = &self.waiting_response.as_ref()?.is_decided;
+        if is_decided.swap(true, Ordering::Relaxed) {
+            return Some(self.fail_response());
+        }
+        let _ = self.waiting_response?.sender.send(());
+        None
     }
 
     /// Returns the record to write once the log has recovered.
     pub fn fail_response(mut self) -> AuditRecord {
-        if let Some((_, failure)) = self.waiting_response {
-            self.record.record_failure(failure);
+        if let Some(response) = self.waiting_response {
+            self.record.record_failure(response.failure);
         }
         self.record
     }
@@ -140,23 +191,29 @@ impl AuditEntry {
 pub(crate) struct AuditPermit {
     sender: mpsc::Sender<AuditEntry>,
     capacity: OwnedSemaphorePermit,
+    health: Arc<WriterHealth>,
 }
 
 impl AuditPermit {
-    /// With `failure`, the receiver gets a value once `record` is durable. If it gets an error
-    /// instead, the log will say `failure`, and the caller must answer accordingly.
-    pub fn write_record(
-        self,
-        record: AuditRecord,
-        failure: Option<ResponseFailure>,
-    ) -> oneshot::Receiver<()> {
-        let (confirmation, receiver) = oneshot::channel();
+    /// Writes the record of a response that does not wait for it.
+    pub fn write_record(self, record: AuditRecord) {
+        self.send_entry(record, None);
+    }
+
+    /// If the result resolves to false, the log will say `failure`, and the caller must answer
+    /// accordingly.
+    pub fn confirm_record(self, record: AuditRecord, failure: ResponseFailure) -> Confirmation {
+        let (response, confirmation) = WaitingResponse::new(failure, self.health.clone());
+        self.send_entry(record, Some(response));
+        confirmation
+    }
+
+    fn send_entry(self, record: AuditRecord, waiting_response: Option<WaitingResponse>) {
         let _ = self.sender.send(AuditEntry {
             record,
-            waiting_response: failure.map(|failure| (confirmation, failure)),
+            waiting_response,
             _capacity: self.capacity,
         });
-        receiver
     }
 }
 
@@ -220,6 +277,7 @@ impl AuditLog {
         Some(AuditPermit {
             sender: self.sender.clone(),
             capacity: self.capacity.clone().try_acquire_owned().ok()?,
+            health: self.health.clone(),
         })
     }
 
@@ -240,7 +298,7 @@ impl AuditLog {
 
 impl AuditWriterHandle {
     pub async fn wait_until_flushed(self) -> Result<(), GatewayError> {
-        match tokio::time::timeout(FLUSH_TIMEOUT, self.completion).await {
+        match timeout(FLUSH_TIMEOUT, self.completion).await {
             Ok(Ok(())) => Ok(()),
             _ => Err(GatewayError::AuditIncomplete { path: self.path }),
         }

@@ -23,12 +23,18 @@ const MAX_WRITE_COUNT: u32 = 4;
 /// Exceeds the record of a DeleteObjects with 1,000 keys.
 const MAX_LINE_SIZE: u64 = 8 << 20;
 
+type SyncFunction = fn(&File) -> io::Result<()>;
+
 fn open_file(path: &Path) -> io::Result<File> {
+    open_file_with_sync(path, File::sync_all)
+}
+
+fn open_file_with_sync(path: &Path, sync_directory: SyncFunction) -> io::Result<File> {
     let mut options = OpenOptions::new();
     options.read(true).append(true).create(true).mode(0o600);
     let mut file = options.open(path)?;
     if file.metadata()?.is_file() {
-        sync_directory_entry(path)?;
+        sync_directory_entry(path, sync_directory)?;
     }
     // A crash can leave a partial line, which must not corrupt the next record.
     if let Some(offset) = file.metadata()?.len().checked_sub(1) {
@@ -48,13 +54,13 @@ fn open_file(path: &Path) -> io::Result<File> {
 }
 
 /// Makes the name of a new file at `path` durable, which a sync of the file does not.
-fn sync_directory_entry(path: &Path) -> io::Result<()> {
+fn sync_directory_entry(path: &Path, sync_directory: SyncFunction) -> io::Result<()> {
     // A rotation may have renamed the file already.
     let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
     match File::open(path.with_file_name("")) {
         // A process that cannot list the directory cannot sync it either.
         Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
-        directory => directory?.sync_all(),
+        directory => sync_directory(&directory?),
     }
 }
 
@@ -67,7 +73,7 @@ pub(crate) struct AuditWriter {
     /// Lines that `file` has from `unsynced_offset` on, and that no successful sync has covered.
     unsynced_lines: Vec<u8>,
     unsynced_offset: u64,
-    sync_file: fn(&File) -> io::Result<()>,
+    sync_file: SyncFunction,
     open_file: fn(&Path) -> io::Result<File>,
 }
 
@@ -127,14 +133,12 @@ impl AuditWriter {
 
     /// Releases the responses whose lines become durable, and fails the others.
     fn write_batch(&mut self, entries: impl IntoIterator<Item = AuditEntry>) {
-        let entries = entries
-            .into_iter()
-            .map(|entry| (self.queue_line(&entry.record), entry));
+        let entries = entries.into_iter().map(|mut entry| {
+            entry.record_timeout();
+            (self.queue_line(&entry.record), entry)
+        });
         let mut entries = Vec::from_iter(entries);
-        if !self.is_failing() {
-            let result = self.commit_lines();
-            self.record_failure(result);
-        }
+        self.commit_unless_failing();
         let mut failed_records = Vec::new();
         while let Some((size, entry)) = entries.pop_if(|_| !self.unwritten_lines.is_empty()) {
             self.unwritten_lines
@@ -145,7 +149,19 @@ impl AuditWriter {
             self.queue_line(record);
         }
         for (_, entry) in entries {
-            entry.release_response();
+            if let Some(correction) = entry.release_response() {
+                self.queue_line(&correction);
+            }
+        }
+        if !self.unwritten_lines.is_empty() {
+            self.commit_unless_failing();
+        }
+    }
+
+    fn commit_unless_failing(&mut self) {
+        if !self.is_failing() {
+            let result = self.commit_lines();
+            self.record_failure(result);
         }
     }
 
@@ -261,6 +277,7 @@ impl AuditWriter {
 mod tests {
     use super::*;
     use std::sync::atomic::AtomicU32;
+    use std::sync::{Barrier, Once};
     use tempfile::TempDir;
 
     fn open_writer() -> (TempDir, AuditWriter) {
@@ -276,22 +293,72 @@ mod tests {
     }
 
     #[test]
-    fn response_is_released_only_after_a_successful_sync() {
+    fn directory_of_a_new_log_is_synced_after_the_file_exists() {
+        let directory = TempDir::new().unwrap();
+        let [link, target] = ["link", "logs/audit"].map(|name| directory.path().join(name));
+        fs::create_dir(target.parent().unwrap()).unwrap();
+        std::os::unix::fs::symlink(target, &link).unwrap();
+        let result = open_file_with_sync(&link, |directory| {
+            let descriptor = std::os::fd::AsRawFd::as_raw_fd(directory);
+            assert!(Path::new(&format!("/proc/self/fd/{descriptor}/audit")).is_file());
+            Err(io::ErrorKind::StorageFull.into())
+        });
+        assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
+    }
+
+    fn list_failures(path: &Path) -> Vec<bool> {
+        let text = fs::read_to_string(path).unwrap();
+        Vec::from_iter(text.lines().map(|line| line.contains("\"status\":503")))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn response_times_out_during_a_stall_and_its_last_record_says_so() {
+        static BARRIER: Barrier = Barrier::new(2);
         let (_directory, mut writer) = open_writer();
-        let (entry, mut confirmation) = AuditEntry::create_waiting_entry();
+        let (path, health) = (writer.path.clone(), writer.health.clone());
+        let [(written, first), (queued, second)] =
+            [(); 2].map(|()| AuditEntry::create_waiting_entry(&health));
+        writer.sync_file = |_| {
+            static STALL: Once = Once::new();
+            STALL.call_once(|| {
+                BARRIER.wait();
+                BARRIER.wait();
+            });
+            Ok(())
+        };
+        let thread = thread::spawn(move || {
+            writer.write_batch([written]);
+            writer.write_batch([queued]);
+        });
+        BARRIER.wait();
+        let mut confirmations = Box::pin(async { tokio::join!(first, second) });
+        for (poll_count, expected) in [(20, None), (21, Some((false, false)))] {
+            health
+                .stalled_poll_count
+                .store(poll_count, Ordering::Relaxed);
+            let result = tokio::time::timeout(Duration::from_mins(1), &mut confirmations).await;
+            assert_eq!(result.ok(), expected, "poll_count={poll_count}");
+        }
+        BARRIER.wait();
+        thread.join().unwrap();
+        assert_eq!(list_failures(&path), [false, true, true]);
+    }
+
+    #[tokio::test]
+    async fn response_is_released_only_after_a_successful_sync() {
+        let (_directory, mut writer) = open_writer();
+        let (entry, confirmation) = AuditEntry::create_waiting_entry(&writer.health);
         writer.write_batch([entry]);
-        assert!(confirmation.try_recv().is_ok());
+        assert!(confirmation.await);
 
         writer.sync_file = |_| Err(io::ErrorKind::StorageFull.into());
-        let (entry, mut confirmation) = AuditEntry::create_waiting_entry();
+        let (entry, confirmation) = AuditEntry::create_waiting_entry(&writer.health);
         writer.write_batch([entry]);
-        assert!(confirmation.try_recv().is_err() && writer.is_failing());
+        assert!(!confirmation.await && writer.is_failing());
 
         writer.sync_file = File::sync_data;
         writer.recover_from_failure().unwrap();
-        let text = fs::read_to_string(&writer.path).unwrap();
-        let is_failure = Vec::from_iter(text.lines().map(|line| line.contains("\"status\":503")));
-        assert_eq!(is_failure, [false, true]);
+        assert_eq!(list_failures(&writer.path), [false, true]);
     }
 
     #[test]

@@ -339,7 +339,7 @@ async fn audit_small_response(
         sent_bytes: 0,
     };
     if let Some(confirmation) = state.write_record(size, failure)
-        && confirmation.await.is_err()
+        && !confirmation.await
     {
         return complete_response(Err(create_audit_error(code)), state);
     }

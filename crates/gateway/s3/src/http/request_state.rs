@@ -5,7 +5,7 @@ use super::documents::prepare_request_document;
 use super::rate_guard::{CurrentPermit, RateGuard};
 use super::{ConnectionShares, Query};
 use crate::access::{ChunkVerifier, SignedRequest};
-use crate::audit::{AuditPermit, AuditRecord, ResponseFailure};
+use crate::audit::{AuditPermit, AuditRecord, Confirmation, ResponseFailure};
 use crate::checksum::verify_document;
 use crate::error::IntoS3Result;
 use crate::metrics::GatewayMetrics;
@@ -23,7 +23,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Instant;
-use tokio::sync::{SetOnce, oneshot};
+use tokio::sync::SetOnce;
 
 /// Fits a CompleteMultipartUpload of 10,000 parts with checksums.
 const MAX_DOCUMENT_SIZE: u64 = 4 << 20;
@@ -139,18 +139,18 @@ impl RequestState {
     }
 
     /// Writes the record of a response that ends with `final_size` more bytes, unless it has been
-    /// written. See `AuditPermit::write_record`.
+    /// written. See `AuditPermit::confirm_record`.
     pub(super) fn write_record(
         &self,
         final_size: u64,
         failure: ResponseFailure,
-    ) -> Option<oneshot::Receiver<()>> {
+    ) -> Option<Confirmation> {
         let permit = self.audit_permit.lock().take()?;
         let mut record = self.record.lock().clone();
         record.duration_us = self.started_at.elapsed().as_micros() as u64;
         record.received_bytes = self.body.lock().received_bytes;
         record.sent_bytes += final_size;
-        Some(permit.write_record(record, Some(failure)))
+        Some(permit.confirm_record(record, failure))
     }
 
     /// Waits in the queue of `access_key`, which must be authenticated.
@@ -244,7 +244,7 @@ impl Drop for RequestState {
         self.metrics.observe_request(record, duration);
         self.metrics.active_requests.dec();
         if let Some(permit) = self.audit_permit.get_mut().take() {
-            drop(permit.write_record(record.clone(), None));
+            permit.write_record(record.clone());
         }
     }
 }
@@ -288,7 +288,7 @@ pub(crate) struct ResponseBody {
     size: Option<u64>,
     /// Its clones tell the connection that a response is unfinished.
     pub(super) activity: Option<Arc<()>>,
-    withheld_frame: Option<(Option<Frame<Bytes>>, oneshot::Receiver<()>)>,
+    withheld_frame: Option<(Option<Frame<Bytes>>, Confirmation)>,
     /// The end of the connection ends the body, which has no `Content-Length`.
     pub(super) is_close_delimited: bool,
 }
@@ -316,11 +316,11 @@ impl ResponseBody {
     ) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
         loop {
             if let Some((frame, confirmation)) = &mut self.withheld_frame {
-                let result = ready!(Pin::new(confirmation).poll(context)).map(|()| frame.take());
+                let result = ready!(confirmation.as_mut().poll(context)).then(|| frame.take());
                 self.withheld_frame = None;
                 return Poll::Ready(
                     result
-                        .map_err(|_| "the audit log cannot be written".into())
+                        .ok_or_else(|| "the audit log cannot be written".into())
                         .transpose(),
                 );
             }
