@@ -8,13 +8,15 @@
 |---|---|---|
 | Committed during the stall | Yes: it may be the client's retry | The refusal is right |
 | Is conditional or changes tags, and overtook a timely write | No | Fixed: bugs [206](bug-206-plain-put-conflict.md) and [7](bug-007-tags-and-parts.md) |
-| Was acknowledged before the stall, through another gateway | No | Open |
+| Was acknowledged before the stall, through another gateway | No | Fixed, unless within about 0.2 s before |
 
-**Open.** In the third case the gateway's last position is merely old, up to 10 s on an idle gateway. Each replica could keep the times at
-which it applied each index, and return with `GetPosition` the position of a given time ago. That needs no log entry, and survives an election.
-There was no time to build it.
+**Fix.** In the third case the gateway's last position was merely old, up to 10 s on an idle gateway. A gateway now reads the position whenever it has not
+done so for 100 ms. No rule of the order changes: a busy gateway always knew such positions.
 
-**The tests are unchanged.** Their writers share a few keys, so any stall of 100 ms on a busy machine produces the first case. A test that allowed
-no refusal would fail by chance, also after that fix.
+**Test.** `test_write_during_a_pause_of_the_catalog_supersedes_an_earlier_one_of_another_gateway` fails without the fix. The original script, in which two of
+three overwrites got 503, passes.
 
-**Expected failure:** `late_position_refuses_overwrite`. Two of its three overwrites got 503, and none in the control.
+**Cost.** An idle gateway sends up to ten more queries a second.
+
+**The loads are unchanged.** Their writers share a few keys, so any stall of 100 ms on a busy machine produces the first case. A test that allowed
+no refusal would fail by chance.

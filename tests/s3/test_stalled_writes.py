@@ -238,3 +238,20 @@ def test_pipelined_request_that_waited_for_a_paused_gateway_undoes_no_newer_writ
             responses = stream.read()
     abandoned.check_newer_value("large-put")
     assert b"HTTP/1.1 503" in responses
+
+
+def test_write_during_a_pause_of_the_catalog_supersedes_an_earlier_one_of_another_gateway(cluster, s3, bucket):
+    raw = RawClient(cluster, 1)
+
+    def send_overwrite(key):
+        s3.put_object(Bucket=bucket, Key=key, Body=b"older")
+        time.sleep(0.5)
+        path = f"/{bucket}/{key}"
+        with cluster.pause_processes(cluster.list_processes(role="catalog")) as resume, raw.open_connection() as stream:
+            stream.sendall(raw.encode_head("PUT", path, raw.sign_v4("PUT", path, {"content-length": "0"})))
+            time.sleep(0.4)
+            resume()
+            return read_response(stream).status
+
+    # A stall of the machine or an election in the first 0.5 s causes a refusal too, so a series may be repeated.
+    assert any(all(send_overwrite(f"{series}-{index}") == 200 for index in range(4)) for series in range(5))

@@ -2,6 +2,7 @@
 
 use crate::lease::Lease;
 use crate::ordering::MutationOrdering;
+use crate::positions::SAMPLING_INTERVAL;
 use crate::requester::check_requester;
 use crate::{Client, Result};
 use coravel_protocol::command::{CatalogPosition, Command, Mutation, Operation, Refusal};
@@ -50,7 +51,9 @@ impl Client {
     pub(crate) async fn run_object_mutation(&self, operation: Operation) -> Result<()> {
         let catalog = self.0.monitor.get_view().get_catalog();
         let track_positions = join(
-            self.0.positions.sample_positions(catalog),
+            self.0
+                .positions
+                .sample_positions(catalog, SAMPLING_INTERVAL),
             self.advance_idle_catalog(),
         );
         tokio::select! {

@@ -79,6 +79,17 @@ impl Client {
         drop(self.query_position().await);
     }
 
+    /// Keeps the known position recent between writes, so that a write which meets a stall at its
+    /// arrival can supersede what other gateways have acknowledged before. Never returns.
+    pub async fn track_positions(self) {
+        let catalog = self.0.monitor.get_view().get_catalog();
+        (self
+            .0
+            .positions
+            .sample_positions(catalog, ORDERING_TOLERANCE))
+        .await;
+    }
+
     /// Replaces a `start` that was read long before the request's last byte, or after its deadline.
     /// Only for writes of a whole version: the catalog orders those by the start alone.
     pub(crate) async fn select_timely_start(&self, start: MutationStart) -> Result<MutationStart> {

@@ -144,11 +144,11 @@ impl PositionHistory {
     }
 
     /// Keeps the history current until it is dropped. Concurrent calls share their queries.
-    pub async fn sample_positions(&self, catalog: &CatalogClient) {
+    pub async fn sample_positions(&self, catalog: &CatalogClient, interval: Duration) {
         loop {
-            tokio::time::sleep(SAMPLING_INTERVAL).await;
+            tokio::time::sleep(interval).await;
             let last_query_at = *self.last_query_at.lock();
-            if last_query_at.is_none_or(|time| time.elapsed() >= SAMPLING_INTERVAL) {
+            if last_query_at.is_none_or(|time| time.elapsed() >= interval) {
                 // A gap in the history can only cause a refusal.
                 let _ = self.query_position(catalog).await;
             }

@@ -90,6 +90,7 @@ pub async fn run_gateway(
         ready_client.wait_until_ready().await;
         tokio::select! {
             () = access_keys.clone().run_refresh_loop() => {}
+            () = ready_client.track_positions() => {}
             () = access_keys.maintain_document() => {}
             () = access_keys.track_keyring(&readiness) => {}
             () = access_keys.track_readiness(&readiness) => {}

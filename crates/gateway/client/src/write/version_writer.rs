@@ -5,6 +5,7 @@ use super::uncommitted_version::{ConfirmedSegment, UncommittedVersion};
 use crate::admission::{Direction, TransferPermit};
 use crate::lease::WriteLease;
 use crate::ordering::{MutationOrdering, MutationStart};
+use crate::positions::SAMPLING_INTERVAL;
 use crate::requester::check_requester;
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, ObjectName};
@@ -49,7 +50,10 @@ fn spawn_position_sampler(client: &Client) -> AbortOnDropHandle<()> {
     let state = client.0.clone();
     AbortOnDropHandle::new(tokio::spawn(async move {
         let catalog = state.monitor.get_view().get_catalog();
-        state.positions.sample_positions(catalog).await;
+        state
+            .positions
+            .sample_positions(catalog, SAMPLING_INTERVAL)
+            .await;
     }))
 }
 
