@@ -8,6 +8,7 @@ leader refuses commands before that, so the log stopped growing and was never pu
 **Fix.** The log takes at most half of the space above the reserve that is free or holds it, or `retained_log_bytes` if that is more.
 
 **Test.** `log_leaves_half_of_the_space_above_the_reserve` covers only the formula, because the case needs small file systems. The
-tester's script passes: the logs stay at 26 MiB, and no PUT is refused.
+tester's script passes: the logs stay at 26 MiB. PUTs can still be refused: the limit is never below `retained_log_bytes`, and it does not
+bound the state or other files on the same file system.
 
 **Cost.** On a nearly full disk, an archive or a follower falls behind the log sooner, and then needs a snapshot.
