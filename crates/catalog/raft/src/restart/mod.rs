@@ -235,7 +235,8 @@ impl RestartState {
         }
     }
 
-    /// `undecided` is a follower's last entry, or the result of `find_committable_entry`.
+    /// `undecided` is a follower's last synced entry, or the result of `find_committable_entry`. No
+    /// commit depends on an entry that the follower is still writing.
     pub fn build_log_report(&self, applied: Option<LogId>, undecided: Option<LogId>) -> LogReport {
         LogReport {
             committed: self.committed.max(applied.filter(|_| self.is_active())),

@@ -268,6 +268,19 @@ fn simulation_with_two_old_disks_awaits_the_replica_with_every_commit() {
 }
 
 #[test]
+fn simulation_recovers_beside_a_follower_that_stalls_on_an_uncommitted_entry() {
+    for seed in 0..get_seed_count().div_ceil(100) {
+        let find_violation = |weakening| Simulation::run_with_unsynced_entry(seed, weakening).err();
+        assert_eq!(find_violation(None), None, "seed {seed}");
+        assert_eq!(
+            find_violation(Some(Weakening::ReportUnsyncedEntries)),
+            Some(Violation::NoRecovery),
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
 fn only_a_committed_entry_is_required_after_its_reporter_is_gone() {
     let round = build_round(&[0, 1, 2, 3], &[&[0, 1, 2, 3, 4]], Epoch(0));
     let log_id = Some(LogId::new(build_leader_id(1), 9));

@@ -33,7 +33,7 @@ pub fn build_log_report(replica: &Replica) -> HostLogReport {
 fn find_undecided_entry(replica: &Replica) -> Option<LogId> {
     let replication = replica.raft.metrics().borrow_watched().replication.clone();
     let Some(matched) = replication else {
-        return replica.log.get_last_log_id();
+        return replica.log.get_last_synced_log_id();
     };
     let find_entry = |voters: &BTreeSet<ReplicaId>| {
         let followers = voters.iter().filter(|&&id| id != replica.id);

@@ -6,7 +6,7 @@ use crate::restarts::{assert_unavailable, list_other_hosts, wait_for_voters};
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, SettingName};
 use coravel_rpc::CatalogClient;
-use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Revocation, SegmentId};
+use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Revocation, SegmentId, Software};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, process, time::Duration};
@@ -147,6 +147,41 @@ async fn two_followers_rejoin_beside_one_with_a_frozen_disk() {
     })
     .await;
     cluster.create_bucket("second").await;
+}
+
+#[tokio::test]
+async fn four_replicas_restart_beside_a_follower_that_stalls_on_an_uncommitted_entry() {
+    let mut cluster = Cluster::start().await;
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    writer.create_bucket("first").await.unwrap();
+    cluster.assert_buckets(&["first"]).await;
+    let leader = cluster.find_leader().await;
+    let followers = list_other_hosts(&[leader]);
+    let pause = cluster.pause_host(leader).await;
+    cluster.save_disk(leader, "image");
+    drop(pause);
+    let last_index = cluster.describe_host(followers[0]).await.last_log_index;
+    stall_log(&cluster, followers[0]);
+    cluster.crash_hosts(&followers[1..]).await;
+    let registration = Command::RegisterSoftware(Software::get_own());
+    let command = tokio::spawn(async move { writer.client.run_command(registration).await });
+    wait_until("the follower has received an entry", async || {
+        (cluster.describe_host(followers[0]).await.last_log_index > last_index).then_some(())
+    })
+    .await;
+    command.abort();
+    cluster.crash_hosts(&[leader]).await;
+    cluster.roll_back_disk(leader, "image");
+    // After 5 s the follower answers no probe.
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let hosts = list_other_hosts(&followers[..1]);
+    hosts.iter().for_each(|&host| cluster.spawn_host(host));
+    for host in hosts {
+        let list_buckets = async || cluster.list_buckets_on_host(host).await.ok();
+        cluster.describe_host(host).await;
+        let buckets = wait_until("the replica answers", list_buckets).await;
+        assert_eq!(Vec::from_iter(buckets), ["first"]);
+    }
 }
 
 /// Commits the bucket `first` on the leader and two followers, then stops those two and rolls them

@@ -33,6 +33,8 @@ pub enum Weakening {
     AllowTwoOldDisks,
     /// A restarted replica ignores every `LogReport`.
     IgnoreLogReports,
+    /// A follower's `LogReport` includes an entry whose write has not ended.
+    ReportUnsyncedEntries,
     /// A majority of the replicas that answer decides about a state hash.
     IgnoreAbsentVoters,
     /// A snapshot is sent unless a voter disputes its hash.
@@ -103,6 +105,8 @@ struct Process {
     round_id: u64,
     rounds: [ProbeRound; 2],
     reports: Vec<LogReport>,
+    /// The last entry that arrived while the disk was stalled.
+    unsynced_entry: Option<LogId>,
     next_promise: Epoch,
 }
 
@@ -254,6 +258,31 @@ impl Simulation {
         (simulation.stalled_host, simulation.is_blocked) = Default::default();
         let has_recovered = simulation.recover_hosts(&[0, 1, 2, 3, 4]);
         simulation.build_result(has_recovered)
+    }
+
+    /// Host 0 stalls in the write of an entry that only it and the leader have. The other four then
+    /// restart, the leader on an old disk.
+    pub fn run_with_unsynced_entry(
+        seed: u64,
+        weakening: Option<Weakening>,
+    ) -> Result<Coverage, Violation> {
+        let mut simulation = Self::new(seed, weakening);
+        assert!(simulation.recover_hosts(&[0, 1, 2, 3, 4]));
+        while simulation.deliver_message() {}
+        simulation.start_election(1);
+        while simulation.deliver_message() {}
+        simulation.hosts[1].images = vec![simulation.hosts[1].disk.clone()];
+        (2..REPLICA_COUNT).for_each(|host| simulation.hosts[host].process = None);
+        simulation.stalled_host = Some(0);
+        simulation.replicate_log(1);
+        while simulation.deliver_message() {}
+        simulation.roll_back_disk(1);
+        let initial_count = simulation.committed.len();
+        simulation.recover_hosts(&[1, 2, 3, 4]);
+        let has_committed = simulation.committed.len() > initial_count;
+        simulation.stalled_host = None;
+        let has_recovered = simulation.recover_hosts(&[0, 1, 2, 3, 4]);
+        simulation.build_result(has_committed && has_recovered)
     }
 
     fn run_steps(self, former_voter_step: usize) -> Result<Coverage, Violation> {

@@ -25,6 +25,7 @@ impl Simulation {
             round_id: 0,
             rounds: Default::default(),
             reports: Vec::new(),
+            unsynced_entry: None,
             next_promise: Epoch::default(),
         });
     }
@@ -154,11 +155,19 @@ impl Simulation {
     ) -> Option<Body> {
         let Host { disk, process, .. } = &self.hosts[index];
         if let Body::Probe(round_id, _) = body {
-            let report =
-                Body::ReportLog(round_id, build_log_report(index, disk, process.as_ref()?));
+            let process = process.as_ref()?;
+            let mut report = build_log_report(index, disk, process);
+            if self.weakening == Some(Weakening::ReportUnsyncedEntries) {
+                report.undecided = report.undecided.max(process.unsynced_entry);
+            }
+            let report = Body::ReportLog(round_id, report);
             self.send_message(index, sender.0, Some(sender.1), report);
         }
         if self.stalled_host == Some(index) {
+            if let Body::Append(_, log, _) = body {
+                let process = self.hosts[index].process.as_mut()?;
+                process.unsynced_entry = log.last().map(|entry| entry.0);
+            }
             return None;
         }
         let is_vote_permitted = match &body {
