@@ -6,6 +6,7 @@
 use crate::RequestError;
 use coravel_catalog_raft::restart::{Epoch, ProbeReply};
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId, SnapshotMeta, TypeConfig, Vote};
+use coravel_catalog_state::RowRanges;
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest};
 use coravel_protocol::query::Query;
 use coravel_runtime::Priority;
@@ -112,6 +113,15 @@ pub enum PeerRequest {
     /// Reply: `u64`, a checksum of the receiver's cluster map.
     #[n(21)]
     GetMapChecksum,
+    /// Reply: `RowHashes`, at `min_index` or later unless the receiver lags. Releases before 0.5.0
+    /// refuse it.
+    #[n(22)]
+    HashRows {
+        #[n(0)]
+        ranges: RowRanges,
+        #[n(1)]
+        min_index: CommitIndex,
+    },
     /// Reply: `QueryOutcome`, linearizable and from the receiver's own rows.
     #[n(20)]
     RunQuery {

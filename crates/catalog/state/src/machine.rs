@@ -11,6 +11,7 @@ use crate::lineage::Lineage;
 use crate::log_command::LogCommand;
 use crate::map_store::load_map;
 use crate::records::Header;
+use crate::row_ranges::{RangeChanges, RowHashes, RowRanges};
 use crate::snapshot::{Snapshot, import_tables};
 use crate::state_file::{StateFile, open_database};
 use crate::state_hash::{HashHistory, RunningHashes, Scrub, StateHash};
@@ -29,8 +30,8 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
 /// Version of the database and snapshot formats.
 pub const FORMAT_VERSION: u32 = 2;
@@ -109,6 +110,14 @@ impl View {
         (self.state.header.index, self.state_hash)
     }
 
+    fn hash_rows(&self, ranges: &RowRanges) -> StateResult<RowHashes> {
+        Ok(RowHashes {
+            index: self.state.header.index,
+            state_hash: self.state_hash,
+            rows_hash: ranges.hash_rows(&self.tables)?,
+        })
+    }
+
     /// Records a fault unless `rows_hash`, recomputed from this view's rows, is its state hash.
     pub fn check_rows_hash(&self, rows_hash: StateHash, faults: &FaultLatch) -> StateResult<()> {
         let (index, expected) = self.get_state_hash();
@@ -142,7 +151,34 @@ struct Shared {
     scrub: Mutex<Scrub>,
     is_scrubbed: AtomicBool,
     hash_history: Mutex<HashHistory>,
+    /// Changed only under the writer's lock.
+    tracked_ranges: Mutex<Vec<Weak<RangeChanges>>>,
     faults: FaultLatch,
+}
+
+/// Follows the hash of some rows through later commands. Two replicas can so compare them at a
+/// common commit index, although each applies its own batches.
+pub struct RowTracker {
+    machine: StateMachine,
+    initial: RowHashes,
+    changes: Arc<RangeChanges>,
+}
+
+impl RowTracker {
+    pub fn get_first_index(&self) -> CommitIndex {
+        self.initial.index
+    }
+
+    /// Returns what `StateMachine::hash_rows` would have returned after the command at `index`.
+    pub fn find_hashes(&self, index: CommitIndex) -> Option<RowHashes> {
+        let mut rows_hash = self.changes.sums.lock().find_hash(index)?;
+        rows_hash.add_hash(self.initial.rows_hash);
+        Some(RowHashes {
+            index,
+            state_hash: self.machine.find_state_hash(index)?,
+            rows_hash,
+        })
+    }
 }
 
 impl StateMachine {
@@ -158,6 +194,7 @@ impl StateMachine {
             scrub: Mutex::default(),
             is_scrubbed: AtomicBool::new(false),
             hash_history: Mutex::new(HashHistory::new(view.get_state_hash())),
+            tracked_ranges: Mutex::default(),
             view: ArcSwap::from_pointee(view),
             faults,
         })))
@@ -204,15 +241,20 @@ impl StateMachine {
             (view.file.clone(), view.state.clone(), view.state_hash)
         };
         let transaction = begin_transaction(&file.database, durability)?;
+        let mut tracked_ranges = self.0.tracked_ranges.lock();
+        tracked_ranges.retain(|changes| changes.strong_count() > 0);
         let hashes = RunningHashes {
             state_hash,
             scrub: scrub.clone(),
+            changes: (!tracked_ranges.is_empty()).then(Vec::new),
         };
         let mut batch = Batch::new(WriteTables::open_for_writing(&transaction, hashes)?, state);
-        let (outcomes, command_hashes): (Vec<_>, Vec<_>) = commands
-            .iter()
-            .map(|command| Ok((batch.apply_command(command)?, batch.finish_command()?)))
-            .collect::<StateResult<_>>()?;
+        let (mut outcomes, mut command_hashes, mut command_changes) = (vec![], vec![], vec![]);
+        for command in commands {
+            outcomes.push(batch.apply_command(command)?);
+            command_hashes.push(batch.finish_command()?);
+            command_changes.extend(batch.take_changes());
+        }
         let (mut tables, state) = batch.finish_batch();
         let (table, key) = RAFT_METADATA_ROW;
         let raft_metadata = raft_metadata.to_vec().into();
@@ -233,6 +275,9 @@ impl StateMachine {
             history.append_hash(hash);
         }
         drop(history);
+        for ranges in tracked_ranges.iter().filter_map(Weak::upgrade) {
+            (command_changes.iter()).for_each(|changes| ranges.append_command(changes));
+        }
         self.0.view.store(view);
         Ok(outcomes)
     }
@@ -245,6 +290,26 @@ impl StateMachine {
     /// Returns the hash of the state after a recent command.
     pub fn find_state_hash(&self, index: CommitIndex) -> Option<StateHash> {
         self.0.hash_history.lock().find_hash(index)
+    }
+
+    /// Hashes the stored rows in `ranges`.
+    pub fn hash_rows(&self, ranges: &RowRanges) -> Result<RowHashes, StateError> {
+        self.run_guarded(|| self.get_view().hash_rows(ranges))
+    }
+
+    /// Hashes the stored rows in `ranges`, and follows their changes until the result is dropped.
+    pub fn track_rows(&self, ranges: RowRanges) -> Result<RowTracker, StateError> {
+        let writer_guard = self.0.scrub.lock();
+        let view = self.get_view();
+        let sums = HashHistory::new((view.state.header.index, StateHash::default())).into();
+        let changes = Arc::new(RangeChanges { ranges, sums });
+        self.0.tracked_ranges.lock().push(Arc::downgrade(&changes));
+        drop(writer_guard);
+        Ok(RowTracker {
+            machine: self.clone(),
+            initial: self.run_guarded(|| view.hash_rows(&changes.ranges))?,
+            changes,
+        })
     }
 
     /// Hashes the next few stored rows. After the last row it fails unless the rows have the state
@@ -339,6 +404,7 @@ impl StateMachine {
             let mut scrub = self.0.scrub.lock();
             let view = replace_database(path, self.0.cache_size_bytes, faults, reader)?;
             *scrub = Scrub::default();
+            self.0.tracked_ranges.lock().clear();
             *self.0.hash_history.lock() = HashHistory::new(view.get_state_hash());
             self.0.view.store(Arc::new(view));
             sync_parent_directory(path, faults)

@@ -4,7 +4,9 @@
 //! rows. It detects accidents, and does not resist forgery.
 
 use crate::error::StateResult;
+use crate::keys::Key;
 use crate::machine::is_local_row;
+use crate::row_ranges::RowChange;
 use crate::tables::ReadTables;
 use coravel_types::CommitIndex;
 use minicbor::encode::{self, Write};
@@ -103,6 +105,8 @@ impl Scrub {
 pub(crate) struct RunningHashes {
     pub state_hash: StateHash,
     pub scrub: Scrub,
+    /// The writes of the current command, while a `RowTracker` exists.
+    pub changes: Option<Vec<RowChange>>,
 }
 
 impl RunningHashes {
@@ -119,6 +123,9 @@ impl RunningHashes {
         self.state_hash.add_hash(difference);
         if (table_index, key) < (self.scrub.table_index, &self.scrub.next_key[..]) {
             self.scrub.sum.add_hash(difference);
+        }
+        if let Some(changes) = &mut self.changes {
+            changes.push((table_index, Key::from_bytes(key), difference));
         }
     }
 }
@@ -140,6 +147,10 @@ impl HashHistory {
         self.last_index.0 += 1;
         self.hashes.truncate(MAX_HISTORY_LENGTH - 1);
         self.hashes.push_front(hash);
+    }
+
+    pub fn get_last_hash(&self) -> StateHash {
+        self.hashes[0]
     }
 
     pub fn find_hash(&self, index: CommitIndex) -> Option<StateHash> {

@@ -4,6 +4,7 @@ use crate::error::{StateError, StateResult};
 use crate::group_summary::GroupSummary;
 use crate::keys::{Key, KeyReader};
 use crate::records::*;
+use crate::row_ranges::{is_recording_reads, record_read};
 use crate::state_hash::RunningHashes;
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_protocol::process::ProcessRecord;
@@ -12,7 +13,7 @@ use coravel_types::tagged::{self, DecodeError};
 use coravel_types::{CommitIndex, HospitalId, MapDelta};
 use minicbor::{Decode, Decoder, Encode};
 use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
-use std::{marker::PhantomData, ops::Deref};
+use std::{iter, marker::PhantomData, ops::Deref};
 
 pub(crate) type RawBytes = &'static [u8];
 
@@ -143,6 +144,11 @@ pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawByt
     TableDefinition::new(name)
 }
 
+/// Returns the least key above `key`.
+fn build_next_key(key: &Key) -> Key {
+    key.clone().add_bytes(&[0])
+}
+
 /// Every table, opened in one transaction.
 pub(crate) struct Tables<T>(pub Vec<T>);
 pub(crate) type ReadTables = Tables<redb::ReadOnlyTable<RawBytes, RawBytes>>;
@@ -174,6 +180,9 @@ impl ReadTables {
 
 impl<T: RawTable> Tables<T> {
     pub fn get<V: Row>(&self, table: Table<V>, key: &Key) -> StateResult<Option<V>> {
+        if is_recording_reads() {
+            record_read(table.index, key, &build_next_key(key));
+        }
         let value = self.0[table.index].get(key.as_bytes())?;
         (value.map(|value| table.decode_value(value.value()))).transpose()
     }
@@ -192,10 +201,22 @@ impl<T: RawTable> Tables<T> {
         end: &Key,
     ) -> StateResult<impl Iterator<Item = StateResult<(Key, V)>> + use<'a, T, V>> {
         let rows = self.0[table.index].range(start.min(end).as_bytes()..end.as_bytes())?;
-        Ok(rows.map(move |row| {
+        let mut rows = rows.map(move |row| {
             let (key, value) = row?;
             let value = table.decode_value(value.value())?;
             Ok((Key::from_bytes(key.value()), value))
+        });
+        let bounds = is_recording_reads().then(|| (start.clone(), end.clone()));
+        Ok(iter::from_fn(move || {
+            let row: Option<StateResult<(Key, V)>> = rows.next();
+            match (&bounds, &row) {
+                (Some((start, _)), Some(Ok((key, _)))) => {
+                    record_read(table.index, start, &build_next_key(key))
+                }
+                (Some((start, end)), None) => record_read(table.index, start, end),
+                _ => {}
+            }
+            row
         }))
     }
 
@@ -216,8 +237,16 @@ impl<T: RawTable> Tables<T> {
         table: Table<V>,
         max_count: usize,
     ) -> StateResult<Vec<V>> {
-        let rows = self.0[table.index].iter()?.rev().take(max_count);
-        rows.map(|row| table.decode_value(row?.1.value())).collect()
+        let (mut values, mut start) = (Vec::new(), Key::default());
+        for row in self.0[table.index].iter()?.rev().take(max_count) {
+            let (key, value) = row?;
+            values.push(table.decode_value(value.value())?);
+            if values.len() == max_count {
+                start = Key::from_bytes(key.value());
+            }
+        }
+        record_read(table.index, &start, &Key::default().to_prefix_end());
+        Ok(values)
     }
 
     /// Returns all rows of a table whose size is bounded.

@@ -19,14 +19,23 @@ use tokio::time::timeout;
 const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub async fn answer_hash_request(
+/// Returns whether `state` has applied the command at `index` within `APPLY_TIMEOUT`.
+pub(super) async fn wait_for_index(
     state: &StateMachine,
     mut applied: watch::Receiver<Option<LogId>>,
     index: CommitIndex,
-) -> HashReply {
+) -> bool {
     let is_applied = || state.get_position().index >= index;
     drop(timeout(APPLY_TIMEOUT, applied.wait_for(|_| is_applied())).await);
-    if !is_applied() {
+    is_applied()
+}
+
+pub async fn answer_hash_request(
+    state: &StateMachine,
+    applied: watch::Receiver<Option<LogId>>,
+    index: CommitIndex,
+) -> HashReply {
+    if !wait_for_index(state, applied, index).await {
         return HashReply::Behind;
     }
     let hash = state.find_state_hash(index);

@@ -3,14 +3,16 @@
 //! The state hash is maintained incrementally, so a majority confirms it even if a row on the disk
 //! is wrong. Only a complete scrub ties it to the rows.
 
+use super::comparison::wait_for_index;
 use crate::error::build_unavailable;
 use crate::internal::PeerRequest;
 use crate::replica::Replica;
-use coravel_catalog_raft::verdict::Verdict;
+use coravel_catalog_raft::{storage::run_blocking, verdict::Verdict};
+use coravel_catalog_state::{RowHashes, RowRanges};
 use coravel_protocol::catalog::{CatalogFailure, QueryOutcome};
 use coravel_protocol::query::Query;
 use coravel_runtime::Priority;
-use coravel_types::{Identity, tagged::encode_value};
+use coravel_types::{CatalogHostId, CommitIndex, Identity, tagged::encode_value};
 use crc_fast::CrcAlgorithm;
 use futures::{StreamExt, stream, stream::FuturesUnordered};
 use std::collections::BTreeSet;
@@ -71,6 +73,49 @@ pub async fn confirm_outcomes(replica: &Replica) -> bool {
     replica.hash_comparer.compare_hash(hash, &membership).await == Verdict::Confirmed
 }
 
+pub async fn hash_rows(
+    replica: &Replica,
+    ranges: RowRanges,
+    min_index: CommitIndex,
+) -> Result<RowHashes, CatalogFailure> {
+    let state = replica.state.clone();
+    wait_for_index(&state, replica.applied.clone(), min_index).await;
+    let result = run_blocking(move || state.hash_rows(&ranges)).await;
+    result.map_err(|error| replica.stop_with_error(error))
+}
+
+/// Fails unless a second replica has the same rows in `ranges`.
+pub async fn confirm_rows(replica: &Replica, ranges: RowRanges) -> Result<(), CatalogFailure> {
+    let (state, tracked_ranges) = (replica.state.clone(), ranges.clone());
+    let tracker = run_blocking(move || state.track_rows(tracked_ranges)).await;
+    let tracker = &tracker.map_err(|error| replica.stop_with_error(error))?;
+    let min_index = tracker.get_first_index();
+    let request = &replica.wrap_request(PeerRequest::HashRows { ranges, min_index });
+    let compare_with_host = |host| async move {
+        let call = (replica.dialer).call_host::<RowHashes>(host, Priority::Foreground, request);
+        let Ok((hashes, _)) = call.await else {
+            return false;
+        };
+        wait_for_index(&replica.state, replica.applied.clone(), hashes.index).await;
+        tracker.find_hashes(hashes.index) == Some(hashes)
+    };
+    let calls: FuturesUnordered<_> = list_other_members(replica).map(compare_with_host).collect();
+    match timeout(CONFIRMATION_TIMEOUT, calls.any(ready)).await {
+        Ok(true) => Ok(()),
+        _ => Err(build_unavailable(
+            "its first scrub is running, and no second replica has the rows of this answer",
+        )),
+    }
+}
+
+/// A restored catalog has no second voter. A learner's snapshot was verified as it was sent.
+fn list_other_members(replica: &Replica) -> impl Iterator<Item = CatalogHostId> {
+    let membership = replica.get_view().membership;
+    let mut hosts = BTreeSet::from_iter(membership.nodes().map(|(id, _)| id.host));
+    hosts.remove(&replica.id.host);
+    hosts.into_iter()
+}
+
 pub fn compute_map_checksum(replica: &Replica) -> u64 {
     let encoding = encode_value(&*replica.state.get_map());
     crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &encoding)
@@ -86,11 +131,7 @@ impl MapConfirmation {
             return Ok(());
         }
         let expected = Some(compute_map_checksum(replica));
-        // A restored catalog has no second voter. A learner's snapshot was verified as it was sent.
-        let membership = replica.get_view().membership;
-        let hosts = BTreeSet::from_iter(membership.nodes().map(|(id, _)| id.host));
-        let calls: FuturesUnordered<_> = (hosts.into_iter())
-            .filter(|&host| host != replica.id.host)
+        let calls: FuturesUnordered<_> = list_other_members(replica)
             .map(|host| replica.poll_host(host, PeerRequest::GetMapChecksum))
             .collect();
         if !calls.any(|checksum| ready(checksum == expected)).await {

@@ -8,7 +8,8 @@ mod verification;
 
 pub use comparison::{HashComparer, answer_hash_request};
 pub use confirmation::{
-    MapConfirmation, compute_map_checksum, confirm_outcomes, run_confirmed_query,
+    MapConfirmation, compute_map_checksum, confirm_outcomes, confirm_rows, hash_rows,
+    run_confirmed_query,
 };
 pub use quarantine::{Quarantine, find_fault};
 pub use refill::{

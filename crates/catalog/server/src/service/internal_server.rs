@@ -7,7 +7,9 @@ use crate::consensus::{
     serve_raft_message,
 };
 use crate::error::{RequestError, build_unavailable};
-use crate::integrity::{answer_hash_request, compute_map_checksum, open_confirmed_snapshot};
+use crate::integrity::{
+    answer_hash_request, compute_map_checksum, hash_rows, open_confirmed_snapshot,
+};
 use crate::internal::{
     AdminRequest, BULK_WINDOW_BYTES, InternalRequest, PeerRequest, ReplicaDescription,
     get_silence_timeout,
@@ -121,6 +123,9 @@ async fn serve_peer_request(
             send_reply(stream, replica.reads.get_read_index().await?).await
         }
         PeerRequest::GetMapChecksum => send_reply(stream, compute_map_checksum(replica)).await,
+        PeerRequest::HashRows { ranges, min_index } => {
+            send_reply(stream, hash_rows(replica, ranges, min_index).await?).await
+        }
         PeerRequest::RunQuery { caller, query } => {
             let outcome = reads::run_local_query(replica, caller, query).await?;
             send_reply(stream, outcome).await

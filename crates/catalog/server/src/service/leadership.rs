@@ -7,10 +7,13 @@ use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
 use crate::clock::CatalogClock;
 use crate::consensus::{list_hosts, list_replicas, reconcile_membership};
 use crate::error::{RequestError, build_unavailable};
+use crate::integrity::confirm_rows;
 use crate::replica::{RaftView, Replica, STALL_TIMEOUT, wait_for_flag};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
-use coravel_catalog_state::{InternalCommand, Monitor, ReportStreamId, StateError, StateMachine};
+use coravel_catalog_state::{
+    InternalCommand, Monitor, ReportStreamId, RowRanges, StateError, StateMachine,
+};
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::status::{
@@ -59,6 +62,25 @@ impl Leadership {
         let state = replica.state.clone();
         let result = run_blocking(move || operation(&mut monitor, &state)).await;
         result.map_err(|error| replica.stop_with_error(error))
+    }
+
+    /// Like `run_on_monitor`. Until the first scrub ends, a second replica must have the rows that
+    /// `operation` reads.
+    async fn run_confirmed_read<T: Send + 'static>(
+        &self,
+        replica: &Replica,
+        operation: impl FnOnce(&mut Monitor, &StateMachine) -> Result<T, StateError> + Send + 'static,
+    ) -> Result<T, CatalogFailure> {
+        if replica.state.is_scrubbed() {
+            return self.run_on_monitor(replica, operation).await;
+        }
+        let recording = self.run_on_monitor(replica, |monitor, state| {
+            let (result, ranges) = RowRanges::record_reads(|| operation(monitor, state));
+            Ok((result?, ranges))
+        });
+        let (value, ranges) = recording.await?;
+        confirm_rows(replica, ranges).await?;
+        Ok(value)
     }
 }
 
@@ -357,7 +379,7 @@ pub async fn list_affected_objects(
     cursor: AffectedObjectCursor,
 ) -> Result<AffectedObjectPage, CatalogFailure> {
     let leadership = get_informed_leadership(replica).await?;
-    let list = leadership.run_on_monitor(replica, move |monitor, state| {
+    let list = leadership.run_confirmed_read(replica, move |monitor, state| {
         monitor.list_affected_objects(state, cursor, Instant::now())
     });
     list.await
@@ -395,7 +417,7 @@ pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogF
             .get_catalog_age()
             .map(|age| age.as_secs()),
     };
-    let computation = leadership.run_on_monitor(replica, |monitor, state| {
+    let computation = leadership.run_confirmed_read(replica, |monitor, state| {
         monitor.compute_status(state, catalog, Instant::now(), read_wall_clock_ms())
     });
     let mut status = computation.await?;

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use coravel_catalog_state::tampering::{StoredHash, add_filler_rows, edit_map, remove_all_rows};
 use coravel_protocol::catalog::CatalogRequest;
 use coravel_protocol::command::{Command, SettingName};
+use coravel_protocol::status::ClusterStatus;
 use coravel_rpc::CatalogError;
 use coravel_types::{CatalogHostId, Identity, Software};
 use std::{path::Path, time::Duration};
@@ -45,7 +46,10 @@ async fn restart_with_damage(damage_state: impl FnOnce(&Path)) -> (Cluster, Writ
     damage_state(&path);
     add_filler_rows(&path, FILLER_ROW_COUNT).unwrap();
     cluster.start_hosts(&HOSTS).await;
-    assert_eq!(cluster.find_leader().await, 0);
+    assert_eq!(
+        cluster.describe_host(0).await.leader,
+        Some(CatalogHostId(0))
+    );
     (cluster, writer)
 }
 
@@ -91,13 +95,38 @@ async fn command_that_the_majority_refuses_is_not_acknowledged() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn status_does_not_come_from_an_unverified_row() {
     let (cluster, _) = restart_without_rows("PROCESSES").await;
-    if let Ok(status) = cluster.create_client(Identity::Admin).get_status().await {
-        let releases = status.processes.releases;
-        let gateway_count: u32 = releases.iter().map(|it| it.gateway_count).sum();
-        assert_eq!(gateway_count, 1, "known issue: the status omits a gateway");
+    let endpoint = cluster.create_endpoint(Identity::Admin);
+    let error = wait_until("the leader has computed a status", async || {
+        let call = cluster.call_host::<ClusterStatus>(&endpoint, 0, &CatalogRequest::GetStatus);
+        let error = call.await.0.unwrap_err().to_string();
+        error.contains("its first scrub").then_some(error)
+    })
+    .await;
+    assert!(error.contains("the rows of this answer"), "{error}");
+}
+
+#[tokio::test]
+async fn status_is_served_beside_commands_before_the_first_scrub_ends() {
+    let (cluster, writer) = restart_with_damage(|_| ()).await;
+    let endpoint = cluster.create_endpoint(Identity::Admin);
+    cluster.create_bucket("first").await;
+    let run_commands = async {
+        for number in 0.. {
+            writer.create_bucket(&format!("{number}")).await.ok();
+        }
+    };
+    let check_statuses = async {
+        for _ in 0..10 {
+            let call = cluster.call_host::<ClusterStatus>(&endpoint, 0, &CatalogRequest::GetStatus);
+            let releases = call.await.0.unwrap().processes.releases;
+            assert_eq!(releases.iter().map(|it| it.gateway_count).sum::<u32>(), 1);
+        }
+    };
+    tokio::select! {
+        () = run_commands => {}
+        () = check_statuses => {}
     }
 }
 

@@ -21,6 +21,7 @@ use crate::keys::Key;
 use crate::log_command::{InternalCommand, LogCommand};
 use crate::machine::{CachedState, HEADER_ROW, TIME_ROW};
 use crate::records::LeaseNumber;
+use crate::row_ranges::RowChange;
 use crate::state_hash::StateHash;
 use crate::tables::{FINDINGS, GROUP_SUMMARIES, WriteTables};
 use crate::validation::{build_denial, check_not_revoked, require_gateway};
@@ -120,6 +121,11 @@ impl<'a> Batch<'a> {
         )?;
         tables.insert(TIME_ROW.0, &Key::from_integer(TIME_ROW.1), &self.unix_ms)?;
         Ok(tables.hashes.state_hash)
+    }
+
+    /// Returns the writes since the last call, if `RunningHashes::changes` collects them.
+    pub fn take_changes(&mut self) -> Option<Vec<RowChange>> {
+        self.tables.hashes.changes.as_mut().map(std::mem::take)
     }
 
     pub fn finish_batch(self) -> (WriteTables<'a>, CachedState) {

@@ -4,10 +4,10 @@ use crate::fixture::*;
 use crate::harness::*;
 use coravel_catalog_state::tampering::{StoredHash, remove_all_rows};
 use coravel_catalog_state::{
-    Durability, InternalCommand, LogCommand, StateError, StateMachine, StorageFault,
+    Durability, InternalCommand, LogCommand, RowRanges, StateError, StateMachine, StorageFault,
 };
 use coravel_protocol::command::Precondition;
-use coravel_protocol::query::{GetPosition, LookupObject, Query};
+use coravel_protocol::query::{GetPosition, ListBuckets, LookupObject, Query};
 use coravel_types::CommitIndex;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -202,4 +202,49 @@ fn absent_row_that_a_command_needs_is_a_fault() {
     let result = machine.apply_batch(&[command], &[], Durability::Deferred);
     assert_corrupt(result, "a referenced row is absent");
     assert_corrupt(machine.get_faults().check_faults(), "table SEGMENTS");
+}
+
+fn record_lookup(machine: &StateMachine, key: &str) -> RowRanges {
+    let query = Query::from(LookupObject {
+        name: build_name(key),
+        cached_version: None,
+    });
+    RowRanges::record_reads(|| machine.run_query(CALLER, &query)).1
+}
+
+#[test]
+fn hash_of_the_read_rows_differs_only_if_one_of_them_is_wrong() {
+    let mut harness = Harness::new();
+    harness.put_object("scan");
+    for (table, is_read) in [
+        ("OBJECTS", true),
+        ("GROUP_SUMMARIES", true),
+        ("GROUP_INDEX", false),
+    ] {
+        let copy = open_tampered_copy(&harness, table, StoredHash::Stale);
+        let ranges = record_lookup(&copy, "scan");
+        let [own, other] = [&copy, &harness.machine].map(|it| it.hash_rows(&ranges).unwrap());
+        assert_eq!(own != other, is_read, "{table}");
+    }
+    // A scan that finds no row depends on its whole range.
+    let copy = open_tampered_copy(&harness, "BUCKETS", StoredHash::Stale);
+    let (_, ranges) = RowRanges::record_reads(|| copy.run_query(CALLER, &ListBuckets {}.into()));
+    let [own, other] = [&copy, &harness.machine].map(|it| it.hash_rows(&ranges).unwrap());
+    assert_ne!(own, other);
+}
+
+#[test]
+fn tracker_has_the_hash_of_its_rows_after_every_later_command() {
+    let mut harness = Harness::new();
+    harness.put_object("scan");
+    let ranges = record_lookup(&harness.machine, "scan");
+    let tracker = harness.machine.track_rows(ranges.clone()).unwrap();
+    let mut history = vec![harness.machine.hash_rows(&ranges).unwrap()];
+    for key in ["scan", "sca", "scan0", "scan"] {
+        harness.put_object(key);
+        history.push(harness.machine.hash_rows(&ranges).unwrap());
+    }
+    for hashes in history {
+        assert_eq!(tracker.find_hashes(hashes.index), Some(hashes));
+    }
 }
