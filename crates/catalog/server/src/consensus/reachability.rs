@@ -8,6 +8,7 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_types::{CatalogHostId, FeatureLevel};
 use futures::future::join_all;
 use std::collections::BTreeSet;
+use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -22,10 +23,12 @@ const MAX_SILENT_INTERVAL_COUNT: u32 = 6;
 const MIN_REQUESTED_HANDOVER_INTERVAL: Duration = Duration::from_hours(1);
 
 /// Exchanges pings between the leader and its followers. A replica that receives none is not ready.
-/// A leader then hands over, as it does when a gateway asks.
+/// A leader then hands over, as it does when a gateway asks. A follower whose pings fail is not ready
+/// either, because it obtains no read index.
 pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     let election_timeout = replica.config.replication.election_timeout;
-    let mut silent_count = 0;
+    let (mut silent_count, mut failed_ping_count) = (0, 0);
+    let (mut lacks_pings, mut is_cut_off) = (false, false);
     loop {
         let interval_start = Instant::now();
         sleep(PING_INTERVAL).await;
@@ -50,10 +53,11 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
         };
         let is_unreachable = silent_count >= MAX_SILENT_INTERVAL_COUNT;
         if has_ping || other_hosts.is_empty() {
-            replica.is_unreachable.store(false, Relaxed);
-        } else if is_unreachable && pings_followers && !replica.is_unreachable.swap(true, Relaxed) {
+            lacks_pings = false;
+        } else if is_unreachable && pings_followers && !replace(&mut lacks_pings, true) {
             tracing::error!("no ping of another replica arrives; check the port and the path MTU");
         }
+        (replica.is_unreachable).store(lacks_pings || is_cut_off, Relaxed);
         let is_requested = replica.is_handover_requested.swap(false, Relaxed);
         if view.is_leader && is_unreachable {
             warn_of_handover("the other replicas");
@@ -63,19 +67,34 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
             grant_handover(&replica, &other_hosts).await;
         }
         if view.is_leader && pings_followers {
-            send_pings(&replica, other_hosts).await;
-        } else if !view.is_leader && pings_leader {
-            send_pings(&replica, view.leader.map(|id| id.host)).await;
+            join_all(other_hosts.iter().map(|&host| send_ping(&replica, host))).await;
+        }
+        let has_failed = match view.leader {
+            Some(leader) if !view.is_leader && pings_leader => {
+                !send_ping(&replica, leader.host).await
+            }
+            _ => false,
+        };
+        failed_ping_count = if has_failed {
+            failed_ping_count + u32::from(has_contact)
+        } else {
+            0
+        };
+        let was_cut_off = replace(
+            &mut is_cut_off,
+            failed_ping_count >= MAX_SILENT_INTERVAL_COUNT,
+        );
+        if is_cut_off && !was_cut_off {
+            tracing::error!(leader = ?view.leader, "the leader answers no ping; check the route to its port");
         }
     }
 }
 
-async fn send_pings(replica: &Replica, hosts: impl IntoIterator<Item = CatalogHostId>) {
-    let send_ping = |host| {
-        let padding = vec![0; PING_SIZE_BYTES].into();
-        replica.poll_host::<()>(host, PeerRequest::Ping { padding })
-    };
-    join_all(hosts.into_iter().map(send_ping)).await;
+/// Returns whether `host` has answered.
+async fn send_ping(replica: &Replica, host: CatalogHostId) -> bool {
+    let padding = vec![0; PING_SIZE_BYTES].into();
+    let reply = replica.poll_host::<()>(host, PeerRequest::Ping { padding });
+    reply.await.is_some()
 }
 
 fn warn_of_handover(callers: &str) {
