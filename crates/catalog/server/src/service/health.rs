@@ -72,7 +72,10 @@ async fn find_silent_voters(
     let is_leader_revoked = has_revoked_key(map, &replica.endpoint.get_credentials().get_chain());
     voters.remove(&replica.id);
     let start = Instant::now();
-    while !voters.is_empty() && start.elapsed() < replica.config.replication.election_timeout {
+    // Polls are counted instead of time, so that a pause of this process is no silence.
+    let mut remaining_time = replica.config.replication.election_timeout;
+    while !voters.is_empty() && !remaining_time.is_zero() {
+        remaining_time = remaining_time.saturating_sub(POLL_INTERVAL);
         sleep(POLL_INTERVAL).await;
         let heartbeats = replica.raft.metrics().borrow_watched().heartbeat.clone();
         for (id, sent_at) in heartbeats.into_iter().flatten() {

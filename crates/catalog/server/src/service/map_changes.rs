@@ -88,6 +88,10 @@ async fn change_map(
     // A refusal or an empty plan is not logged, so it must come from the current map and monitor.
     confirm_leadership(replica, leadership).await?;
     let health = compute_health(replica, leadership, scope).await?;
+    if scope.has_hosts {
+        // A leader that is deposed during that wait takes every voter for silent.
+        confirm_leadership(replica, leadership).await?;
+    }
     let state = replica.state.clone();
     let outcome = run_blocking(move || plan(&state, &health)).await;
     let command = match outcome.map_err(|error| replica.stop_with_error(error))? {
