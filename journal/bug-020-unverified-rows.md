@@ -33,10 +33,14 @@ with one operator down. A replica now sends its map only once a second has had t
 `unverified_map_is_not_sent`). That test then failed in 3 of 10 runs, because the leader removed the voter that its wrong
 map lacked. A change of the voters now needs the same confirmation, and the test is unchanged.
 
-**Open.** The leader computes `status` from its own rows, so a wrong row can falsify it until the scrub ends. No fix was built:
+**Status** stayed unconfirmed at first. A second replica cannot compute it, because only the leader has the nodes' reports, and a
+checksum of its tables changes with every commit. The leader now records the key ranges that a status or a page of affected objects
+reads (`row_ranges.rs`), with the tables that it holds in memory. It hashes their stored rows, and follows that hash through later
+commands, so it can compare at whatever index a second replica answers (`HashRows`). The state hash at that index covers a wrong row
+that was overwritten meanwhile.
 
-- A second replica cannot compute the status, because only the leader has the nodes' reports.
-- A checksum of the tables behind it changes with every commit, so two replicas under load have no common index to compare at.
-- A refusal until the scrub ends would remove `status` and the cluster's metrics for minutes after a power failure.
+`status_does_not_come_from_an_unverified_row` fails without that. It used to accept any error, and now requires this refusal.
+`status_is_served_beside_commands_before_the_first_scrub_ends` covers the common index.
 
-**Expected failure:** `status_does_not_come_from_an_unverified_row`.
+A status during the first scrub takes one more round trip. It is refused until the scrub ends if the leader has a wrong row, or if no
+other replica runs release 0.5.0.

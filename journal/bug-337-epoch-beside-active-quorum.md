@@ -9,6 +9,6 @@ promise too late to be a witness. Any four witnesses suffice, which is right for
 **Fix.** The rule is undone: an active quorum is awaited however slow it is.
 
 **Test.** `old_disks_beside_stalled_leader --flush=0.3` was the tester's script, which showed the loss before the fix. In CI,
-`two_old_disks_await_an_active_quorum_that_commits_nothing` asserts that no epoch starts. The expected failure `replica_restarts_beside_two_that_await_a_snapshot` fails if the rule returns.
+`two_old_disks_await_an_active_quorum_that_commits_nothing` asserts that no epoch starts, and fails with the rule put back. The expected failure `replica_restarts_beside_two_that_await_a_snapshot` fails if the rule returns.
 
 **Cost.** That case of [bug 39](bug-039-snapshot-without-majority.md) is open again.

@@ -16,7 +16,17 @@ whose leader died before that commit, and those must recover (CAT-2).
 
 **Tests.** `two_old_disks_await_a_leader_with_a_frozen_disk`, `two_old_disks_await_a_paused_leader_that_announced_its_commit`, and
 `simulation_with_two_old_disks_awaits_the_replica_with_every_commit`, which must find a conflict without the reports.
+The first also thaws the disk, and checks that all five replicas have the commit.
 
-**Cost.** One more request per host and probe round, `GetLogReport`. Earlier releases refuse it, and so give no protection. A frozen
-follower with an entry that no other log has blocks a new epoch until its disk returns or its process is stopped.
-A model tester showed that outage. The fix stays, because the loss was worse. **Expected failure:** `stalled_follower_blocks_epoch`.
+**Cost.** One more request per host and probe round, `GetLogReport`. Earlier releases refuse it, and so give no protection.
+
+**The outage that it caused.** A model tester showed that a frozen follower with an uncommitted entry, which no other log has, blocks a
+new epoch. A follower now reports only its synced entries: it has acknowledged no other, so no commit depends on one.
+`four_replicas_restart_beside_a_follower_that_stalls_on_an_uncommitted_entry` and
+`simulation_recovers_beside_a_follower_that_stalls_on_an_uncommitted_entry` fail without that, and the tester's script passes.
+
+**Open.** If the follower syncs the uncommitted entry and stalls afterwards, the epoch still waits for its disk or the end of its process.
+The four others then have exactly the state that two old disks leave after that entry's commit, so no rule can tell the two apart.
+Only a copy of the entry from the follower's memory would serve both.
+
+**Expected failure:** `stalled_follower_blocks_epoch`, which now has that order.

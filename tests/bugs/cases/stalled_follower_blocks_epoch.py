@@ -81,12 +81,12 @@ def run_scenario():
         require_condition(cluster.find_leader() == leader, "the leader changed")
         for host in followers[1:]:
             cluster.send_signal(f"catalog{host}", signal.SIGKILL)
-        cluster.disks[f"catalog{followers[0]}"].set_stalled(True)
-        time.sleep(0.1)
         kill_hosts(followers[1])
         start_hosts(followers[1])  # Its join appends an entry.
         time.sleep(1)
         kill_hosts(leader, *followers[1:])
+        # The follower has synced that entry. Its next write is the promise of an epoch.
+        cluster.disks[f"catalog{followers[0]}"].set_stalled(True)
         roll_back_disk(leader)
         if IS_CONTROL:
             cluster.send_signal(f"catalog{followers[0]}", signal.SIGKILL)

@@ -1,18 +1,22 @@
 //! Leaders and followers that run but cannot serve, and pending changes of the hosts.
 
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
+use crate::failed_fsync::FsyncStall;
 use crate::proxy::Proxy;
 use crate::restarts::{assert_unavailable, list_other_hosts, wait_for_voters};
+use coravel_catalog::{CatalogAdmin, CatalogConfig};
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest, CommandOutcome};
-use coravel_protocol::command::{AdminCommand, Command, SettingName};
-use coravel_rpc::CatalogClient;
+use coravel_protocol::command::{AdminCommand, Command, Refusal, SettingName};
+use coravel_rpc::{CatalogClient, CatalogError};
 use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Revocation, SegmentId, Software};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, process, time::Duration};
+use tempfile::TempDir;
 
 const SETTING_SIZE_BYTES: usize = 256 << 10;
 const SETTING_COUNT: usize = 40;
+const ROUND_BYTES: usize = SETTING_COUNT * SETTING_SIZE_BYTES;
 
 /// Starts five replicas, and returns the proxy of each by its dialling and its listening host.
 async fn start_with_proxies() -> (Cluster, BTreeMap<(u32, u32), Proxy>) {
@@ -161,7 +165,7 @@ async fn four_replicas_restart_beside_a_follower_that_stalls_on_an_uncommitted_e
     cluster.save_disk(leader, "image");
     drop(pause);
     let last_index = cluster.describe_host(followers[0]).await.last_log_index;
-    stall_log(&cluster, followers[0]);
+    let stall = FsyncStall::new(cluster.get_data_dir(followers[0]).join("log"));
     cluster.crash_hosts(&followers[1..]).await;
     let registration = Command::RegisterSoftware(Software::get_own());
     let command = tokio::spawn(async move { writer.client.run_command(registration).await });
@@ -182,6 +186,9 @@ async fn four_replicas_restart_beside_a_follower_that_stalls_on_an_uncommitted_e
         let buckets = wait_until("the replica answers", list_buckets).await;
         assert_eq!(Vec::from_iter(buckets), ["first"]);
     }
+    cluster.create_bucket("second").await;
+    drop(stall);
+    cluster.assert_buckets(&["first", "second"]).await;
 }
 
 /// Commits the bucket `first` on the leader and two followers, then stops those two and rolls them
@@ -240,11 +247,18 @@ async fn two_old_disks_await_a_paused_leader_that_announced_its_commit() {
 async fn two_old_disks_await_a_leader_with_a_frozen_disk() {
     let (mut cluster, proxies) = start_with_proxies().await;
     let (leader, old_hosts) = roll_back_beside_lagging_followers(&mut cluster, &proxies, 0).await;
-    stall_log(&cluster, leader);
+    let stall = FsyncStall::new(cluster.get_data_dir(leader).join("log"));
     old_hosts.iter().for_each(|&host| cluster.spawn_host(host));
     // The write of their fresh entry counts as stalled after 5 s. Until then a quorum is active.
     tokio::time::sleep(Duration::from_secs(12)).await;
     assert_unavailable(&cluster, &old_hosts).await;
+    for proxy in proxies.values() {
+        proxy.max_size_bytes.store(usize::MAX, Relaxed);
+    }
+    drop(stall);
+    cluster.start_hosts(&[]).await;
+    cluster.create_bucket("second").await;
+    cluster.assert_buckets(&["first", "second"]).await;
 }
 
 #[tokio::test]
@@ -261,15 +275,46 @@ async fn two_old_disks_await_an_active_quorum_that_commits_nothing() {
     cluster.assert_buckets(&["first"]).await;
 }
 
+async fn start_without_retained_log(
+    mut cluster: Cluster,
+    adjust_config: fn(&mut CatalogConfig),
+) -> Cluster {
+    cluster.adjust_config = Box::new(move |config| {
+        config.storage.checkpoint_interval = Duration::from_millis(200);
+        config.storage.retained_log_bytes = 0;
+        adjust_config(config);
+    });
+    cluster.start_hosts(&HOSTS).await;
+    cluster
+}
+
+/// Logs at least three times `max_bytes`, and requires a smaller log on `leader` after each round.
+async fn assert_log_is_bounded(cluster: &Cluster, leader: u32, max_bytes: usize) {
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    // Each round fills more than one log file.
+    for _ in 0..3 * max_bytes.div_ceil(ROUND_BYTES) {
+        for _ in 0..SETTING_COUNT {
+            let name = SettingName {
+                bucket: None,
+                name: "setting".into(),
+            };
+            let creation = writer.create_setting(name, vec![0; SETTING_SIZE_BYTES].into());
+            let full_error = CatalogError::Refused(Refusal::CatalogFull);
+            assert_ne!(creation.await, Err(full_error));
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        wait_until("the log is purged", async || {
+            let size_bytes = cluster.get_metric(leader, "log_bytes") as usize;
+            (size_bytes < max_bytes).then_some(())
+        })
+        .await;
+    }
+}
+
 /// The target is a learner, because a silent voter retains a sixteenth of the file system.
 #[tokio::test]
 async fn silent_snapshot_target_does_not_retain_the_log() {
-    let mut cluster = Cluster::create();
-    cluster.adjust_config = Box::new(|config| {
-        config.storage.checkpoint_interval = Duration::from_millis(200);
-        config.storage.retained_log_bytes = 0;
-    });
-    cluster.start_hosts(&HOSTS).await;
+    let mut cluster = start_without_retained_log(Cluster::create(), |_| ()).await;
     let leader = cluster.find_leader().await;
     let proxy = Proxy::start(cluster.add_address(5), Duration::ZERO).await;
     proxy.is_blocked.store(true, Relaxed);
@@ -279,30 +324,51 @@ async fn silent_snapshot_target_does_not_retain_the_log() {
         (cluster.describe_host(5).await.phase == "catching up").then_some(())
     })
     .await;
-    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
-    // Each round fills more than one log file.
-    for _ in 0..3 {
-        for _ in 0..SETTING_COUNT {
-            let sealed = vec![0; SETTING_SIZE_BYTES].into();
-            drop(
-                writer
-                    .create_setting(
-                        SettingName {
-                            bucket: None,
-                            name: "setting".into(),
-                        },
-                        sealed,
-                    )
-                    .await,
-            );
-        }
-        tokio::time::sleep(Duration::from_millis(500)).await;
-        wait_until("the log is purged", async || {
-            let size_bytes = cluster.get_metric(leader, "log_bytes") as usize;
-            (size_bytes < SETTING_COUNT * SETTING_SIZE_BYTES).then_some(())
-        })
-        .await;
+    assert_log_is_bounded(&cluster, leader, ROUND_BYTES).await;
+}
+
+async fn check_paused_voter(cluster: Cluster, max_bytes: usize) {
+    let leader = cluster.find_leader().await;
+    let _pause = cluster.pause_host((leader + 1) % 5).await;
+    assert_log_is_bounded(&cluster, leader, max_bytes).await;
+}
+
+#[tokio::test]
+async fn paused_voter_does_not_retain_the_log_beyond_max_log_bytes() {
+    let limit_log = |config: &mut CatalogConfig| config.storage.max_log_bytes = 1 << 20;
+    let cluster = start_without_retained_log(Cluster::create(), limit_log).await;
+    check_paused_voter(cluster, ROUND_BYTES).await;
+}
+
+#[tokio::test]
+async fn paused_voter_does_not_retain_the_log_on_a_low_disk() {
+    let reserve_disk = |config: &mut CatalogConfig| config.storage.reserved_bytes = Some(u64::MAX);
+    let cluster = start_without_retained_log(Cluster::create(), reserve_disk).await;
+    check_paused_voter(cluster, ROUND_BYTES).await;
+}
+
+struct TmpfsMount(TempDir);
+
+impl Drop for TmpfsMount {
+    fn drop(&mut self) {
+        let mut command = process::Command::new("umount");
+        drop(command.arg("--lazy").arg(self.0.path()).status());
     }
+}
+
+#[tokio::test]
+#[ignore = "mounts a file system, which needs root"]
+async fn paused_voter_retains_at_most_a_sixteenth_of_the_file_system() {
+    const SIZE_BYTES: usize = 384 << 20;
+    let mount = TmpfsMount(TempDir::new().unwrap());
+    let mut command = process::Command::new("mount");
+    command.args(["-t", "tmpfs", "-o", &format!("size={SIZE_BYTES}"), "tmpfs"]);
+    assert!(command.arg(mount.0.path()).status().unwrap().success());
+    let cluster = Cluster::create_in(TempDir::new_in(mount.0.path()).unwrap());
+    let cluster = start_without_retained_log(cluster, |_| ()).await;
+    // A purge removes whole log files.
+    let file_bytes = SIZE_BYTES / 64 + SETTING_SIZE_BYTES;
+    check_paused_voter(cluster, SIZE_BYTES / 16 + file_bytes).await;
 }
 
 async fn replace_host(cluster: &Cluster, old: u32, new: u32, address: String) {
@@ -474,4 +540,56 @@ async fn deposed_leader_does_not_plan_with_its_outdated_reports() {
     drop(pause);
     let reply: CatalogReply<CommandOutcome> = stream.receive_message().await.unwrap();
     assert!(reply.is_err(), "{reply:?}");
+}
+
+#[tokio::test]
+async fn follower_that_cannot_reach_the_leader_is_not_ready() {
+    let (cluster, proxies) = start_with_proxies().await;
+    let follower = list_other_hosts(&[cluster.find_leader().await])[0];
+    for (max_size_bytes, expected) in [(0, false), (usize::MAX, true)] {
+        for host in list_other_hosts(&[follower]) {
+            let proxy = &proxies[&(follower, host)];
+            proxy.max_size_bytes.store(max_size_bytes, Relaxed);
+        }
+        wait_until("the readiness has changed", async || {
+            (cluster.is_host_ready(follower) == expected).then_some(())
+        })
+        .await;
+        let reply = cluster.list_buckets_on_host(follower).await;
+        assert_eq!(reply.is_ok(), expected, "{reply:?}");
+    }
+}
+
+#[tokio::test]
+async fn leader_that_is_paused_during_a_replacement_takes_no_voter_for_silent() {
+    const ELECTION_TIMEOUT: Duration = Duration::from_secs(2);
+    let mut cluster = Cluster::create();
+    cluster.adjust_config =
+        Box::new(|config| config.replication.election_timeout = ELECTION_TIMEOUT);
+    cluster.start_hosts(&HOSTS).await;
+    let leader = cluster.find_leader().await;
+    let followers = list_other_hosts(&[leader]);
+    let (address, mut addresses) = (cluster.add_address(5), cluster.addresses.clone());
+    addresses.retain(|host, _| host.0 == leader);
+    let admin = CatalogAdmin::new(cluster.create_endpoint(Identity::Admin), addresses);
+    admin.describe_replicas().await;
+    // The leader waits for their answers to a heartbeat.
+    let follower_pauses = [
+        cluster.pause_host(followers[1]).await,
+        cluster.pause_host(followers[2]).await,
+    ];
+    let pause_leader = async {
+        tokio::time::sleep(ELECTION_TIMEOUT / 10).await;
+        let _pause = cluster.pause_host(leader).await;
+        drop(follower_pauses);
+        tokio::time::sleep(ELECTION_TIMEOUT).await;
+    };
+    let [old, new] = [followers[0], 5].map(CatalogHostId);
+    let replacement = admin.replace_host(old, new, address.clone());
+    let replacement = tokio::time::timeout(ELECTION_TIMEOUT * 2, replacement);
+    // A deposed leader keeps answering `NotLeader`.
+    if let (Ok(result), ()) = tokio::join!(replacement, pause_leader) {
+        result.unwrap();
+    }
+    replace_host(&cluster, old.0, new.0, address).await;
 }

@@ -117,6 +117,7 @@ async fn replica_restarts_beside_two_that_await_a_snapshot() {
         result.is_ok(),
         "known issue: the active quorum commits no fresh entry"
     );
+    cluster.assert_buckets(&["first"]).await;
 }
 
 #[tokio::test]
