@@ -8,6 +8,10 @@
 every 5 minutes or 20,000 requests, instead of every 10 s. Trimming was designed and not built. A lease ID would have to carry its age, so that an absent old
 lease means `Dead`. But a lease that an undetected rollback has lost is absent too, and nodes would then delete the only copy of its acknowledged writes.
 
+Removing only the leases that no segment row refers to would need no age, and was rejected too. Their segments become `Unknown`, so a node
+that returns late keeps whole projections for good, to save 100 bytes. And a delayed `RenewLease` would reopen the lease without its
+outcomes, so a delayed mutation could take effect twice.
+
 **Expected failure:** `closed_leases_do_not_grow_the_state`.
 
 **Groups from before a restore** stay until their objects are deleted. The restore may be repeated from a later archive that names this node

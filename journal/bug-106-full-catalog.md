@@ -1,22 +1,19 @@
-# Bug 106: a full catalog refuses deletions
+# Bug 106: deleting objects did not end the refusals of a full catalog
 
-**Found by** a model that read the manual.
+**Found by** a model that read the manual. After every object was deleted, uploads still got 503.
 
-**Cause.** Admission counts the file system's free space, and not the state file's reusable pages.
+**Cause.** Admission counted the file system's free space, and not the state file's reusable pages. The file seldom shrinks.
 
-**Open.** There was no time for a fix. On file systems of 64 MiB, 4,512 objects were still undeleted after 40 s of attempts.
+**Fix.** The state machine counts the bytes by which its rows are below their peak, and stores that number at each checkpoint, in a table
+that no snapshot or hash includes. New data may use the reserve by four times that number, which is what the rows were charged. The
+estimate is too high after scattered deletions, which leave pages half empty. So the credit ends above the threshold of deletions, and
+is used up when the rows are back at their peak.
 
-**Expected failure:** `full_catalog`.
+**Rejected.** redb reports its free pages only through `stats`, which walks every tree inside the write transaction.
 
-**A second look built no fix either.** redb reports its free pages only through `stats`, which walks every tree inside the write transaction, so
-admission cannot poll it. By calculation, a deletion's charge of 32 KiB per key admits about 50 keys a second at the threshold of that file system, so part
-of the symptom may be a rate limit. A lower charge was not tried, because it is what keeps the log writable. The script did not finish filling the catalog within 200 s
-on a busy machine, nor within 100 s on a quieter one.
+**Tests.** `full_catalog` and `removed_rows_admit_new_data_above_the_threshold_of_deletions` fail without the fix. The first also checks
+the refusal's message. `freed_bytes_are_the_distance_from_the_peak_and_survive_a_restart` covers the count.
 
-**Measured later.** The case now fills the disks with a padding file, and takes 30 s. There are two faults:
-
-- Deletions are limited in rate. At 1 MiB below the reserve, with a state file of 26 MiB, 1,600 of 5,000 objects were deleted in 40 s.
-- After every object is deleted, uploads are still refused, because the state file keeps its size. The case shows this one.
-
-An attempt at the second counts the bytes by which the rows are below their peak toward the reserve. It adds a table to the state file, and was
-not tested enough to be included.
+**Limits.** Rows that an earlier release removed give no credit. Deletions near their threshold are limited in rate, because each key is
+charged 32 KiB for 3 s, which keeps the log writable. At 1 MiB below the reserve of a 64 MiB file system, 1,600 objects were deleted in 40 s.
+By calculation, the default reserve of a disk of 20 GiB or more admits about 5,000 a second.

@@ -10,11 +10,16 @@ from harness import MIB, Cluster, log_message, run_case, wait_until
 OBJECT_COUNT = 1200
 RESERVED_BYTES = 16 * MIB
 SHORTAGE_BYTES = MIB // 4
+REFUSAL_MESSAGE = "disks are almost full"
+
+
+def send_upload(cluster, key):
+    headers = {"x-amz-meta-note": "x" * 1800}
+    return cluster.create_client(timeout_s=10).send_request("PUT", f"/scans/{key}", b"", headers=headers)
 
 
 def put_object(cluster, key):
-    headers = {"x-amz-meta-note": "x" * 1800}
-    return cluster.create_client(timeout_s=10).send_request("PUT", f"/scans/{key}", b"", headers=headers)[0] == 200
+    return send_upload(cluster, key)[0] == 200
 
 
 def find_bug():
@@ -37,6 +42,10 @@ def find_bug():
         for mount in cluster.mounts:
             (mount / "padding").write_bytes(bytes(shutil.disk_usage(mount).free - RESERVED_BYTES + SHORTAGE_BYTES))
         assert wait_until(lambda: cluster.get_status()["catalog"]["is_full"], 20) is not None
+        refusal = send_upload(cluster, "new")
+        log_message(f"{refusal=}")
+        if refusal[0] != 503 or REFUSAL_MESSAGE not in repr(refusal):
+            return True
 
         def delete_objects():
             while keys and client.delete_keys("scans", keys[-20:])[0] == 200:

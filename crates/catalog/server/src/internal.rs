@@ -265,6 +265,9 @@ pub struct DiskReport {
     /// Of the last append to the log. `None` before release 0.5.0.
     #[n(4)]
     pub append_latency_ms: Option<u32>,
+    /// The bytes by which the rows are below their peak. `None` before release 0.5.0.
+    #[n(5)]
+    pub freed_bytes: Option<u64>,
 }
 
 /// What one replica knows about itself. It needs no quorum to answer.

@@ -24,7 +24,9 @@ use coravel_protocol::query::Query;
 use coravel_types::{ClusterMap, CommitIndex, FeatureRange, HospitalId, Identity};
 use minicbor::bytes::ByteVec;
 use parking_lot::Mutex;
-use redb::{Database, ReadableDatabase, WriteTransaction};
+use redb::{
+    Database, ReadableDatabase, ReadableTable, TableDefinition, TableError, WriteTransaction,
+};
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
@@ -43,6 +45,9 @@ pub(crate) const TIME_ROW: (Table<u64>, u8) = (META.with_value_type(), 3);
 pub(crate) const STATE_HASH_ROW: (Table<StateHash>, u8) = (META.with_value_type(), 4);
 pub(crate) const LINEAGE_ROW: (Table<Lineage>, u8) = (META.with_value_type(), 5);
 pub(crate) const BRANCHES_ROW: (Table<Branches>, u8) = (META.with_value_type(), 6);
+
+/// `View::freed_bytes` at the last checkpoint. It describes one file, so no snapshot has it.
+const FREED_BYTES_TABLE: TableDefinition<(), u64> = TableDefinition::new("FREED_BYTES");
 
 /// Returns whether the state hash omits a row.
 pub(crate) fn is_local_row(table_index: usize, key: &[u8]) -> bool {
@@ -80,13 +85,19 @@ pub(crate) struct View {
     pub tables: ReadTables,
     pub state: CachedState,
     state_hash: StateHash,
+    freed_bytes: u64,
     /// Last, so that the tables are closed before the database.
     file: Arc<StateFile>,
 }
 
 impl View {
     fn load(file: StateFile) -> StateResult<Self> {
-        let tables = ReadTables::open_for_reading(&file.database.begin_read()?)?;
+        let transaction = file.database.begin_read()?;
+        let tables = ReadTables::open_for_reading(&transaction)?;
+        let freed_bytes = match transaction.open_table(FREED_BYTES_TABLE) {
+            Err(TableError::TableDoesNotExist(_)) => 0,
+            table => table?.get(())?.map_or(0, |row| row.value()),
+        };
         let header = tables.get(HEADER_ROW.0, &Key::from_integer(HEADER_ROW.1))?;
         let state = CachedState {
             header: header.unwrap_or_default(),
@@ -102,6 +113,7 @@ impl View {
             state_hash: tables.get_required(table, &Key::from_integer(key))?,
             tables,
             state,
+            freed_bytes,
             file: Arc::new(file),
         })
     }
@@ -246,6 +258,7 @@ impl StateMachine {
         let hashes = RunningHashes {
             state_hash,
             scrub: scrub.clone(),
+            growth_bytes: 0,
             changes: (!tracked_ranges.is_empty()).then(Vec::new),
         };
         let mut batch = Batch::new(WriteTables::open_for_writing(&transaction, hashes)?, state);
@@ -262,11 +275,16 @@ impl StateMachine {
         let ((table, key), state_hash) = (STATE_HASH_ROW, tables.hashes.state_hash);
         tables.insert(table, &Key::from_integer(key), &state_hash)?;
         let hashes = tables.into_hashes();
+        let freed_bytes = (self.get_freed_bytes()).saturating_add_signed(-hashes.growth_bytes);
+        if durability == Durability::Immediate {
+            (transaction.open_table(FREED_BYTES_TABLE)?).insert((), freed_bytes)?;
+        }
         transaction.commit()?;
         let view = Arc::new(View {
             tables: ReadTables::open_for_reading(&file.database.begin_read()?)?,
             state,
             state_hash,
+            freed_bytes,
             file,
         });
         *scrub = hashes.scrub;
@@ -280,6 +298,12 @@ impl StateMachine {
         }
         self.0.view.store(view);
         Ok(outcomes)
+    }
+
+    /// Returns the bytes by which the rows are below their greatest size in this file. The file
+    /// seldom shrinks, and reuses their pages.
+    pub fn get_freed_bytes(&self) -> u64 {
+        self.0.view.load().freed_bytes
     }
 
     /// Returns the index of the last applied command, and the hash of the state after it.

@@ -105,6 +105,8 @@ impl Scrub {
 pub(crate) struct RunningHashes {
     pub state_hash: StateHash,
     pub scrub: Scrub,
+    /// The bytes that the writes have added to the rows, less those that they have removed.
+    pub growth_bytes: i64,
     /// The writes of the current command, while a `RowTracker` exists.
     pub changes: Option<Vec<RowChange>>,
 }
@@ -121,6 +123,9 @@ impl RunningHashes {
             .map(|value| value.map_or(0, |value| StateHash::from_row(table_index, key, value).0));
         let difference = StateHash(new_hash.wrapping_sub(old_hash));
         self.state_hash.add_hash(difference);
+        let [old_size, new_size] =
+            [old_value, new_value].map(|value| value.map_or(0, |value| key.len() + value.len()));
+        self.growth_bytes += new_size as i64 - old_size as i64;
         if (table_index, key) < (self.scrub.table_index, &self.scrub.next_key[..]) {
             self.scrub.sum.add_hash(difference);
         }

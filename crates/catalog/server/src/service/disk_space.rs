@@ -30,6 +30,8 @@ const GROWTH_FACTOR: u64 = 4;
 const GROWTH_BYTES_PER_KEY: u64 = 512;
 /// The pages that a change of one key copies, until the next checkpoint frees the old ones.
 const COPIED_BYTES_PER_KEY: u64 = 32 << 10;
+/// From the warning on, the state file can grow by a third before a refill no longer fits.
+const REFILL_WARNING_FACTOR: u64 = REFILL_SIZE_FACTOR + 1;
 
 /// Commands in the order in which a filling disk refuses them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +71,7 @@ impl Charge {
 impl DiskReport {
     fn has_room(&self, class: SpaceClass, charge: Charge) -> bool {
         let threshold_bytes = match class {
-            SpaceClass::NewData => self.reserved_bytes,
+            SpaceClass::NewData => self.reserved_bytes - self.compute_reuse_credit(),
             SpaceClass::Deletion => self.deletion_reserved_bytes,
             SpaceClass::HospitalSetting => self.deletion_reserved_bytes / 2,
             SpaceClass::Control => return true,
@@ -79,8 +81,17 @@ impl DiskReport {
         self.free_bytes >= threshold_bytes.saturating_add(charged_bytes)
     }
 
+    /// Returns the part of the reserve that the pages of removed rows replace. That is an estimate,
+    /// because a half-empty page is not free, so deletions keep a quarter of their margin.
+    fn compute_reuse_credit(&self) -> u64 {
+        let margin_bytes = (self.reserved_bytes).saturating_sub(self.deletion_reserved_bytes);
+        let reusable_bytes = self.freed_bytes.unwrap_or(0).saturating_mul(GROWTH_FACTOR);
+        reusable_bytes.min(margin_bytes - margin_bytes / 4)
+    }
+
+    /// The log cannot use the state file's pages, so they do not count here.
     pub fn is_low(&self) -> bool {
-        !self.has_room(SpaceClass::NewData, Charge::default())
+        self.free_bytes < self.reserved_bytes
     }
 
     /// Release 0.2.0 reports only whether it is below its reserve.
@@ -264,10 +275,10 @@ pub async fn watch_disk_space(
 
 /// The text has no sizes, because each change of a problem is a logged command.
 fn describe_refill_shortage(report: DiskReport) -> Option<String> {
-    (report.free_bytes < report.state_bytes * REFILL_SIZE_FACTOR).then(|| {
+    (report.free_bytes < report.state_bytes * REFILL_WARNING_FACTOR).then(|| {
         format!(
-            "a refill after corruption would not fit: it needs {REFILL_SIZE_FACTOR} times the size \
-             of the state file in free space"
+            "its free space is below {REFILL_WARNING_FACTOR} times the size of the state file, and \
+             a refill after corruption needs {REFILL_SIZE_FACTOR} times: enlarge the disk"
         )
     })
 }
@@ -295,6 +306,7 @@ fn measure_local_disk(replica: &Replica) {
         reserved_bytes,
         deletion_reserved_bytes: reserved_bytes.min(default_bytes) / 2,
         state_bytes: replica.directory.get_state_size(),
+        freed_bytes: Some(replica.state.get_freed_bytes()),
         append_latency_ms: Some(
             replica
                 .log
@@ -325,7 +337,7 @@ mod tests {
             reserved_bytes: 4 << 20,
             deletion_reserved_bytes: 2 << 20,
             state_bytes: 1 << 20,
-            append_latency_ms: None,
+            ..DiskReport::default()
         };
         Ledger {
             reports: free_sizes.iter().map(build_report).collect(),
@@ -369,10 +381,36 @@ mod tests {
     }
 
     #[test]
-    fn problem_starts_when_a_refill_no_longer_fits() {
-        let reports = build_ledger(&[2 << 20, (2 << 20) - 1]).reports;
-        assert_eq!(describe_refill_shortage(reports[0]), None);
-        assert!(describe_refill_shortage(reports[1]).is_some());
+    fn problem_starts_before_a_refill_no_longer_fits() {
+        let reports = build_ledger(&[3 << 20, (3 << 20) - 1, (2 << 20) - 1]).reports;
+        let has_problem = |report: &DiskReport| describe_refill_shortage(*report).is_some();
+        assert_eq!(
+            Vec::from_iter(reports.iter().map(has_problem)),
+            [false, true, true]
+        );
+        assert!(reports[1].free_bytes >= reports[1].state_bytes * REFILL_SIZE_FACTOR);
+    }
+
+    #[test]
+    fn removed_rows_admit_new_data_above_the_threshold_of_deletions() {
+        for (free_kib, freed_kib, expected) in [
+            (3072, 0, false),
+            (3072, 250, false),
+            (3072, 300, true),
+            (2600, 1 << 20, true),
+            (2560, 1 << 20, false),
+        ] {
+            let mut ledger = build_ledger(&[free_kib << 10; 5]);
+            for report in &mut ledger.reports {
+                report.freed_bytes = Some(freed_kib << 10);
+                assert!(report.is_low());
+            }
+            let is_admitted = ledger
+                .admit_charge(NewData, Charge::estimate(100, 1))
+                .is_ok();
+            assert_eq!(is_admitted, expected, "{free_kib} {freed_kib}");
+            assert!(ledger.has_room(Deletion, Charge::estimate(100, 1)));
+        }
     }
 
     #[test]

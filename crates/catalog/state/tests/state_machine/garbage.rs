@@ -2,7 +2,7 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::InternalCommand;
+use coravel_catalog_state::{Durability, InternalCommand};
 use coravel_protocol::command::*;
 use coravel_protocol::query::*;
 use coravel_types::*;
@@ -206,4 +206,30 @@ fn abandoned_segment_is_dead_and_never_commits_and_a_committed_one_stays() {
     harness.trim_tables();
     assert_eq!(harness.get_verdict(abandoned), Verdict::Dead);
     assert!(!harness.list_index(9).contains(&IndexEntry::Dead(abandoned)));
+}
+
+#[test]
+fn freed_bytes_are_the_distance_from_the_peak_and_survive_a_restart() {
+    let mut harness = Harness::new();
+    let keys = Vec::from_iter((0..20).map(|number| format!("{number:01000}")));
+    let put_objects =
+        |harness: &mut Harness| keys.iter().for_each(|key| drop(harness.put_object(key)));
+    put_objects(&mut harness);
+    assert_eq!(harness.machine.get_freed_bytes(), 0);
+    for key in &keys {
+        harness
+            .mutate_now(build_delete(key, Precondition::None))
+            .unwrap();
+    }
+    harness.rotate_lease();
+    harness.trim_tables();
+    let freed_bytes = harness.machine.get_freed_bytes();
+    assert!(freed_bytes > 20_000, "{freed_bytes}");
+    let checkpoint = harness.machine.apply_batch(&[], &[], Durability::Immediate);
+    checkpoint.unwrap();
+    let freed_bytes = harness.machine.get_freed_bytes();
+    harness.reopen_database();
+    assert_eq!(harness.machine.get_freed_bytes(), freed_bytes);
+    put_objects(&mut harness);
+    assert_eq!(harness.machine.get_freed_bytes(), 0);
 }
