@@ -1,4 +1,4 @@
-"""Runs each script in cases/ as a test that is expected to fail. The README's known issues describe them.
+"""Runs each script in cases/. Those outside FIXED_CASES are the README's known issues, and are expected to fail.
 
 A script takes the binary's path, and exits with 1 if its bug shows, 0 if not, and 2 if its set-up fails.
 """
@@ -14,6 +14,9 @@ import pytest
 
 DIRECTORY = Path(__file__).parent
 CASES = sorted(path.stem for path in DIRECTORY.glob("cases/*.py"))
+# These must pass.
+FIXED_CASES = {"full_catalog"}
+EXPECTED_FAILURE = pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)
 # Below the ports that `dev up` selects by itself.
 FIRST_PORT, PORTS_PER_CASE = 1100, 250
 PARALLEL_COUNT = 8
@@ -50,8 +53,9 @@ def results(request):
         yield {name: pool.submit(run_case, name) for name in names}
 
 
-@pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)
-@pytest.mark.parametrize("name", CASES)
+@pytest.mark.parametrize(
+    "name", [pytest.param(name, marks=() if name in FIXED_CASES else EXPECTED_FAILURE) for name in CASES]
+)
 def test_known_issue(results, name):
     exit_status, output = results[name].result()
     if "ImportError" in output or "ModuleNotFoundError" in output:
