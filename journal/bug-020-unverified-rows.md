@@ -42,5 +42,8 @@ that was overwritten meanwhile.
 `status_does_not_come_from_an_unverified_row` fails without that. It used to accept any error, and now requires this refusal.
 `status_is_served_beside_commands_before_the_first_scrub_ends` covers the common index.
 
-A status during the first scrub takes one more round trip. It is refused until the scrub ends if the leader has a wrong row, or if no
+The checks before a drain, a revocation or a replacement had the same gap, and now get the same confirmation.
+`drain_is_not_decided_from_an_unverified_map` fails without it.
+
+Each of these requests during the first scrub takes one more round trip. It is refused until the scrub ends if the leader has a wrong row, or if no
 other replica runs release 0.5.0.

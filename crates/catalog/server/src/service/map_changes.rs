@@ -4,9 +4,10 @@ use super::commands::run_internal_commands;
 use super::health::{HealthScope, compute_health};
 use super::leadership::{Leadership, confirm_leadership, get_leadership};
 use crate::error::build_unavailable;
+use crate::integrity::confirm_rows;
 use crate::replica::Replica;
 use coravel_catalog_raft::storage::run_blocking;
-use coravel_catalog_state::{ClusterHealth, PlanOutcome, StateError, StateMachine};
+use coravel_catalog_state::{ClusterHealth, PlanOutcome, RowRanges, StateError, StateMachine};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_types::{CatalogHostId, Identity, OperatorId, Revocation};
@@ -93,8 +94,16 @@ async fn change_map(
         confirm_leadership(replica, leadership).await?;
     }
     let state = replica.state.clone();
-    let outcome = run_blocking(move || plan(&state, &health)).await;
-    let command = match outcome.map_err(|error| replica.stop_with_error(error))? {
+    let result = run_blocking(move || {
+        let (outcome, ranges) = RowRanges::record_reads(|| plan(&state, &health));
+        outcome.map(|outcome| (outcome, ranges))
+    });
+    let (outcome, ranges) = (result.await).map_err(|error| replica.stop_with_error(error))?;
+    // These plans decide whether the data and the catalog survive the loss of a process.
+    if (scope.has_nodes || scope.has_hosts) && !replica.state.is_scrubbed() {
+        confirm_rows(replica, ranges).await?;
+    }
+    let command = match outcome {
         Ok(Some(command)) => command,
         outcome => return Ok(outcome.map(drop)),
     };

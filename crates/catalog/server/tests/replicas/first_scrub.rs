@@ -4,12 +4,12 @@ use crate::backups::{destroy_catalog, restore_host};
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use bytes::Bytes;
 use coravel_catalog_state::tampering::{StoredHash, add_filler_rows, edit_map, remove_all_rows};
-use coravel_protocol::catalog::CatalogRequest;
-use coravel_protocol::command::{Command, SettingName};
+use coravel_protocol::catalog::{CatalogRequest, CommandOutcome};
+use coravel_protocol::command::{AdminCommand, Command, SettingName};
 use coravel_protocol::status::ClusterStatus;
 use coravel_rpc::CatalogError;
-use coravel_types::{CatalogHostId, Identity, Software};
-use std::{path::Path, time::Duration};
+use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Software, tagged::Tagged};
+use std::{fmt::Debug, path::Path, time::Duration};
 
 /// A scrub of this many rows takes over 15 s.
 const FILLER_ROW_COUNT: u64 = 2_000_000;
@@ -57,15 +57,19 @@ async fn restart_without_rows(table: &str) -> (Cluster, Writer) {
     restart_with_damage(|path| remove_all_rows(path, table, StoredHash::Stale).unwrap()).await
 }
 
-#[tokio::test]
-async fn unverified_map_is_not_sent() {
-    let (cluster, _) = restart_with_damage(|path| {
+async fn restart_with_wrong_map() -> (Cluster, Writer) {
+    restart_with_damage(|path| {
         edit_map(path, |map| {
             drop(map.membership.catalog_addresses.pop_last())
         })
         .unwrap()
     })
-    .await;
+    .await
+}
+
+#[tokio::test]
+async fn unverified_map_is_not_sent() {
+    let (cluster, _) = restart_with_wrong_map().await;
     let endpoint = cluster.create_endpoint(GATEWAY);
     let request = CatalogRequest::WatchCluster {
         known_version: None,
@@ -94,17 +98,36 @@ async fn command_that_the_majority_refuses_is_not_acknowledged() {
     assert!(is_proposed, "{error}");
 }
 
-#[tokio::test]
-async fn status_does_not_come_from_an_unverified_row() {
-    let (cluster, _) = restart_without_rows("PROCESSES").await;
+async fn assert_rows_are_unconfirmed<T: Tagged + Debug>(
+    cluster: &Cluster,
+    request: CatalogRequest,
+) {
     let endpoint = cluster.create_endpoint(Identity::Admin);
-    let error = wait_until("the leader has computed a status", async || {
-        let call = cluster.call_host::<ClusterStatus>(&endpoint, 0, &CatalogRequest::GetStatus);
+    let error = wait_until("the leader has computed its answer", async || {
+        let call = cluster.call_host::<T>(&endpoint, 0, &request);
         let error = call.await.0.unwrap_err().to_string();
         error.contains("its first scrub").then_some(error)
     })
     .await;
     assert!(error.contains("the rows of this answer"), "{error}");
+}
+
+#[tokio::test]
+async fn status_does_not_come_from_an_unverified_row() {
+    let (cluster, _) = restart_without_rows("PROCESSES").await;
+    assert_rows_are_unconfirmed::<ClusterStatus>(&cluster, CatalogRequest::GetStatus).await;
+}
+
+#[tokio::test]
+async fn drain_is_not_decided_from_an_unverified_map() {
+    let (cluster, _) = restart_with_wrong_map().await;
+    let node = NodeId {
+        operator: OperatorId(1),
+        index: 0,
+    };
+    let command = Command::Administer(AdminCommand::DrainNode { node });
+    let request = CatalogRequest::Command(command, None);
+    assert_rows_are_unconfirmed::<CommandOutcome>(&cluster, request).await;
 }
 
 #[tokio::test]
