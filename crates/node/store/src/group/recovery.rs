@@ -131,6 +131,7 @@ impl GroupWriter {
         let file = volume.disk.open_file(self.class, &path).await?;
         self.sync_file_for_recovery(&path, &file).await?;
         let mut scanner = ExtentScanner::new(group, file, name, self.class, recovery.indexed_tail);
+        scanner.is_recovery = true;
         let scan = scanner.scan_extent(offset..MAX_RECORD_OFFSET, &recovery.log.dead);
         let (mut end, mut is_regular) = (offset, true);
         let findings = scan.await?;

@@ -3,13 +3,14 @@
 use super::recovery::allow_failed_disk;
 use super::{Group, GroupWriter};
 use crate::StoreError;
+use crate::error::is_media_error;
 use crate::location::{Position, Span};
 use crate::record::{ExtentName, Prefix, is_zero};
 use bytes::Bytes;
 use coravel_disk::{BLOCK_SIZE, DiskFile};
 use coravel_types::{SegmentId, WorkClass};
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::ops::Range;
 
 const READ_SIZE: u64 = 8 << 20;
@@ -35,13 +36,16 @@ pub struct ExtentScanner<'a> {
     /// A large read that ended here has failed, so reads before it are exact.
     unreadable_end: u64,
     pub has_bad_sector: bool,
+    /// In a recovery a media error of a rewrite fails the disk, and marks no record.
+    pub is_recovery: bool,
     /// The records before this position are known to be durable.
     durable_end: Position,
     /// Adjacent intact records that `rewrite_records` has not written yet, and their range.
     unwritten_records: Vec<Bytes>,
     unwritten_range: Range<u64>,
     needs_sync: bool,
-    has_refused_write: bool,
+    /// Of a write or a sync, after which no record from `durable_end` on counts as durable.
+    write_error: Option<io::Error>,
 }
 
 impl GroupWriter {
@@ -52,10 +56,7 @@ impl GroupWriter {
         let mut scanner = ExtentScanner::new(group, file, name, class, Position::default());
         (scanner.scan_extent(span.get_range(), &BTreeSet::new())).await?;
         group.volume.check_not_failed()?;
-        match scanner.is_durable(span) {
-            true => Ok(()),
-            false => Err(StoreError::DiskFull),
-        }
+        (scanner.write_error).map_or(Ok(()), |error| Err(error.into()))
     }
 }
 
@@ -76,11 +77,12 @@ impl<'a> ExtentScanner<'a> {
             chunk_offset: 0,
             unreadable_end: 0,
             has_bad_sector: false,
+            is_recovery: false,
             durable_end,
             unwritten_records: Vec::new(),
             unwritten_range: 0..0,
             needs_sync: false,
-            has_refused_write: false,
+            write_error: None,
         }
     }
 
@@ -123,7 +125,8 @@ impl<'a> ExtentScanner<'a> {
         }
         self.rewrite_records().await?;
         if self.needs_sync {
-            self.check_write(self.file.sync_data(self.class).await)?;
+            let result = self.file.sync_data(self.class).await;
+            self.check_write(result)?;
         }
         Ok(findings)
     }
@@ -135,7 +138,7 @@ impl<'a> ExtentScanner<'a> {
             sequence: span.get_sequence(),
             offset: span.get_range().start,
         };
-        position < self.durable_end || !self.has_refused_write
+        position < self.durable_end || self.write_error.is_none()
     }
 
     async fn queue_rewrite(&mut self, range: Range<u64>, record: Bytes) -> Result<(), StoreError> {
@@ -166,16 +169,23 @@ impl<'a> ExtentScanner<'a> {
         match self.file.write_blocks(self.class, offset, parts).await {
             // Only a copy-on-write file system needs space here, and it must stay able to delete.
             Err(error) if error.kind() == ErrorKind::StorageFull && volume.is_space_low() => {
-                self.has_refused_write = true;
+                self.write_error = Some(error);
                 Ok(())
             }
             result => self.check_write(result),
         }
     }
 
-    fn check_write(&self, result: std::io::Result<()>) -> Result<(), StoreError> {
+    fn check_write(&mut self, result: io::Result<()>) -> Result<(), StoreError> {
         let path = self.group.format_path(self.name);
-        allow_failed_disk(self.group.volume.check_unrepeatable_sync(&path, result))
+        match result {
+            Err(error) if is_media_error(&error) && !self.is_recovery => {
+                tracing::warn!(path, %error, "cannot rewrite records; they count as damaged");
+                self.write_error = Some(error);
+                Ok(())
+            }
+            result => allow_failed_disk(self.group.volume.check_unrepeatable_sync(&path, result)),
+        }
     }
 
     /// Returns `None` for a block of zeros.

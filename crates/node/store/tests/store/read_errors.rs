@@ -217,3 +217,63 @@ async fn record_that_is_unreadable_for_days_is_not_erased() {
     store.release_quarantine(GROUP).await.unwrap();
     assert_readable(&store, &projections).await;
 }
+
+#[tokio::test]
+async fn bad_sector_in_the_middle_of_the_index_hides_no_record() {
+    for restarts in [false, true] {
+        let (mut node, mut store, mut projections, _) = create_indexed_group().await;
+        for counter in 10..13 {
+            let projection = Projection::generate(counter, 20_000, counter.into());
+            projection.upload_to(&store).await.unwrap();
+            store.write_checkpoint(Vec::new()).await.unwrap();
+            projections.push(projection);
+        }
+        node.device.set_unreadable(INDEX_PATH, 4096..4608).unwrap();
+        if restarts {
+            store = node.reopen_store().await;
+        }
+        let segments = store.list_segments(GROUP).await.unwrap();
+        assert_eq!(segments.len(), projections.len());
+        store.write_checkpoint(Vec::new()).await.unwrap();
+        node.device.lose_power();
+        assert_readable(&node.reopen_store().await, &projections).await;
+    }
+}
+
+#[tokio::test]
+async fn write_error_keeps_a_damage_mark_and_does_not_fail_the_disk() {
+    for is_sync in [false, true] {
+        let (mut node, store, projections, extent) = create_indexed_group().await;
+        let projection = &projections[0];
+        start_read_errors(&node, &[&extent]);
+        projection.read_from(&store).await.unwrap_err();
+        end_read_errors(&node, &[&extent]);
+        match is_sync {
+            true => node.device.inject_sync_failure(),
+            false => node.device.set_unwritable(&extent, 0..512).unwrap(),
+        }
+        let reader = store.open_projection(projection.get_id()).await.unwrap();
+        let result = reader.verify_digest(projection.get_descriptor()).await;
+        assert_eq!(store.get_status().health, DiskHealth::Healthy);
+        assert!(result.unwrap_err().is_media_error());
+        assert_eq!(projection.get_presence(&store).await, Presence::Damaged);
+        projection.restore_to(&store).await.unwrap();
+        node.device.lose_power();
+        assert_readable(&node.reopen_store().await, &projections).await;
+    }
+}
+
+#[tokio::test]
+async fn write_error_in_the_scan_of_a_quarantine_does_not_fail_the_disk() {
+    let (mut node, _, projections, extent) = create_indexed_group().await;
+    quarantine_extent(&mut node, &extent).await;
+    end_read_errors(&node, &[&extent]);
+    node.device.set_unwritable(&extent, 0..512).unwrap();
+    let store = node.reopen_store().await;
+    projections[0].read_from(&store).await.unwrap();
+    assert_eq!(store.get_status().health, DiskHealth::Healthy);
+    assert_eq!(projections[0].get_presence(&store).await, Presence::Damaged);
+    projections[0].restore_to(&store).await.unwrap();
+    node.device.lose_power();
+    assert_readable(&node.reopen_store().await, &projections[..1]).await;
+}
