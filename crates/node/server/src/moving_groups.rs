@@ -26,7 +26,18 @@ struct GroupCheck {
     is_owner: bool,
     cursor: IndexCursor,
     first_missing_at: Option<CommitIndex>,
-    lost_range: Option<(CommitIndex, CommitIndex)>,
+    lost_range: Option<IndexRange>,
+    /// What the check had found before its restart. It is reported until the check has finished.
+    previous_lost_range: Option<IndexRange>,
+    /// Whether the restart followed the query in flight, whose result is then outdated.
+    is_restarted: bool,
+}
+
+/// The first and the last index.
+type IndexRange = (CommitIndex, CommitIndex);
+
+fn merge_ranges(ranges: [Option<IndexRange>; 2]) -> Option<IndexRange> {
+    (ranges.into_iter().flatten()).reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)))
 }
 
 impl GroupCheck {
@@ -41,7 +52,16 @@ impl GroupCheck {
             cursor,
             first_missing_at: None,
             lost_range: None,
+            previous_lost_range: None,
+            is_restarted: false,
         }
+    }
+
+    /// An owner's acknowledgements count only through its cursor, so it needs no previous range.
+    fn get_lost_range(&self) -> Option<IndexRange> {
+        let is_repeating = !self.is_owner && !self.is_finished();
+        let previous_range = self.previous_lost_range.filter(|_| is_repeating);
+        merge_ranges([self.lost_range, previous_range])
     }
 
     fn is_finished(&self) -> bool {
@@ -70,7 +90,7 @@ impl MovingGroups {
                 epoch: check.epoch,
                 listed_through,
                 complete_through: limit.map_or(listed_through, |it| it.min(listed_through)),
-                lost_range: check.lost_range,
+                lost_range: check.get_lost_range(),
             }
         });
         groups.collect()
@@ -84,15 +104,18 @@ impl MovingGroups {
         let index = segment.committed_at;
         check.first_missing_at = Some(check.first_missing_at.map_or(index, |it| it.min(index)));
         if segment.acknowledged_slots.contains(slot) {
-            let (first, last) = check.lost_range.unwrap_or((index, index));
-            check.lost_range = Some((first.min(index), last.max(index)));
+            check.lost_range = merge_ranges([check.lost_range, Some((index, index))]);
         }
     }
 
-    /// For a group that may have lost any projection.
+    /// For a group that may have lost or regained any projection.
     pub fn restart_check(&mut self, group: GroupId) {
         if let Some(check) = self.checks.get_mut(&group) {
-            check.cursor = GroupCheck::new(check.epoch, check.is_owner).cursor;
+            *check = GroupCheck {
+                previous_lost_range: check.get_lost_range(),
+                is_restarted: true,
+                ..GroupCheck::new(check.epoch, check.is_owner)
+            };
         }
     }
 
@@ -145,7 +168,8 @@ pub async fn check_moving_groups(context: &NodeContext) -> Infallible {
 /// Returns whether the index has further entries to check.
 async fn check_next_page(context: &NodeContext, slot: Slot) -> Result<bool, MaintenanceError> {
     let query = {
-        let groups = context.moving_groups.lock();
+        let mut groups = context.moving_groups.lock();
+        (groups.checks.values_mut()).for_each(|check| check.is_restarted = false);
         let checks = groups.checks.iter().filter(|(_, it)| !it.is_finished());
         ListGroupChanges {
             incarnation: groups.incarnation,
@@ -178,16 +202,17 @@ async fn check_next_page(context: &NodeContext, slot: Slot) -> Result<bool, Main
     }
     let mut groups = context.moving_groups.lock();
     for segment in &missing {
-        groups.record_missing_segment(slot, segment);
+        if (groups.checks.get(&segment.descriptor.id.group)).is_some_and(|it| !it.is_restarted) {
+            groups.record_missing_segment(slot, segment);
+        }
     }
     let pages: BTreeMap<_, _> = changes.pages.iter().map(|it| (it.group, it)).collect();
     let end = IndexCursor {
         complete_through: changes.position.index,
         partial: None,
     };
-    for (group, cursor) in query.cursors {
-        // The check may have been restarted meanwhile.
-        if let Some(check) = (groups.checks.get_mut(&group)).filter(|it| it.cursor == cursor) {
+    for (group, _) in query.cursors {
+        if let Some(check) = (groups.checks.get_mut(&group)).filter(|it| !it.is_restarted) {
             check.cursor = pages.get(&group).map_or(end, |page| page.next_cursor);
         }
     }

@@ -3,7 +3,8 @@
 use crate::cluster::*;
 use coravel_disk::{SimulatedDisk, SimulatedDiskConfig};
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
-use coravel_types::{CommitIndex, FeatureLevel, WorkClass};
+use coravel_protocol::status::NodeReport;
+use coravel_types::{CommitIndex, FeatureLevel, GroupId, WorkClass};
 
 const GROUP_DIRECTORY: &str = "projections/group-0000";
 
@@ -84,4 +85,35 @@ async fn scrub_restores_an_absent_projection_beside_an_unreadable_quarantine() {
     let summary = owner.run_scrub().await;
     assert_eq!((summary.damaged_count, summary.unrepaired_count), (1, 0));
     owner.assert_stored(&absent).await;
+}
+
+#[tokio::test]
+async fn unloadable_group_neither_blocks_the_checks_of_moving_groups_nor_stays_lost() {
+    let cluster = Cluster::start();
+    let mut previous = cluster.start_node(0, |_| {}).await;
+    previous.store_segment(1).await;
+    previous.stop_process().await;
+    // Two extents with one sequence number fail the load.
+    let directory = previous.config.data_dir.join(GROUP_DIRECTORY);
+    let duplicate_path = directory.join("00000001-000000000000000000000000.extent");
+    std::fs::write(&duplicate_path, []).unwrap();
+    let other_group = GroupId(1);
+    cluster.assign_group(get_node_id(1, 1), &[previous.id]);
+    cluster.catalog.update_state(|state| {
+        state.map.groups.push(state.map.groups[0]);
+        (state.map.previous_owners).insert((other_group, SLOT), vec![previous.id]);
+    });
+    previous.start_process();
+    let is_complete = |report: &NodeReport, group| {
+        let mut checks = report.moving_groups.iter();
+        checks.any(|it| it.group == group && it.complete_through >= it.epoch)
+    };
+    let has_loss =
+        |report: &NodeReport| (report.moving_groups.iter()).any(|it| it.lost_range.is_some());
+    let is_checked = |report: &NodeReport| is_complete(report, other_group) && has_loss(report);
+    previous.wait_for_report("both checks", is_checked).await;
+
+    std::fs::remove_file(duplicate_path).unwrap();
+    let is_intact = |report: &NodeReport| is_complete(report, GROUP) && !has_loss(report);
+    previous.wait_for_report("another check", is_intact).await;
 }

@@ -9,7 +9,7 @@
 //!    appends, and no copy of the deleted segment is left for a scan to adopt.
 //! 4. A span is erased only after the index on the disk has stopped calling it live.
 //! 5. A scan writes and syncs each record that it adopts, because a killed process and a failed
-//!    sync both leave data readable that is not durable. If the write is refused, the record is
+//!    sync both leave data readable that is not durable. If the write fails, the record is
 //!    marked as damaged until `clear_damage_mark` has written it.
 //! 6. A read error removes no record from the view, and a quarantine is erased only after all of
 //!    it has been read.
@@ -171,11 +171,13 @@ impl Group {
         let load = async move {
             // Reads wait for the recovery, whoever started it.
             let recover = async || {
-                group
-                    .lock_writer(WorkClass::Read)
-                    .await
-                    .recover_group()
-                    .await
+                let mut writer = group.lock_writer(WorkClass::Read).await;
+                writer.recover_group().await?;
+                // The group's segments have counted as damaged, so they must be checked again.
+                if group.first_load_failure_at.get().is_some() {
+                    group.volume.damage.push_group(group.id);
+                }
+                Ok(())
             };
             let result = group.recovery.get_or_try_init(recover).await;
             result
