@@ -29,8 +29,6 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(20);
 const OFFSET_RANGE: usize = 4096;
 const OFFSET_STEP: usize = 11 * CACHE_LINE_SIZE;
 const HUGE_PAGE_SIZE: usize = 2 << 20;
-/// Smaller page-aligned regions use 4 KiB pages: a device accepts that many in one request.
-const MIN_HUGE_CAPACITY: usize = 1 << 20;
 
 static POOLS: [[Shard; SHARD_COUNT]; 3] = [const { [const { Shard::new() }; SHARD_COUNT] }; 3];
 static PAGE_ALLOCATOR: PageAllocator = PageAllocator::new();
@@ -78,7 +76,7 @@ impl Mapping {
     fn create(pool: Pool, capacity: usize) -> Option<Self> {
         match pool {
             Pool::Message | Pool::Plaintext => Self::create_staggered(capacity),
-            Pool::Disk if capacity >= MIN_HUGE_CAPACITY => Self::create_huge(capacity),
+            Pool::Disk if capacity >= HUGE_PAGE_SIZE => Self::create_huge(capacity),
             Pool::Disk => {
                 let memory = PAGE_ALLOCATOR.allocate_pages(capacity)?;
                 Some(Self { memory, offset: 0 })
@@ -95,10 +93,8 @@ impl Mapping {
         let _ = memory.advise(Advice::HugePage);
         let offset = memory.as_ptr().addr().wrapping_neg() % HUGE_PAGE_SIZE;
         // A projection of a full segment just exceeds 4 MiB, and would otherwise occupy 6 MiB.
-        if capacity > HUGE_PAGE_SIZE {
-            let tail_offset = offset + capacity - capacity % HUGE_PAGE_SIZE;
-            let _ = memory.advise_range(Advice::NoHugePage, tail_offset, size - tail_offset);
-        }
+        let tail_offset = offset + capacity - capacity % HUGE_PAGE_SIZE;
+        let _ = memory.advise_range(Advice::NoHugePage, tail_offset, size - tail_offset);
         let memory = PageRange::from_mapping(memory);
         Some(Self { memory, offset })
     }

@@ -78,8 +78,7 @@ async fn five_thousand_repairs_per_target_survive_paused_helpers() -> Result<()>
 #[ignore = "expected to fail; long form: 7 GB of projections"]
 #[should_panic(expected = "known issue")]
 async fn repairs_of_default_stripes_survive_paused_helpers() {
-    // A huge page at the target, and the messages of four helpers.
-    const MAX_KNOWN_KIBIBYTES: f64 = 2048.0 + 4.0 * 816.0;
+    const MAX_KNOWN_KIBIBYTES: f64 = 4608.0;
     let scale = Scale {
         repair_count: 1000,
         object_size: 4 << 20,
