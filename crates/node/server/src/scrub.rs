@@ -9,7 +9,7 @@ use coravel_protocol::node::ScrubSummary;
 use coravel_protocol::query::{IndexCursor, IndexEntry, ListGroupChanges, LiveSegment, Verdict};
 use coravel_store::{Presence, StoreError};
 use coravel_types::{DiskHealth, GroupId, MapVersion, SegmentDescriptor, SegmentId, Slot};
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::num::NonZeroU64;
 use std::pin::pin;
@@ -27,6 +27,8 @@ const MAX_TRACKED_DAMAGE_COUNT: usize = 16_384;
 /// remaining repairs has failed. A repair that other work starves has not failed.
 const REPAIR_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const REVERIFICATION_INTERVAL: Duration = Duration::from_secs(5);
+/// A spinning disk serves nothing for seconds while it tries a bad sector.
+const MAX_REVERIFICATION_DELAY: Duration = Duration::from_mins(10);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -114,26 +116,32 @@ pub async fn check_projection(
     Ok(())
 }
 
-/// Ends the repairs that lack helpers and whose local copy is intact: a full disk refused its
-/// rewrite during recovery, or a scrub has cleared its damage mark.
+/// The failed verifications of one copy.
+struct VerificationFailures {
+    first_failure_at: Instant,
+    retry_at: Instant,
+}
+
+/// Ends the repairs that lack helpers and whose local copy is intact: its read errors have ended, a
+/// full disk refused its rewrite during recovery, or a scrub has cleared its damage mark.
 pub async fn reverify_unrecoverable_segments(context: &NodeContext) -> Infallible {
-    let mut corrupt_segments = BTreeSet::new();
+    let mut failures = BTreeMap::new();
     loop {
         sleep(REVERIFICATION_INTERVAL).await;
-        if let Err(error) = run_reverification_pass(context, &mut corrupt_segments).await {
+        if let Err(error) = run_reverification_pass(context, &mut failures).await {
             tracing::debug!(%error, "cannot verify the copies of unrecoverable segments");
         }
     }
 }
 
-/// `corrupt_segments` have failed a verification, and are not read again while marked as damaged.
+/// The delay after each of a copy's `failures` doubles, up to `MAX_REVERIFICATION_DELAY`.
 async fn run_reverification_pass(
     context: &NodeContext,
-    corrupt_segments: &mut BTreeSet<SegmentId>,
+    failures: &mut BTreeMap<SegmentId, VerificationFailures>,
 ) -> Result<(), MaintenanceError> {
     let store = &context.maintenance_store;
     let segments = context.planner.lock().get_unrecoverable_segments();
-    corrupt_segments.retain(|segment| segments.contains(segment));
+    failures.retain(|segment, _| segments.contains(segment));
     let Some(slot) = store.get_slot().filter(|_| !segments.is_empty()) else {
         return Ok(());
     };
@@ -142,9 +150,10 @@ async fn run_reverification_pass(
         .await?;
     let mut candidates = Vec::new();
     for (segment, presence) in segments.into_iter().zip(presences) {
+        let is_delayed = (failures.get(&segment)).is_some_and(|it| it.retry_at > Instant::now());
         match presence {
             Presence::Absent => {}
-            Presence::Damaged if corrupt_segments.contains(&segment) => {}
+            Presence::Damaged if is_delayed => {}
             Presence::Damaged | Presence::Stored => candidates.push(segment),
         }
     }
@@ -162,7 +171,17 @@ async fn run_reverification_pass(
                 if error.is_damage()
                     || matches!(error, StoreError::NotFound | StoreError::Io(_)) =>
             {
-                corrupt_segments.insert(segment);
+                let now = Instant::now();
+                let first_failure_at =
+                    (failures.get(&segment)).map_or(now, |it| it.first_failure_at);
+                let retry_at = now + (now - first_failure_at).min(MAX_REVERIFICATION_DELAY);
+                failures.insert(
+                    segment,
+                    VerificationFailures {
+                        first_failure_at,
+                        retry_at,
+                    },
+                );
             }
             Err(error) => return Err(error.into()),
         }

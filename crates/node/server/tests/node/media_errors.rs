@@ -5,6 +5,8 @@ use coravel_disk::{SimulatedDisk, SimulatedDiskConfig};
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
 use coravel_protocol::status::NodeReport;
 use coravel_types::{CommitIndex, FeatureLevel, GroupId, WorkClass};
+use std::time::Duration;
+use tokio::time::{sleep, timeout};
 
 const GROUP_DIRECTORY: &str = "projections/group-0000";
 
@@ -116,4 +118,55 @@ async fn unloadable_group_neither_blocks_the_checks_of_moving_groups_nor_stays_l
     std::fs::remove_file(duplicate_path).unwrap();
     let is_intact = |report: &NodeReport| is_complete(report, GROUP) && !has_loss(report);
     previous.wait_for_report("another check", is_intact).await;
+}
+
+/// Returns the only source of a committed projection.
+async fn store_on_simulated_disk(cluster: &Cluster) -> (Node<'_>, SimulatedDisk, Projection) {
+    let disk = SimulatedDisk::new(0, SimulatedDiskConfig::default());
+    let mut node = cluster.start_node(0, |_| {}).await;
+    node.stop_process().await;
+    node.simulated_disk = Some(disk.clone());
+    node.start_process();
+    node.wait_until_complete().await;
+    let projection = node.store_segment(1).await;
+    node.wait_until_complete().await;
+    (node, disk, projection)
+}
+
+async fn wait_until_unrecoverable(node: &Node<'_>) {
+    let is_reported = |report: &NodeReport| !report.unrecoverable_segments.is_empty();
+    node.wait_for_report("the failed repair", is_reported).await;
+}
+
+#[tokio::test]
+async fn copy_counts_as_stored_again_after_read_errors_that_outlast_a_verification() {
+    let cluster = Cluster::start();
+    let (node, disk, projection) = store_on_simulated_disk(&cluster).await;
+    let path = find_extent_path(&disk).await;
+    disk.set_unreadable(&path, 0..512).unwrap();
+    let stripes = [projection.get_all_stripes()];
+    (node.read_ranges(GATEWAY, projection.header, &stripes).await).unwrap_err();
+    wait_until_unrecoverable(&node).await;
+    // The node verifies such copies every 5 s.
+    sleep(Duration::from_secs(6)).await;
+    disk.set_readable(&path).unwrap();
+    node.wait_until_complete().await;
+}
+
+#[tokio::test]
+#[should_panic = "known issue: the readable copy counts as missing"]
+async fn readable_copy_on_a_full_copy_on_write_disk_is_not_unrecoverable() {
+    let cluster = Cluster::start();
+    let (mut node, disk, projection) = store_on_simulated_disk(&cluster).await;
+    node.stop_process().await;
+    let (files, path) = (disk.open_disk(), format!("{GROUP_DIRECTORY}/index"));
+    files.remove_file(WorkClass::Read, path).await.unwrap();
+    disk.set_copy_on_write(true);
+    let space = files.get_space().unwrap();
+    disk.set_capacity(space.total_bytes - space.available_bytes);
+    node.start_process();
+    node.wait_for_report("the first report", |_| true).await;
+    node.assert_stored(&projection).await;
+    let result = timeout(Duration::from_secs(10), wait_until_unrecoverable(&node)).await;
+    result.expect_err("known issue: the readable copy counts as missing");
 }
