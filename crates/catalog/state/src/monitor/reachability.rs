@@ -6,7 +6,7 @@ use crate::error::{StateError, StateResult};
 use crate::machine::{StateMachine, View};
 use coravel_protocol::query::{IndexCursor, LiveSegment};
 use coravel_protocol::status::{
-    AffectedObject, AffectedObjectCursor, AffectedObjectPage, UnconfirmedSegment,
+    AffectedObject, AffectedObjectCursor, AffectedObjectPage, GapSummary, UnconfirmedSegment,
 };
 use coravel_types::{CommitIndex, GroupId, ROW_COUNT, SLOT_COUNT, SegmentId, Slot};
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,7 +62,7 @@ impl Monitor {
                 counts
             });
             if count_unreadable_segments(&group_counts) > 0
-                && let Some(other) = self.count_by_shared_gaps(view, group)
+                && let Some(other) = self.count_by_gaps(view, group)
                 && count_unreadable_segments(&other) < count_unreadable_segments(&group_counts)
             {
                 group_counts = other;
@@ -72,24 +72,42 @@ impl Monitor {
         Ok(counts)
     }
 
-    /// Owners that lack the same set of segments, as after a restore, hold all the others. Returns
-    /// `None` unless that shows four projections of those.
-    fn count_by_shared_gaps(&self, view: &View, group: GroupId) -> Option<SegmentCounts> {
-        let gaps = Slot::ALL.map(|slot| {
+    /// Returns the best lower bound that the owners' summaries of their missing segments give.
+    fn count_by_gaps(&self, view: &View, group: GroupId) -> Option<SegmentCounts> {
+        let gaps = Slot::ALL.into_iter().filter_map(|slot| {
             let owner = view.state.map.get_assignment(group, slot)?.owner;
             self.nodes.get(&owner)?.summarize_gaps(group)
         });
+        let mut gaps = Vec::from_iter(gaps);
+        gaps.sort_by_key(|it| it.missing.count);
         let summary = view.state.groups.get(group);
-        gaps.iter().flatten().find_map(|candidate| {
-            let equal = (gaps.iter().flatten()).filter(|it| it.missing == candidate.missing);
-            // One owner may not have acknowledged a segment that it has yet to list.
-            let is_unlisted = (equal.clone()).any(|it| it.listed_through < summary.last_live_at);
-            let holder_count = equal.count() - usize::from(is_unlisted);
-            let mut counts = SegmentCounts::default();
-            counts[0] = candidate.missing.count.min(summary.live_count);
-            counts[holder_count] += summary.live_count - counts[0];
-            (holder_count >= ROW_COUNT).then_some(counts)
-        })
+        // One owner may not have acknowledged a segment that it has yet to list.
+        let count_holders = |gaps: &[GapSummary]| {
+            let is_unlisted = (gaps.iter()).any(|it| it.listed_through < summary.last_live_at);
+            Some(gaps.len() - usize::from(is_unlisted)).filter(|&count| count >= ROW_COUNT)
+        };
+        // Owners that lack the same set of segments, as after a restore, hold all the others.
+        let equal_set_bounds = gaps.iter().filter_map(|candidate| {
+            let mut equal = gaps.clone();
+            equal.retain(|it| it.missing == candidate.missing);
+            Some((candidate.missing.count, count_holders(&equal)?))
+        });
+        // An unreadable segment is in more gaps than the owners have projections to spare.
+        let size_bounds = (ROW_COUNT..=gaps.len()).filter_map(|owner_count| {
+            let smallest = &gaps[..owner_count];
+            let spare_count = (count_holders(smallest)? - ROW_COUNT) as u64;
+            let sizes = smallest.iter().map(|it| it.missing.count);
+            Some((
+                sizes.fold(0, u64::saturating_add) / (spare_count + 1),
+                ROW_COUNT,
+            ))
+        });
+        let (unreadable_count, holder_count) =
+            (equal_set_bounds.chain(size_bounds)).min_by_key(|&(count, _)| count)?;
+        let mut counts = SegmentCounts::default();
+        counts[0] = unreadable_count.min(summary.live_count);
+        counts[holder_count] = summary.live_count - counts[0];
+        Some(counts)
     }
 
     /// Returns `None` if that takes more than `budget` rows.

@@ -460,9 +460,18 @@ fn unequal_gaps_count_every_segment_that_may_be_unrecoverable() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn segments_outside_unequal_gaps_count_as_readable() {
-    let status = build_status_with_gaps([2, 2, 2, 1, 1, 1], true);
+    for (is_listed, expected) in [(true, 4), (false, 6)] {
+        let status = build_status_with_gaps([2, 2, 2, 1, 1, 1], is_listed);
+        assert_eq!(status.repair.unrecoverable_count, expected);
+    }
+}
+
+/// With 4 pairs, of which at most 2 owners lack each, every segment has 4 projections.
+#[test]
+#[should_panic = "known issue"]
+fn segments_inside_disjoint_gaps_count_as_readable() {
+    let status = build_status_with_gaps([1, 1, 2, 2, 3, 4], true);
     let count = status.repair.unrecoverable_count;
-    assert!(count <= 4, "known issue: unrecoverable_count={count}");
+    assert!(count == 0, "known issue: unrecoverable_count={count}");
 }
