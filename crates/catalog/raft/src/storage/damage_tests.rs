@@ -215,3 +215,28 @@ fn read_error_loses_only_the_entries_that_it_hides() {
         assert!(matches!(error, ReplicaError::Io { .. }), "{error}");
     }
 }
+
+#[test]
+fn entries_after_damage_in_the_same_file_stay_readable() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let entries = Vec::from_iter((0..7).map(|index| build_entry(1, index, 100)));
+    let mut files = LogFiles::open(directory).unwrap();
+    files.append_entries(&entries).unwrap();
+    let path = get_file_path(directory, 0);
+    let mut bytes = fs::read(&path).unwrap();
+    let record_size = (bytes.len() - MAGIC_SIZE) / entries.len();
+    bytes[MAGIC_SIZE + record_size..][..record_size + 8].fill(0);
+    bytes[MAGIC_SIZE + 5 * record_size + 50] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    let (files, damage) = LogFiles::open_damaged(directory, true).unwrap();
+    assert_eq!(damage.len(), 1);
+    for (index, entry) in (0..).zip(entries) {
+        let expected = [0, 3, 4, 6].contains(&index).then_some(entry);
+        assert!(
+            files.read_entry(index).unwrap() == expected,
+            "index={index}"
+        );
+    }
+    assert_lost(directory, "log entries 1 to 6");
+}

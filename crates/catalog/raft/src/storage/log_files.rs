@@ -68,11 +68,11 @@ pub struct LogFiles {
 impl LogFiles {
     /// Reads the files of `directory`, and changes nothing. Any damage is an error.
     pub fn open(directory: &Path) -> Result<Self, ReplicaError> {
-        let (files, damage) = Self::open_damaged(directory, false)?;
-        damage
-            .into_iter()
-            .next()
-            .map_or(Ok(files), |damage| Err(damage.into()))
+        let scan = scan_log(directory, false)?;
+        match scan.damage.into_iter().next() {
+            Some(damage) => Err(damage.into()),
+            None => Ok(Self::new(directory, scan.files)),
+        }
     }
 
     /// Returns the readable entries, and the damage in index order. A damaged log has gaps, and
@@ -81,15 +81,19 @@ impl LogFiles {
         directory: &Path,
         needs_marker: bool,
     ) -> Result<(Self, Vec<LogDamage>), ReplicaError> {
-        let scan = scan_log(directory, needs_marker)?;
-        let files = Self {
+        let mut scan = scan_log(directory, needs_marker)?;
+        scan.index_records_after_damage();
+        Ok((Self::new(directory, scan.files), scan.damage))
+    }
+
+    fn new(directory: &Path, files: VecDeque<LogFile>) -> Self {
+        Self {
             directory: directory.to_owned(),
-            files: scan.files,
+            files,
             max_file_size_bytes: FILE_SIZE_BYTES,
             writer: None,
             marker: None,
-        };
-        Ok((files, scan.damage))
+        }
     }
 
     pub fn limit_file_size(&mut self, file_system_size_bytes: u64) {

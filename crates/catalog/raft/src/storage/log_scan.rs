@@ -3,9 +3,11 @@
 use super::log_end::{StoredEnd, get_marker_path, is_media_error, read_marker};
 use super::record::{HEADER_SIZE, check_magic_version, split_record};
 use crate::error::{PathContext, ReplicaError};
+use crate::types::{Entry, decode_value};
 use rustix::io::Errno;
 use std::collections::VecDeque;
 use std::io::Read;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
@@ -13,7 +15,11 @@ pub const MAGIC: &[u8] = b"CVRLOG02";
 /// The same records, in a log that may lack an end marker.
 const VERSION_1_MAGIC: &[u8] = b"CVRLOG01";
 const READ_ERROR_REASON: &str = "a read fails with an I/O error";
+const READ_BLOCK_SIZE: u64 = 4096;
+/// A device can take seconds for each unreadable block.
+const MAX_READ_ERROR_COUNT: usize = 32;
 
+/// A file, or in a damaged one a run of consecutive intact records.
 pub struct LogFile {
     pub path: PathBuf,
     pub first_index: u64,
@@ -83,6 +89,74 @@ pub struct LogScan {
     /// Where there is damage, a file ends before the next one starts.
     pub files: VecDeque<LogFile>,
     pub damage: Vec<LogDamage>,
+}
+
+impl LogScan {
+    /// Adds the intact records that follow the damage in each file. Another archive may supply the
+    /// entries in between.
+    pub fn index_records_after_damage(&mut self) {
+        let mut files = std::mem::take(&mut self.files);
+        while let Some(file) = files.pop_front() {
+            let end_index = files.front().map_or(u64::MAX, |it| it.first_index);
+            let is_damaged = self.damage.iter().any(|it| it.path == file.path);
+            let later_runs = is_damaged.then(|| find_later_runs(&file, end_index));
+            self.files.push_back(file);
+            self.files.extend(later_runs.into_iter().flatten());
+        }
+    }
+}
+
+/// Returns the runs that follow the first damaged entry of `file`, and precede `end_index`.
+fn find_later_runs(file: &LogFile, end_index: u64) -> Vec<LogFile> {
+    let mut runs = Vec::<LogFile>::new();
+    let mut min_index = file.get_next_index() + 1;
+    for (range_offset, bytes) in read_readable_ranges(&file.path, file.get_size()) {
+        let mut remainder = &bytes[..];
+        let get_offset = |remainder: &[u8]| range_offset + (bytes.len() - remainder.len()) as u64;
+        while !remainder.is_empty() {
+            let record = split_record(remainder).and_then(|(payload, following)| {
+                Some((decode_value::<Entry>(payload).ok()?.log_id.index, following))
+            });
+            let Some((index, following)) =
+                record.filter(|it| (min_index..end_index).contains(&it.0))
+            else {
+                remainder = &remainder[1..];
+                continue;
+            };
+            let (start, end) = (get_offset(remainder), get_offset(following));
+            match runs.last_mut() {
+                Some(run) if (run.get_next_index(), run.get_size()) == (index, start) => {
+                    run.offsets.push(end)
+                }
+                _ => runs.push(LogFile {
+                    offsets: vec![start, end],
+                    ..LogFile::new(file.path.clone(), index)
+                }),
+            }
+            (min_index, remainder) = (index + 1, following);
+        }
+    }
+    runs
+}
+
+/// Returns the offset and the bytes of each range between the unreadable blocks from `offset` on.
+fn read_readable_ranges(path: &Path, mut offset: u64) -> Vec<(u64, Vec<u8>)> {
+    let Ok((size, file)) = fs::File::open(path).and_then(|it| Ok((it.metadata()?.len(), it)))
+    else {
+        return Vec::new();
+    };
+    let (mut ranges, mut bytes) = (Vec::new(), Vec::new());
+    while offset < size && ranges.len() < MAX_READ_ERROR_COUNT {
+        let end = (offset + 1).next_multiple_of(READ_BLOCK_SIZE).min(size);
+        let mut block = vec![0; (end - offset) as usize];
+        match file.read_exact_at(&mut block, offset) {
+            Ok(()) => bytes.extend(block),
+            Err(_) => ranges.push((offset - bytes.len() as u64, std::mem::take(&mut bytes))),
+        }
+        offset = end;
+    }
+    ranges.push((offset - bytes.len() as u64, bytes));
+    ranges
 }
 
 /// What follows the intact records of a file.

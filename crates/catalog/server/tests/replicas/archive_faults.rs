@@ -347,3 +347,29 @@ async fn unreadable_generation_stops_neither_the_archive_nor_a_restore() {
     wait_for_generation_after(&archive, &generation).await;
     commit_and_archive(&cluster, "after", &[1]).await;
 }
+
+#[tokio::test]
+async fn archives_with_damage_at_different_entries_of_one_log_file_are_combined() {
+    let mut cluster = start_with_archive(NEVER).await;
+    for host in [1, 2] {
+        wait_for_archive(&cluster, host).await;
+    }
+    let archives = ["archive/host-1", "archive/host-2"].map(|it| cluster.get_path(it));
+    let log_directories = (archives.each_ref()).map(|it| list_paths(it)[0].join("log"));
+    let mut offsets = Vec::new();
+    for (prefix, directory) in ["first", "second"].into_iter().zip(&log_directories) {
+        commit_and_archive(&cluster, prefix, &[1, 2]).await;
+        let path = list_paths(directory).pop().unwrap();
+        offsets.push((fs::metadata(&path).unwrap().len() as usize - 1, path));
+    }
+    let expected = commit_and_archive(&cluster, "third", &[1, 2]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    for (offset, path) in offsets {
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[offset] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    let summary = restore_paths(&cluster, &[&archives[0], &archives[1]], false).unwrap();
+    assert!(summary.restored_position.index >= expected);
+    assert_eq!(summary.damage.len(), 2);
+}
