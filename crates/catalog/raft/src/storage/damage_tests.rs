@@ -1,8 +1,8 @@
 //! Only an interrupted append is dropped from a log. Other damage names the lost entries (I16).
 
-use super::LogFiles;
 use super::log_end::get_marker_path;
 use super::tests::{build_entry, open_store};
+use super::{DataDir, LogFiles};
 use crate::ReplicaError;
 use crate::types::Vote;
 use coravel_fuzzing::generate_mutants;
@@ -239,4 +239,23 @@ fn entries_after_damage_in_the_same_file_stay_readable() {
         );
     }
     assert_lost(directory, "log entries 1 to 6");
+}
+
+#[test]
+fn flipped_bit_in_a_format_version_is_damage_and_no_later_format() {
+    let log = create_log(5);
+    let directory = tempfile::tempdir().unwrap();
+    let data_dir = DataDir::open(directory.path()).unwrap();
+    let log_path = directory.path().join("log");
+    std::os::unix::fs::symlink(log.path(), &log_path).unwrap();
+    for path in [get_marker_path(&log_path), get_file_path(&log_path, 0)] {
+        let bytes = fs::read(&path).unwrap();
+        for bit_index in 0..MAGIC_SIZE * 8 {
+            fs::write(&path, flip_bit(&bytes, bit_index)).unwrap();
+            data_dir.check_formats().unwrap();
+            let error = LogFiles::open(&log_path).err().unwrap();
+            assert!(matches!(error, ReplicaError::Corrupt { .. }), "{error}");
+        }
+        fs::write(path, bytes).unwrap();
+    }
 }

@@ -34,6 +34,17 @@ fn encode_marker(end_index: u64) -> Vec<u8> {
     bytes
 }
 
+/// Returns whether the marker's checksum is valid for this release's `MAGIC`, whatever precedes it.
+///
+/// No checksum covers the version of the other files. So a later release must raise the version of
+/// this one first, and a higher version beside a current marker is damage.
+pub fn has_current_marker(directory: &Path) -> bool {
+    let bytes = fs::read(get_marker_path(directory)).unwrap_or_default();
+    let body = bytes.get(MAGIC.len()..).unwrap_or_default();
+    (body.first_chunk())
+        .is_some_and(|index| encode_marker(u64::from_le_bytes(*index))[MAGIC.len()..] == *body)
+}
+
 pub fn is_media_error(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
 }

@@ -1,6 +1,6 @@
 //! Indexes the files of a log directory, and distinguishes an interrupted append from damage.
 
-use super::log_end::{StoredEnd, get_marker_path, is_media_error, read_marker};
+use super::log_end::{StoredEnd, get_marker_path, has_current_marker, is_media_error, read_marker};
 use super::record::{HEADER_SIZE, check_magic_version, split_record};
 use crate::error::{PathContext, ReplicaError};
 use crate::types::{Entry, decode_value};
@@ -218,11 +218,13 @@ fn list_log_files(directory: &Path) -> Result<Vec<LogFile>, ReplicaError> {
 
 /// Fails if a later release has written to the log in `directory`.
 pub fn check_log_version(directory: &Path) -> Result<(), ReplicaError> {
-    check_magic_version(&get_marker_path(directory), super::log_end::MAGIC)?;
-    let files = list_log_files(directory)?;
-    files
-        .iter()
-        .try_for_each(|file| check_magic_version(&file.path, MAGIC))
+    if has_current_marker(directory) {
+        return Ok(());
+    }
+    for file in list_log_files(directory)? {
+        check_magic_version(&file.path, MAGIC)?;
+    }
+    check_magic_version(&get_marker_path(directory), super::log_end::MAGIC)
 }
 
 fn index_records(file: &mut LogFile) -> Result<FileTail, ReplicaError> {

@@ -47,12 +47,20 @@ async fn file_of_a_later_format_is_refused_and_kept() {
     let data_dir = cluster.get_data_dir(0);
     // Not even a marker from an earlier start leads to a refill.
     fs::write(data_dir.join("corrupt-0-1"), "an earlier fault").unwrap();
+    // A later release raises the end marker's version first, under a valid checksum.
+    let marker_path = data_dir.join("log/0.end");
+    let current_marker = fs::read(&marker_path).unwrap();
+    let mut later_marker = [b"CVREND03", &current_marker[8..16]].concat();
+    later_marker.extend(crc_fast::crc32_iscsi(&later_marker).to_le_bytes());
     for (name, version_offsets) in [
         ("state.redb", &[14, 4096 + 14][..]),
         ("log/00000000000000000001.log", &[7]),
-        ("log/0.end", &[7]),
+        ("log/0.end", &[]),
         ("replica", &[7]),
     ] {
+        if name != "state.redb" {
+            fs::write(&marker_path, &later_marker).unwrap();
+        }
         let path = data_dir.join(name);
         let original_bytes = fs::read(&path).unwrap();
         let mut bytes = original_bytes.clone();
