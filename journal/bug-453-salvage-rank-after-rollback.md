@@ -5,6 +5,9 @@ Salvage wrote both versions, and gave the current one rank 2.
 
 **Cause.** Salvage orders the versions of one incarnation by `start_index`, and a rollback reuses indexes.
 
-**Open.** There was no time for a fix. Versions whose indexes and modification times disagree could share a rank.
+**Fix.** A version that has a lower index than another and is dated over 1 s later shares that one's rank, as does each between them.
+Recovery records have no branch, so salvage cannot tell a rollback from a fast clock, and does not choose.
 
-**Expected failure:** `salvage_rank_after_rollback`.
+**Test.** `version_from_after_a_rollback_shares_its_rank_with_the_lost_ones` fails without the fix. The script passes once it reads shared ranks.
+
+**Cost.** A gateway whose clock is over 1 s ahead causes shared ranks too. One whose clock is behind by the whole time between the two writes hides the rollback.

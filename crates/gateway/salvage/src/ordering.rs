@@ -4,6 +4,10 @@ use coravel_segment::RecoveryRecord;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Concurrent writes read their positions and their times in different orders. A rollback of the
+/// catalog takes longer than this.
+const TIME_TOLERANCE_MS: u64 = 1000;
+
 /// Sorts final records from newest to oldest, as the catalog would have (I11): the later position
 /// wins. Only the gateways' clocks can order versions from different catalog incarnations. Keeps
 /// only the newest record of each version.
@@ -34,8 +38,7 @@ pub(crate) fn sort_newest_first(records: &mut Vec<RecoveryRecord>) {
 pub(crate) struct Rank {
     /// 1 for the newest.
     pub number: usize,
-    /// Whether another version has the same position. The first commit won, and no record says
-    /// which that was.
+    /// Whether no record orders this version and another.
     pub is_shared: bool,
 }
 
@@ -43,10 +46,33 @@ pub(crate) struct Rank {
 pub(crate) fn rank_records(
     records: &[RecoveryRecord],
 ) -> impl Iterator<Item = (Rank, &RecoveryRecord)> {
-    let get_position = |record: &RecoveryRecord| (record.start_incarnation, record.start_index);
-    let ties = records.chunk_by(move |first, second| get_position(first) == get_position(second));
+    let mut remainder = records;
+    let ties = std::iter::from_fn(move || remainder.split_off(..count_tied_records(remainder)?));
     (1..).zip(ties).flat_map(|(number, tie)| {
         let is_shared = tie.len() > 1;
         tie.iter().map(move |it| (Rank { number, is_shared }, it))
     })
+}
+
+/// Returns how many of the sorted `records` share the first rank, or `None` if there is none.
+///
+/// Of two versions with one position the first commit won, and no record says which that was. A
+/// version with a lower index and a later time may follow a rollback, which reuses indexes.
+fn count_tied_records(records: &[RecoveryRecord]) -> Option<usize> {
+    let first = records.first()?;
+    let is_same_incarnation =
+        |it: &&RecoveryRecord| it.start_incarnation == first.start_incarnation;
+    let (mut count, mut min_unix_ms) = (1, u64::MAX);
+    for (index, record) in records.iter().take_while(is_same_incarnation).enumerate() {
+        if record.start_index == records[count - 1].start_index
+            || record.modified_unix_ms.saturating_sub(min_unix_ms) > TIME_TOLERANCE_MS
+        {
+            let added_times = records[count - 1..=index]
+                .iter()
+                .map(|it| it.modified_unix_ms);
+            min_unix_ms = added_times.fold(min_unix_ms, u64::min);
+            count = index + 1;
+        }
+    }
+    Some(count)
 }

@@ -26,6 +26,7 @@ struct Fixture {
     /// Also the start index of each write, up to `max_start_index`.
     version_count: u8,
     max_start_index: u8,
+    clock_offset_ms: u64,
 }
 
 fn generate_content(size: usize, seed: u8) -> Vec<u8> {
@@ -100,6 +101,7 @@ impl Fixture {
             segment_count: 0,
             version_count: 0,
             max_start_index: u8::MAX,
+            clock_offset_ms: 0,
         }
     }
 
@@ -127,7 +129,7 @@ impl Fixture {
                 segment_count: segment_count as u32,
                 data_offset: (index * SEGMENT_SIZE) as u64,
                 data_size: data.len() as u32,
-                modified_unix_ms: 1000 - u64::from(self.version_count),
+                modified_unix_ms: self.clock_offset_ms + 1000 - u64::from(self.version_count),
                 start_incarnation: CatalogIncarnation(1),
                 start_index: CommitIndex(self.version_count.min(self.max_start_index).into()),
                 attributes: Default::default(),
@@ -433,6 +435,29 @@ async fn versions_with_equal_positions_share_a_rank() {
             _ => (1, "candidates/1/renamed/"),
         };
         assert_eq!(line["rank"], rank, "{line}");
+        assert!(line["path"].as_str().unwrap().starts_with(prefix), "{line}");
+    }
+}
+
+#[tokio::test]
+async fn version_from_after_a_rollback_shares_its_rank_with_the_lost_ones() {
+    let mut fixture = Fixture::new().await;
+    for content in ["first", "kept", "lost", "lost too"] {
+        fixture.clock_offset_ms += 5000;
+        fixture.write_object("key", content.as_bytes()).await;
+        fixture.write_object("other", b"").await;
+    }
+    (fixture.max_start_index, fixture.clock_offset_ms) = (4, 25_000);
+    fixture.write_object("key", b"current").await;
+    let (_, mut lines) = fixture.salvage_slots(&[0, 1, 2, 3]);
+    lines.retain(|(line, _)| line["key"] == "key");
+    assert_eq!(lines.len(), 5);
+    for (line, content) in lines {
+        let prefix = match &content.unwrap()[..] {
+            b"first" => "candidates/3/objects/",
+            b"kept" => "candidates/2/objects/",
+            _ => "candidates/1/renamed/",
+        };
         assert!(line["path"].as_str().unwrap().starts_with(prefix), "{line}");
     }
 }
