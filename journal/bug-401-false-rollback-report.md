@@ -10,4 +10,5 @@ its abandoned segments stayed, and after an election `status` showed no cause.
 **Tests.** `rollback_report_stops_the_expiry_of_only_its_own_hospitals_uploads`, and the restart at the end of
 `rollback_of_the_last_write_is_reported_and_keeps_the_segments_of_its_lease`. The script passes.
 
-**Cost.** After a real rollback of the last second, each hospital's lost writes need the report of one of its own gateways. Feature level 5.
+**Cost.** After a real rollback of the last second, each hospital's lost writes need the report of one of its own gateways. Until then the
+[leases of a silent one](bug-014-undetected-rollback.md) keep their segments. Feature level 5.

@@ -8,4 +8,10 @@
 
 **Test.** `abort_after_a_reported_rollback_keeps_the_earlier_parts`. The script passes.
 
-**Cost.** Such parts keep their space. An abort that precedes the gateway's report still erases them, like the open case of [bug 14](bug-014-undetected-rollback.md).
+**An abort before the report** still erased them. A discarded part's entry in the grace queue is now marked, and the part becomes `Unknown` if
+a report has arrived when its grace period ends. `rollback_report_keeps_the_parts_that_are_in_their_grace_period` fails without that.
+
+**Cost.** Such parts keep their space.
+
+**Still open** (`rollback_report_after_the_grace_period_keeps_the_parts`). A later report comes too late. Waiting for every stopped gateway would
+let one of them keep all aborted uploads of its hospital.

@@ -9,6 +9,7 @@ use crate::tables::{RawTable, Tables};
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_types::CommitIndex;
 use minicbor::{Decode, Encode};
+use std::ops::Range;
 
 /// Changing it needs a feature level.
 const MAX_BRANCH_COUNT: usize = 1024;
@@ -38,6 +39,11 @@ impl Branches {
 
     pub fn get_last_branch(&self) -> Branch {
         self.0.last().map(|it| it.1).unwrap_or_default()
+    }
+
+    /// Returns whether a branch starts within `indexes`, so that commits may have been lost there.
+    pub fn has_start_within(&self, indexes: Range<CommitIndex>) -> bool {
+        (self.0.iter()).any(|(first_index, _)| indexes.contains(first_index))
     }
 
     /// Returns whether this history has another commit at `index` than that of the branch `id`, or

@@ -7,6 +7,10 @@ use crate::records::{IndexRecord, SegmentKey, SegmentRecord};
 use crate::tables::*;
 use coravel_types::CommitIndex;
 
+/// From feature level 5, ends the key in `GRACE_QUEUE` of a discarded part's segment. The report of
+/// a rollback that has lost the upload's completion may follow the discard.
+pub(super) const PART_SUFFIX: &[u8] = &[1];
+
 /// A row of a queue, whose key is a time followed by the key of a row in another table.
 pub(crate) struct QueueEntry<V> {
     queue_key: Key,
@@ -77,8 +81,13 @@ impl Batch<'_> {
         for entry in (self.tables).list_due_entries(GRACE_QUEUE, through_unix_ms, batch_size)? {
             let key = &entry.target_key;
             self.tables.remove(GRACE_QUEUE, &entry.queue_key)?;
-            let segment = GRACE_QUEUE.decode_key(key, |key| key.read_segment())?;
-            self.add_dead_segment(segment)?;
+            let (segment, is_part) = GRACE_QUEUE
+                .decode_key(key, |key| Some((key.read_segment()?, key.0 == PART_SUFFIX)))?;
+            if is_part && self.tables.precedes_rollback_report(segment.lease)? {
+                self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
+            } else {
+                self.add_dead_segment(segment)?;
+            }
         }
         Ok(())
     }

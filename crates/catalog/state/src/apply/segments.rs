@@ -1,5 +1,6 @@
 //! Admits segments to the live index (I3, I10) and moves them to the grace queue.
 
+use super::cleanup::PART_SUFFIX;
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::group_summary::GroupSummary;
@@ -154,15 +155,17 @@ impl Batch<'_> {
     }
 
     pub(super) fn supersede_segments(&mut self, segments: &[SegmentKey]) -> StateResult<()> {
-        for &segment in segments {
-            self.remove_live_segment(segment)?;
-            let key = Key::for_segment(segment);
-            self.tables
-                .insert(SEGMENTS, &key, &SegmentRecord::Retained)?;
-            let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
-            self.tables.insert(GRACE_QUEUE, &queue_key, &())?;
-        }
-        Ok(())
+        (segments.iter()).try_for_each(|&segment| self.start_grace_period(segment, &[]))
+    }
+
+    /// `suffix` ends the key of the entry in `GRACE_QUEUE`.
+    fn start_grace_period(&mut self, segment: SegmentKey, suffix: &[u8]) -> StateResult<()> {
+        self.remove_live_segment(segment)?;
+        let key = Key::for_segment(segment);
+        self.tables
+            .insert(SEGMENTS, &key, &SegmentRecord::Retained)?;
+        let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
+        (self.tables).insert(GRACE_QUEUE, &queue_key.add_bytes(suffix), &())
     }
 
     /// Supersedes the segments of a part. One from before a restore or a reported rollback may belong
@@ -176,6 +179,8 @@ impl Batch<'_> {
             {
                 self.remove_live_segment(segment)?;
                 self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
+            } else if self.has_strict_recovery() {
+                self.start_grace_period(segment, PART_SUFFIX)?;
             } else {
                 self.supersede_segments(&[segment])?;
             }

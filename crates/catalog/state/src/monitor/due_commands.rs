@@ -12,8 +12,8 @@ use crate::tables::{
     DEAD_QUEUE, GRACE_QUEUE, LEASES, MARKER_QUEUE, MARKERS, OPEN_LEASES, UPLOAD_QUEUE,
 };
 use coravel_protocol::command::Refusal;
-use coravel_types::{DiskHealth, NodeId, NodeState, OperatorId};
-use std::collections::BTreeMap;
+use coravel_types::{CommitIndex, DiskHealth, Identity, NodeId, NodeState, OperatorId};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 const MAX_RELEASE_COUNT: usize = 4096;
@@ -80,16 +80,26 @@ impl Monitor {
             }
         };
         let (tables, timeout) = (&view.tables, self.config.lease_timeout);
+        let mut running_gateways = BTreeSet::new();
         for (_, open) in tables.list_all_rows(OPEN_LEASES)? {
+            running_gateways.insert(open.lease.gateway);
             check_lease(open.lease.id, open.renewed_at, timeout);
         }
         let retention =
             (timeout.saturating_mul(LEASE_RETENTION_FACTOR)).min(self.config.grace_period);
-        let prefix = Key::for_expired_lease_prefix();
+        let (prefix, branches) = (Key::for_expired_lease_prefix(), tables.read_branches()?);
         for (key, marker) in tables.list_rows(MARKERS, &prefix, usize::MAX)? {
             let lease_key = Key::from_bytes(&key.as_bytes()[prefix.as_bytes().len()..]);
             let lease = tables.get_required(LEASES, &lease_key)?;
-            check_lease(lease.id, marker.recorded_at, retention);
+            let opened_at = CommitIndex(LEASES.decode_key(&lease_key, |key| key.read_integer())?);
+            // An election may have lost commits of the lease, and only its gateway can report that.
+            let awaits_report = opened_at >= view.state.header.incarnation_started_at
+                && branches.has_start_within(opened_at..marker.recorded_at)
+                && !running_gateways.contains(&lease.gateway)
+                && !view.state.map.is_revoked(Identity::Gateway(lease.gateway));
+            if !awaits_report {
+                check_lease(lease.id, marker.recorded_at, retention);
+            }
         }
         self.lease_renewals = renewals;
         expired_leases.truncate(view.state.header.limits.cleanup_batch_size);

@@ -4,6 +4,7 @@ use crate::fixture::*;
 use crate::harness::*;
 use coravel_catalog_state::{InternalCommand, Monitor, MonitorConfig, ReportStreamId};
 use coravel_protocol::command::*;
+use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::Verdict;
 use coravel_protocol::status::*;
 use coravel_types::*;
@@ -471,4 +472,57 @@ fn expired_lease_keeps_its_segments_until_its_gateway_closes_it_or_stays_silent(
         }
         assert_eq!(get_verdict_after(&mut leader, duration), Verdict::Dead);
     }
+}
+
+/// Returns a leader that was elected while a lease was open, and an uncommitted segment of that.
+fn elect_leader_beside_open_lease() -> (Leader, SegmentId) {
+    let mut leader = Leader::new();
+    let segment = get_first_segment(&leader.harness.build_object(&[0]));
+    let branch = Branch {
+        id: BranchId(1),
+        started_unix_ms: 0,
+    };
+    for command in [
+        InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY),
+        InternalCommand::StartBranch(branch),
+    ] {
+        leader.harness.apply_internal(command).unwrap();
+    }
+    (leader, segment)
+}
+
+/// Lets ten lease timeouts pass, in which only the gateway with `index` has an open lease.
+fn run_gateway(leader: &mut Leader, index: u32) {
+    for _ in 0..10 {
+        (leader.harness.catalog).open_lease(GatewayId { index, ..GATEWAY });
+        leader.apply_due_commands();
+        leader.advance_time(MonitorConfig::default().lease_timeout);
+    }
+}
+
+#[test]
+fn lease_that_spans_an_election_keeps_its_segments_until_its_gateway_runs_again() {
+    for (has_report, expected) in [(false, Verdict::Dead), (true, Verdict::Unknown)] {
+        let (mut leader, segment) = elect_leader_beside_open_lease();
+        run_gateway(&mut leader, GATEWAY.index + 1);
+        assert_eq!(leader.harness.get_verdict(segment), Verdict::Retained);
+        if has_report {
+            let report = InternalCommand::RecordRollback(GATEWAY);
+            leader.harness.apply_internal(report).unwrap();
+        }
+        run_gateway(&mut leader, GATEWAY.index);
+        assert_eq!(leader.harness.get_verdict(segment), expected);
+    }
+}
+
+/// Without the gateway's report, a lost write cannot be told from an unfinished one.
+#[test]
+#[should_panic = "known issue"]
+fn lost_write_of_a_revoked_gateway_keeps_its_segments() {
+    let (mut leader, segment) = elect_leader_beside_open_lease();
+    let command = AdminCommand::Revoke(Revocation::Identity(CALLER));
+    leader.harness.apply_admin(command).unwrap();
+    run_gateway(&mut leader, GATEWAY.index + 1);
+    let verdict = leader.harness.get_verdict(segment);
+    assert_ne!(verdict, Verdict::Dead, "known issue: nodes delete it");
 }
