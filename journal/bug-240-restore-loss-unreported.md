@@ -22,7 +22,9 @@ index. The gateway writes its positions to a file before it responds, and reads 
 **Test.** `restore_that_lacks_the_last_write_is_reported_after_a_restart_of_its_gateway` fails if the file is not read. The script
 `restore_loss_gateway_restart` passes.
 
-**Costs.** Each mutation waits for a write to the page cache, which concurrent ones share, for at most 100 ms; this was not measured.
-The file is synced once a second, because an fsync would delay every write. So a gateway that loses power in the same second as the catalog's
-disks are lost can still forget that second.
-That is open (`lost_write_is_reported_after_a_power_loss_of_its_gateway`). A shared fsync before the response would close it, and has not been tried.
+**Third fix.** The file was synced once a second, so a power loss of the gateway forgot that second. A mutation now waits for the fsync.
+`lost_write_is_reported_after_a_power_loss_of_its_gateway` restores the content that was synced when the mutation returned, and fails without the fix.
+Its first version restored the content from before the mutation, which no fsync could pass.
+
+**Costs.** Each mutation waits for a write and one or two fsyncs, which concurrent ones share. It stops waiting after 100 ms for the write or 1 s for
+the fsync, so that a hung disk stops no writes; the record then lags.

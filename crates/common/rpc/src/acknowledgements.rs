@@ -6,16 +6,18 @@ use coravel_protocol::history::BranchPosition;
 use coravel_runtime::{UnsyncedRecord, run_blocking};
 use coravel_types::tagged::{decode_value, encode_value};
 use coravel_types::{CatalogIncarnation, CommitIndex};
+use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 /// After a slower write of the record, no mutation waits until that write ends.
 const WRITE_TIMEOUT: Duration = Duration::from_millis(100);
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+/// Likewise for its fsync.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 struct PositionList {
@@ -29,6 +31,22 @@ pub struct Acknowledgements {
     list: watch::Sender<PositionList>,
     /// The `version` that the record has. `None` if there is no record, or its write is stalled.
     written_version: watch::Sender<Option<u64>>,
+    /// The `version` that is durable. `None` if there is no record, or its fsync is stalled.
+    synced_version: watch::Sender<Option<u64>>,
+}
+
+/// Returns whether `progress` has reached `version`. After `limit` it marks `progress` as stalled.
+async fn wait_for_version(
+    progress: &watch::Sender<Option<u64>>,
+    version: u64,
+    limit: Duration,
+) -> bool {
+    let mut receiver = progress.subscribe();
+    let wait = receiver.wait_for(|reached| reached.is_none_or(|it| it >= version));
+    if timeout(limit, wait).await.is_err() {
+        progress.send_if_modified(|reached| reached.take_if(|it| *it < version).is_some());
+    }
+    progress.borrow().is_some()
 }
 
 impl Acknowledgements {
@@ -44,15 +62,11 @@ impl Acknowledgements {
         position.map(|it| it.index).unwrap_or_default()
     }
 
-    /// Returns once `position` survives a crash of the process.
+    /// Returns once `position` survives a power loss, unless the record's disk is stalled.
     pub(crate) async fn record_position(&self, position: BranchPosition) {
         let version = self.add_position(position);
-        let mut receiver = self.written_version.subscribe();
-        let write = receiver.wait_for(|written| written.is_none_or(|it| it >= version));
-        if timeout(WRITE_TIMEOUT, write).await.is_err() {
-            self.written_version.send_if_modified(|written| {
-                written.take_if(|written| *written < version).is_some()
-            });
+        if wait_for_version(&self.written_version, version, WRITE_TIMEOUT).await {
+            wait_for_version(&self.synced_version, version, SYNC_TIMEOUT).await;
         }
     }
 
@@ -90,7 +104,12 @@ impl Acknowledgements {
         self: Arc<Self>,
         path: PathBuf,
     ) -> io::Result<impl Future<Output = ()>> {
-        let (record, payload) = run_blocking(move || UnsyncedRecord::open(&path)).await??;
+        let open = move || -> io::Result<_> {
+            let result = UnsyncedRecord::open(&path)?;
+            File::open(std::path::absolute(path)?.with_file_name(""))?.sync_all()?;
+            Ok(result)
+        };
+        let (record, payload) = run_blocking(open).await??;
         let positions: Vec<BranchPosition> = match &payload[..] {
             [] => Vec::new(),
             payload => decode_value(payload).map_err(io::Error::other)?,
@@ -98,7 +117,9 @@ impl Acknowledgements {
         for position in positions {
             self.add_position(position);
         }
-        (self.written_version).send_replace(Some(self.list.borrow().version));
+        let version = Some(self.list.borrow().version);
+        self.written_version.send_replace(version);
+        self.synced_version.send_replace(version);
         let record = Arc::new(record);
         Ok(async move {
             tokio::join!(self.write_changes(&record), self.sync_changes(&record));
@@ -122,13 +143,17 @@ impl Acknowledgements {
     }
 
     async fn sync_changes(&self, record: &Arc<UnsyncedRecord>) {
-        let mut receiver = self.written_version.subscribe();
-        while receiver.changed().await.is_ok() {
-            let record = record.clone();
-            if let Ok(Err(error)) = run_blocking(move || record.sync_payload()).await {
+        let (mut receiver, mut was_failing) = (self.written_version.subscribe(), false);
+        loop {
+            let (record, version) = (record.clone(), *receiver.borrow_and_update());
+            let sync = run_blocking(move || record.sync_payload());
+            let result = sync.await.map_err(io::Error::from).flatten();
+            if let (Err(error), false) = (&result, was_failing) {
                 tracing::warn!(%error, "cannot sync the record of the last acknowledged mutation");
             }
-            sleep(SYNC_INTERVAL).await;
+            was_failing = result.is_err();
+            self.synced_version.send_replace(version);
+            drop(receiver.changed().await);
         }
     }
 }

@@ -19,11 +19,12 @@ const MAX_NODES_PER_SLOT: usize = 8;
 
 impl NodeClient {
     /// Gets the answer of one random node of each slot. If enough of them have left the incarnation
-    /// of the map, this process never uses it again.
-    pub async fn check_incarnation(&self) {
+    /// of the map, this process never uses it again. Returns false if too few slots answer to
+    /// decide that.
+    pub async fn check_incarnation(&self) -> bool {
         let map = self.get_view().get_map();
-        if map.membership.feature_level < FeatureLevel::STRICT_RECOVERY {
-            return;
+        if map.membership.feature_level < FeatureLevel::STRICT_RECOVERY || map.groups.is_empty() {
+            return true;
         }
         let incarnation = map.version.incarnation;
         let endpoint = self.get_view().get_endpoint();
@@ -37,12 +38,17 @@ impl NodeClient {
         };
         let mut replies: FuturesUnordered<_> = (Slot::ALL.into_iter()).map(ask_slot).collect();
         drop(map);
-        let mut witness_count = 0;
+        let (mut witness_count, mut denial_count) = (0, 0);
         while witness_count < MIN_WITNESS_COUNT {
-            if witness_count + replies.len() < MIN_WITNESS_COUNT {
-                return;
+            match replies.next().await {
+                Some(Some(true)) => witness_count += 1,
+                Some(Some(false)) => denial_count += 1,
+                Some(None) => {}
+                None => return false,
             }
-            witness_count += usize::from(replies.next().await == Some(Some(true)));
+            if Slot::ALL.len() - denial_count < MIN_WITNESS_COUNT {
+                return true;
+            }
         }
         if !(endpoint.get_superseded_incarnations()).contains(&incarnation) {
             tracing::error!(
@@ -55,6 +61,7 @@ impl NodeClient {
                 ..PermanentRevocations::default()
             });
         }
+        true
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::backups::{destroy_catalog, restore_host};
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
+use crate::failed_fsync::SyncRecorder;
 use coravel_protocol::command::Command;
 use coravel_protocol::query::{GetPosition, GetVerdicts, Verdict};
 use coravel_rpc::{CatalogClient, ClusterView};
@@ -122,35 +123,29 @@ async fn restore_that_lacks_the_last_write_is_reported_after_a_restart_of_its_ga
     assert!(problem.contains(&expected), "{problem}");
 }
 
-/// The gateway syncs its record after it responds, so a power loss can restore the earlier content.
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn lost_write_is_reported_after_a_power_loss_of_its_gateway() {
     let mut cluster = Cluster::start().await;
     let segment = open_lease(&cluster).await;
     create_bucket(&cluster, "kept").await;
-    let record_path = cluster.get_path("acknowledged");
-    let synced_content = std::fs::read(&record_path).unwrap();
-    roll_back_last_write(&mut cluster).await;
-    std::fs::write(&record_path, synced_content).unwrap();
-    let verdict = close_lease(&cluster, segment).await;
-    assert_eq!(
-        verdict,
-        Verdict::Unknown,
-        "known issue: nodes delete the write"
-    );
-}
-
-async fn roll_back_last_write(cluster: &mut Cluster) {
     cluster.crash_hosts(&HOSTS).await;
     for host in HOSTS {
         cluster.save_disk(host, &format!("image{host}"));
     }
     cluster.start_hosts(&HOSTS).await;
-    create_bucket(cluster, "lost").await;
+    let record_path = cluster.get_path("acknowledged");
+    let recorder = SyncRecorder::new(record_path.clone());
+    let write_until_power_loss = async |client| {
+        let writer = Writer::open(client).await;
+        writer.create_bucket("lost").await.unwrap();
+        recorder.get_synced_content()
+    };
+    let synced_content = run_gateway(&cluster, write_until_power_loss).await;
     cluster.crash_hosts(&HOSTS).await;
     for host in HOSTS {
         cluster.roll_back_disk(host, &format!("image{host}"));
     }
     cluster.start_hosts(&HOSTS).await;
+    std::fs::write(&record_path, synced_content).unwrap();
+    assert_eq!(close_lease(&cluster, segment).await, Verdict::Unknown);
 }
