@@ -27,7 +27,11 @@ A hash of each term's first entry would have needed no command, but two leaders 
 
 **Test.** `unmarked_histories_are_distinguished_without_an_overlap_of_their_logs` fails if leaders start no branch. Both scripts pass.
 
-**Costs.** Feature level 5; earlier archives open as before, and keep the fault. One more commit per election, and up to 30 kB of state.
+**Costs.** Feature level 5; earlier archives open as before. One more commit per election, and up to 30 kB of state.
 A restore reads each generation's log once more. `--accept-loss` still selects the most recent history by the hosts' clocks.
 
-**Still open** (`restore_mixes_old_histories`). Archives from before level 5 hold nothing that identifies their history, and their format is frozen.
+**Third fix.** Archives from before level 5 hold nothing that identifies their history, so a restore now combines their generations only if the
+logs overlap, or one host wrote them in order. Others count as another history: the restore fails and names them.
+`archives_without_branches_are_combined_only_if_their_logs_overlap` fails without the rule, and the script `restore_mixes_old_histories` passes.
+
+**Cost.** An archive from before level 5 that is merely stale is refused too, until it is left out or the loss is accepted.

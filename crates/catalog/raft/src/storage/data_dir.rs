@@ -24,6 +24,7 @@ const RECORD_NAME: &str = "replica";
 const STATE_NAME: &str = "state.redb";
 const LOG_NAME: &str = "log";
 const RETIRED_NAME: &str = "retired";
+const STAGING_NAME: &str = "restore.partial";
 const OFFLINE_CACHE_SIZE_BYTES: usize = 256 << 20;
 
 /// The contents of the file `replica`.
@@ -131,8 +132,12 @@ impl DataDir {
     }
 
     pub fn remove_retired_files(&self) -> Result<(), ReplicaError> {
-        if self.contains_any(&[RETIRED_NAME])? {
-            let path = self.0.join(RETIRED_NAME);
+        self.remove_subdirectory(RETIRED_NAME)
+    }
+
+    fn remove_subdirectory(&self, name: &str) -> Result<(), ReplicaError> {
+        if self.contains_any(&[name])? {
+            let path = self.0.join(name);
             fs::remove_dir_all(&path).with_path(&path)?;
         }
         Ok(())
@@ -230,6 +235,24 @@ impl DataDir {
 
     pub fn open_offline_state(&self) -> Result<StateMachine, ReplicaError> {
         self.open_state(OFFLINE_CACHE_SIZE_BYTES)
+    }
+
+    /// Returns an empty subdirectory in which a restore builds its state, so that an interrupted one
+    /// leaves no file of a replica. The caller holds the lock.
+    pub fn create_staging_directory(&self) -> Result<Self, ReplicaError> {
+        self.remove_staging_directory()?;
+        Self::open(&self.0.join(STAGING_NAME))
+    }
+
+    /// Moves the state file out of the staging directory. It may be open.
+    pub fn install_staged_state(&self) -> Result<(), ReplicaError> {
+        let path = self.0.join(STAGING_NAME).join(STATE_NAME);
+        fs::rename(&path, self.0.join(STATE_NAME)).with_path(&path)?;
+        sync_directory(&self.0)
+    }
+
+    pub fn remove_staging_directory(&self) -> Result<(), ReplicaError> {
+        self.remove_subdirectory(STAGING_NAME)
     }
 
     /// Empties a directory whose creation failed, so that it can be tried again.

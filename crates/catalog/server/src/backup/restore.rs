@@ -14,7 +14,7 @@ use coravel_catalog_state::{Durability, InternalCommand, LogCommand, StateMachin
 use coravel_pki::TrustAnchor;
 use coravel_protocol::command::CatalogPosition;
 use coravel_runtime::read_wall_clock_ms;
-use coravel_types::{CatalogHostId, CatalogIncarnation};
+use coravel_types::{CatalogHostId, CatalogIncarnation, ClusterMap};
 use openraft::LogIdOptionExt;
 use std::fs::File;
 use std::io::BufReader;
@@ -74,9 +74,11 @@ pub fn restore_data_dir(
     let (sources, selection, recency, others) = open_sources(&options.paths)?;
     sources.check_logs_agree()?;
     let directory = DataDir::open_empty(data_dir)?;
+    let _lock = directory.acquire_lock()?;
     let restore = || {
+        let staging_directory = directory.create_staging_directory()?;
         let mut damage = sources.damage.clone();
-        let (state, snapshot_path) = import_snapshot(&directory, &sources, &mut damage)?;
+        let (state, snapshot_path) = import_snapshot(&staging_directory, &sources, &mut damage)?;
         let mut applied = AppliedState::decode(state.get_raft_metadata()?.as_deref())?;
         let first_index = applied.last_applied.next_index();
         let end_index = sources.find_readable_end(first_index);
@@ -92,6 +94,7 @@ pub fn restore_data_dir(
             state.apply_batch(&[], &encode_value(&applied), Durability::Immediate)?;
         }
         check_cluster(&state, options, &snapshot_path)?;
+        check_addresses(&state.get_map(), catalog_addresses)?;
         let restored_position = state.get_position();
         let (lineage, branches) = (state.read_lineage()?, state.read_branches()?);
         let omitted = (others.iter()).filter(|it| !it.is_included_in(&lineage, &branches, recency));
@@ -105,6 +108,10 @@ pub fn restore_data_dir(
         let last_commit_unix_ms = state.get_unix_ms();
         let new_incarnation = start_incarnation(&state, catalog_addresses)?;
         let id = ReplicaId::generate(host);
+        // The long flush precedes the rename.
+        let metadata = encode_value(&AppliedState::default());
+        state.apply_batch(&[], &metadata, Durability::Immediate)?;
+        directory.install_staged_state()?;
         directory.create_group(&state, RaftGroupId(new_incarnation.0), id, [id].into())?;
         Ok(RestoreSummary {
             snapshot_path,
@@ -117,7 +124,10 @@ pub fn restore_data_dir(
             damage,
         })
     };
-    restore().inspect_err(|_| directory.discard_state())
+    let result = restore().inspect_err(|_| directory.discard_state());
+    // The next restore or start removes what remains.
+    let _ = directory.remove_staging_directory();
+    result
 }
 
 /// Returns the sources to restore, their description and recency, and the other incarnations
@@ -155,6 +165,24 @@ fn check_cluster(
         path: path.to_owned(),
         reason: error.to_string(),
     })
+}
+
+/// Refuses `addresses` from before a replacement that `map` has, which would leave the new host out
+/// of the catalog. A new host has a greater number than the one that it replaces.
+fn check_addresses(map: &ClusterMap, addresses: &Addresses) -> Result<(), ReplicaError> {
+    let restored_addresses = &map.membership.catalog_addresses;
+    let added = (addresses.keys()).find(|host| !restored_addresses.contains_key(host));
+    let omitted = (restored_addresses.iter()).rfind(|(host, _)| !addresses.contains_key(host));
+    match added.zip(omitted) {
+        Some((old, (new, address))) if old < new => Err(ReplicaError::InvalidConfig {
+            reason: format!(
+                "catalog_addresses lists host {old} and omits host {new} at {address}, which the \
+                 backup has instead. List host {new}, or a new host with a greater number, in \
+                 place of host {old}"
+            ),
+        }),
+        _ => Ok(()),
+    }
 }
 
 /// Imports the first intact snapshot of `sources`, and adds the others' errors to `damage`.

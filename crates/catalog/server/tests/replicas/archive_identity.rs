@@ -3,12 +3,20 @@
 use crate::archive_faults::{
     NEVER, commit_and_archive, list_paths, restore_paths, wait_for_generation_after,
 };
-use crate::backups::{destroy_catalog, restore_host, start_with_archive, wait_for_archive};
+use crate::backups::{
+    create_with_archive, destroy_catalog, restore_host, start_with_archive, wait_for_archive,
+};
 use crate::cluster::{Cluster, HOSTS, copy_directory};
 use coravel_catalog::ReplicaError;
+use coravel_catalog_raft::storage::{AppliedState, DataDir};
+use coravel_catalog_raft::types::{RaftGroupId, ReplicaId, encode_value};
+use coravel_catalog_state::{Durability, InternalCommand, LogCommand};
 use coravel_protocol::command::{AdminCommand, Command};
-use coravel_types::{CommitIndex, OperatorId, Slot};
-use std::{fs, path::PathBuf, time::Duration};
+use coravel_types::{
+    CatalogHostId, CatalogIncarnation, CommitIndex, FeatureLevel, OperatorId, Slot,
+};
+use std::path::{Path, PathBuf};
+use std::{fs, io::ErrorKind, time::Duration};
 
 #[tokio::test]
 async fn new_catalog_does_not_continue_the_archive_of_a_removed_one() {
@@ -209,6 +217,13 @@ async fn archive_of_a_host_that_missed_the_rollback_counts_as_diverged() {
     assert_eq!(summary.restored_position, expected.restored_position);
 }
 
+/// The archive is absent if its replica has not yet created it.
+fn remove_archive(path: &Path) {
+    if let Err(error) = fs::remove_dir_all(path) {
+        assert_eq!(error.kind(), ErrorKind::NotFound, "{path:?}: {error}");
+    }
+}
+
 /// Runs the catalog from the disks `imageN`. Returns an archive whose log starts after
 /// `commit_count` more buckets, and its last commit index.
 async fn archive_history(
@@ -225,7 +240,7 @@ async fn archive_history(
     }
     cluster.crash_hosts(&[1]).await;
     let (archive, copy) = (cluster.get_path("archive/host-1"), cluster.get_path(name));
-    drop(fs::remove_dir_all(&archive));
+    remove_archive(&archive);
     cluster.start_hosts(&[1]).await;
     wait_for_archive(cluster, 1).await;
     cluster.crash_hosts(&HOSTS).await;
@@ -263,6 +278,54 @@ async fn unmarked_histories_are_distinguished_without_an_overlap_of_their_logs()
     }
 }
 
+/// Starts a catalog at feature level 4, whose leaders start no branch.
+async fn start_without_branches() -> Cluster {
+    let mut cluster = create_with_archive(NEVER);
+    let voters = HOSTS.map(|host| ReplicaId::from_founding_host(CatalogHostId(host)));
+    let commands = [
+        InternalCommand::StartIncarnation(CatalogIncarnation(7)),
+        InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_ORDERING),
+        InternalCommand::SetCatalogAddresses(cluster.addresses.clone()),
+    ];
+    let unix_ms = coravel_runtime::read_wall_clock_ms();
+    let commands = commands.map(|command| LogCommand::Internal { command, unix_ms });
+    let metadata = encode_value(&AppliedState::default());
+    for id in voters {
+        cluster.wipe_disk(id.host.0);
+        let directory = DataDir::open_empty(&cluster.get_data_dir(id.host.0)).unwrap();
+        let state = directory.open_offline_state().unwrap();
+        (state.apply_batch(&commands, &metadata, Durability::Deferred)).unwrap();
+        (directory.create_group(&state, RaftGroupId::FOUNDING, id, voters.into())).unwrap();
+    }
+    cluster.start_hosts(&HOSTS).await;
+    cluster
+}
+
+#[tokio::test]
+async fn archives_without_branches_are_combined_only_if_their_logs_overlap() {
+    let mut cluster = start_without_branches().await;
+    commit_and_archive(&cluster, "first", &HOSTS).await;
+    cluster.crash_hosts(&[4]).await;
+    let index = commit_and_archive(&cluster, "second", &[1]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    let summary = restore_paths(&cluster, &[&cluster.get_path("archive")], false).unwrap();
+    assert!(summary.restored_position.index >= index);
+
+    for host in HOSTS {
+        cluster.save_disk(host, &format!("image{host}"));
+    }
+    let (lost, lost_index) = archive_history(&mut cluster, "lost", 30).await;
+    let (current, expected) = archive_history(&mut cluster, "current", 1).await;
+    assert!(expected < lost_index);
+    let result = restore_paths(&cluster, &[&lost, &current], false);
+    assert!(
+        matches!(result, Err(ReplicaError::OmittedCommits { .. })),
+        "{result:?}"
+    );
+    let summary = restore_paths(&cluster, &[&lost, &current], true).unwrap();
+    assert_eq!(summary.restored_position.index, expected);
+}
+
 #[tokio::test]
 async fn accepted_loss_does_not_cover_an_incarnation_that_ran_again_later() {
     let mut cluster = start_with_archive(Duration::from_millis(300)).await;
@@ -283,7 +346,7 @@ async fn accepted_loss_does_not_cover_an_incarnation_that_ran_again_later() {
     (admin.run_command(Command::AcceptLoss(incarnation)).await).unwrap();
     // The next snapshot has the accepted loss.
     cluster.crash_hosts(&[1]).await;
-    drop(fs::remove_dir_all(&archive));
+    remove_archive(&archive);
     cluster.start_hosts(&[1]).await;
     wait_for_archive(&cluster, 1).await;
     cluster.crash_hosts(&HOSTS).await;

@@ -1,6 +1,6 @@
 //! Backup, the archive and restore.
 
-use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
+use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, copy_directory, wait_until};
 use crate::identity::start_single_voter;
 use crate::restarts::wait_for_voters;
 use coravel_catalog::{ReplicaError, RestoreOptions, RestoreSummary, restore_data_dir};
@@ -29,6 +29,12 @@ pub async fn destroy_catalog(cluster: &mut Cluster) {
 }
 
 pub async fn start_with_archive(snapshot_interval: Duration) -> Cluster {
+    let mut cluster = create_with_archive(snapshot_interval);
+    cluster.start_hosts(&HOSTS).await;
+    cluster
+}
+
+pub fn create_with_archive(snapshot_interval: Duration) -> Cluster {
     let mut cluster = Cluster::create();
     let directory = cluster.get_path("archive");
     cluster.adjust_config = Box::new(move |config| {
@@ -36,7 +42,6 @@ pub async fn start_with_archive(snapshot_interval: Duration) -> Cluster {
         config.archive.log_interval = Duration::from_millis(10);
         config.archive.snapshot_interval = snapshot_interval;
     });
-    cluster.start_hosts(&HOSTS).await;
     cluster
 }
 
@@ -189,4 +194,53 @@ async fn damaged_backup_is_refused_and_leaves_the_directory_empty() {
         Err(ReplicaError::NoBackup { .. })
     ));
     restore_host(&cluster, 0, &backup).unwrap();
+}
+
+#[tokio::test]
+async fn interrupted_restore_can_be_repeated() {
+    let mut cluster = Cluster::start().await;
+    cluster.create_bucket("first").await;
+    let (backup, pipe) = (cluster.get_path("backup"), cluster.get_path("pipe"));
+    cluster.create_admin().write_backup(&backup).await.unwrap();
+    destroy_catalog(&mut cluster).await;
+    let status = std::process::Command::new("mkfifo").arg(&pipe).status();
+    assert!(status.unwrap().success());
+    let (data_dir, addresses) = (cluster.get_data_dir(0), cluster.addresses.clone());
+    let options = RestoreOptions::from_path(&pipe);
+    let restore = std::thread::spawn(move || {
+        restore_data_dir(&data_dir, CatalogHostId(0), &addresses, &options)
+    });
+    // The restore opens the pipe after it has created its state file, and then blocks.
+    let pipe = fs::File::options().write(true).open(pipe).unwrap();
+    copy_directory(&cluster.get_data_dir(0), &cluster.get_path("interrupted"));
+    assert!(restore_host(&cluster, 0, &backup).is_err());
+    drop(pipe);
+    restore.join().unwrap().unwrap_err();
+    cluster.roll_back_disk(0, "interrupted");
+    restore_host(&cluster, 0, &backup).unwrap();
+    cluster.start_hosts(&HOSTS).await;
+    cluster.assert_buckets(&["first"]).await;
+}
+
+#[tokio::test]
+async fn restore_refuses_catalog_addresses_from_before_a_replacement() {
+    let mut cluster = Cluster::start().await;
+    let (old_addresses, old) = (cluster.addresses.clone(), CatalogHostId(4));
+    cluster.crash_hosts(&[4]).await;
+    cluster.addresses.remove(&old);
+    let address = cluster.add_address(5);
+    let admin = cluster.create_admin();
+    let replace = async || {
+        let replacement = admin.replace_host(old, CatalogHostId(5), address.clone());
+        replacement.await.ok()
+    };
+    wait_until("the replacement is accepted", replace).await;
+    cluster.start_hosts(&[5]).await;
+    let (backup, data_dir) = (cluster.get_path("backup"), cluster.get_path("restored"));
+    admin.write_backup(&backup).await.unwrap();
+    let options = RestoreOptions::from_path(&backup);
+    let restore = |addresses| restore_data_dir(&data_dir, CatalogHostId(0), addresses, &options);
+    let error = restore(&old_addresses).unwrap_err().to_string();
+    assert!(error.contains("omits host 5"), "{error}");
+    restore(&cluster.addresses).unwrap();
 }
