@@ -29,12 +29,16 @@ is `Unknown` unless it has a record. `rollback_of_the_last_write_is_reported_and
 no branch, and the script with a restarted gateway passes. It costs level 5 and one request per gateway and second. A gateway that lies can keep abandoned uploads from
 being freed; `status` names it, and a revocation ends that for later leases.
 
-**Still open.** If that gateway stays down until its lease expires, nodes delete the write (`last_second_rollback`). The running processes
-and their disks are then exactly as after a tolerated restart in which the PUT never committed, and there its projections must be freed.
-Only a durable confirmation by the nodes between each commit and its response would separate the two, at a second fsync on five operators for every write. That was not built.
+**A gateway that stays down.** Its lease then expired twice, and nodes deleted the write. Commits are lost only at an election, so for a lease
+in which a branch started, the second timeout now runs only while its gateway has an open lease, and therefore reports.
+`lease_that_spans_an_election_keeps_its_segments_until_its_gateway_runs_again` fails without the rule, and the script `last_second_rollback` passes.
+Such a gateway's unfinished uploads keep their space until it returns or is revoked.
+
+**Still open** (`lost_write_of_a_revoked_gateway_keeps_its_segments`). If the gateway never returns, every process and disk is exactly as after a
+tolerated restart in which the PUT never committed, so nothing can report the loss. The revocation frees the segments; otherwise they would stay for good.
 
 **A corrupt replica.** By reading, one that was marked corrupt before the rollback still refilled. It now stores its last applied entry beside the marker,
 or reads it from the state file if only the log or `replica` is damaged, and compares it with the leader's history before a refill.
-`corrupt_replica_with_lost_commits_is_not_refilled` fails without the comparison. If the state file is found damaged only at a start, no entry is known, and the replica refills.
-That is open (`state_file_damaged_while_stopped_is_not_refilled_over_lost_commits`). The log cannot supply the entry, because its end may be uncommitted.
-A checksummed `last-commit` file, written at every checkpoint, could; it has not been tried.
+`corrupt_replica_with_lost_commits_is_not_refilled` fails without the comparison. If the state file was found damaged only at a start, no entry was known.
+The log cannot supply it, because its end may be uncommitted. So every checkpoint now writes the entry to a checksummed `last-commit-ID`, at the cost of
+one more fsync. `state_file_damaged_while_stopped_is_not_refilled_over_lost_commits` fails without that.

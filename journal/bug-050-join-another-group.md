@@ -23,5 +23,10 @@ restore that has not seen the real quorum since its start, with two empty hosts 
 has joined and that is no ancestor, as when the restore was repeated elsewhere. `restore_gains_no_replica_beside_a_restore_that_it_does_not_supersede`
 fails without the rule. An intended restore from before an earlier one now waits until that one's replicas are stopped or emptied.
 
-**Still open** (`abandoned_restore_gains_no_replica_of_its_ancestor`). If the remaining replica is an ancestor's, or is down too, every disk and message equals that
-of an intended restore beside an old replica, which must succeed. Only the administrator's intent differs.
+**Fourth attempt.** An ancestor's replica does differ from one beside an intended restore: its catalog has committed since the restore. Each replica notes when
+it last applied an entry while active, keeps that in `last-commit-ID`, and reports it. Nobody joins a restore that is older.
+`abandoned_restore_gains_no_replica_of_its_ancestor` failed before, and `restarted_replica_of_the_ancestor_blocks_a_restore_until_it_stops` covers a restart.
+A resumed process applies old entries, so it notes nothing for 2 s. An intended restore now waits for such a replica to stop, and the log names it.
+
+**Still open** (`abandoned_restore_gains_no_replica_while_two_hosts_are_down`). If no replica of the real catalog answers, every disk and message equals that
+of an intended restore on three hosts, which must succeed. Only the administrator's intent differs.

@@ -10,4 +10,7 @@
 **Test.** `repeated_restore_gains_replicas_beside_a_replica_of_the_earlier_one`. The script passes.
 
 **Costs.** Optional fields in the state's header and in `CommitHistory`. The backup must have feature level 5; below it the rule is off, as in 0.4.0.
-If the clocks differ by more than the time between the restores, the order is reversed: the second waits, and the empty replicas log the host to stop.
+
+**Skewed clocks** reversed the order, by reading. Each time now comes from the host that reports it, and the prober removes that host's offset
+(`times_of_hosts_with_skewed_clocks_keep_their_order`). The other catalog's last commit replaces the time of its restore, as [bug 50](bug-050-join-another-group.md) describes.
+A clock that is stepped between the event and the probe can still reverse the order.

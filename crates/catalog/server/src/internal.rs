@@ -247,6 +247,12 @@ pub struct HostProbe {
     /// and before release 0.5.0.
     #[n(7)]
     pub ancestors: Option<BTreeSet<RaftGroupId>>,
+    /// The host's wall clock. `None` before release 0.5.0.
+    #[n(8)]
+    pub unix_ms: Option<u64>,
+    /// See `Replica::last_commit_unix_ms`.
+    #[n(9)]
+    pub last_commit_unix_ms: Option<u64>,
 }
 
 /// The space on the file system of a replica's data directory.

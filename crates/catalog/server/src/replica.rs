@@ -14,10 +14,11 @@ use coravel_catalog_raft::storage::{DataDir, LogStore};
 use coravel_catalog_raft::types::{LogId, Raft, ReplicaId, StoredMembership, Vote};
 use coravel_catalog_state::StateMachine;
 use coravel_protocol::catalog::CatalogFailure;
-use coravel_protocol::history::CommitHistory;
+use coravel_protocol::history::{CommitHistory, LogPosition};
 use coravel_runtime::Priority;
 use coravel_transport::Endpoint;
 use coravel_types::{CatalogHostId, tagged::Tagged};
+use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -39,6 +40,17 @@ pub struct RaftView {
     pub membership: Arc<StoredMembership>,
 }
 
+/// The contents of the file `last-commit-ID`.
+#[derive(Clone, Copy, PartialEq, Eq, Encode, Decode)]
+pub struct LastCommit {
+    /// The last applied entry.
+    #[n(0)]
+    pub position: LogPosition,
+    /// See `Replica::last_commit_unix_ms`.
+    #[n(1)]
+    pub unix_ms: Option<u64>,
+}
+
 pub struct Replica {
     pub id: ReplicaId,
     pub boot_id: u64,
@@ -58,6 +70,8 @@ pub struct Replica {
     /// The last entry that queries can see.
     pub applied: watch::Receiver<Option<LogId>>,
     pub history: watch::Receiver<CommitHistory>,
+    /// This host's wall clock when it last applied an entry that a quorum had just committed.
+    pub last_commit_unix_ms: Mutex<Option<u64>>,
     /// The host of a voter that has joined a restored catalog or revoked this replica, which then
     /// answers nothing.
     pub superseding_host: Mutex<Option<CatalogHostId>>,
@@ -113,6 +127,12 @@ pub async fn wait_for_flag(flag: &watch::Sender<bool>, expected: bool) {
 impl Replica {
     pub fn get_view(&self) -> RaftView {
         self.view.borrow().clone()
+    }
+
+    pub fn get_last_commit(&self) -> LastCommit {
+        let position = self.history.borrow().get_last_position();
+        let unix_ms = *self.last_commit_unix_ms.lock();
+        LastCommit { position, unix_ms }
     }
 
     pub fn is_active(&self) -> bool {

@@ -3,9 +3,10 @@
 use crate::CatalogConfig;
 use crate::integrity::{self, Quarantine, find_fault};
 use crate::internal::Dialer;
+use crate::replica::LastCommit;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::{DataDir, LogStore, ReplicaRecord, StateStore, run_blocking};
-use coravel_catalog_state::{StateMachine, StorageFault};
+use coravel_catalog_state::{Durability, StateMachine, StorageFault};
 use coravel_pki::{PkiError, TrustAnchor};
 use coravel_protocol::history::LogPosition;
 use coravel_types::{CatalogHostId, CatalogIncarnation};
@@ -76,6 +77,8 @@ impl Storage {
     ) -> Result<Self, ReplicaError> {
         let cache_size_bytes = config.storage.cache_size_bytes;
         let mut was_refilled = false;
+        let owned_directory = directory.clone();
+        run_blocking(move || owned_directory.remove_staging_directory()).await?;
         loop {
             let owned_directory = directory.clone();
             let loading = run_blocking(move || {
@@ -139,11 +142,12 @@ impl Storage {
                         }
                     }
                 };
-                let position = quarantine.find_position();
+                let position = quarantine.find_last_commit().map(|it| it.position);
                 wait_until_refillable(&directory, dialer, &record, position, &reason).await?;
             }
             retire_files(&directory, record).await?;
             quarantine.remove_corruption_markers();
+            quarantine.remove_last_commit();
             was_refilled = true;
         }
     }
@@ -173,10 +177,14 @@ impl Storage {
         let applied = *state_store.subscribe_applied().borrow();
         let record_position = |error: &ReplicaError| {
             let quarantine = Quarantine::for_replica(directory.get_path(), record.id);
+            let recorded_index = quarantine.find_last_commit().map(|it| it.position.index);
             if find_fault(error).is_some()
-                && let (None, Some(position)) = (quarantine.find_position(), read_position(&state))
+                && let Some(position) = read_position(&state)
+                && Some(position.index) > recorded_index
             {
-                quarantine.record_position(position);
+                let unix_ms = None;
+                let commit = LastCommit { position, unix_ms };
+                quarantine.record_last_commit(commit, Durability::Deferred);
             }
         };
         let open_log = || LogStore::open(directory.clone(), record, applied);

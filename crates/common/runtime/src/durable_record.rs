@@ -109,7 +109,7 @@ impl DurableRecord {
     }
 }
 
-/// One copy in the format of a `DurableRecord`, for a payload that changes too often for an fsync.
+/// One copy in the format of a `DurableRecord`, for a payload whose writes share their fsyncs.
 /// A write survives a crash of the process, and after `sync_payload` a power loss. All methods block.
 pub struct UnsyncedRecord(File);
 
@@ -117,8 +117,12 @@ impl UnsyncedRecord {
     /// Opens or creates the file, and also returns its payload, which is empty if it is damaged.
     pub fn open(path: &Path) -> io::Result<(Self, Vec<u8>)> {
         let file = private_file::open_file(path, File::options().create(true).write(true))?;
-        let content = read_copy(path).unwrap_or_default();
-        Ok((Self(file), content.payload))
+        Ok((Self(file), Self::read_payload(path)))
+    }
+
+    /// Returns the payload that `open` would find, and creates nothing.
+    pub fn read_payload(path: &Path) -> Vec<u8> {
+        read_copy(path).unwrap_or_default().payload
     }
 
     pub fn write_payload(&self, payload: &[u8]) -> io::Result<()> {

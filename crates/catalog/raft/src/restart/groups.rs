@@ -13,20 +13,23 @@ pub struct GroupRound {
     pub hosts: BTreeSet<CatalogHostId>,
     /// The restored groups that this one has superseded, if that replica reports them.
     pub ancestors: Option<BTreeSet<RaftGroupId>>,
-    /// The wall clock of the restore that created the group, if that replica reports it.
+    /// The time of the restore that created the group, if that replica reports it. Both times are
+    /// on the prober's wall clock.
     pub restored_unix_ms: Option<u64>,
+    /// The time of the last commit, if a replica reports it.
+    pub last_commit_unix_ms: Option<u64>,
 }
 
-/// Returns a host of `group` whose replica belongs to a later restore that a majority has joined.
-/// `group` was then abandoned, unless it is established too.
+/// Returns a host of `group` whose replica belongs to a catalog that a majority has joined, and that
+/// has run since the restore of `group`. That was then abandoned, unless it is established too.
 pub fn find_later_restore(
     group: &GroupRound,
     groups: &BTreeMap<RaftGroupId, GroupRound>,
 ) -> Option<CatalogHostId> {
     let (ancestors, restored_unix_ms) = group.ancestors.as_ref().zip(group.restored_unix_ms)?;
     let later_groups = groups.iter().filter(|(id, other)| {
-        other.restored_unix_ms > Some(restored_unix_ms)
-            && !ancestors.contains(id)
+        let other_restored_unix_ms = other.restored_unix_ms.filter(|_| !ancestors.contains(id));
+        other.last_commit_unix_ms.or(other_restored_unix_ms) > Some(restored_unix_ms)
             && has_host_majority(
                 get_latest_voter_sets(other.round.values()),
                 other.hosts.len(),

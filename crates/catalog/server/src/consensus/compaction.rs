@@ -1,10 +1,12 @@
 //! Checkpoints the state machine, and purges the log behind the checkpoint.
 
 use super::{membership::list_replicas, network::SnapshotCounter};
+use crate::integrity::Quarantine;
 use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
-use coravel_runtime::Priority;
+use coravel_catalog_state::Durability;
+use coravel_runtime::{Priority, run_blocking};
 use futures::future::join_all;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::watch::WatchReceiver;
@@ -15,8 +17,10 @@ use tokio::time::{sleep, timeout};
 /// The retained log takes at most the size of the file system divided by this.
 const MAX_RETAINED_LOG_DIVISOR: u64 = 16;
 
-/// Returns once everything applied before the call is durable, or Raft has stopped.
+/// Returns once everything applied before the call is durable, or Raft has stopped. It then records
+/// the last entry outside the state file, whose damage must not hide a lost commit (I18).
 pub async fn write_checkpoint(replica: &Replica) {
+    let commit = replica.get_last_commit();
     let applied = replica.raft.metrics().borrow_watched().last_applied;
     let mut progress = replica.raft.watch_snapshot_progress();
     // A trigger is ignored while an earlier checkpoint is in progress.
@@ -25,6 +29,13 @@ pub async fn write_checkpoint(replica: &Replica) {
             return;
         }
     }
+    let quarantine = Quarantine::for_replica(&replica.config.data_dir, replica.id);
+    let record_commit = move || {
+        if quarantine.find_last_commit() != Some(commit) {
+            quarantine.record_last_commit(commit, Durability::Immediate);
+        }
+    };
+    drop(run_blocking(record_commit).await);
 }
 
 pub async fn run_compaction(

@@ -12,17 +12,19 @@ use coravel_catalog_raft::restart::groups::{
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId};
 use coravel_catalog_state::{InternalCommand, LogCommand};
 use coravel_pki::Credentials;
-use coravel_runtime::Priority;
+use coravel_runtime::{Priority, read_wall_clock_ms};
 use coravel_types::{CatalogHostId, CatalogIncarnation};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::{EntryPayload, LogIdOptionExt};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const MIN_PAUSE_DURATION: Duration = Duration::from_secs(2);
 
 pub type HostProbes = BTreeMap<ReplicaId, HostProbe>;
 
@@ -199,8 +201,39 @@ pub fn list_ancestors(replica: &Replica) -> Result<Option<BTreeSet<RaftGroupId>>
     ))
 }
 
+/// Maintains `Replica::last_commit_unix_ms`.
+pub async fn track_commit_time(replica: Arc<Replica>) -> Result<(), ReplicaError> {
+    let mut applied = replica.applied.clone();
+    loop {
+        let start = Instant::now();
+        let result = timeout(PROBE_INTERVAL, applied.changed()).await;
+        if start.elapsed() > MIN_PAUSE_DURATION || matches!(result, Ok(Err(_))) {
+            // After a pause, the process receives the entries that were committed before or in it.
+            sleep(MIN_PAUSE_DURATION).await;
+            applied.mark_unchanged();
+        } else if result.is_ok() && replica.is_active() {
+            *replica.last_commit_unix_ms.lock() = Some(read_wall_clock_ms());
+        }
+    }
+}
+
+/// Converts `unix_ms` from the clock of a host that read `reply_unix_ms` while this host's clock was
+/// within `round_unix_ms`. It applies the least offset that explains the reply.
+fn convert_to_own_clock(
+    unix_ms: u64,
+    reply_unix_ms: Option<u64>,
+    round_unix_ms: &RangeInclusive<u64>,
+) -> u64 {
+    reply_unix_ms.map_or(unix_ms, |reply_unix_ms| {
+        let own_unix_ms = (reply_unix_ms.max(*round_unix_ms.start())).min(*round_unix_ms.end());
+        (unix_ms.saturating_add(own_unix_ms)).saturating_sub(reply_unix_ms)
+    })
+}
+
 /// Keeps the probes of the empty replica `own_id` and of the group that it joins, if there is one.
-pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes) {
+/// The probes were sent at `start_unix_ms`.
+pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes, start_unix_ms: u64) {
+    let round_unix_ms = start_unix_ms..=read_wall_clock_ms();
     let mut sorted_probes = Vec::from_iter(probes.values());
     sorted_probes.sort_by_key(|probe| (probe.reply.last_log_id, probe.reply.is_leader));
     let (mut groups, mut empty_hosts) = (BTreeMap::<_, GroupRound>::new(), BTreeSet::new());
@@ -210,7 +243,11 @@ pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes) {
             group.round.insert(probe.id, probe.reply.clone());
             group.hosts = probe.addresses.keys().copied().collect();
             group.ancestors.clone_from(&probe.ancestors);
-            group.restored_unix_ms = probe.history.as_ref().and_then(|it| it.restored_unix_ms);
+            let to_own_clock = |it| convert_to_own_clock(it, probe.unix_ms, &round_unix_ms);
+            let restored_unix_ms = probe.history.as_ref().and_then(|it| it.restored_unix_ms);
+            group.restored_unix_ms = restored_unix_ms.map(to_own_clock);
+            let last_commit_unix_ms = probe.last_commit_unix_ms.map(to_own_clock);
+            group.last_commit_unix_ms = group.last_commit_unix_ms.max(last_commit_unix_ms);
         } else {
             empty_hosts.insert(probe.id.host);
         }
@@ -225,8 +262,9 @@ pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes) {
         WARNING.call_once(|| {
             tracing::warn!(
                 %host,
-                "not joining a restored catalog, because this host has a later restore; if the \
-                 earlier one is intended, stop this host's replica and move its data_dir away"
+                "not joining a restored catalog, because this host's catalog has run since that \
+                 restore; if the restore is intended, stop this host's replica and move its \
+                 data_dir away"
             );
         });
     }
@@ -287,4 +325,13 @@ fn build_loss_error(replica: &Replica, host: CatalogHostId) -> ReplicaError {
         index: replica.history.borrow().last_index,
         host,
     }
+}
+
+#[test]
+fn times_of_hosts_with_skewed_clocks_keep_their_order() {
+    let round = 100_000..=100_010;
+    assert_eq!(convert_to_own_clock(99_000, Some(100_005), &round), 99_000);
+    assert_eq!(convert_to_own_clock(159_000, Some(160_000), &round), 99_010);
+    assert_eq!(convert_to_own_clock(39_000, Some(40_000), &round), 99_000);
+    assert_eq!(convert_to_own_clock(39_000, None, &round), 39_000);
 }

@@ -18,7 +18,7 @@ mod transfer;
 pub use compaction::{run_compaction, write_checkpoint};
 pub use election::{run_election_timer, transfer_leadership, watch_apply_progress};
 pub use eligibility::{control_raft_requests, track_eligibility};
-pub use identity::{detect_superseding_restore, probe_for_lost_commits};
+pub use identity::{detect_superseding_restore, probe_for_lost_commits, track_commit_time};
 pub use log_reports::build_log_report;
 pub use membership::{admit_replica, list_hosts, list_replicas, reconcile_membership};
 pub use network::NetworkFactory;

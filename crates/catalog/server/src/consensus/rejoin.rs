@@ -14,7 +14,7 @@ use coravel_catalog_raft::restart::{
 };
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId};
 use coravel_protocol::catalog::CatalogFailure;
-use coravel_runtime::Priority;
+use coravel_runtime::{Priority, read_wall_clock_ms};
 use coravel_types::{CatalogIncarnation, tagged::Named};
 use futures::{StreamExt, stream::FuturesUnordered};
 use openraft::{LogIdOptionExt, Vote, raft::VoteRequest};
@@ -79,6 +79,8 @@ pub async fn answer_probe(replica: &Replica, promise: Epoch) -> Result<HostProbe
         history: Some(history),
         logged_incarnation,
         ancestors: list_ancestors(replica).map_err(|error| replica.stop_with_error(error))?,
+        unix_ms: Some(read_wall_clock_ms()),
+        last_commit_unix_ms: *replica.last_commit_unix_ms.lock(),
     })
 }
 
@@ -193,7 +195,7 @@ pub fn build_round(probes: &BTreeMap<ReplicaId, HostProbe>) -> ProbeRound {
 /// Returns early if the replies show a leader with a quorum, which is all that a rejoin needs. An
 /// empty replica awaits every reply, because the first ones may be from another Raft group.
 async fn probe_hosts(replica: &Replica, promise: Epoch) -> BTreeMap<ReplicaId, HostProbe> {
-    let mut probes = BTreeMap::new();
+    let (mut probes, start_unix_ms) = (BTreeMap::new(), read_wall_clock_ms());
     let Ok(own_probe) = answer_probe(replica, promise).await else {
         sleep(MAX_PROBE_INTERVAL).await;
         return probes;
@@ -249,7 +251,7 @@ async fn probe_hosts(replica: &Replica, promise: Epoch) -> BTreeMap<ReplicaId, H
         }
     }
     if group.is_none() {
-        retain_selected_group(replica.id, &mut probes);
+        retain_selected_group(replica.id, &mut probes, start_unix_ms);
     }
     probes
 }

@@ -2,10 +2,11 @@
 //!
 //! A marker file names the fault and the Raft ID, so it does not apply to an emptied directory.
 
+use crate::replica::LastCommit;
 use coravel_catalog_raft::types::ReplicaId;
 use coravel_catalog_raft::{PathContext, ReplicaError};
-use coravel_catalog_state::{StateError, StorageFault};
-use coravel_protocol::history::LogPosition;
+use coravel_catalog_state::{Durability, StateError, StorageFault};
+use coravel_runtime::UnsyncedRecord;
 use coravel_types::tagged::{decode_value, encode_value};
 use std::path::{Path, PathBuf};
 use std::{env, fs};
@@ -98,22 +99,40 @@ impl Quarantine {
     }
 
     pub fn remove_corruption_markers(&self) {
-        let prefixes = [CORRUPT_PREFIX, POSITION_PREFIX].into_iter();
-        for path in prefixes.flat_map(|prefix| self.list_marker_paths(prefix)) {
+        self.remove_markers(CORRUPT_PREFIX);
+    }
+
+    pub fn remove_last_commit(&self) {
+        self.remove_markers(POSITION_PREFIX);
+    }
+
+    fn remove_markers(&self, prefix: &str) {
+        for path in self.list_marker_paths(prefix) {
             let _ = fs::remove_file(path);
         }
     }
 
     /// Records the last applied entry, which the next start may not find in the damaged files.
-    pub fn record_position(&self, position: LogPosition) {
+    pub fn record_last_commit(&self, commit: LastCommit, durability: Durability) {
         for path in self.list_marker_paths(POSITION_PREFIX) {
-            let _ = fs::write(path, encode_value(&position));
+            let result = UnsyncedRecord::open(&path).and_then(|(record, _)| {
+                record.write_payload(&encode_value(&commit))?;
+                match durability {
+                    Durability::Immediate => record.sync_payload(),
+                    Durability::Deferred => Ok(()),
+                }
+            });
+            if let Err(error) = result {
+                tracing::warn!(?path, %error, "cannot record the last applied entry");
+            }
         }
     }
 
-    pub fn find_position(&self) -> Option<LogPosition> {
-        let mut paths = self.list_marker_paths(POSITION_PREFIX);
-        paths.find_map(|path| decode_value(&fs::read(path).ok()?).ok())
+    /// A failing disk may have missed the last write, so the directories can differ.
+    pub fn find_last_commit(&self) -> Option<LastCommit> {
+        let paths = self.list_marker_paths(POSITION_PREFIX);
+        let commits = paths.flat_map(|path| decode_value(&UnsyncedRecord::read_payload(&path)));
+        commits.max_by_key(|commit: &LastCommit| commit.position.index)
     }
 
     /// Writes every marker that can be written, and returns the error to stop with.

@@ -21,9 +21,15 @@ async fn restore_first_host(cluster: &mut Cluster) -> PathBuf {
     backup
 }
 
+/// Commits a bucket, and returns once host 4 has applied it.
+async fn commit_on_last_host(cluster: &Cluster) {
+    cluster.create_bucket("later").await;
+    let list_buckets = async || cluster.list_buckets_on_host(4).await.ok();
+    wait_until("host 4 answers", list_buckets).await;
+}
+
 /// Empties hosts 1 and 2 and stops host 3. Returns whether host 0 then answers within `limit`.
 async fn start_beside_empty_hosts(cluster: &mut Cluster, limit: Duration) -> bool {
-    cluster.create_bucket("later").await;
     cluster.crash_hosts(&[1, 2, 3]).await;
     for host in [1, 2] {
         cluster.wipe_disk(host);
@@ -42,6 +48,7 @@ async fn restore_gains_no_replica_beside_a_restore_that_it_does_not_supersede() 
     HOSTS[1..].iter().for_each(|&host| cluster.wipe_disk(host));
     restore_host(&cluster, 1, &backup).unwrap();
     cluster.start_hosts(&HOSTS[1..]).await;
+    commit_on_last_host(&cluster).await;
     assert!(!start_beside_empty_hosts(&mut cluster, JOIN_TIMEOUT).await);
     cluster.crash_hosts(&[4]).await;
     cluster.wipe_disk(4);
@@ -50,10 +57,35 @@ async fn restore_gains_no_replica_beside_a_restore_that_it_does_not_supersede() 
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn abandoned_restore_gains_no_replica_of_its_ancestor() {
     let mut cluster = Cluster::start().await;
     restore_first_host(&mut cluster).await;
+    commit_on_last_host(&cluster).await;
+    assert!(!start_beside_empty_hosts(&mut cluster, 5 * JOIN_TIMEOUT).await);
+}
+
+#[tokio::test]
+async fn restarted_replica_of_the_ancestor_blocks_a_restore_until_it_stops() {
+    let mut cluster = Cluster::start().await;
+    restore_first_host(&mut cluster).await;
+    commit_on_last_host(&cluster).await;
+    cluster.crash_hosts(&[1, 2, 3]).await;
+    cluster.stop_host(4).await;
+    cluster.spawn_host(4);
+    cluster.describe_host(4).await;
+    assert!(!start_beside_empty_hosts(&mut cluster, JOIN_TIMEOUT).await);
+    cluster.crash_hosts(&[4]).await;
+    let list_buckets = async || cluster.list_buckets_on_host(0).await.ok();
+    wait_until("host 0 answers", list_buckets).await;
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn abandoned_restore_gains_no_replica_while_two_hosts_are_down() {
+    let mut cluster = Cluster::start().await;
+    restore_first_host(&mut cluster).await;
+    commit_on_last_host(&cluster).await;
+    cluster.crash_hosts(&[4]).await;
     let is_serving = start_beside_empty_hosts(&mut cluster, 5 * JOIN_TIMEOUT).await;
     assert!(
         !is_serving,

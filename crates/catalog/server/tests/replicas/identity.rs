@@ -373,7 +373,6 @@ async fn corrupt_replica_with_lost_commits_is_not_refilled() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn state_file_damaged_while_stopped_is_not_refilled_over_lost_commits() {
     let mut cluster = prepare_lost_commit().await;
     cluster.stop_host(2).await;
@@ -381,12 +380,14 @@ async fn state_file_damaged_while_stopped_is_not_refilled_over_lost_commits() {
     let file = std::fs::File::options().write(true).open(path).unwrap();
     file.set_len(file.metadata().unwrap().len() / 2).unwrap();
     restart_on_two_old_disks(&mut cluster).await;
-    cluster.start_hosts(&[2]).await;
-    let refill_count = cluster.get_metric(2, "refills_total");
-    assert_eq!(
-        refill_count, 0.0,
-        "known issue: the refill deletes the log with the lost commits"
-    );
+    for _ in 0..2 {
+        cluster.spawn_host(2);
+        let result = cluster.wait_for_exit(2).await;
+        assert!(
+            matches!(result, Err(ReplicaError::LostCommits { .. })),
+            "{result:?}"
+        );
+    }
 }
 
 #[tokio::test]
