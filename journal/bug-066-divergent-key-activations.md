@@ -35,5 +35,4 @@ command: they expected readiness after exactly the steps of this bug.
 
 **Cost:** one more step after a key's loss. A gateway of 0.4.0 still marks keys when it rotates.
 
-**Not covered:** a gateway records an activation up to 0.5 s after it starts to seal with the key. If it stops in between, the
-others learn of the key when it returns. This follows from the code and was not reproduced.
+A gateway records an activation before the key seals; see [bug 363](bug-363-sealing-with-superseded-key.md).

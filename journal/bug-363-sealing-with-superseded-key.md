@@ -14,4 +14,5 @@ its readiness, and a reload keeps it. Ending readiness instead would cause an ou
 
 **A gateway that stopped within 0.5 s of an activation** had sealed under a key that `activated-keys` did not list. It now records the
 activation before it loads the keyring, and before its first write after a start. So an activation waits for the catalog.
-`test_activation_is_recorded_before_the_key_seals` fails without that.
+`test_activation_is_recorded_before_the_key_seals` fails without the former, and
+`test_activation_is_recorded_before_the_first_write_after_a_start` without the latter.

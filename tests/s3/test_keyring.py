@@ -4,12 +4,14 @@ import json
 import re
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, expect_error, run_command, start_cluster, wait_until
+from cluster import BINARY, expect_error, is_listening, run_command, start_cluster, wait_until
 from samples import check_object
 
 CORS_RULES = [{"AllowedMethods": ["GET"], "AllowedOrigins": ["*"]}]
@@ -37,11 +39,16 @@ def merge_keyring(cluster, source_index, destination_index):
     run_command(BINARY, "keyring", "restore", "--file", destination, "--from", source)
 
 
-def rotate_key(cluster, gateway_index):
+def activate_new_key(cluster, gateway_index):
     path, backup = get_keyring_path(cluster, gateway_index), cluster.directory / f"backup{gateway_index}"
     key_id = int(run_command(BINARY, "keyring", "add-key", "--file", path).split()[2])
     run_command(BINARY, "keyring", "backup", "--file", path, "--output", backup)
     run_command(BINARY, "keyring", "activate-key", key_id, "--file", path, "--backup", backup)
+    return key_id
+
+
+def rotate_key(cluster, gateway_index):
+    key_id = activate_new_key(cluster, gateway_index)
     wait_until(lambda: cluster.get_metric("coravel_keyring_sealing_key_id", gateway_index) == key_id, "activation")
     return key_id
 
@@ -118,6 +125,42 @@ def test_activation_is_recorded_before_the_key_seals(cluster):
     wait_until(lambda: cluster.get_metric("coravel_keyring_sealing_key_id") == key_id, "activation")
     cluster.stop_process(cluster.get_gateway(0))
     wait_until(lambda: f"lacks key {key_id}" in read_readiness_problem(cluster, 1), "the keyring's problem")
+
+
+def rotate_key_of_stopped_gateway(cluster):
+    cluster.stop_process(cluster.get_gateway(0))
+    return activate_new_key(cluster, 0)
+
+
+@pytest.mark.parametrize("operation", ["put_object", "create_multipart_upload"])
+def test_activation_is_recorded_before_the_first_write_after_a_start(cluster, s3, bucket, operation):
+    gateway, key_id = cluster.get_gateway(0), rotate_key_of_stopped_gateway(cluster)
+    cluster.spawn_process(gateway)
+    # The periodic check records the key 0.5 s after the start, so the write must not wait for readiness.
+    deadline = time.monotonic() + 30
+    while not is_listening(urllib.parse.urlsplit(s3.meta.endpoint_url).port):
+        assert time.monotonic() < deadline, "the gateway does not listen"
+        time.sleep(0.002)
+    getattr(s3, operation)(Bucket=bucket, Key="k")
+    cluster.stop_process(gateway)
+    wait_until(lambda: f"lacks key {key_id}" in read_readiness_problem(cluster, 1), "the keyring's problem")
+
+
+def test_loss_of_a_key_that_only_a_rotation_marker_records_is_accepted(cluster, bucket):
+    gateway, path = cluster.get_gateway(0), get_keyring_path(cluster, 0)
+    old_keyring, key_id = path.read_bytes(), rotate_key_of_stopped_gateway(cluster)
+    # A key that is only in memory gets a marker and no entry in `activated-keys`, as under release 0.3.
+    with cluster.pause_processes(cluster.list_processes(role="catalog")):
+        cluster.spawn_process(gateway)
+        wait_until(lambda: is_listening(urllib.parse.urlsplit(gateway["s3_endpoint"]).port), "the gateway's start")
+        path.write_bytes(old_keyring)
+    wait_until(lambda: f"lacks key {key_id}" in read_readiness_problem(cluster, 1), "the keyring's problem")
+    cluster.stop_process(gateway)
+    with pytest.raises(AssertionError, match="no gateway has recorded its activation"):
+        accept_loss(cluster, 1, key_id ^ 1)
+    accept_loss(cluster, 1, key_id)
+    rotate_key(cluster, 1)
+    wait_until(lambda: cluster.is_ready(cluster.get_gateway(1)), "readiness")
 
 
 def test_gateways_that_activate_different_keys_are_not_ready(cluster):
@@ -202,3 +245,11 @@ def test_key_that_exists_only_in_memory_stays_lost(cluster):
     cluster.stop_process(cluster.get_gateway(0))
     cluster.start_process(cluster.get_gateway(0))
     wait_for_readiness(cluster, [True, True])
+
+
+def test_concurrent_commands_all_create_their_access_keys(cluster):
+    count, list_keys = 64, lambda: cluster.run_gateway_command("access-key", "list").splitlines()
+    expected_count = len(list_keys()) + count
+    with ThreadPoolExecutor(count) as pool:
+        list(pool.map(lambda _: cluster.run_gateway_command("access-key", "create", "--read", "*"), range(count)))
+    assert len(list_keys()) == expected_count

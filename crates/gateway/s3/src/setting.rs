@@ -7,9 +7,13 @@ use crate::GatewayError;
 use coravel_client::{Client, ClientError, Refusal, SettingName};
 use coravel_types::CommitIndex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use std::time::Duration;
 
 const FORMAT_VERSION: u32 = 1;
-const MAX_ATTEMPT_COUNT: usize = 32;
+const MAX_ATTEMPT_COUNT: u32 = 32;
+/// Without a delay, one of N concurrent writers can lose N times.
+const IMMEDIATE_ATTEMPT_COUNT: u32 = 4;
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 struct Envelope<T> {
@@ -66,7 +70,11 @@ pub(crate) async fn replace_setting<T: Serialize + DeserializeOwned>(
     update: impl Fn(Result<Option<T>, GatewayError>) -> Result<Option<T>, GatewayError>,
 ) -> Result<(), GatewayError> {
     let keyring = client.get_keyring().select_first_key();
-    for _ in 0..MAX_ATTEMPT_COUNT {
+    for attempt_count in 1..=MAX_ATTEMPT_COUNT {
+        if attempt_count > IMMEDIATE_ATTEMPT_COUNT {
+            let max_delay = RETRY_DELAY_STEP * (attempt_count - IMMEDIATE_ATTEMPT_COUNT);
+            tokio::time::sleep(max_delay.mul_f32(rand::random())).await;
+        }
         let (stored, ()) = tokio::join!(client.try_open_setting(name), client.sample_position());
         let (revision, content) = stored?.unzip();
         let current = content.map(|content| decode_setting(name, &content?));

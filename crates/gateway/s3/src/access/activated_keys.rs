@@ -3,6 +3,7 @@
 //! A rotation marker says nothing once two copies of the keyring have each activated a key of their
 //! own. With this setting, a gateway needs every activated key that is not declared lost.
 
+use super::rotation_markers::find_missing_successor;
 use crate::GatewayError;
 use crate::reload::load_keyring;
 use crate::setting::{read_setting, update_setting};
@@ -34,9 +35,16 @@ pub async fn accept_key_loss(client: &Client, id: KeyId) -> Result<(), GatewayEr
     if client.get_keyring().list_keys().any(|key| key.id == id) {
         return Err(create_error("this gateway's keyring has it"));
     }
+    // Releases before 0.4.0 record an activation only with a marker.
+    let mut has_marker = false;
+    for key in client.get_keyring().list_keys() {
+        has_marker |= find_missing_successor(client, key.id).await? == Some(id);
+    }
     let add_lost_id = |stored: Option<ActivatedKeys>| {
-        let mut keys = (stored.filter(|keys| keys.activated_ids.contains(&id)))
-            .ok_or_else(|| create_error("no gateway has recorded its activation"))?;
+        let mut keys = stored.unwrap_or_default();
+        if !has_marker && !keys.activated_ids.contains(&id) {
+            return Err(create_error("no gateway has recorded its activation"));
+        }
         keys.lost_ids.insert(id);
         Ok(Some(keys))
     };

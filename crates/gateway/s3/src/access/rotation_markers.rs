@@ -20,12 +20,22 @@ pub(super) async fn find_missing_key(client: &Client) -> Result<Option<KeyId>, C
     let keyring = client.get_keyring();
     let ids = keyring.list_keys().map(|key| key.id);
     for id in ids.skip_while(|&id| id != keyring.get_sealing_key_id()) {
-        match client.get_setting(&build_marker_name(id)).await {
-            Err(ClientError::Unauthentic(SealError::UnknownKey(id))) => return Ok(Some(id)),
-            result => drop(result?),
+        if let Some(successor) = find_missing_successor(client, id).await? {
+            return Ok(Some(successor));
         }
     }
     Ok(None)
+}
+
+/// Returns the key that seals the marker of `id`, if the keyring lacks it.
+pub(super) async fn find_missing_successor(
+    client: &Client,
+    id: KeyId,
+) -> Result<Option<KeyId>, ClientError> {
+    match client.get_setting(&build_marker_name(id)).await {
+        Err(ClientError::Unauthentic(SealError::UnknownKey(id))) => Ok(Some(id)),
+        result => result.map(|_| None),
+    }
 }
 
 /// Creates the markers that are absent, except for `marked_ids`, and adds to `marked_ids`.
