@@ -1,13 +1,20 @@
 """The status after the restore of a catalog backup that is older than `grace_period`."""
 
 import shutil
+import time
 import urllib.request
 
-from cluster import BINARY, run_command, start_cluster, wait_until
+from cluster import BINARY, expect_error, run_command, start_cluster, wait_until
 
 # More than the 128 missing segments that a node's report can name.
 DELETED_COUNT = 300
 INTACT_COUNT = 200
+# Several reports of each node.
+STABLE_DURATION_S = 5
+
+
+def build_body(index):
+    return f"{index:100}".encode()
 
 
 def count_deleted_projections(cluster):
@@ -33,16 +40,27 @@ def test_intact_segments_do_not_count_as_unrecoverable():
     with start_cluster("--set", "catalog.monitor.grace_period=1s") as cluster:
         s3, bucket, backup_path = cluster.create_client(), cluster.create_bucket(), cluster.directory / "backup"
         for index in range(DELETED_COUNT + INTACT_COUNT):
-            s3.put_object(Bucket=bucket, Key=str(index), Body=bytes(100))
+            s3.put_object(Bucket=bucket, Key=str(index), Body=build_body(index))
         cluster.wait_for_full_redundancy()
         cluster.run_admin_command("catalog", "backup", "--output", backup_path)
         s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": str(index)} for index in range(DELETED_COUNT)]})
         wait_until(lambda: count_deleted_projections(cluster) >= 6 * DELETED_COUNT, "deletion on the nodes")
         restore_catalog(cluster, backup_path)
 
-        def has_exact_counts():
+        def get_counts():
             status = cluster.get_status()
-            counts = status["repair"]["unrecoverable_count"], status["segments_by_reachable_projections"][6]
-            return counts == (DELETED_COUNT, INTACT_COUNT)
+            return status["repair"]["unrecoverable_count"], status["segments_by_reachable_projections"][6]
 
-        wait_until(has_exact_counts, f"unrecoverable_count={DELETED_COUNT}")
+        expected = DELETED_COUNT, INTACT_COUNT
+        wait_until(lambda: get_counts() == expected, f"unrecoverable_count={DELETED_COUNT}")
+        deadline = time.monotonic() + STABLE_DURATION_S
+        while time.monotonic() < deadline:
+            assert get_counts() == expected
+            time.sleep(0.2)
+        for index in range(DELETED_COUNT, DELETED_COUNT + INTACT_COUNT):
+            assert s3.get_object(Bucket=bucket, Key=str(index))["Body"].read() == build_body(index)
+        for index in (0, DELETED_COUNT - 1):
+            assert s3.head_object(Bucket=bucket, Key=str(index))["ContentLength"] == len(build_body(index))
+            with expect_error("ServiceUnavailable"):
+                s3.get_object(Bucket=bucket, Key=str(index))
+        assert get_counts() == expected
