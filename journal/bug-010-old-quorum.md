@@ -38,6 +38,10 @@ and then every second, and refuses its map's incarnation for good if four have l
 `gateway_that_missed_a_restore_refuses_the_old_quorum` gets 404 from release 0.4.0, and the script that showed it passes.
 It costs level 5, six requests per gateway and second, and up to 1 s at a gateway's start while nodes are silent.
 
-**Still open** (`isolated_old_quorum`, now with the nodes cut off too). A gateway that reaches only the old quorum sees exactly what it sees when
-two replicas and the nodes are down and nothing was restored. No rule can refuse the one and serve the other, and listings and HEAD work in the latter today.
-A running gateway needs up to a second to learn of the restore. Nodes do not ask each other; that was not attempted.
+**Fourth fix.** A gateway that reaches only the old quorum sees what it sees when two replicas and the nodes are down, so it now refuses both: it answers only
+if three operators have denied a restore in the last 60 s. `test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog` fails without that, and
+the script gets 503 instead of 404. It costs listings, HEAD and deletions while four operators are unreachable; GET and PUT fail then anyway.
+A running gateway needs up to a second to learn of a restore, or 60 s if it is cut off. Commands such as `access-key revoke` do not wait.
+
+**Still open** (`isolated_old_quorum`, now for nodes). A node that reaches only the old quorum ends the grace periods that began after the backup. It sees
+the same as when two replicas are down. Nodes could ask each other before each deletion, which stops collection while operators are down, and fails if they share the partition.

@@ -22,11 +22,16 @@ use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, path::PathBuf};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 const INCARNATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Shorter than the time that an administrator needs to restore a catalog.
+const MAX_INCARNATION_CONFIRMATION_AGE: Duration = Duration::from_secs(60);
+/// Covers one more check, as after a pause of the process.
+const INCARNATION_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 const STRAGGLER_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One hospital's access to a cluster. Clones share all state.
@@ -49,6 +54,8 @@ pub(crate) struct ClientState {
     keyring: ArcSwap<Keyring>,
     /// Cancelled after the first `NodeClient::check_incarnation` with a map.
     first_incarnation_check: CancellationToken,
+    /// The start of the last such check that enough nodes answered.
+    incarnation_confirmed_at: watch::Sender<Option<Instant>>,
     lease_maintenance: TaskTracker,
     shutdown: CancellationToken,
 }
@@ -100,6 +107,7 @@ impl Client {
             suspicions,
             keyring: ArcSwap::from_pointee(keyring),
             first_incarnation_check: CancellationToken::new(),
+            incarnation_confirmed_at: watch::Sender::default(),
             lease_maintenance: TaskTracker::new(),
             shutdown,
             config,
@@ -130,6 +138,7 @@ impl Client {
         executors.spawn(Priority::Background, audits);
         let nodes = NodeClient::new(state.monitor.get_view().clone());
         let first_check = state.first_incarnation_check.clone();
+        let confirmed_at = state.incarnation_confirmed_at.clone();
         state.monitor.spawn_task(async move {
             let mut maps = nodes.get_view().subscribe_map();
             drop(
@@ -137,7 +146,10 @@ impl Client {
                     .await,
             );
             loop {
-                nodes.check_incarnation().await;
+                let start = Instant::now();
+                if nodes.check_incarnation().await {
+                    confirmed_at.send_replace(Some(start));
+                }
                 first_check.cancel();
                 tokio::time::sleep(INCARNATION_CHECK_INTERVAL).await;
             }
@@ -148,6 +160,23 @@ impl Client {
     /// superseded its catalog. An earlier query may be answered by such a catalog.
     pub async fn wait_for_incarnation_check(&self) {
         self.0.first_incarnation_check.cancelled().await;
+    }
+
+    /// Like `wait_for_incarnation_check`, and then fails unless enough nodes have answered a recent
+    /// check. A client that reaches neither them nor a restored catalog cannot know of the restore.
+    pub async fn confirm_incarnation(&self) -> Result<()> {
+        self.wait_for_incarnation_check().await;
+        let mut receiver = self.0.incarnation_confirmed_at.subscribe();
+        let is_recent = |time: Instant| time.elapsed() < MAX_INCARNATION_CONFIRMATION_AGE;
+        let confirmation = receiver.wait_for(|time| time.is_some_and(is_recent));
+        match timeout(INCARNATION_CONFIRMATION_TIMEOUT, confirmation).await {
+            Ok(_) => Ok(()),
+            Err(_) => Err(ClientError::CatalogUnavailable {
+                reason: "the nodes of fewer than 3 operators confirm that no restore has \
+                         superseded it"
+                    .into(),
+            }),
+        }
     }
 
     /// Keeps the positions of the last acknowledged mutations in the file `path`, so that their

@@ -110,7 +110,7 @@ impl AccessKeyCache {
             return Ok(());
         }
         // Every request needs a key, so none is answered before this.
-        self.0.client.wait_for_incarnation_check().await;
+        self.0.client.confirm_incarnation().await?;
         let read_at = Some(Instant::now());
         let document = read_document(&self.0.client).await?;
         let revocations = self.merge_revocations(&document);
