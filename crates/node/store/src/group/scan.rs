@@ -9,6 +9,7 @@ use crate::record::{ExtentName, Prefix, is_zero};
 use bytes::Bytes;
 use coravel_disk::{BLOCK_SIZE, DiskFile};
 use coravel_types::{SegmentId, WorkClass};
+use rustix::io::Errno;
 use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::ops::Range;
@@ -49,13 +50,16 @@ pub struct ExtentScanner<'a> {
 }
 
 impl GroupWriter {
-    /// Writes and syncs the record at `span` in place, if it is intact.
+    /// Writes and syncs the record at `span` in place. Fails unless its checksums match.
     pub(super) async fn rewrite_record(&self, span: Span) -> Result<(), StoreError> {
         let (group, class) = (&self.group, self.get_class());
         let (name, file) = group.open_extent(class, span.get_sequence()).await?;
         let mut scanner = ExtentScanner::new(group, file, name, class, Position::default());
         (scanner.scan_extent(span.get_range(), &BTreeSet::new())).await?;
         group.volume.check_not_failed()?;
+        if !scanner.needs_sync {
+            return Err(io::Error::from(Errno::IO).into());
+        }
         (scanner.write_error).map_or(Ok(()), |error| Err(error.into()))
     }
 }
@@ -204,10 +208,10 @@ impl<'a> ExtentScanner<'a> {
         };
         let record = self.read_range(span.get_range(), data_end).await?;
         let is_readable = record.is_some();
-        let record = record.filter(|it| !prefix.is_damaged && prefix.verify_payload(it).is_ok());
+        let record = record.filter(|it| prefix.verify_payload(it).is_ok());
         let finding = Finding::Record {
             segment: prefix.segment,
-            is_intact: record.is_some(),
+            is_intact: record.is_some() && !prefix.is_damaged,
             is_readable,
         };
         let position = Position {

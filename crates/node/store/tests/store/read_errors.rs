@@ -277,3 +277,19 @@ async fn write_error_in_the_scan_of_a_quarantine_does_not_fail_the_disk() {
     node.device.lose_power();
     assert_readable(&node.reopen_store().await, &projections[..1]).await;
 }
+
+#[tokio::test]
+async fn read_error_before_the_rewrite_keeps_a_damage_mark() {
+    let (node, store, projections, extent) = create_indexed_group().await;
+    let projection = &projections[1];
+    // The reader's first chunk holds the whole of this small record.
+    let reader = store.open_projection(projection.get_id()).await.unwrap();
+    start_read_errors(&node, &[&extent]);
+    projection.read_from(&store).await.unwrap_err();
+    let descriptor = projection.get_descriptor();
+    reader.verify_digest(descriptor).await.unwrap_err();
+    assert_eq!(projection.get_presence(&store).await, Presence::Damaged);
+    end_read_errors(&node, &[&extent]);
+    reader.verify_digest(descriptor).await.unwrap();
+    assert_readable(&store, &projections).await;
+}
