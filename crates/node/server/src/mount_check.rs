@@ -63,9 +63,12 @@ fn is_below_absent_mount(data_dir: &Path, fstab: &str, mounts: &str) -> io::Resu
         return Ok(false);
     };
     let mounted: Vec<_> = list_mount_points(mounts).collect();
-    // Resolving the other mount points could block on an unreachable server.
+    let is_unused = |path: &PathBuf| path.parent().is_some() && !mounted.contains(path);
+    // Resolving a mount point that is in use could block on an unreachable server.
     let is_absent = |path: PathBuf| {
-        path.parent().is_some() && existing.starts_with(&path) && !mounted.contains(&path)
+        path.is_absolute()
+            && is_unused(&path)
+            && (path.canonicalize()).is_ok_and(|it| is_unused(&it) && existing.starts_with(it))
     };
     Ok(!data_dir.join("identity").try_exists()? && list_mount_points(fstab).any(is_absent))
 }
@@ -96,5 +99,19 @@ mod tests {
         assert!(!is_below_absent_mount(&mount_point, &format!("#{entry}"), "").unwrap());
         fs::write(mount_point.join("identity"), []).unwrap();
         assert!(!is_below_absent_mount(&mount_point, &entry, "").unwrap());
+    }
+
+    #[test]
+    fn absent_mount_is_found_if_fstab_names_a_symbolic_link() {
+        let directory = tempfile::tempdir().unwrap();
+        let [target, link] =
+            ["disk", "link"].map(|it| directory.path().canonicalize().unwrap().join(it));
+        fs::create_dir(&target).unwrap();
+        std::os::unix::fs::symlink(&target, &link).unwrap();
+        let [fstab, mounts] = [&link, &target].map(|it| format!("/dev/sdb {} ext4", it.display()));
+        for data_dir in [link.join("data"), target.join("data")] {
+            assert!(is_below_absent_mount(&data_dir, &fstab, "").unwrap());
+            assert!(!is_below_absent_mount(&data_dir, &fstab, &mounts).unwrap());
+        }
     }
 }
