@@ -258,4 +258,6 @@ fn flipped_bit_in_a_format_version_is_damage_and_no_later_format() {
         }
         fs::write(path, bytes).unwrap();
     }
+    fs::write(directory.path().join("replica"), "CVREPL03").unwrap();
+    data_dir.check_formats().unwrap();
 }

@@ -1,6 +1,7 @@
 //! The layout of a data directory, and the creation of a catalog.
 
 use super::bad_sector::is_media_error;
+use super::log_end::has_current_marker;
 use super::log_scan::check_log_version;
 use super::record::{
     append_record, check_magic_version, create_directory, decode_record, evict_cached_pages,
@@ -194,8 +195,10 @@ impl DataDir {
 
     /// Fails if a later release has written one of the files, which must not be taken for corrupt.
     pub fn check_formats(&self) -> Result<(), ReplicaError> {
-        check_magic_version(&self.0.join(RECORD_NAME), RECORD_MAGIC)?;
-        check_log_version(&self.get_log_path())?;
+        if !has_current_marker(&self.get_log_path()) {
+            check_magic_version(&self.0.join(RECORD_NAME), RECORD_MAGIC)?;
+            check_log_version(&self.get_log_path())?;
+        }
         let path = self.0.join(STATE_NAME);
         let result = check_file_version(&path).map_err(|error| match error {
             StateError::Io(error) => ReplicaError::Io { path, error },

@@ -1,6 +1,6 @@
 //! Indexes the files of a log directory, and distinguishes an interrupted append from damage.
 
-use super::log_end::{StoredEnd, get_marker_path, has_current_marker, is_media_error, read_marker};
+use super::log_end::{StoredEnd, get_marker_path, is_media_error, read_marker};
 use super::record::{HEADER_SIZE, check_magic_version, split_record};
 use crate::error::{PathContext, ReplicaError};
 use crate::types::{Entry, decode_value};
@@ -218,9 +218,6 @@ fn list_log_files(directory: &Path) -> Result<Vec<LogFile>, ReplicaError> {
 
 /// Fails if a later release has written to the log in `directory`.
 pub fn check_log_version(directory: &Path) -> Result<(), ReplicaError> {
-    if has_current_marker(directory) {
-        return Ok(());
-    }
     for file in list_log_files(directory)? {
         check_magic_version(&file.path, MAGIC)?;
     }
