@@ -264,6 +264,13 @@ impl HeldRebuild {
         })
     }
 
+    /// Returns whether `counters` or the targets' disks show `expected_count` projections. No
+    /// counter includes the commit of an attempt that was aborted as slow while it wrote.
+    fn has_restored(&self, counters: TargetCounters, expected_count: usize) -> Result<bool> {
+        Ok(counters.restored_count >= expected_count
+            || list_segments(&self.cluster, &self.targets)?.len() >= expected_count)
+    }
+
     /// Waits until every repair has received a block, and no helper can send more.
     async fn wait_until_held(&self) -> Result<TargetCounters> {
         let mut previous_sent_bytes = 0;
@@ -328,7 +335,8 @@ impl HeldRebuild {
             }
             ensure!(
                 counters.in_flight_count <= unaffected_count
-                    && counters.restored_count >= held.restored_count + urgent_count,
+                    && (counters.restored_count >= held.restored_count + urgent_count
+                        || self.count_affected_segments(paused)?.0 == 0),
                 "{counters:?}"
             );
             Ok(())
@@ -379,7 +387,8 @@ impl HeldRebuild {
             let counters = self.read_counters().await?;
             samples.push((stopped_at.elapsed(), counters));
             ensure!(
-                counters.restored_count >= self.scale.get_object_count(),
+                counters.in_flight_count == 0
+                    && self.has_restored(counters, self.scale.get_object_count())?,
                 "{counters:?}"
             );
             Ok(())
@@ -398,9 +407,11 @@ impl HeldRebuild {
         let resumed_at = Instant::now();
         retry_until_ok("a block for every repair", async || {
             let counters = self.read_counters().await?;
-            let progressing_count = counters.receiving_count + counters.restored_count;
+            let expected_count =
+                (self.scale.get_object_count()).saturating_sub(counters.receiving_count);
             ensure!(
-                progressing_count == self.scale.get_object_count(),
+                counters.in_flight_count == counters.receiving_count
+                    && self.has_restored(counters, expected_count)?,
                 "{counters:?}"
             );
             Ok(())
