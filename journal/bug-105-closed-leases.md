@@ -15,4 +15,4 @@ outcomes, so a delayed mutation could take effect twice.
 **Expected failure:** `closed_leases_do_not_grow_the_state`.
 
 **Groups from before a restore** stay until their objects are deleted. The restore may be repeated from a later archive that names this node
-as the owner, and a node cannot know that it is final. No release was tried. `node_deletes_a_confirmed_group_from_before_a_restore` is expected to fail.
+as the owner, and a node cannot know that it is final. The new owner's confirmation is not enough, because that archive may have revoked it. No release was tried. `node_deletes_a_confirmed_group_from_before_a_restore` is expected to fail.

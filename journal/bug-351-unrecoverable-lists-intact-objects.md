@@ -18,5 +18,8 @@ hash of their IDs, per group. If four owners lack the same set, the group's othe
 no guard reads it. Earlier releases ignore the new field. Tests: `segments_outside_the_equal_gaps_of_four_owners_count_as_readable` and
 `test_intact_segments_do_not_count_as_unrecoverable`.
 
-**Open.** The count is too high if no four owners lack the same set, and while they list a group again, which they do periodically beyond
-4,096 failed repairs each. Expected failure: `segments_outside_unequal_gaps_count_as_readable`.
+**Unequal gaps** bound the count by their sizes: among six owners an unreadable segment is in three gaps, so at most a third of their sum is unreadable.
+`segments_outside_unequal_gaps_count_as_readable` failed before.
+
+**Open.** That bound is too high if the gaps overlap little, which their sizes and hashes do not show. There is none while the owners list a group again,
+which they do periodically beyond 4,096 failed repairs each. Expected failure: `segments_inside_disjoint_gaps_count_as_readable`.

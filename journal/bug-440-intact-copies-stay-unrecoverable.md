@@ -10,5 +10,8 @@ mark, and the scrub left the repair pending.
 
 **Test.** `intact_copy_with_a_damage_mark_counts_as_stored_again_without_helpers`.
 
-**Cost.** One more read of each corrupt copy that cannot be repaired. While the disk is full, the records still count as missing, because
-they are not known to be durable.
+**Cost.** One more read of each corrupt copy that cannot be repaired.
+
+**Open.** While the disk is full, the records still count as missing, because they are not known to be durable. Reporting them as held would let the
+guards rely on them, which is [bug 16](bug-016-failed-sync-adopted.md). A third state in the report, readable but not durable, was not tried.
+Expected failure: `readable_copy_on_a_full_copy_on_write_disk_is_not_unrecoverable`.
