@@ -3,6 +3,7 @@
 //! These are allowlists because s3s routes an unknown subresource to the plain operation:
 //! `DELETE /bucket?unknown` would delete the bucket.
 
+use super::activated_keys::ActivatedKeys;
 use super::{AccessKey, AccessKeyCache, Right, is_signature_parameter};
 use crate::error::IntoS3Result;
 use crate::http::{
@@ -334,6 +335,11 @@ impl S3Access for AccessPolicy {
         rule.check_headers(&state.head.headers)?;
         (state.wait_for_admission(&self.client, &self.connections, &caller.0.id)).await?;
         if rule.right == WRITE {
+            // Another gateway may have activated it, because the sealing key has been disclosed.
+            if (self.client.get_keyring().list_keys()).any(|key| key.is_pending) {
+                let setting = Box::pin(ActivatedKeys::read_setting(&self.client)).await;
+                setting.into_s3()?.activate_pending_keys(&self.client);
+            }
             // The key may have been activated before this process started.
             let keyring = self.client.get_keyring();
             self.keys.record_activation(&keyring).await.into_s3()?;

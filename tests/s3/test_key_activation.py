@@ -1,0 +1,48 @@
+"""No gateway that has an activated key seals a new object under the superseded one."""
+
+import re
+import shutil
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from cluster import BINARY, run_command, start_cluster, wait_until
+from raw_client import RawClient
+
+
+def test_first_writes_of_a_gateway_with_a_pending_key_use_that_key(tmp_path):
+    with start_cluster("--gateways", 2) as cluster, ThreadPoolExecutor(8) as pool:
+        bucket, gateway = cluster.create_bucket(), cluster.get_gateway(1)
+        cluster.create_client().put_object(Bucket=bucket, Key="before", Body=b"scan")
+        keyring = cluster.get_gateway_file(cluster.get_gateway_config()["keyring_file"])
+        backup, old_keyring = cluster.directory / "backup", shutil.copy(keyring, tmp_path / "old")
+        key_id = int(run_command(BINARY, "keyring", "add-key", "--file", keyring).split()[2])
+        run_command(BINARY, "keyring", "backup", "--file", keyring, "--output", backup)
+        config, pending_keyring = Path(gateway["config_file"]), shutil.copy(keyring, tmp_path / "pending")
+        config.write_text(re.sub("keyring_file = .*", f'keyring_file = "{pending_keyring}"', config.read_text()))
+        run_command(BINARY, "keyring", "activate-key", key_id, "--file", keyring, "--backup", backup)
+        wait_until(lambda: cluster.get_metric("coravel_keyring_sealing_key_id") == key_id, "activation")
+
+        def put_object(key):
+            client, deadline = RawClient(cluster, 1), time.monotonic() + 60
+            while time.monotonic() < deadline:
+                try:
+                    if client.send_signed("PUT", f"/{bucket}/{key}", body=b"scan").status == 200:
+                        return True
+                except OSError:
+                    time.sleep(0.001)
+            return False
+
+        for restart_index in range(5):
+            cluster.stop_process(gateway)
+            cluster.spawn_process(gateway)
+            assert all(pool.map(put_object, [f"after-{restart_index}-{index}" for index in range(8)]))
+        output_directory = tmp_path / "salvaged"
+        data_directories = [node["data_dir"] for node in cluster.list_processes(role="node")]
+        arguments = ["--keyring", old_keyring, "--output", output_directory, *data_directories]
+        # The segments under the new key make it fail.
+        subprocess.run([BINARY, "salvage", *arguments], capture_output=True, timeout=120, check=False)
+        names = {path.name for path in output_directory.rglob("*")}
+        assert "before" in names
+        assert [name for name in names if name.startswith("after")] == []
