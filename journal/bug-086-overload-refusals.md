@@ -17,6 +17,16 @@ a pause or a slow catalog delays still gets `ServiceUnavailable`, as documented.
 **Test:** `test_queued_write_does_not_undo_a_newer_one` now expects `SlowDown`, and fails without the fix. Three runs with 450
 clients had no `ServiceUnavailable`.
 
-**Open:** the refusals of up to 20 s on a gateway with one core, which `docs/admission.md` reports. Pacing explains 3.9 s at 8,192
-connections; the rest was not examined. Without pacing, [goodput fell to 7%](admission.md). Expected failure, for the pacing only:
-`refusals_of_all_connections_meet_the_latency_goal`.
+**The remaining `ServiceUnavailable`:** the script still got 217 beside 34,352 `SlowDown`. Of 51 such errors that a build with more logging
+recorded, 43 were refusals for the order of writes that had not waited in a queue: an overload also slows the writes that are admitted at once.
+That refusal, and `Conflict`, are now `SlowDown` if any request had to wait in a queue during the write.
+`test_write_that_started_at_once_is_refused_with_slow_down_if_others_waited` fails without that. The script then passed twice, and three runs on
+fewer cores had no `ServiceUnavailable`.
+
+The other 8 were `TooFewOperators` with an empty reason, from a debug build at a load average of 470. The probes had succeeded, so other
+transfers must have marked the nodes as failed again before the group was chosen. That did not recur, and is unchanged.
+
+**Open:** the refusals of up to 20 s on a gateway with one core, which `docs/admission.md` reports. Pacing explains up to 3.9 s. The load generator
+also counts the wait for one of its 6,000 connections, which grows until its timeout of 20 s while over 2,000 requests a second must be refused.
+No pacing meets both goals: a refusal costs a fifth of a small read, so refusing four times the capacity promptly takes 80% of the core.
+Without pacing, [goodput fell to 7%](admission.md). Expected failure: `refusals_of_all_connections_meet_the_latency_goal`.

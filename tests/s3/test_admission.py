@@ -11,6 +11,7 @@ import pytest
 from cluster import SEGMENT_SIZE, start_cluster, wait_until
 from raw_client import RawClient, read_response
 from samples import check_object, generate_bytes, list_keys
+from test_queued_writes import create_earlier_client
 
 CONTENT = generate_bytes(SEGMENT_SIZE)
 RUNNING_TRANSFER_COUNT = 32
@@ -102,6 +103,26 @@ def test_queued_write_does_not_undo_a_newer_one(cluster, s3, bucket, start_reque
         sending.result()
     assert read_response(queued).outcome in [SLOW_DOWN, (200, None)]
     assert "k" not in list_keys(s3, bucket)
+
+
+def test_write_that_started_at_once_is_refused_with_slow_down_if_others_waited(cluster, s3, raw, bucket, start_request):
+    s3.put_object(Bucket=bucket, Key="large", Body=CONTENT)
+    # The earlier date makes the write's order unknown without a stall.
+    path, earlier = f"/{bucket}/k", create_earlier_client(cluster, 600)
+    assert raw.send_signed("PUT", path).status == 200
+    assert earlier.send_signed("PUT", path).outcome == (503, "ServiceUnavailable")
+    with raw.open_connection() as write:
+        headers = earlier.sign_v4("PUT", path, {"content-length": "1", "expect": "100-continue"})
+        write.sendall(raw.encode_head("PUT", path, headers))
+        assert write.recv(1024) == CONTINUE
+        read_count = RUNNING_TRANSFER_COUNT + MIN_WAITING_COUNT
+        with cluster.pause_processes(cluster.list_processes(role="node")):
+            for _ in range(read_count):
+                start_request("GET", f"/{bucket}/large")
+            wait_for_request_count(cluster, read_count + 1)
+            time.sleep(1)
+        write.sendall(b"x")
+        assert read_response(write).outcome == SLOW_DOWN
 
 
 def test_slow_uploads_of_one_key_leave_node_memory_to_another():

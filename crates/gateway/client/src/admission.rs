@@ -15,6 +15,7 @@ use coravel_types::NodeId;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -65,6 +66,8 @@ pub(crate) struct Admission {
     endpoint: Endpoint,
     /// The open projection uploads. No entry is zero.
     upload_counts: Mutex<BTreeMap<(Tenant, NodeId), u32>>,
+    /// Increases when a request enters a queue in which it must wait, and when it leaves it.
+    queue_event_count: AtomicU64,
     pub memory: TransferMemory,
     pub segment_copies: Semaphore,
 }
@@ -79,6 +82,7 @@ impl Admission {
         Self {
             endpoint,
             upload_counts: Mutex::default(),
+            queue_event_count: AtomicU64::default(),
             requests: [request_limits; 2].map(FairQueue::new),
             transfers: [TRANSFER_LIMITS; 2].map(FairQueue::new),
             documents: FairQueue::new(DOCUMENT_LIMITS),
@@ -93,9 +97,13 @@ pub(crate) fn get_current_tenant() -> Tenant {
     (PERMIT.try_with(|permit| permit.tenant.clone())).unwrap_or(Tenant::Internal)
 }
 
-/// Returns whether the request of the enclosing `RequestPermit::run_in_scope` has waited in a queue.
-pub fn has_waited_for_admission() -> bool {
-    (PERMIT.try_with(|permit| permit.state.lock().has_waited)).unwrap_or(false)
+/// Returns whether any request has had to wait in a queue since the arrival of the one in the
+/// enclosing `RequestPermit::run_in_scope`. An overload also delays the requests that start at once.
+pub fn has_met_overload() -> bool {
+    let has_met_overload = |permit: &RequestPermit| {
+        permit.admission.queue_event_count.load(Relaxed) != permit.initial_queue_event_count
+    };
+    PERMIT.try_with(has_met_overload).unwrap_or(false)
 }
 
 /// Counts one tenant's upload to one node until it is dropped. The node divides the hospital's
@@ -145,6 +153,7 @@ enum Stage {
 pub struct RequestPermit {
     admission: Arc<Admission>,
     tenant: Tenant,
+    initial_queue_event_count: u64,
     state: Arc<Mutex<PermitState>>,
 }
 
@@ -152,7 +161,6 @@ pub struct RequestPermit {
 struct PermitState {
     stages: [Option<QueuePermit>; 4],
     is_requester_bound: bool,
-    has_waited: bool,
 }
 
 tokio::task_local! {
@@ -185,6 +193,7 @@ impl RequestPermit {
         Self {
             admission: client.0.admission.clone(),
             tenant,
+            initial_queue_event_count: client.0.admission.queue_event_count.load(Relaxed),
             state: Arc::default(),
         }
     }
@@ -235,9 +244,10 @@ impl RequestPermit {
         let queued_at = Instant::now();
         let mut permit = queue.try_admit(&self.tenant, weight, queued_at)?;
         if !permit.has_started() {
+            self.admission.queue_event_count.fetch_add(1, Relaxed);
             let result = timeout(QUEUE_TIMEOUT, permit.wait_for_start()).await;
             record_queue_delay(queued_at);
-            self.state.lock().has_waited = true;
+            self.admission.queue_event_count.fetch_add(1, Relaxed);
             result.map_err(|_| Overloaded::QueueTimeout {
                 timeout: QUEUE_TIMEOUT,
             })?;

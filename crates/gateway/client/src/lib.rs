@@ -25,7 +25,7 @@ mod requester;
 mod test_support;
 mod write;
 
-pub use admission::{Direction, RequestPermit, has_waited_for_admission};
+pub use admission::{Direction, RequestPermit, has_met_overload};
 pub use buckets::SettingDocument;
 pub use client::Client;
 pub use config::{AuditConfig, ClientConfig};

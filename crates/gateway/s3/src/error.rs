@@ -1,6 +1,6 @@
 //! Errors of the gateway process, and the S3 form of the client's errors.
 
-use coravel_client::{ClientError, ErrorKind, Refusal, has_waited_for_admission};
+use coravel_client::{ClientError, ErrorKind, Refusal, has_met_overload};
 use coravel_segment::KeyId;
 use hyper::StatusCode;
 use s3s::{S3Error, S3ErrorCode};
@@ -72,9 +72,13 @@ impl<T> IntoS3Result<T> for Result<T, GatewayError> {
 
 pub(crate) fn convert_client_error(error: ClientError) -> S3Error {
     let code = match (&error, error.get_kind()) {
+        (ClientError::OrderUnknown | ClientError::Refused(Refusal::Conflict), _)
+            if has_met_overload() =>
+        {
+            S3ErrorCode::SlowDown
+        }
         (ClientError::Refused(refusal), _) => get_refusal_code(refusal),
         (ClientError::Overloaded(_), _) => S3ErrorCode::SlowDown,
-        (ClientError::OrderUnknown, _) if has_waited_for_admission() => S3ErrorCode::SlowDown,
         (_, ErrorKind::Refused | ErrorKind::InvalidInput) => S3ErrorCode::InvalidRequest,
         (_, ErrorKind::Unavailable) => S3ErrorCode::ServiceUnavailable,
         (_, ErrorKind::OutcomeUnknown | ErrorKind::Internal) => {
