@@ -7,7 +7,7 @@ while its send buffer of 4 MB accepts data in bursts of over 1 MB.
 
 **Fix:** a connection's bytes from the 2nd to the 4th MiB count as credit too. A direct client that never reads takes far less, and gains nothing.
 
-**Test:** `only_a_client_that_took_several_mib_has_time_to_drain_a_proxy` fails without the fix. The tester's script passed twice.
+**Test:** a test of that formula failed without the fix; [bug 572](bug-572-proxy-with-small-send-buffer.md) replaced both. The tester's script passed twice.
 
 **Cost:** a client that stops after 4 MiB stays for at least 9.5 minutes with the defaults. A proxy with a send buffer above
 6 MiB needs a lower `min_bytes_per_second`.

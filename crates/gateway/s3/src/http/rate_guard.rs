@@ -23,9 +23,9 @@ const MAX_CREDITED_WINDOW_SIZE: u32 = 32 << 20;
 const WINDOW_CREDIT_DIVISOR: u32 = 4;
 /// A smaller write is not worth the system call that reads the window.
 const MIN_WINDOW_SAMPLE_SIZE: usize = 16 << 10;
-/// A proxy's send buffer takes several MiB, and accepts more only once a third of it is free. So the
-/// bytes written within this range count as credit, whatever the proxy's own window.
-const CREDITED_WRITE_RANGE: Range<u64> = 2 << 20..4 << 20;
+/// A proxy's send buffer takes up to several MiB, and accepts more only once a third of it is free.
+/// So half of the bytes written within this range count as credit, whatever the proxy's own window.
+const CREDITED_WRITE_RANGE: Range<u64> = 512 << 10..4608 << 10;
 /// A wait is charged in steps of at most this, so that a pause of this process costs only one.
 const MAX_WAIT_STEP: Duration = Duration::from_millis(500);
 
@@ -122,7 +122,7 @@ impl RateGuard {
 
     fn record_write(&mut self, byte_count: usize) {
         self.written_size = (self.written_size + byte_count as u64).min(CREDITED_WRITE_RANGE.end);
-        self.raise_credit(self.written_size.saturating_sub(CREDITED_WRITE_RANGE.start));
+        self.raise_credit(self.written_size.saturating_sub(CREDITED_WRITE_RANGE.start) / 2);
         self.record_progress(byte_count);
     }
 
@@ -236,10 +236,26 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_client_that_took_several_mib_has_time_to_drain_a_proxy() {
-        for (written_mib, expected_seconds) in [(1, 60), (5, 60 + 512), (100, 60 + 512)] {
+    async fn client_has_time_to_drain_a_third_of_what_a_proxy_may_have_buffered() {
+        for size in (0..64).map(|index| index << 16) {
             let mut guard = RateGuard::new(&LimitsConfig::default(), CurrentPermit::default());
-            (0..written_mib).for_each(|_| guard.record_write(1 << 20));
+            guard.record_write(size);
+            let drain_seconds = size as f64 / 3.0 / guard.min_bytes_per_second;
+            let elapsed = wait_for_expiry(&mut guard).await;
+            assert!(elapsed.as_secs_f64() > drain_seconds, "size={size}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn credit_for_a_proxy_starts_at_512_kib_and_is_bounded() {
+        for (written_kib, expected_seconds) in [
+            (512, 60),
+            (1024, 60 + 64),
+            (5 << 10, 60 + 512),
+            (100 << 10, 60 + 512),
+        ] {
+            let mut guard = RateGuard::new(&LimitsConfig::default(), CurrentPermit::default());
+            (0..written_kib).for_each(|_| guard.record_write(1 << 10));
             assert_eq!(
                 wait_for_expiry(&mut guard).await.as_secs(),
                 expected_seconds
