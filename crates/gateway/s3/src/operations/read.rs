@@ -10,6 +10,7 @@ use crate::error::{IntoS3Result, create_custom_error};
 use crate::http::{RequestState, get_header_text};
 use coravel_client::{ObjectInfo, StoredObject};
 use futures::{StreamExt, stream};
+use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 use s3s::dto::{
     GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, Metadata,
@@ -34,8 +35,8 @@ pub(super) async fn get_object(
     };
     let opening = operations.client.open_object(&name, predict_range);
     let opened = opening.await.into_s3()?;
-    let (range, headers) = plan_response(&request, opened.get_object(), input.part_number)?;
-    let metadata = get_user_metadata(opened.get_object().get_info());
+    let (range, mut headers) = plan_response(&request, opened.get_object(), input.part_number)?;
+    let metadata = split_user_metadata(opened.get_object().get_info(), &mut headers);
     let mut reader = opened.into_reader(range).into_s3()?;
     // An unreadable object gets an error status instead of a truncated body.
     let first_chunk = reader.read_chunk().await.into_s3()?;
@@ -55,23 +56,31 @@ pub(super) async fn head_object(
     let input = &request.input;
     let name = create_name(&input.bucket, &input.key);
     let object = operations.client.lookup_object(&name).await.into_s3()?;
-    let (_, headers) = plan_response(&request, &object, input.part_number)?;
+    let (_, mut headers) = plan_response(&request, &object, input.part_number)?;
     let output = HeadObjectOutput {
-        metadata: get_user_metadata(object.get_info()),
+        metadata: split_user_metadata(object.get_info(), &mut headers),
         ..Default::default()
     };
     Ok(S3Response::with_headers(output, headers))
 }
 
-fn get_user_metadata(info: &ObjectInfo) -> Option<Metadata> {
-    Some(
-        info.attributes
-            .metadata
-            .user_metadata
-            .iter()
-            .cloned()
-            .collect(),
-    )
+/// Returns the entries for s3s to write. It would encode an ASCII value that contains a tab, so
+/// those go into `headers`.
+fn split_user_metadata(info: &ObjectInfo, headers: &mut HeaderMap) -> Option<Metadata> {
+    let mut metadata = Metadata::default();
+    for (name, value) in &info.attributes.metadata.user_metadata {
+        if value.contains('\t')
+            && value.is_ascii()
+            && value.trim() == value
+            && let Ok(name) = HeaderName::try_from(format!("x-amz-meta-{name}"))
+            && let Ok(value) = HeaderValue::try_from(value)
+        {
+            headers.insert(name, value);
+        } else {
+            metadata.insert(name.clone(), value.clone());
+        }
+    }
+    Some(metadata)
 }
 
 /// Fails with 412 or 304 if a condition of `request` does not hold.
