@@ -1,11 +1,13 @@
 //! Writes whose commit comes long after their start, or from a gateway with a slow clock.
 
 use crate::support::*;
-use coravel_client::{ORDERING_TOLERANCE, Precondition, Requester, run_for_requester};
+use coravel_client::{
+    Client, ClientError, ORDERING_TOLERANCE, Precondition, Requester, StoredPart, run_for_requester,
+};
 use coravel_protocol::command::*;
 use coravel_protocol::query::{GetPosition, ListParts, LookupObject};
 use coravel_rpc::{CatalogClient, ClusterView};
-use coravel_types::{Assignment, Identity, LeaseId};
+use coravel_types::{Assignment, Identity, LeaseId, UploadId};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -214,19 +216,25 @@ impl<F: FnOnce() + Send> Requester for InterruptedRequest<F> {
     }
 }
 
+async fn upload_part(client: &Client, name: &ObjectName) -> (UploadId, Vec<StoredPart>) {
+    let (attributes, tags) = (Default::default(), Vec::new());
+    let upload = client
+        .create_upload(name, &attributes, &tags)
+        .await
+        .unwrap();
+    let mut writer = client.start_part(name, upload, 1, 4).await.unwrap();
+    writer.write_chunk("part".into()).await.unwrap();
+    writer.commit(&attributes).await.unwrap();
+    let parts = client.list_all_parts(name, upload).await.unwrap().parts;
+    (upload, parts)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn completion_is_refused_if_its_part_loses_two_projections_before_the_commit() {
     let fixture = Fixture::start(2, |_| {}).await;
     let (client, name) = (fixture.client.clone(), build_name("key"));
     let (attributes, tags) = (Default::default(), Vec::new());
-    let upload = client
-        .create_upload(&name, &attributes, &tags)
-        .await
-        .unwrap();
-    let mut writer = client.start_part(&name, upload, 1, 4).await.unwrap();
-    writer.write_chunk("part".into()).await.unwrap();
-    writer.commit(&attributes).await.unwrap();
-    let parts = client.list_all_parts(&name, upload).await.unwrap().parts;
+    let (upload, parts) = upload_part(&client, &name).await;
 
     let context = &fixture.context;
     let catalog = CatalogClient::new(context.endpoint.clone(), context.catalog_addresses.clone());
@@ -275,4 +283,58 @@ async fn completion_is_refused_if_its_part_loses_two_projections_before_the_comm
     let error = run_for_requester(request, completion).await.unwrap_err();
     let expected = "4 owners confirmed this segment of a part";
     assert!(error.to_string().contains(expected), "{error}");
+}
+
+/// Deletes "key" whenever the mutation checks its requester.
+struct RequestBesideDeletions {
+    client: Client,
+    started_at: Instant,
+}
+
+impl Requester for RequestBesideDeletions {
+    fn is_connected(&self) -> bool {
+        let client = self.client.clone();
+        let deletion = tokio::spawn(async move {
+            let keys = vec!["key".to_owned()];
+            client
+                .delete_objects(BUCKET, keys, Precondition::None)
+                .await
+        });
+        let result = block_in_place(|| Handle::current().block_on(deletion));
+        result.unwrap().unwrap();
+        true
+    }
+
+    fn get_arrival_interval(&self) -> Range<Instant> {
+        Instant::now() + CONDITION_TIMEOUT..self.started_at
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overtaken_completion_is_refused_and_keeps_its_upload() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let (client, name) = (&fixture.client, build_name("key"));
+    let (attributes, tags) = (Default::default(), Vec::new());
+    let (upload, parts) = upload_part(client, &name).await;
+    let complete_upload = || {
+        client.complete_upload(
+            &name,
+            upload,
+            &parts,
+            &attributes,
+            &tags,
+            Precondition::None,
+        )
+    };
+    let request = Arc::new(RequestBesideDeletions {
+        client: client.clone(),
+        started_at: Instant::now(),
+    });
+    let result = run_for_requester(request, complete_upload()).await;
+    assert!(
+        matches!(result, Err(ClientError::OrderUnknown)),
+        "{result:?}"
+    );
+    complete_upload().await.unwrap();
+    fixture.assert_content("key", b"part").await;
 }

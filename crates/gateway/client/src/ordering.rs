@@ -40,7 +40,8 @@ pub(crate) struct MutationOrdering {
     /// Whether the attempt's position comes from the history, so that no later one is allowed.
     is_backdated: bool,
     /// False for tags and parts, whose records do not show whether a backdated mutation wrote them,
-    /// and for a deletion of several keys, which could be overtaken in only some of them.
+    /// for a deletion of several keys, which could be overtaken in only some of them, and for a
+    /// completion, which removes its upload only at its commit.
     pub may_be_overtaken: bool,
     conflict_count: u32,
     saved_position: Option<KnownPosition>,

@@ -198,7 +198,7 @@ impl VersionWriter {
         let start = join_task(self.start).await?;
         let start = version.client.select_timely_start(start).await?;
         let mut ordering = MutationOrdering::new(&version.client, start)?;
-        ordering.may_be_overtaken = !matches!(version.template.role, SegmentRole::Part { .. });
+        ordering.may_be_overtaken = matches!(version.template.role, SegmentRole::Object);
         version.set_record_position(ordering.get_position()).await?;
         let record_attributes = &mut version.template.attributes;
         record_attributes.etag = attributes.etag;
