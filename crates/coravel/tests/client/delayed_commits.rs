@@ -338,3 +338,26 @@ async fn overtaken_completion_is_refused_and_keeps_its_upload() {
     complete_upload().await.unwrap();
     fixture.assert_content("key", b"part").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn version_is_dated_after_its_nodes_have_stored_it() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let content = "content".into();
+    let writer = fixture.start_object("key", &content).await.unwrap();
+    let nodes = fixture.list_nodes(&[0, 1]);
+    fixture.cluster.pause_processes(&nodes).unwrap();
+    let resume_nodes = async {
+        sleep(Duration::from_millis(500)).await;
+        let unix_ms = coravel_runtime::read_wall_clock_ms();
+        fixture.cluster.resume_processes(&nodes).unwrap();
+        unix_ms
+    };
+    let (result, resumed_unix_ms) = tokio::join!(commit_object(writer), resume_nodes);
+    result.unwrap();
+    let object = fixture
+        .client
+        .lookup_object(&build_name("key"))
+        .await
+        .unwrap();
+    assert!(object.get_info().modified_unix_ms >= resumed_unix_ms);
+}

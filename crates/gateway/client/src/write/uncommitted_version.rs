@@ -87,6 +87,8 @@ impl UncommittedVersion {
         &mut self,
         build_operation: &impl Fn(StoredManifest) -> Operation,
     ) -> Result<Result<(), CatalogError>> {
+        // The catalog takes the commit for the start of the version's age, and nodes may have been slow.
+        self.segments.update_modified_time().await?;
         let mut correction_count = 0;
         loop {
             let operation = build_operation(self.seal_version());

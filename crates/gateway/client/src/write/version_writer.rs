@@ -243,11 +243,16 @@ impl VersionSegments {
     /// Sets the position by which salvage orders the version, unless the requester has gone: a
     /// position that was read after that could follow the requester's next write (I11).
     pub async fn set_record_position(&mut self, position: CatalogPosition) -> Result<()> {
-        let catalog = self.client.0.monitor.get_view().get_catalog();
-        self.client.0.positions.require_clock_check(catalog).await?;
+        self.update_modified_time().await?;
         check_requester()?;
         self.template.start_incarnation = position.incarnation;
         self.template.start_index = position.index;
+        Ok(())
+    }
+
+    pub async fn update_modified_time(&mut self) -> Result<()> {
+        let catalog = self.client.0.monitor.get_view().get_catalog();
+        self.client.0.positions.require_clock_check(catalog).await?;
         self.template.modified_unix_ms = self.client.0.positions.read_modified_unix_ms();
         Ok(())
     }
