@@ -63,6 +63,8 @@ def test_completion_checks_its_parts(s3, bucket):
     with expect_error("NoSuchUpload"):
         complete_upload(s3, upload, [first])
     with expect_error("NoSuchUpload"):
+        complete_upload(s3, upload, [first, second | {"PartNumber": 9}])
+    with expect_error("NoSuchUpload"):
         upload_parts(s3, upload, [b"late"])
     check_object(s3, bucket, "k", b"".join(CONTENTS))
     check_object(s3, bucket, "k", CONTENTS[1], PartNumber=2)

@@ -28,6 +28,17 @@ fn create_upload_marker(upload: UploadId) -> (String, String) {
     )
 }
 
+/// Like `create_upload_marker`, with a hash of the part numbers. Objects from before release 0.5.0
+/// lack it.
+fn create_parts_marker(parts: &[CompletedPart]) -> (String, String) {
+    let numbers = parts.iter().map(|part| part.part_number.unwrap_or(0));
+    let hash = md5_many::md5(&Vec::from_iter(numbers.flat_map(i32::to_be_bytes)));
+    (
+        "parts".to_owned(),
+        base64_simd::STANDARD_NO_PAD.encode_to_string(&hash[..6]),
+    )
+}
+
 pub(super) async fn complete_multipart_upload(
     operations: &Operations,
     mut request: S3Request<CompleteMultipartUploadInput>,
@@ -89,7 +100,7 @@ async fn commit_upload(
         attributes
             .metadata
             .headers
-            .push(create_upload_marker(upload));
+            .extend([create_upload_marker(upload), create_parts_marker(requested)]);
         check_declared_values(&attributes, &request.input, &request.headers)?;
         let precondition = resolve_precondition(client, name, &request.headers).await?;
         let tags = &listing.upload.tags;
@@ -123,11 +134,14 @@ async fn find_completed_object(
     };
     let info = object.get_info();
     let digests: Option<Vec<_>> = requested.iter().map(parse_part_md5).collect();
-    let is_match = info
-        .attributes
-        .metadata
-        .headers
-        .contains(&create_upload_marker(upload))
+    let (headers, parts_marker) = (
+        &info.attributes.metadata.headers,
+        create_parts_marker(requested),
+    );
+    let is_match = headers.contains(&create_upload_marker(upload))
+        && headers
+            .iter()
+            .all(|entry| entry.0 != parts_marker.0 || *entry == parts_marker)
         && digests.is_some_and(|digests| compute_etag(&digests) == info.attributes.etag);
     Ok(is_match.then(|| info.clone()))
 }
