@@ -8,6 +8,6 @@ could show that it followed that write. [Bug 22](bug-022-partial-deletion.md) wa
 
 **Fix.** Only a PUT, a copy or the deletion of one key may be overtaken. A completion takes effect, or gets 503 and keeps its upload.
 
-**Test.** `overtaken_completion_is_refused_and_keeps_its_upload` fails without the fix. The tester's script passes.
+**Test.** `overtaken_completion_is_refused_and_keeps_its_upload` fails without the fix. The tester's script found no violation, and no round in which a completion succeeded after the listing.
 
 **Cost.** A completion gets 503 if another write of its key commits during its second attempt.

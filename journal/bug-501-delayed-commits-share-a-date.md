@@ -7,7 +7,7 @@ The second then committed with the same date, so `If-Modified-Since` got 304, an
 
 **Fix.** The gateway dates the version again just before it sends the commit.
 
-**Test.** `version_is_dated_after_its_nodes_have_stored_it` fails without the fix. The tester's script passes.
+**Test.** `version_is_dated_after_its_nodes_have_stored_it` fails without the fix. The tester's script now stops at its precondition, because the first version's date is 0 s old.
 
 **Cost.** Salvage reports the time of the last byte, which precedes `Last-Modified` by the time that the nodes took.
 
