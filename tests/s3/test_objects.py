@@ -109,8 +109,8 @@ def test_bucket_lifecycle(s3, bucket):
 def test_metadata_with_a_tab_is_returned_as_it_was_sent(s3, bucket):
     metadata = {"series": "CT\t512x512", "site": "north"}
     s3.put_object(Bucket=bucket, Key="k", Metadata=metadata)
-    for read_object in [s3.head_object, s3.get_object]:
-        assert read_object(Bucket=bucket, Key="k")["Metadata"] == metadata
+    for send_request in [s3.head_object, s3.get_object]:
+        assert send_request(Bucket=bucket, Key="k")["Metadata"] == metadata
 
 
 def test_unusual_keys(s3, bucket):
