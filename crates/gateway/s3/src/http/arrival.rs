@@ -3,9 +3,7 @@
 //! During a stall, a request waits in the listener's backlog, in its socket and, once that is full,
 //! in a proxy. The kernel's timestamps do not cover the proxy, so everything that a connection
 //! receives after a stall is dated at the stall's start, until the gateway has waited for it again.
-//! Shorter waits advance that date once their sum exceeds `DRAIN_ALLOWANCE`: a stall delays the
-//! sender by its own duration only, and a wait for the sender would have occurred without it.
-//! The timestamps do cover the time that the gateway takes to reach a socket after a stall.
+//! They do cover the time that the gateway takes to reach a socket after a stall.
 
 use coravel_client::ORDERING_TOLERANCE;
 use parking_lot::Mutex;
@@ -17,8 +15,6 @@ use tokio::time::{Instant, sleep};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// A longer gap between two reads of one socket, as when nodes accept no data, is a stall.
 const MAX_READ_GAP: Duration = Duration::from_millis(500);
-/// Covers a proxy that forwards what it buffered during a stall more slowly than it would have.
-const DRAIN_ALLOWANCE: Duration = Duration::from_secs(5);
 
 /// Detects the intervals in which the process did not run, or could not accept connections.
 pub(crate) struct StallMonitor(Mutex<StallState>);
@@ -88,10 +84,8 @@ pub(super) struct ArrivalClock {
     last_read_at: Instant,
     /// Set while the socket is empty.
     waiting_since: Option<Instant>,
-    /// The start of the stall that may have delayed the next bytes, plus the later waits for them.
+    /// The start of the stall that may have delayed the next bytes.
     stalled_at: Option<Instant>,
-    /// The waiting time that must pass before further waits advance `stalled_at`.
-    drain_allowance: Duration,
     has_read: bool,
 }
 
@@ -108,7 +102,6 @@ impl ArrivalClock {
             last_read_at: now,
             waiting_since: None,
             stalled_at: stall.map(|stall| stall.start),
-            drain_allowance: DRAIN_ALLOWANCE,
             has_read: false,
         }
     }
@@ -147,24 +140,15 @@ impl ArrivalClock {
         let wait_started_at = stall
             .as_ref()
             .map_or(polled_at, |stall| stall.end.max(polled_at));
-        let wait = received_at - wait_started_at;
-        let gap_start = Some(self.last_read_at).filter(|&time| polled_at - time > MAX_READ_GAP);
-        match &mut self.stalled_at {
-            Some(stalled_at) if stall.is_none() && gap_start.is_none() => {
-                *stalled_at += wait.saturating_sub(self.drain_allowance);
-                self.drain_allowance = self.drain_allowance.saturating_sub(wait);
-            }
-            _ => self.drain_allowance = DRAIN_ALLOWANCE,
-        }
-        self.stalled_at = if wait >= ORDERING_TOLERANCE {
+        self.stalled_at = if received_at - wait_started_at >= ORDERING_TOLERANCE {
             None
         } else {
+            let gap_start = Some(self.last_read_at).filter(|&time| polled_at - time > MAX_READ_GAP);
             let starts = [self.stalled_at, gap_start, stall.map(|stall| stall.start)];
             starts.into_iter().flatten().min()
         };
         if data_age > ORDERING_TOLERANCE {
             self.stalled_at = Some(self.stalled_at.unwrap_or(now).min(received_at));
-            self.drain_allowance = DRAIN_ALLOWANCE;
         }
         (self.last_read_at, self.has_read) = (now, true);
         self.arrived_at = self.stalled_at.unwrap_or(now);
@@ -175,7 +159,6 @@ impl ArrivalClock {
         self.waiting_since = None;
         if queued_at.elapsed() > ORDERING_TOLERANCE / 2 {
             self.stalled_at.get_or_insert(queued_at);
-            self.drain_allowance = DRAIN_ALLOWANCE;
         }
     }
 
@@ -235,34 +218,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn each_pause_backdates_a_steady_upload_by_its_duration_and_the_allowance() {
-        let (mut clock, interval) = (start_clock(), HEARTBEAT_INTERVAL);
-        let mut max_age = Duration::ZERO;
-        for _ in 0..2 {
-            clock.record_empty_socket();
-            advance(SECOND).await;
-            let paused_age = read_after_wait(&mut clock, interval).await;
-            assert!(paused_age >= max_age + SECOND, "paused_age={paused_age:?}");
-            assert!(paused_age <= max_age + SECOND + 2 * interval);
-            max_age = paused_age + DRAIN_ALLOWANCE;
-            for count in 1..3000 {
-                let expected = max_age.min(paused_age + count * interval);
-                assert_eq!(read_after_wait(&mut clock, interval).await, expected);
-            }
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn time_without_a_wait_does_not_advance_the_date_of_a_pause() {
-        let mut clock = start_clock();
+    async fn short_waits_never_advance_the_date_of_a_pause() {
+        let (mut clock, paused_at) = (start_clock(), Instant::now());
         advance(SECOND).await;
-        clock.record_read(Duration::ZERO);
-        let expected = clock.get_arrival_interval().start;
         for _ in 0..3000 {
-            sleep(HEARTBEAT_INTERVAL).await;
-            clock.record_read(Duration::ZERO);
+            read_after_wait(&mut clock, HEARTBEAT_INTERVAL).await;
         }
-        assert_eq!(clock.get_arrival_interval().start, expected);
+        assert_eq!(clock.get_arrival_interval().start, paused_at);
     }
 
     #[tokio::test(start_paused = true)]
