@@ -34,8 +34,9 @@ use tokio_util::sync::CancellationToken;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(20);
-/// A new leader delays the status for at most this long, until the nodes have found it.
-const FIRST_REPORTS_TIMEOUT: Duration = Duration::from_secs(1);
+/// A new leader delays the status for at most this long, until the nodes have found it. They
+/// need over 3 s to abandon a report stream to a silent leader.
+const FIRST_REPORTS_TIMEOUT: Duration = Duration::from_secs(4);
 /// Computing hints takes at most one part in this many of a core.
 const HINT_PAUSE_FACTOR: u32 = 10;
 
