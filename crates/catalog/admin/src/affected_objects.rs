@@ -14,7 +14,8 @@ const NODE_CONCURRENCY: usize = 32;
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the objects of `page` without those that the nodes confirm as readable, and the number of
-/// the returned ones about which a node gave no answer.
+/// the returned ones that may be readable: a node gave no answer, or only a failed repair
+/// contradicts the answers.
 pub async fn confirm_affected_objects(
     client: &NodeClient,
     page: AffectedObjectPage,
@@ -55,8 +56,11 @@ fn select_unreadable_objects(
     page: AffectedObjectPage,
     presences: &BTreeMap<(NodeId, SegmentId), bool>,
 ) -> (Vec<AffectedObject>, usize) {
-    // `default` stands for an absent answer.
+    // `default` stands for an absent answer, and for the contents of a segment whose source failed.
     let is_readable = |segment: &UnconfirmedSegment, default: bool| {
+        if segment.has_source_failure && !default {
+            return false;
+        }
         let is_stored = |node| {
             presences
                 .get(&(node, segment.id))
@@ -104,12 +108,15 @@ mod tests {
             id: get_id(counter),
             reachable_slots: Slot::ALL[..2].iter().copied().collect(),
             sources: Vec::from_iter((0..).map(get_node).zip([2, 2, 3].map(|it| Slot::ALL[it]))),
+            has_source_failure: counter >= 3,
         };
         let mut presences = BTreeMap::new();
         for (counter, answers) in [
             (0, &[true, false, true][..]),
             (1, &[true, true, false]),
             (2, &[true]),
+            (3, &[true, true, true]),
+            (4, &[true, true, false]),
         ] {
             let keys = (0..).map(|index| (get_node(index), get_id(counter)));
             presences.extend(keys.zip(answers.iter().copied()));
@@ -119,6 +126,8 @@ mod tests {
             ("known", &[]),
             ("lost", &[0, 1]),
             ("unknown", &[2]),
+            ("failed and stored", &[0, 3]),
+            ("failed and lost", &[4]),
         ];
         let page = AffectedObjectPage {
             objects: Vec::from_iter(cases.map(|(key, _)| AffectedObject {
@@ -127,6 +136,7 @@ mod tests {
                 key: key.into(),
             })),
             next_cursor: None,
+            offering_nodes: Vec::new(),
             unconfirmed_segments: Vec::from_iter(
                 cases.map(|(_, ids)| ids.iter().copied().map(build_segment).collect()),
             ),
@@ -134,8 +144,14 @@ mod tests {
         let (objects, unknown_count) = select_unreadable_objects(page, &presences);
         assert_eq!(
             Vec::from_iter(objects.iter().map(|it| &it.key)),
-            ["known", "lost", "unknown"]
+            [
+                "known",
+                "lost",
+                "unknown",
+                "failed and stored",
+                "failed and lost"
+            ]
         );
-        assert_eq!(unknown_count, 1);
+        assert_eq!(unknown_count, 2);
     }
 }

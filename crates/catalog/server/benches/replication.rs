@@ -213,6 +213,7 @@ async fn simulate_node(node: NodeId, client: CatalogClient, map: Arc<ClusterMap>
             groups: groups.collect(),
             repair: Default::default(),
             unrecoverable_segments: Vec::new(),
+            unattempted_segments: Vec::new(),
             incomplete_groups: Vec::new(),
             boot_id: 0,
             offered_group_count: 0,

@@ -50,6 +50,10 @@ pub struct NodeReport {
     pub offered_group_count: u32,
     #[cbor(n(12), default)]
     pub moving_groups: Vec<MovingGroup>,
+    /// Those of `unrecoverable_segments` for which the node could not reach four helpers, and no
+    /// helper has failed otherwise.
+    #[cbor(n(13), default)]
+    pub unattempted_segments: Vec<SegmentId>,
 }
 
 /// What a source of a slot that has previous owners holds of the live segments that it may have
@@ -342,6 +346,9 @@ pub struct AffectedObjectPage {
     /// for an object that is known not to be.
     #[cbor(n(2), default)]
     pub unconfirmed_segments: Vec<Vec<UnconfirmedSegment>>,
+    /// The nodes whose `offered_group_count` is not 0. They may store what the owners lack.
+    #[cbor(n(3), default)]
+    pub offering_nodes: Vec<NodeId>,
 }
 
 /// A segment that may have four reachable projections, although the reports do not show them.
@@ -355,6 +362,10 @@ pub struct UnconfirmedSegment {
     /// The nodes of other slots that are up, and may store it.
     #[n(2)]
     pub sources: Vec<(NodeId, Slot)>,
+    /// A repair lacked helpers after one of them failed. A node may store wrong bytes without
+    /// knowing it, so `sources` cannot confirm that the segment is readable.
+    #[cbor(n(3), default)]
+    pub has_source_failure: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

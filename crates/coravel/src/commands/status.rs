@@ -11,6 +11,7 @@ use coravel_protocol::status::{
 };
 use coravel_rpc::NodeClient;
 use coravel_types::{DiskHealth, NodeId, ROW_COUNT};
+use std::collections::BTreeSet;
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
 
@@ -89,10 +90,15 @@ impl StatusArguments {
 async fn print_affected_objects(administrator: &Administrator, is_json: bool) -> Result<()> {
     let mut next_cursor = Some(AffectedObjectCursor::default());
     let (client, mut unknown_count) = (NodeClient::new(administrator.open_view().await?), 0);
+    let mut offering_nodes = BTreeSet::new();
     while let Some(cursor) = next_cursor {
         let page = (administrator.get_catalog().list_affected_objects(cursor)).await?;
         next_cursor = page.next_cursor;
+        let page_offering_nodes = page.offering_nodes.clone();
         let (objects, count) = confirm_affected_objects(&client, page).await;
+        if !objects.is_empty() {
+            offering_nodes.extend(page_offering_nodes);
+        }
         unknown_count += count;
         for object in &objects {
             print_line(match is_json {
@@ -104,7 +110,16 @@ async fn print_affected_objects(administrator: &Administrator, is_json: bool) ->
     if unknown_count > 0 {
         print_diagnostic(format_args!(
             "warning: {unknown_count} of these objects may be readable, because a node did not \
-             answer: check each with `coravel object inspect` before you delete it"
+             answer or only a failed repair marks them: read each, and check it with \
+             `coravel object inspect`, before you delete it"
+        ));
+    }
+    if !offering_nodes.is_empty() {
+        print_diagnostic(format_args!(
+            "warning: these objects may be intact on nodes that store groups which the cluster map \
+             does not assign to them ({}): repeat the drains and replacements that a catalog \
+             restore has undone before you delete any object",
+            format_node_names(&Vec::from_iter(offering_nodes))
         ));
     }
     Ok(())
@@ -126,8 +141,12 @@ fn format_summary(status: &ClusterStatus) -> String {
     ])
 }
 
+fn count_unreadable_segments(status: &ClusterStatus) -> u64 {
+    (status.segments_by_reachable_projections[..ROW_COUNT].iter()).sum()
+}
+
 fn format_reads(status: &ClusterStatus) -> String {
-    let count: u64 = (status.segments_by_reachable_projections[..ROW_COUNT].iter()).sum();
+    let count = count_unreadable_segments(status);
     match status.readable {
         true => "served".to_owned(),
         false => format!("FAILING for {count} of {} segments", status.segment_count),
@@ -195,17 +214,19 @@ fn format_repair(status: &ClusterStatus) -> String {
     );
     let nodes = &status.repair_blocking_nodes;
     if !nodes.is_empty() {
-        let names = nodes.iter().take(MAX_NAMED_NODE_COUNT);
-        let names: Vec<_> = names.map(NodeId::to_string).collect();
-        let ellipsis = if nodes.len() > names.len() {
-            ", ..."
-        } else {
-            ""
-        };
-        let (count, names) = (nodes.len(), names.join(", "));
-        text += &format!("; BLOCKED by full disks on {count} nodes: {names}{ellipsis}");
+        let (count, names) = (nodes.len(), format_node_names(nodes));
+        text += &format!("; BLOCKED by full disks on {count} nodes: {names}");
     }
     text
+}
+
+fn format_node_names(nodes: &[NodeId]) -> String {
+    let names = nodes.iter().take(MAX_NAMED_NODE_COUNT);
+    let mut names: Vec<_> = names.map(NodeId::to_string).collect();
+    if nodes.len() > names.len() {
+        names.push("...".to_owned());
+    }
+    names.join(", ")
 }
 
 fn format_catalog(catalog: &CatalogStatus) -> String {
@@ -318,10 +339,16 @@ fn format_nodes(nodes: &[NodeStatus]) -> String {
 
 fn format_unrecoverable(status: &ClusterStatus) -> String {
     let count = status.repair.unrecoverable_count;
-    let mut text = format!(
-        "{count} segments have fewer than four reachable projections. \
-         `coravel status --unrecoverable` lists all of their objects."
-    );
+    let mut text = match count > count_unreadable_segments(status) {
+        true => format!(
+            "The repairs of {count} segments have fewer than four usable helpers. \
+             `coravel status --unrecoverable` lists the objects that may be unreadable."
+        ),
+        false => format!(
+            "{count} segments have fewer than four reachable projections. \
+             `coravel status --unrecoverable` lists all of their objects."
+        ),
+    };
     for object in &status.unrecoverable_objects {
         text += &format!("\n  {}", format_object(object));
     }

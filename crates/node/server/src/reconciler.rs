@@ -327,7 +327,10 @@ impl RepairHost for NodeContext {
     fn record_outcome(&self, segment: SegmentId, outcome: RepairOutcome) {
         self.update_planner(|planner| match outcome {
             RepairOutcome::Stored => planner.remove_pending(segment),
-            RepairOutcome::Unrecoverable => {
+            RepairOutcome::Unrecoverable { has_source_failure } => {
+                if has_source_failure {
+                    planner.record_source_failure(segment);
+                }
                 planner.record_failure(segment, RepairFailure::Unrecoverable)
             }
             RepairOutcome::Failed => planner.record_failure(segment, RepairFailure::Other),

@@ -108,6 +108,7 @@ fn build_report(context: &NodeContext, boot_id: u64, rate: &mut RateEstimator) -
             ..backlog
         },
         unrecoverable_segments: planner.sample_unrecoverable_segments(),
+        unattempted_segments: planner.sample_unattempted_segments(),
         incomplete_groups: planner.list_incomplete_groups(),
         moving_groups: (context.moving_groups.lock())
             .list_groups(planner.get_map_version().incarnation),

@@ -14,6 +14,7 @@ use coravel_types::{
     Revocation, Slot,
 };
 use futures::future::join_all;
+use std::time::{Duration, Instant};
 
 const NODE: NodeId = NodeId {
     operator: OperatorId(1),
@@ -342,6 +343,7 @@ async fn closed_report_stream_marks_the_node_down_through_a_follower() {
         groups: Vec::new(),
         repair: Default::default(),
         unrecoverable_segments: Vec::new(),
+        unattempted_segments: Vec::new(),
         incomplete_groups: Vec::new(),
         boot_id: 0,
         offered_group_count: 0,
@@ -359,6 +361,28 @@ async fn closed_report_stream_marks_the_node_down_through_a_follower() {
         view.get_hints().down_nodes.contains(&NODE).then_some(())
     })
     .await;
+}
+
+/// A node needs 3 s to detect that its report stream leads to a silent leader.
+#[tokio::test]
+async fn new_leader_awaits_a_node_that_has_not_detected_the_election() {
+    let mut cluster = Cluster::start().await;
+    let leader = cluster.find_leader().await;
+    register_node(&cluster).await;
+    let (admin, start) = (cluster.create_client(Identity::Admin), Instant::now());
+    cluster.crash_hosts(&[leader]).await;
+    let list = wait_until("the list of affected objects", async || {
+        let page = admin.list_affected_objects(Default::default()).await;
+        page.ok().map(|_| start.elapsed())
+    });
+    let status = wait_until("the status", async || {
+        admin.get_status().await.ok().map(|_| start.elapsed())
+    });
+    let (list_delay, status_delay) = tokio::join!(list, status);
+    assert!(
+        list_delay.min(status_delay) >= Duration::from_secs(4),
+        "list_delay={list_delay:?} status_delay={status_delay:?}"
+    );
 }
 
 #[tokio::test]

@@ -13,6 +13,13 @@ use std::ops::RangeInclusive;
 
 const NEVER: CommitIndex = CommitIndex(u64::MAX);
 
+/// Why a node's repair found fewer than four usable helpers. The greater one is stronger evidence.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RepairFailure {
+    HelpersUnreachable,
+    SourceFailed,
+}
+
 /// The evidence about one slot of one group.
 #[derive(Clone, Debug)]
 struct SlotCoverage {
@@ -96,12 +103,17 @@ impl GroupCoverage {
             .count()
     }
 
-    /// Returns `None` if fewer than four slots can have `segment` within reach.
-    pub fn list_possible_sources(&self, segment: &LiveSegment) -> Option<UnconfirmedSegment> {
+    /// Returns `None` if fewer than four slots can have `segment` within reach. After a failed
+    /// repair, no slot counts as reachable without a confirmation.
+    pub(super) fn list_possible_sources(
+        &self,
+        segment: &LiveSegment,
+        repair_failure: Option<RepairFailure>,
+    ) -> Option<UnconfirmedSegment> {
         let id = segment.descriptor.id;
         let (mut reachable_slots, mut sources) = (SlotSet::default(), Vec::new());
         for (slot, coverage) in Slot::ALL.into_iter().zip(&self.0) {
-            if coverage.is_reachable(slot, segment) {
+            if repair_failure.is_none() && coverage.is_reachable(slot, segment) {
                 reachable_slots.insert(slot);
             } else {
                 let owner = (coverage.owner).filter(|_| !coverage.missing_segments.contains(&id));
@@ -115,6 +127,7 @@ impl GroupCoverage {
             id,
             reachable_slots,
             sources,
+            has_source_failure: repair_failure == Some(RepairFailure::SourceFailed),
         })
     }
 

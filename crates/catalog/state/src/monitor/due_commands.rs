@@ -206,7 +206,11 @@ impl Monitor {
             .partition(|(_, node)| node.has_working_disk());
         let node_count = working.len() + unavailable.len();
         let max_down_count = node_count * usize::from(self.config.max_down_percent) / 100;
-        if working.is_empty() || unavailable.len() > max_down_count.max(1) {
+        // A restored map can name retired nodes. Offers of their groups go only to the owner.
+        let has_outdated_owners = view.state.header.restored_unix_ms.is_some()
+            && working.iter().any(|(_, node)| node.has_offered_groups());
+        let is_outage = unavailable.len() > max_down_count.max(1) && !has_outdated_owners;
+        if working.is_empty() || is_outage {
             return None;
         }
         let &(id, _) = unavailable.iter().find(|(_, node)| {

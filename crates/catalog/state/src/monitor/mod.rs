@@ -316,6 +316,10 @@ fn normalize_report(report: &mut NodeReport, group_count: usize, commit_index: C
         moving.listed_through = moving.listed_through.min(commit_index);
         moving.complete_through = moving.complete_through.min(commit_index);
     }
-    let segments = &mut report.unrecoverable_segments;
-    limit_length(segments, MAX_UNRECOVERABLE_SEGMENTS_PER_NODE);
+    for segments in [
+        &mut report.unrecoverable_segments,
+        &mut report.unattempted_segments,
+    ] {
+        limit_length(segments, MAX_UNRECOVERABLE_SEGMENTS_PER_NODE);
+    }
 }

@@ -106,6 +106,10 @@ impl NodeObservation {
         (self.report.as_ref()).is_some_and(|report| report.used_bytes > 0)
     }
 
+    pub fn has_offered_groups(&self) -> bool {
+        (self.report.as_ref()).is_some_and(|report| report.offered_group_count > 0)
+    }
+
     pub fn has_unnamed_unrecoverable_segments(&self) -> bool {
         self.report.as_ref().is_some_and(|report| {
             report.repair.unrecoverable_count > report.unrecoverable_segments.len() as u64

@@ -1,7 +1,7 @@
 //! Counts live segments by their reachable projections, and names the objects that have too few.
 
 use super::Monitor;
-use super::coverage::{GroupBounds, GroupCoverage};
+use super::coverage::{GroupBounds, GroupCoverage, RepairFailure};
 use crate::error::{StateError, StateResult};
 use crate::machine::{StateMachine, View};
 use coravel_protocol::query::{IndexCursor, LiveSegment};
@@ -186,6 +186,10 @@ impl Monitor {
     ) -> StateResult<AffectedObjectPage> {
         let mut search = Search::new(self, view);
         let (mut objects, mut unconfirmed_segments) = (Vec::new(), Vec::new());
+        let offering_nodes = (self.nodes.iter())
+            .filter(|(_, node)| node.has_offered_groups())
+            .map(|(&id, _)| id)
+            .collect();
         let mut index = start.index;
         let remaining_groups = (0..=u16::MAX).map(GroupId).zip(groups);
         for (group, bounds) in remaining_groups.skip(start.group.0.into()) {
@@ -201,6 +205,7 @@ impl Monitor {
                         objects,
                         next_cursor,
                         unconfirmed_segments,
+                        offering_nodes,
                     });
                 }
                 let scan = view.scan_live_segments(group, index, ROWS_PER_SCAN)?;
@@ -218,6 +223,7 @@ impl Monitor {
             objects,
             next_cursor: None,
             unconfirmed_segments,
+            offering_nodes,
         })
     }
 }
@@ -227,7 +233,7 @@ struct Search<'a> {
     monitor: &'a Monitor,
     view: &'a View,
     /// Segments whose repair found fewer than four usable helpers.
-    reported_segments: BTreeSet<SegmentId>,
+    reported_segments: BTreeMap<SegmentId, RepairFailure>,
     reported_groups: BTreeSet<GroupId>,
     coverages: BTreeMap<GroupId, GroupCoverage>,
     row_count: usize,
@@ -236,15 +242,21 @@ struct Search<'a> {
 
 impl<'a> Search<'a> {
     fn new(monitor: &'a Monitor, view: &'a View) -> Self {
-        let reports = monitor.nodes.values().flat_map(|node| &node.report);
-        let reported_segments: BTreeSet<_> = (reports
-            .flat_map(|report| &report.unrecoverable_segments)
-            .copied())
-        .collect();
+        let mut reported_segments = BTreeMap::new();
+        for report in monitor.nodes.values().flat_map(|node| &node.report) {
+            for &id in &report.unrecoverable_segments {
+                let failure = match report.unattempted_segments.contains(&id) {
+                    true => RepairFailure::HelpersUnreachable,
+                    false => RepairFailure::SourceFailed,
+                };
+                let strongest = reported_segments.entry(id).or_insert(failure);
+                *strongest = failure.max(*strongest);
+            }
+        }
         Self {
             monitor,
             view,
-            reported_groups: reported_segments.iter().map(|id| id.group).collect(),
+            reported_groups: reported_segments.keys().map(|id| id.group).collect(),
             reported_segments,
             coverages: BTreeMap::new(),
             row_count: 0,
@@ -257,7 +269,7 @@ impl<'a> Search<'a> {
         let coverage = (self.coverages.entry(id.group))
             .or_insert_with(|| self.monitor.build_group_coverage(self.view, id.group));
         coverage.count_reachable_projections(segment) < ROW_COUNT
-            || self.reported_segments.contains(&id)
+            || self.reported_segments.contains_key(&id)
     }
 
     /// Returns the unrecoverable segments of the object of `segment`, or none if one of them is
@@ -274,8 +286,8 @@ impl<'a> Search<'a> {
                 continue;
             }
             let id = sibling.descriptor.id;
-            let unconfirmed = (self.coverages[&id.group].list_possible_sources(&sibling))
-                .filter(|_| !self.reported_segments.contains(&id))
+            let failure = self.reported_segments.get(&id).copied();
+            let unconfirmed = (self.coverages[&id.group].list_possible_sources(&sibling, failure))
                 .filter(|_| self.unconfirmed_count + segments.len() < MAX_UNCONFIRMED_COUNT);
             match unconfirmed {
                 Some(unconfirmed) => segments.push(unconfirmed),

@@ -132,7 +132,9 @@ impl Monitor {
             let page =
                 self.read_affected_objects(&view, &groups, start, row_limit, object_limit)?;
             let objects = page.objects.into_iter().zip(page.unconfirmed_segments);
-            let known = objects.filter(|(_, unconfirmed)| unconfirmed.is_empty());
+            let known = objects.filter(|(_, unconfirmed)| {
+                unconfirmed.is_empty() || unconfirmed.iter().any(|it| it.has_source_failure)
+            });
             unrecoverable_objects.extend(known.map(|(object, _)| object).take(object_limit));
         }
         let mut processes = view.summarize_processes(wall_clock_ms)?;

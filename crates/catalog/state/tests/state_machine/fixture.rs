@@ -113,6 +113,7 @@ pub fn build_empty_report(map: &ClusterMap, node: NodeId) -> NodeReport {
         groups: Vec::new(),
         repair: RepairProgress::default(),
         unrecoverable_segments: Vec::new(),
+        unattempted_segments: Vec::new(),
         incomplete_groups: Vec::new(),
         boot_id: 0,
         offered_group_count: 0,

@@ -1,6 +1,7 @@
 //! Tests of the state machine and the monitor through their public interface.
 
 mod access;
+mod affected_objects;
 mod fixture;
 mod format1;
 mod fuzzing;

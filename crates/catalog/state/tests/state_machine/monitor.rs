@@ -367,6 +367,38 @@ fn single_down_node_is_marked_out_and_in_but_an_outage_moves_nothing() {
 }
 
 #[test]
+fn down_nodes_of_a_restored_map_are_marked_out_if_their_operator_offers_groups() {
+    for (is_restored, offering_operator, expected) in [
+        (true, 1, NodeState::Out),
+        (true, 0, NodeState::In),
+        (false, 1, NodeState::In),
+    ] {
+        let mut leader = Leader::new();
+        let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY);
+        leader.harness.apply_internal(command).unwrap();
+        if is_restored {
+            (leader.harness).restore_backup(&leader.harness.export_snapshot(), 7);
+        }
+        leader.start_new_term();
+        let retired_nodes = [build_node_id(1, 0), build_node_id(1, 1)];
+        leader.send_reports_except(&retired_nodes);
+        let timeout = MonitorConfig::default().mark_out_timeout;
+        for expected in [NodeState::In, expected] {
+            leader.advance_time(timeout / 2);
+            for _ in retired_nodes {
+                leader.send_reports_except(&retired_nodes);
+                leader.send_report(build_node_id(offering_operator, 2), |report| {
+                    report.offered_group_count = 1
+                });
+                leader.apply_due_commands();
+            }
+            let states = retired_nodes.map(|node| leader.get_node_state(node));
+            assert_eq!(states, [expected; 2], "is_restored={is_restored}");
+        }
+    }
+}
+
+#[test]
 fn failed_disk_is_marked_out_at_once_if_its_data_fits() {
     let mut leader = Leader::new();
     let node = leader.harness.get_owner(0, 0);

@@ -347,7 +347,7 @@ impl Scheduler {
             (AttemptFailure::DigestMismatch, Some(source)) => entry.history.record_mismatch(source),
             (AttemptFailure::Local, _) => return self.park_segment(id, RepairOutcome::Failed, now),
             // A repair by stripes is the last resort.
-            _ => return self.park_segment(id, RepairOutcome::Unrecoverable, now),
+            _ => return self.park_unrecoverable_segment(id, now),
         }
         self.retry_segment(id, now);
     }
@@ -362,6 +362,12 @@ impl Scheduler {
         } else {
             self.park_segment(id, RepairOutcome::Failed, now);
         }
+    }
+
+    pub(super) fn park_unrecoverable_segment(&mut self, id: SegmentId, now: Instant) {
+        let has_source_failure =
+            (self.queue.get_segment(id)).is_some_and(|entry| entry.history.has_source_failure());
+        self.park_segment(id, RepairOutcome::Unrecoverable { has_source_failure }, now);
     }
 
     /// The segment holds no capacity until a helper returns, the map changes or a backoff passes.
@@ -380,7 +386,7 @@ impl Scheduler {
         } else if history.has_source_failure() {
             entry.failed_slots = Some(reachable_slots);
         }
-        if outcome == RepairOutcome::Unrecoverable {
+        if matches!(outcome, RepairOutcome::Unrecoverable { .. }) {
             let slots = self
                 .unrecoverable_groups
                 .entry(id.group)

@@ -110,6 +110,9 @@ pub enum RepairMethod {
 pub enum RepairOutcome {
     Stored,
     /// The segment does not have four usable helpers at present.
-    Unrecoverable,
+    Unrecoverable {
+        /// False if helpers were only unreachable, which shows nothing about their projections.
+        has_source_failure: bool,
+    },
     Failed,
 }

@@ -2,7 +2,7 @@
 
 use super::batches::Batch;
 use super::queue::{Demotion, QueuedSegment, ReadyQueue, SegmentState};
-use super::{BatchPlan, RepairAction, RepairMethod, RepairOutcome, Scheduler};
+use super::{BatchPlan, RepairAction, RepairMethod, Scheduler};
 use coravel_chain::{MAX_BATCH_ITEM_COUNT, Source};
 use coravel_protocol::query::LiveSegment;
 use coravel_types::{FeatureLevel, GroupId, Slot, WorkClass};
@@ -44,7 +44,7 @@ impl Scheduler {
         let first_id = first.segment.descriptor.id;
         let mut rng = SmallRng::from_rng(&mut self.rng);
         let Some(contents) = self.select_contents(group, queue, max_size, &mut rng, now) else {
-            return self.park_segment(first_id, RepairOutcome::Unrecoverable, now);
+            return self.park_unrecoverable_segment(first_id, now);
         };
         let BatchContents {
             method,

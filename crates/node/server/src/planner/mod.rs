@@ -91,6 +91,8 @@ struct PendingRepair<Handle> {
     failure: Option<RepairFailure>,
     /// Whether no repair has failed since the admission or the last `expect_outcome`.
     awaits_outcome: bool,
+    /// Whether any repair has lacked helpers after one of them failed to serve this segment.
+    has_source_failure: bool,
     /// The verdict round in which the segment was admitted.
     admitted_in_round: u64,
     /// Dropping it cancels the repair.
@@ -323,6 +325,12 @@ impl<Handle> Planner<Handle> {
         self.update_group(segment.group, |group| group.pending.remove(&key));
     }
 
+    pub fn record_source_failure(&mut self, segment: SegmentId) {
+        if let Some(repair) = self.pending.get_mut(&segment) {
+            repair.has_source_failure = true;
+        }
+    }
+
     /// Parks or defers a segment after a failed repair.
     pub fn record_failure(&mut self, segment: SegmentId, failure: RepairFailure) {
         let Some(repair) = self.pending.get_mut(&segment) else {
@@ -452,6 +460,7 @@ impl<Handle> Planner<Handle> {
             size: segment.descriptor.geometry.get_projection_size(slot) as u64,
             failure: None,
             awaits_outcome: true,
+            has_source_failure: false,
             admitted_in_round: self.verdict_round,
             _handle: start(segment),
         };
@@ -549,5 +558,12 @@ impl<Handle> Planner<Handle> {
     pub fn sample_unrecoverable_segments(&self) -> Vec<SegmentId> {
         let segments = self.unrecoverable.iter().copied();
         segments.take(MAX_REPORTED_SEGMENT_COUNT).collect()
+    }
+
+    /// Returns those of `sample_unrecoverable_segments` whose helpers were only unreachable.
+    pub fn sample_unattempted_segments(&self) -> Vec<SegmentId> {
+        let mut segments = self.sample_unrecoverable_segments();
+        segments.retain(|id| (self.pending.get(id)).is_some_and(|it| !it.has_source_failure));
+        segments
     }
 }

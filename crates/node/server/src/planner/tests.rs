@@ -395,6 +395,22 @@ fn urgent_groups_are_listed_while_no_other_repair_ends() {
 }
 
 #[test]
+fn source_failure_outlasts_later_repairs_that_reach_no_helper() {
+    let mut simulation = Simulation::new(2);
+    simulation.irreparable = simulation.commit_segments(2).into_iter().collect();
+    for _ in 0..100 {
+        simulation.advance_listing();
+        simulation.finish_repair();
+    }
+    let planner = &mut simulation.planner;
+    let segments = planner.sample_unrecoverable_segments();
+    assert_eq!(planner.sample_unattempted_segments(), segments);
+    planner.record_source_failure(segments[0]);
+    planner.record_failure(segments[0], RepairFailure::Unrecoverable);
+    assert_eq!(planner.sample_unattempted_segments(), [segments[1]]);
+}
+
+#[test]
 fn returned_helper_ends_the_unrecoverable_count_and_permits_urgent_listings() {
     for is_in_next_pass in [false, true] {
         let mut simulation = Simulation::new(2);

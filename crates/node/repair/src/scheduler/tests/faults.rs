@@ -11,12 +11,10 @@ fn segments_without_four_helpers_hold_nothing_and_resume_with_the_helper() {
     model.add_segments(300, LARGE_SIZE, GROUP_COUNT);
     model.run_for(30.0);
     assert_eq!(model.count_running_segments(), 0);
-    assert!(
-        model
-            .pending
-            .values()
-            .all(|it| *it == Some(RepairOutcome::Unrecoverable))
-    );
+    assert!(model.pending.values().all(|it| *it
+        == Some(RepairOutcome::Unrecoverable {
+            has_source_failure: false
+        })));
     model.set_behavior(&list_nodes(0), Behavior::Serving(HELPER_SPEED));
     model.run_for(0.3);
     assert!(model.received_bytes > 0.0);
@@ -108,7 +106,12 @@ fn irreparable_segment_stops_no_batch_and_disjoint_damage_is_repaired_by_stripes
     model.run_for(10.0);
     assert_eq!(
         Vec::from_iter(model.pending),
-        [(irreparable, Some(RepairOutcome::Unrecoverable))]
+        [(
+            irreparable,
+            Some(RepairOutcome::Unrecoverable {
+                has_source_failure: true
+            })
+        )]
     );
     let items = model.plans.iter().flat_map(|plan| &plan.segments);
     let intact_items = items.filter(|it| ![irreparable, repairable].contains(&it.descriptor.id));

@@ -122,7 +122,7 @@ fn batches_that_queue_beyond_the_stall_timeout_are_reduced_and_not_unrecoverable
         for _ in 0..400 {
             model.run_for(1.0);
             let mut outcomes = model.pending.values().flatten();
-            assert!(outcomes.all(|it| *it != RepairOutcome::Unrecoverable));
+            assert!(outcomes.all(|it| !matches!(it, RepairOutcome::Unrecoverable { .. })));
         }
         // One batch of two segments per `queue_delay` is the highest possible rate.
         let (restored_count, max_count) = (300 - model.pending.len(), 800.0 / delay_seconds);

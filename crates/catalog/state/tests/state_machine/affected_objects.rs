@@ -1,0 +1,60 @@
+//! The effect of failed repairs and offered groups on the list of affected objects.
+
+use crate::monitor::Leader;
+use coravel_protocol::status::*;
+use coravel_types::*;
+
+fn read_first_page(leader: &mut Leader) -> AffectedObjectPage {
+    let (machine, cursor) = (&leader.harness.machine, AffectedObjectCursor::default());
+    let page = (leader.monitor).list_affected_objects(machine, cursor, leader.now);
+    page.unwrap()
+}
+
+/// Element `n` of `has_source_failures` describes the failed repair of the owner of slot `n`.
+fn report_failed_repairs(has_source_failures: &[bool], down_slots: &[usize]) -> Leader {
+    let mut leader = Leader::new();
+    let segment = crate::harness::get_first_segment(&leader.harness.put_object("a"));
+    leader.stop_nodes(&leader.list_owners(0, down_slots));
+    for (slot, &has_source_failure) in has_source_failures.iter().enumerate() {
+        leader.send_report(leader.harness.get_owner(0, slot), |report| {
+            report.repair.unrecoverable_count = 1;
+            report.unrecoverable_segments = vec![segment];
+            (report.unattempted_segments).extend((!has_source_failure).then_some(segment));
+        });
+    }
+    leader
+}
+
+#[test]
+fn failed_repair_requires_a_confirmation_by_every_source() {
+    for failures in [&[false][..], &[true], &[false, true], &[true, false]] {
+        let mut leader = report_failed_repairs(failures, &[]);
+        let has_source_failure = failures.contains(&true);
+        let named_count = leader.get_status().unrecoverable_objects.len();
+        assert_eq!(named_count, usize::from(has_source_failure), "{failures:?}");
+        let page = read_first_page(&mut leader);
+        let [segment] = &page.unconfirmed_segments[0][..] else {
+            panic!("failures={failures:?} page={page:?}");
+        };
+        assert_eq!(segment.reachable_slots, SlotSet::default());
+        assert_eq!(segment.sources.len(), SLOT_COUNT);
+        assert_eq!(segment.has_source_failure, has_source_failure);
+    }
+}
+
+#[test]
+fn unattempted_repair_does_not_hide_an_object_with_three_sources() {
+    let mut leader = report_failed_repairs(&[false], &[3, 4, 5]);
+    assert_eq!(leader.get_status().unrecoverable_objects.len(), 1);
+    assert_eq!(read_first_page(&mut leader).unconfirmed_segments, [[]]);
+}
+
+#[test]
+fn page_names_the_nodes_that_offer_groups() {
+    let mut leader = Leader::new();
+    leader.stop_nodes(&leader.list_owners(0, &[3, 4, 5]));
+    assert_eq!(read_first_page(&mut leader).offering_nodes, []);
+    let node = leader.harness.get_owner(0, 0);
+    leader.send_report(node, |report| report.offered_group_count = 1);
+    assert_eq!(read_first_page(&mut leader).offering_nodes, [node]);
+}

@@ -1,0 +1,19 @@
+# Bug 521: a node that could not reach its helpers named readable objects as unrecoverable
+
+**Found by** a model tester. With a firewall around one emptied node, `status --unrecoverable` listed 16 of 40 readable objects without a
+warning, and `status` said that 40 segments had fewer than four reachable projections.
+
+**Cause.** The catalog took a failed repair for proof, although the node may only have lacked connections.
+
+**Fix.** A node reports for which of its named segments no helper has failed except by being unreachable. The command asks every source
+about each named segment, and omits such a one if four slots store it. `status` describes the count of failed repairs as that.
+No guard reads any of this, and no count changes.
+
+**Rejected.** Omitting every segment that four nodes claim to store would hide wrong bytes with valid checksums, which only a repair's digest
+shows. So a segment stays listed once any helper has failed to serve it, until its repair succeeds, now with a warning if four slots store it.
+That includes the tester's second trigger, a source that has returned since the last attempt, and every segment that an earlier release names.
+
+**Tests.** `failed_repair_requires_a_confirmation_by_every_source`, `unattempted_repair_does_not_hide_an_object_with_three_sources`,
+`source_failure_outlasts_later_repairs_that_reach_no_helper` and `object_is_omitted_only_if_each_segment_is_confirmed_in_four_slots`.
+
+**Cost.** An optional field in the node's report and one in the list. Earlier releases skip them.
