@@ -47,3 +47,6 @@ The checks before a drain, a revocation or a replacement had the same gap, and n
 
 Each of these requests during the first scrub takes one more round trip. It is refused until the scrub ends if the leader has a wrong row, or if no
 other replica runs release 0.5.0.
+
+**An intermittent failure.** These tests made the damaged host the leader through a shorter election timeout, and under load another
+won in 1 of 30 set-ups. It now has the longest log, so no other can be elected.

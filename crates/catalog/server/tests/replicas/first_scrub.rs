@@ -38,14 +38,25 @@ async fn restart_with_damage(damage_state: impl FnOnce(&Path)) -> (Cluster, Writ
     let creation = writer.create_setting(build_setting_name(), Bytes::from("first"));
     creation.await.unwrap();
     cluster.assert_buckets(&["scans"]).await;
-    // Host 0 stops last, so no log is longer than its own.
+    for host in HOSTS.into_iter().rev() {
+        cluster.stop_host(host).await;
+        cluster.save_disk(host, &format!("image{host}"));
+    }
+    // A new epoch appends entries that the images lack.
+    cluster.start_hosts(&HOSTS).await;
     for host in HOSTS.into_iter().rev() {
         cluster.stop_host(host).await;
     }
     let path = cluster.get_data_dir(0).join("state.redb");
     damage_state(&path);
     add_filler_rows(&path, FILLER_ROW_COUNT).unwrap();
-    cluster.start_hosts(&HOSTS).await;
+    // Only host 0 keeps them, and it answers the first probe, so no other can be elected.
+    cluster.spawn_host(0);
+    cluster.describe_host(0).await;
+    for &host in &HOSTS[1..] {
+        cluster.roll_back_disk(host, &format!("image{host}"));
+    }
+    cluster.start_hosts(&HOSTS[1..]).await;
     assert_eq!(
         cluster.describe_host(0).await.leader,
         Some(CatalogHostId(0))
