@@ -42,6 +42,8 @@ It costs level 5, six requests per gateway and second, and up to 1 s at a gatewa
 if three operators have denied a restore in the last 60 s. `test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog` fails without that, and
 the script gets 503 instead of 404. It costs listings, HEAD and deletions while four operators are unreachable; GET and PUT fail then anyway.
 A running gateway needs up to a second to learn of a restore, or 60 s if it is cut off. Commands such as `access-key revoke` do not wait.
+At first the check also held back the access keys and readiness, which failed `restored_catalog_gets_every_revocation_back`. It now applies to each request,
+except one with a revoked key.
 
 **Still open** (`isolated_old_quorum`, now for nodes). A node that reaches only the old quorum ends the grace periods that began after the backup. It sees
 the same as when two replicas are down. Nodes could ask each other before each deletion, which stops collection while operators are down, and fails if they share the partition.

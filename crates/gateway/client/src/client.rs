@@ -162,13 +162,17 @@ impl Client {
         self.0.first_incarnation_check.cancelled().await;
     }
 
-    /// Like `wait_for_incarnation_check`, and then fails unless enough nodes have answered a recent
-    /// check. A client that reaches neither them nor a restored catalog cannot know of the restore.
+    /// Fails unless enough nodes have recently answered whether a restore has superseded the catalog.
+    /// A client that reaches neither them nor the restored catalog cannot know of the restore.
     pub async fn confirm_incarnation(&self) -> Result<()> {
-        self.wait_for_incarnation_check().await;
+        let is_recent = |time: &Option<Instant>| {
+            time.is_some_and(|time| time.elapsed() < MAX_INCARNATION_CONFIRMATION_AGE)
+        };
+        if is_recent(&self.0.incarnation_confirmed_at.borrow()) {
+            return Ok(());
+        }
         let mut receiver = self.0.incarnation_confirmed_at.subscribe();
-        let is_recent = |time: Instant| time.elapsed() < MAX_INCARNATION_CONFIRMATION_AGE;
-        let confirmation = receiver.wait_for(|time| time.is_some_and(is_recent));
+        let confirmation = Box::pin(receiver.wait_for(is_recent));
         match timeout(INCARNATION_CONFIRMATION_TIMEOUT, confirmation).await {
             Ok(_) => Ok(()),
             Err(_) => Err(ClientError::CatalogUnavailable {

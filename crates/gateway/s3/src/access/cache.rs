@@ -110,7 +110,7 @@ impl AccessKeyCache {
             return Ok(());
         }
         // Every request needs a key, so none is answered before this.
-        self.0.client.confirm_incarnation().await?;
+        self.0.client.wait_for_incarnation_check().await;
         let read_at = Some(Instant::now());
         let document = read_document(&self.0.client).await?;
         let revocations = self.merge_revocations(&document);
@@ -278,6 +278,11 @@ impl AccessKeyCache {
         key.ok_or_else(|| s3_error!(InvalidAccessKeyId, "the access key does not exist"))
     }
 
+    fn is_key_revoked(&self, id: &str) -> bool {
+        let known = (self.0.record).add_key_revocations(&KeyRevocations::default());
+        known.revoked_ids.contains(id)
+    }
+
     fn has_fresh_key(&self, id: &str) -> bool {
         let snapshot = self.0.snapshot.load();
         snapshot.keys.contains_key(id) && snapshot.read_at.is_some_and(|at| at.elapsed() < MAX_AGE)
@@ -300,7 +305,12 @@ impl S3Auth for AccessKeyCache {
                 })?
                 .into_s3()?;
         }
-        let key = self.get_cached_key(id)?;
+        let key = self.get_cached_key(id);
+        // A revocation is permanent. Every other answer is wrong if the catalog is superseded.
+        if key.is_ok() || !self.is_key_revoked(id) {
+            self.0.client.confirm_incarnation().await.into_s3()?;
+        }
+        let key = key?;
         let secret = key.secret.as_deref().map(SecretKey::from);
         secret.ok_or_else(|| s3_error!(ServiceUnavailable, "{}", SEALED_SECRET_MESSAGE))
     }
