@@ -11,6 +11,10 @@
 
 **Costs.** Optional fields in the state's header and in `CommitHistory`. The backup must have feature level 5; below it the rule is off, as in 0.4.0.
 
-**Skewed clocks** reversed the order, by reading. Each time now comes from the host that reports it, and the prober removes that host's offset
-(`times_of_hosts_with_skewed_clocks_keep_their_order`). The other catalog's last commit replaces the time of its restore, as [bug 50](bug-050-join-another-group.md) describes.
-A clock that is stepped between the event and the probe can still reverse the order.
+**Skewed clocks** reversed the order, by reading. The other catalog's last commit now replaces the time of its restore, as [bug 50](bug-050-join-another-group.md)
+describes, and the prober removes each host's present offset. That alone was a regression, which a model tester showed: a host that booted with a slow clock dated its
+abandoned restore in the future, and gained replicas. So the restore must be the later event with and without the correction
+(`abandoned_restore_gains_no_replica_under_a_skewed_or_stepped_clock`).
+
+**Still open** (`intended_restore_gains_replicas_beside_a_fast_clock`). A constant offset and a stepped clock look alike, so beside a fast clock
+an intended restore waits, and the empty replicas log the host to stop.

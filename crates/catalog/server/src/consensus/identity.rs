@@ -230,10 +230,13 @@ fn convert_to_own_clock(
     })
 }
 
-/// Keeps the probes of the empty replica `own_id` and of the group that it joins, if there is one.
-/// The probes were sent at `start_unix_ms`.
-pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes, start_unix_ms: u64) {
-    let round_unix_ms = start_unix_ms..=read_wall_clock_ms();
+/// Returns the group that the empty replica `own_id` joins. `convert_time` gives each time of a
+/// probe on a common clock.
+fn select_probed_group(
+    own_id: ReplicaId,
+    probes: &HostProbes,
+    convert_time: impl Fn(&HostProbe, u64) -> u64,
+) -> Option<RaftGroupId> {
     let mut sorted_probes = Vec::from_iter(probes.values());
     sorted_probes.sort_by_key(|probe| (probe.reply.last_log_id, probe.reply.is_leader));
     let (mut groups, mut empty_hosts) = (BTreeMap::<_, GroupRound>::new(), BTreeSet::new());
@@ -243,10 +246,10 @@ pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes, start_u
             group.round.insert(probe.id, probe.reply.clone());
             group.hosts = probe.addresses.keys().copied().collect();
             group.ancestors.clone_from(&probe.ancestors);
-            let to_own_clock = |it| convert_to_own_clock(it, probe.unix_ms, &round_unix_ms);
+            let convert_time = |it| convert_time(probe, it);
             let restored_unix_ms = probe.history.as_ref().and_then(|it| it.restored_unix_ms);
-            group.restored_unix_ms = restored_unix_ms.map(to_own_clock);
-            let last_commit_unix_ms = probe.last_commit_unix_ms.map(to_own_clock);
+            group.restored_unix_ms = restored_unix_ms.map(convert_time);
+            let last_commit_unix_ms = probe.last_commit_unix_ms.map(convert_time);
             group.last_commit_unix_ms = group.last_commit_unix_ms.max(last_commit_unix_ms);
         } else {
             empty_hosts.insert(probe.id.host);
@@ -268,6 +271,19 @@ pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes, start_u
             );
         });
     }
+    selected
+}
+
+/// Keeps the probes of the empty replica `own_id` and of the group that it joins, if there is one.
+/// The probes were sent at `start_unix_ms`.
+pub fn retain_selected_group(own_id: ReplicaId, probes: &mut HostProbes, start_unix_ms: u64) {
+    let round_unix_ms = start_unix_ms..=read_wall_clock_ms();
+    // A host's present offset applies to its earlier times only if its clock has not been stepped.
+    let selected = select_probed_group(own_id, probes, |_, unix_ms| unix_ms).filter(|&group| {
+        let convert_time =
+            |probe: &HostProbe, it| convert_to_own_clock(it, probe.unix_ms, &round_unix_ms);
+        select_probed_group(own_id, probes, convert_time) == Some(group)
+    });
     probes.retain(|&id, probe| id == own_id || (selected.is_some() && probe.group == selected));
 }
 
@@ -327,11 +343,70 @@ fn build_loss_error(replica: &Replica, host: CatalogHostId) -> ReplicaError {
     }
 }
 
-#[test]
-fn times_of_hosts_with_skewed_clocks_keep_their_order() {
-    let round = 100_000..=100_010;
-    assert_eq!(convert_to_own_clock(99_000, Some(100_005), &round), 99_000);
-    assert_eq!(convert_to_own_clock(159_000, Some(160_000), &round), 99_010);
-    assert_eq!(convert_to_own_clock(39_000, Some(40_000), &round), 99_000);
-    assert_eq!(convert_to_own_clock(39_000, None, &round), 39_000);
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_catalog_raft::restart::ProbeReply;
+    use coravel_protocol::history::CommitHistory;
+
+    /// Returns whether hosts 1 and 2 join a restore on host 0, beside an old replica on host 4. Each
+    /// argument has the offsets in minutes from the real time of that host's clock and of the time
+    /// that it has recorded, for the restore and for the last commit.
+    fn joins_restore(restore_offsets: [i64; 2], commit_offsets: [i64; 2]) -> bool {
+        let start_unix_ms = read_wall_clock_ms();
+        let to_time = |minutes: i64| start_unix_ms.checked_add_signed(minutes * 60_000);
+        let ids = [0, 1, 2, 3, 4].map(|host| ReplicaId::from_founding_host(CatalogHostId(host)));
+        let build_probe = |host: usize, group, voters: &[ReplicaId], [now, event]: [i64; 2]| {
+            let probe = HostProbe {
+                id: ids[host],
+                group,
+                reply: ProbeReply {
+                    boot_id: 0,
+                    is_active: group.is_some(),
+                    is_leader: host == 0,
+                    vote_epoch: Epoch(1),
+                    promised_epoch: Epoch(1),
+                    last_log_id: None,
+                    voter_sets: vec![voters.iter().copied().collect()],
+                },
+                members: BTreeSet::new(),
+                addresses: ids.map(|id| (id.host, String::new())).into(),
+                history: Some(CommitHistory {
+                    restored_unix_ms: to_time(event).filter(|_| host == 0),
+                    ..CommitHistory::default()
+                }),
+                logged_incarnation: None,
+                ancestors: (host == 0).then(BTreeSet::new),
+                unix_ms: to_time(now),
+                last_commit_unix_ms: to_time(event),
+            };
+            (probe.id, probe)
+        };
+        let mut probes = HostProbes::from([
+            build_probe(0, Some(RaftGroupId(7)), &ids[..1], restore_offsets),
+            build_probe(1, None, &[], [0, 0]),
+            build_probe(2, None, &[], [0, 0]),
+            build_probe(4, Some(RaftGroupId::FOUNDING), &ids, commit_offsets),
+        ]);
+        retain_selected_group(ids[1], &mut probes, start_unix_ms);
+        probes.contains_key(&ids[0])
+    }
+
+    #[test]
+    fn abandoned_restore_gains_no_replica_under_a_skewed_or_stepped_clock() {
+        assert!(joins_restore([0, -1], [0, -2]));
+        assert!(!joins_restore([0, -2], [0, -1]));
+        for offset in [-5, 5] {
+            assert!(!joins_restore([offset, offset - 2], [0, -1]), "{offset}");
+            assert!(!joins_restore([0, -2], [offset, offset - 1]), "{offset}");
+            assert!(!joins_restore([offset, -2], [0, -1]), "{offset}");
+            assert!(!joins_restore([0, -2], [offset, -1]), "{offset}");
+        }
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn intended_restore_gains_replicas_beside_a_fast_clock() {
+        assert!(joins_restore([0, -1], [5, 3]), "known issue: it waits");
+    }
 }
