@@ -34,4 +34,7 @@ A restore reads each generation's log once more. `--accept-loss` still selects t
 logs overlap, or one host wrote them in order. Others count as another history: the restore fails and names them.
 `archives_without_branches_are_combined_only_if_their_logs_overlap` fails without the rule, and the script `restore_mixes_old_histories` passes.
 
+At first a damaged generation joined every history. A model tester showed that it then gave a stale archive its date, and `--accept-loss` restored that one.
+It now joins only the history that it links to, or else the most recent. The same test covers that.
+
 **Cost.** An archive from before level 5 that is merely stale is refused too, until it is left out or the loss is accepted.

@@ -52,6 +52,10 @@ impl Lineage {
         self.get_last_index(incarnation) == CommitIndex(u64::MAX)
     }
 
+    pub fn accept_loss(&mut self, incarnation: CatalogIncarnation) {
+        self.last_indexes.insert(incarnation, CommitIndex(u64::MAX));
+    }
+
     pub(crate) fn add_position(&mut self, position: CatalogPosition) {
         self.last_indexes
             .insert(position.incarnation, position.index);

@@ -9,11 +9,12 @@ use coravel_protocol::history::BranchId;
 /// What a snapshot and the logs after it say about their commits.
 #[derive(Clone)]
 pub struct ArchivedHistory {
-    /// That of the snapshot.
     pub lineage: Lineage,
     pub branches: Branches,
     /// The last readable commit.
     pub end: CatalogPosition,
+    /// An estimate of that commit's wall clock time, or 0 if the logs have no command.
+    pub end_unix_ms: u64,
 }
 
 impl ArchivedHistory {
@@ -52,64 +53,63 @@ pub fn split_histories(generations: Vec<Generation>) -> Vec<Vec<Generation>> {
     groups
 }
 
-/// An intact generation, with what can show that it shares its history with another.
+/// A generation, with what can show that it shares its history with another.
 struct LinkableGeneration<'a> {
     generation: &'a Generation,
-    end: GenerationEnd,
+    end: Option<GenerationEnd>,
     has_branch: bool,
+    is_intact: bool,
 }
 
 impl LinkableGeneration<'_> {
+    fn contains_end_of(&self, other: &Self) -> bool {
+        (other.end.as_ref()).is_some_and(|end| self.generation.contains_end(end).unwrap_or(false))
+    }
+
     fn is_linked_to(&self, other: &Self) -> bool {
-        let (own, others) = (self.generation, other.generation);
-        let is_same_archive = own.path.parent() == others.path.parent()
-            && (own.created_unix_ms.cmp(&others.created_unix_ms))
-                != own.next_index.cmp(&others.next_index).reverse();
+        let (first, second) = (self.generation, other.generation);
+        let time_order = first.created_unix_ms.cmp(&second.created_unix_ms);
+        let is_in_sequence = first.path.parent() == second.path.parent()
+            && time_order != second.next_index.cmp(&first.next_index);
         (self.has_branch && other.has_branch)
-            || is_same_archive
-            || own.contains_end(&other.end).unwrap_or(false)
-            || others.contains_end(&self.end).unwrap_or(false)
+            || is_in_sequence
+            || self.contains_end_of(other)
+            || other.contains_end_of(self)
     }
 }
 
 /// Commits from before feature level 5 have no branch, so only overlapping logs, or one host's
 /// sequence of generations, show that they belong to one history. Returns the sets of `members`
-/// that such links connect. A damaged generation is in each set.
+/// that such links connect. Damage can hide a link, so a set without an intact generation joins the
+/// most recent one.
 fn split_unlinked_generations<'a>(
     members: impl Iterator<Item = (&'a Generation, &'a Option<ArchivedHistory>)>,
 ) -> Vec<Vec<Generation>> {
     let members = Vec::from_iter(members);
     let has_branch = |it: &ArchivedHistory| it.branches.get_last_branch().id != BranchId::default();
-    let (mut sets, mut damaged) = (Vec::<Vec<LinkableGeneration>>::new(), Vec::new());
     if members.iter().flat_map(|it| it.1).all(has_branch) {
         return vec![members.iter().map(|it| it.0.clone()).collect()];
     }
+    let mut sets = Vec::<Vec<LinkableGeneration>>::new();
     for (generation, history) in members {
-        let is_intact = (generation.open_log()).is_ok_and(|(_, damage)| damage.is_empty());
-        let (true, Some(history), Ok(Some(end))) = (is_intact, history, generation.read_end())
-        else {
-            damaged.push(generation);
-            continue;
-        };
         let member = LinkableGeneration {
             generation,
-            end,
-            has_branch: has_branch(history),
+            end: generation.read_end().ok().flatten(),
+            has_branch: history.as_ref().is_some_and(has_branch),
+            is_intact: history.is_some()
+                && (generation.open_log()).is_ok_and(|(_, damage)| damage.is_empty()),
         };
         let linked_sets = sets.extract_if(.., |set| set.iter().any(|it| it.is_linked_to(&member)));
         let mut set = Vec::from_iter(linked_sets.flatten());
         set.push(member);
         sets.push(set);
     }
-    if sets.is_empty() {
-        sets.push(Vec::new());
-    }
-    let list_generations = |set: &Vec<LinkableGeneration>| {
-        let generations = set.iter().map(|it| it.generation);
-        generations
-            .chain(damaged.iter().copied())
-            .cloned()
-            .collect()
-    };
+    let damaged_sets = sets.extract_if(.., |set| set.iter().all(|it| !it.is_intact));
+    let mut last_set = Vec::from_iter(damaged_sets.flatten());
+    sets.sort_by_key(|set| set.iter().map(|it| it.generation.created_unix_ms).max());
+    last_set.extend(sets.pop().into_iter().flatten());
+    sets.push(last_set);
+    let list_generations =
+        |set: &Vec<LinkableGeneration>| set.iter().map(|it| it.generation.clone()).collect();
     sets.iter().map(list_generations).collect()
 }

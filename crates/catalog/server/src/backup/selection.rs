@@ -13,7 +13,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
 
-/// The Unix times in milliseconds of the last generation or branch, and of the last branch.
+/// The Unix times in milliseconds of the last generation, branch or commit, and of the last branch.
 pub type Recency = (u64, u64);
 
 /// One history of an incarnation.
@@ -48,7 +48,9 @@ impl ArchivedIncarnation {
     pub fn get_recency(&self) -> Recency {
         let branch = (self.history.as_ref()).map(|it| it.branches.get_last_branch());
         let started_unix_ms = branch.unwrap_or_default().started_unix_ms;
-        (self.created_unix_ms.max(started_unix_ms), started_unix_ms)
+        let end_unix_ms = self.history.as_ref().map_or(0, |it| it.end_unix_ms);
+        let last_unix_ms = self.created_unix_ms.max(started_unix_ms).max(end_unix_ms);
+        (last_unix_ms, started_unix_ms)
     }
 
     pub fn describe_commits(&self) -> String {
@@ -109,7 +111,12 @@ fn group_generations(paths: &[PathBuf]) -> Result<GenerationGroups, ReplicaError
             return Err(ReplicaError::NoBackup { path: path.clone() });
         }
         for generation in generations {
-            let key = (generation.read_incarnation(), generation.is_diverged()?);
+            let is_diverged = match generation.is_diverged() {
+                // The restore reports an unreadable generation as damage.
+                Err(_) if generation.read_summary().is_err() => false,
+                result => result?,
+            };
+            let key = (generation.read_incarnation(), is_diverged);
             let group = groups.entry(key).or_default();
             if group.iter().all(|other| other.path != generation.path) {
                 group.push(generation);
@@ -172,17 +179,26 @@ fn move_diverged_archives(unmarked: &mut Vec<Generation>, diverged: &mut Vec<Gen
 fn find_generations(root: &Path) -> Result<Vec<Generation>, ReplicaError> {
     let mut generations = Vec::new();
     let entries = WalkDir::new(root).follow_links(true).into_iter();
+    // The directory that is being listed at each depth. An error of `readdir` has no path.
+    let mut ancestors = Vec::new();
     for entry in entries.filter_entry(|it| it.depth() == 0 || it.file_name() != "lost+found") {
         let path = match entry {
-            Ok(entry) if entry.file_type().is_dir() => entry.into_path(),
+            Ok(entry) if entry.file_type().is_dir() => {
+                ancestors.truncate(entry.depth());
+                ancestors.push(entry.path().to_owned());
+                entry.into_path()
+            }
             Ok(_) => continue,
             Err(error) => {
-                let path = error.path().unwrap_or(root).to_owned();
-                let parent = path.parent().map(Path::to_owned);
+                let listed_path = ancestors.get(error.depth().saturating_sub(1));
+                let path = error.path().or(listed_path.map(PathBuf::as_path));
+                let path = path.unwrap_or(root).to_owned();
+                let generation = (path.parent()).and_then(|it| Generation::parse_path(it.into()));
+                let is_generation_listing = error.path().is_none()
+                    && Generation::parse_path(path.clone()).is_some_and(|it| !it.is_version_1);
                 // Another generation may replace what is unreadable inside this one.
-                if parent
-                    .and_then(Generation::parse_path)
-                    .is_some_and(|it| path == get_log_path(&it.path))
+                if is_generation_listing
+                    || generation.is_some_and(|it| path == get_log_path(&it.path))
                 {
                     continue;
                 }

@@ -5,6 +5,7 @@ use super::history::ArchivedHistory;
 use coravel_catalog_raft::storage::{EntryRange, LogExtent, LogFiles};
 use coravel_catalog_raft::{PathContext, ReplicaError};
 use coravel_catalog_state::{InternalCommand, LogCommand};
+use coravel_protocol::command::Command;
 use openraft::EntryPayload;
 use std::cmp::Reverse;
 use std::fs;
@@ -16,6 +17,8 @@ pub struct SnapshotSource {
     pub path: PathBuf,
     /// The first log index that the snapshot lacks; 0 for a backup file, which has no log.
     pub next_index: u64,
+    /// That of its generation, or 0.
+    created_unix_ms: u64,
 }
 
 #[derive(Default)]
@@ -37,6 +40,7 @@ impl Sources {
         let snapshot = SnapshotSource {
             path: path.to_owned(),
             next_index: 0,
+            created_unix_ms: 0,
         };
         Ok(Self {
             snapshots: vec![snapshot],
@@ -69,8 +73,8 @@ impl Sources {
     /// snapshot has a readable summary.
     pub fn read_history(&self) -> Result<Option<ArchivedHistory>, ReplicaError> {
         let mut snapshots = self.snapshots.iter();
-        let Some((summary, mut next_index)) =
-            snapshots.find_map(|it| Some((read_summary(&it.path).ok()?, it.next_index)))
+        let Some((summary, snapshot)) =
+            snapshots.find_map(|it| Some((read_summary(&it.path).ok()?, it)))
         else {
             return Ok(None);
         };
@@ -78,8 +82,12 @@ impl Sources {
             lineage: summary.lineage,
             branches: summary.branches,
             end: summary.position,
+            end_unix_ms: 0,
         };
-        let mut commands = Vec::new();
+        let (mut next_index, mut commands) = (snapshot.next_index, Vec::new());
+        // The catalog's time lags the wall clock by each period without a leader, so only its
+        // differences count. This holds a wall clock time and the catalog's time then.
+        let mut reference = None;
         while let Some(extent) = self.locate_entries(next_index)? {
             for entry in extent.read_entries()? {
                 next_index += 1;
@@ -88,11 +96,31 @@ impl Sources {
                 }
                 for command in commands.drain(..) {
                     history.end.index.0 += 1;
-                    if let LogCommand::Internal { command, .. } = command
-                        && let InternalCommand::StartBranch(branch) = command
-                    {
-                        history.branches.add_branch(history.end.index, branch);
+                    let (LogCommand::Client { unix_ms, .. } | LogCommand::Internal { unix_ms, .. }) =
+                        command
+                    else {
+                        continue;
+                    };
+                    match command {
+                        LogCommand::Internal {
+                            command: InternalCommand::StartBranch(branch),
+                            ..
+                        } => {
+                            history.branches.add_branch(history.end.index, branch);
+                            reference = Some((branch.started_unix_ms, unix_ms));
+                        }
+                        LogCommand::Client {
+                            command: Command::AcceptLoss(incarnation),
+                            ..
+                        } if incarnation.0 != 0 && incarnation != history.end.incarnation => {
+                            history.lineage.accept_loss(incarnation);
+                        }
+                        _ => {}
                     }
+                    let (wall_unix_ms, catalog_unix_ms) =
+                        *reference.get_or_insert((snapshot.created_unix_ms, unix_ms));
+                    let elapsed_ms = unix_ms.saturating_sub(catalog_unix_ms);
+                    history.end_unix_ms = wall_unix_ms.saturating_add(elapsed_ms);
                 }
             }
         }
@@ -104,6 +132,7 @@ impl Sources {
         self.snapshots.push(SnapshotSource {
             path: get_snapshot_path(&generation.path),
             next_index: generation.next_index,
+            created_unix_ms: generation.created_unix_ms,
         });
         self.end_index = self.end_index.max(generation.next_index);
         let (log, damage) = match generation.open_log() {

@@ -324,6 +324,16 @@ async fn archives_without_branches_are_combined_only_if_their_logs_overlap() {
     );
     let summary = restore_paths(&cluster, &[&lost, &current], true).unwrap();
     assert_eq!(summary.restored_position.index, expected);
+
+    // A damaged generation lends its date to no other history.
+    let damaged = cluster.get_path("damaged");
+    copy_directory(&current, &damaged);
+    let generation = list_paths(&damaged).remove(0);
+    fs::write(generation.join("snapshot"), "").unwrap();
+    for paths in [[&*lost, &current, &damaged], [&*damaged, &current, &lost]] {
+        let summary = restore_paths(&cluster, &paths, true).unwrap();
+        assert_eq!(summary.restored_position.index, expected);
+    }
 }
 
 #[tokio::test]
@@ -365,4 +375,30 @@ async fn accepted_loss_does_not_cover_an_incarnation_that_ran_again_later() {
         (position.incarnation, position.index),
         (incarnation, expected)
     );
+}
+
+#[tokio::test]
+async fn restore_passes_over_an_abandoned_one_whose_loss_is_accepted_in_the_log() {
+    let mut cluster = start_with_archive(NEVER).await;
+    commit_and_archive(&cluster, "first", &[0, 1]).await;
+    let backup = cluster.get_path("backup");
+    cluster.create_admin().write_backup(&backup).await.unwrap();
+    cluster.crash_hosts(&[0]).await;
+    // A catalog of one host, under another address, so that the two do not meet.
+    let mut other = create_with_archive(NEVER);
+    other.addresses.retain(|host, _| host.0 == 0);
+    other.wipe_disk(0);
+    let abandoned = restore_host(&other, 0, &backup).unwrap().new_incarnation;
+    other.start_hosts(&[0]).await;
+    wait_for_archive(&other, 0).await;
+    other.crash_hosts(&[0]).await;
+
+    let admin = cluster.create_client(coravel_types::Identity::Admin);
+    (admin.run_command(Command::AcceptLoss(abandoned)).await).unwrap();
+    let expected = commit_and_archive(&cluster, "later", &[1]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    let paths = [&cluster, &other].map(|it| it.get_path("archive"));
+    let summary = restore_paths(&cluster, &[&paths[0], &paths[1]], false).unwrap();
+    let position = summary.restored_position;
+    assert!(position.incarnation != abandoned && position.index >= expected);
 }
