@@ -107,7 +107,7 @@ counts only if it was known by 100 ms after that.
 
 `TCP_INFO` gives the age of the last segment in the socket. It was not used, because the end of a body that is larger than
 the socket's buffer waits in the proxy, and arrives fresh after the pause. A heartbeat detects the pause instead, and a
-connection's bytes are dated at its start until the gateway has waited 100 ms on the empty socket.
+connection's bytes are dated at its start until the gateway has waited [long enough](bug-612-gap-after-pause.md) on the empty socket.
 
 Through HAProxy 2.6 in HTTP mode, 12 of 12 kinds of mutation undid the newer write before, and none does now. The cost
 was at first a 503 for a write that overlaps another of its key and takes over 100 ms from its last byte. Without retries, over

@@ -2,7 +2,7 @@
 //!
 //! During a stall, a request waits in the listener's backlog, in its socket and, once that is full,
 //! in a proxy. The kernel's timestamps do not cover the proxy, so everything that a connection
-//! receives after a stall is dated at the stall's start, until the gateway has waited for it again.
+//! receives after a stall is dated at the stall's start, until one wait shows that no backlog is left.
 //! They do cover the time that the gateway takes to reach a socket after a stall.
 
 use coravel_client::ORDERING_TOLERANCE;
@@ -15,6 +15,10 @@ use tokio::time::{Instant, sleep};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// A longer gap between two reads of one socket, as when nodes accept no data, is a stall.
 const MAX_READ_GAP: Duration = Duration::from_millis(500);
+/// The backlogs of a stall congest their link, so a shorter wait may be for TCP's retransmissions.
+const MIN_DRAINED_WAIT: Duration = Duration::from_secs(1);
+/// The congestion and TCP's backoff grow with the stall, so the wait must also be this many times as long.
+const DRAINED_WAIT_FACTOR: u32 = 2;
 
 /// Detects the intervals in which the process did not run, or could not accept connections.
 pub(crate) struct StallMonitor(Mutex<StallState>);
@@ -86,6 +90,8 @@ pub(super) struct ArrivalClock {
     waiting_since: Option<Instant>,
     /// The start of the stall that may have delayed the next bytes.
     stalled_at: Option<Instant>,
+    /// When the connection was last served after a stall.
+    resumed_at: Instant,
     has_read: bool,
 }
 
@@ -102,6 +108,7 @@ impl ArrivalClock {
             last_read_at: now,
             waiting_since: None,
             stalled_at: stall.map(|stall| stall.start),
+            resumed_at: now,
             has_read: false,
         }
     }
@@ -140,18 +147,33 @@ impl ArrivalClock {
         let wait_started_at = stall
             .as_ref()
             .map_or(polled_at, |stall| stall.end.max(polled_at));
-        self.stalled_at = if received_at - wait_started_at >= ORDERING_TOLERANCE {
+        self.stalled_at = if received_at - wait_started_at >= self.get_drained_wait() {
             None
         } else {
             let gap_start = Some(self.last_read_at).filter(|&time| polled_at - time > MAX_READ_GAP);
+            if gap_start.is_some() || stall.is_some() {
+                self.resumed_at = now;
+            }
             let starts = [self.stalled_at, gap_start, stall.map(|stall| stall.start)];
             starts.into_iter().flatten().min()
         };
         if data_age > ORDERING_TOLERANCE {
             self.stalled_at = Some(self.stalled_at.unwrap_or(now).min(received_at));
+            self.resumed_at = now;
         }
         (self.last_read_at, self.has_read) = (now, true);
         self.arrived_at = self.stalled_at.unwrap_or(now);
+    }
+
+    /// Returns the wait on an empty socket after which no stall has delayed the next bytes. A
+    /// connection has no backlog unless a stall has delayed its last bytes.
+    fn get_drained_wait(&self) -> Duration {
+        match self.stalled_at {
+            Some(stalled_at) if self.has_read => {
+                MIN_DRAINED_WAIT.max((self.resumed_at - stalled_at) * DRAINED_WAIT_FACTOR)
+            }
+            _ => ORDERING_TOLERANCE,
+        }
     }
 
     /// Records that the socket has not been read since `queued_at`, because of admission.
@@ -159,6 +181,7 @@ impl ArrivalClock {
         self.waiting_since = None;
         if queued_at.elapsed() > ORDERING_TOLERANCE / 2 {
             self.stalled_at.get_or_insert(queued_at);
+            self.resumed_at = Instant::now();
         }
     }
 
@@ -206,8 +229,9 @@ mod tests {
                 assert!(read_after_wait(clock, ORDERING_TOLERANCE / 10).await >= SECOND);
             }
         }
+        assert!(read_after_wait(&mut clock, SECOND).await >= 2 * SECOND);
         assert_eq!(
-            read_after_wait(&mut clock, ORDERING_TOLERANCE).await,
+            read_after_wait(&mut clock, 3 * SECOND).await,
             Duration::ZERO
         );
         accepted.record_response(false);
@@ -225,6 +249,37 @@ mod tests {
             read_after_wait(&mut clock, HEARTBEAT_INTERVAL).await;
         }
         assert_eq!(clock.get_arrival_interval().start, paused_at);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn retransmission_timeouts_after_a_pause_keep_its_date() {
+        for is_accepted_later in [false, true] {
+            let (mut clock, paused_at) = (start_clock(), Instant::now());
+            advance(20 * SECOND).await;
+            if is_accepted_later {
+                clock = ArrivalClock::new(clock.monitor.clone());
+            }
+            read_after_wait(&mut clock, Duration::ZERO).await;
+            for backoff_count in 0..8 {
+                read_after_wait(&mut clock, (SECOND / 5) * (1 << backoff_count)).await;
+                assert_eq!(clock.get_arrival_interval().start, paused_at);
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn pause_does_not_date_a_connection_that_received_nothing_during_it() {
+        let mut clock = start_clock();
+        read_after_wait(&mut clock, Duration::ZERO).await;
+        clock.record_empty_socket();
+        advance(20 * SECOND).await;
+        let mut accepted = ArrivalClock::new(clock.monitor.clone());
+        for clock in [&mut clock, &mut accepted] {
+            assert_eq!(
+                read_after_wait(clock, ORDERING_TOLERANCE).await,
+                Duration::ZERO
+            );
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -266,7 +321,9 @@ mod tests {
         clock.record_queue_delay(queued_at);
         read_after_wait(&mut clock, Duration::ZERO).await;
         assert_eq!(clock.get_arrival_interval().start, queued_at);
-        let age = read_after_wait(&mut clock, ORDERING_TOLERANCE).await;
+        read_after_wait(&mut clock, MIN_DRAINED_WAIT / 2).await;
+        assert_eq!(clock.get_arrival_interval().start, queued_at);
+        let age = read_after_wait(&mut clock, MIN_DRAINED_WAIT).await;
         assert_eq!(age, Duration::ZERO);
     }
 
