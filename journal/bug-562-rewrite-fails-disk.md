@@ -7,8 +7,8 @@ that write failed the disk until a restart.
 
 **Fix.** After a media error the record keeps or gets its mark, and a repair replaces it.
 
-**Tests.** `write_error_keeps_a_damage_mark_and_does_not_fail_the_disk` failed before, as did the first form of
-`write_error_in_the_scan_of_a_quarantine_does_not_fail_the_disk`, in a case of a recovery.
+**Tests.** `write_error_keeps_a_damage_mark_and_does_not_fail_the_disk` and
+`write_error_in_the_scan_of_a_quarantine_does_not_fail_the_disk` fail without the fix.
 
 **Failed attempt.** Treating a recovery alike made acknowledged records count as damaged after one transient error, which
 `random_histories_with_faults_lose_nothing` refuses. A write error in a recovery still fails the disk.
