@@ -43,7 +43,8 @@ if three operators have denied a restore in the last 60 s. `test_gateway_answers
 the script gets 503 instead of 404. It costs listings, HEAD and deletions while four operators are unreachable; GET and PUT fail then anyway.
 A running gateway needs up to a second to learn of a restore, or 60 s if it is cut off. Commands such as `access-key revoke` do not wait.
 At first the check also held back the access keys and readiness, which failed `restored_catalog_gets_every_revocation_back`. It now applies to each request,
-except one with a revoked key.
+except one with a revoked key. A model tester also showed 503 for a GET that previous owners could serve, so those are asked too
+(`previous_owners_of_the_slot_are_asked`).
 
 **Still open** (`isolated_old_quorum`, now for nodes). A node that reaches only the old quorum ends the grace periods that began after the backup. It sees
 the same as when two replicas are down. Nodes could ask each other before each deletion, which stops collection while operators are down, and fails if they share the partition.

@@ -35,6 +35,7 @@ logs overlap, or one host wrote them in order. Others count as another history: 
 `archives_without_branches_are_combined_only_if_their_logs_overlap` fails without the rule, and the script `restore_mixes_old_histories` passes.
 
 At first a damaged generation joined every history. A model tester showed that it then gave a stale archive its date, and `--accept-loss` restored that one.
-It now joins only the history that it links to, or else the most recent. The same test covers that.
+It now joins only the history that it links to, or else the most recent. The tester also showed that renamed generations in one directory
+counted as one host's sequence, which now needs their dates. The same test covers both.
 
 **Cost.** An archive from before level 5 that is merely stale is refused too, until it is left out or the loss is accepted.

@@ -7,6 +7,7 @@ use coravel_transport::{PermanentRevocations, StreamOptions};
 use coravel_types::{ClusterMap, FeatureLevel, NodeId, NodeState, Slot};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::SliceRandom;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -16,6 +17,7 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// While no node of a slot has answered, one more is asked at this interval.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_NODES_PER_SLOT: usize = 8;
+const MAX_PREVIOUS_OWNERS_PER_SLOT: usize = 2;
 
 impl NodeClient {
     /// Gets the answer of one random node of each slot. If enough of them have left the incarnation
@@ -87,15 +89,39 @@ fn choose_nodes(map: &ClusterMap, slot: Slot) -> Vec<NodeId> {
     let nodes = (map.nodes.iter())
         .filter(|(id, record)| Some(id.operator) == operator && record.state == NodeState::In);
     let mut nodes = Vec::from_iter(nodes.map(|(&id, _)| id));
+    // They serve reads while the owners are down.
+    let previous_owners = (map.previous_owners.iter()).filter(|((_, other), _)| *other == slot);
+    let mut previous_owners = BTreeSet::from_iter(previous_owners.flat_map(|it| it.1).copied());
+    previous_owners.retain(|id| !nodes.contains(id));
+    let mut previous_owners = Vec::from_iter(previous_owners);
+    previous_owners.shuffle(&mut rand::rng());
+    previous_owners.truncate(MAX_PREVIOUS_OWNERS_PER_SLOT);
     nodes.shuffle(&mut rand::rng());
-    nodes.truncate(MAX_NODES_PER_SLOT);
+    nodes.truncate(MAX_NODES_PER_SLOT - previous_owners.len());
+    nodes.extend(previous_owners);
     nodes
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use coravel_types::{GroupId, OperatorId};
     use std::cell::Cell;
+
+    #[test]
+    fn previous_owners_of_the_slot_are_asked() {
+        let mut map = ClusterMap::default();
+        let nodes = [0, 1].map(|operator| NodeId {
+            operator: OperatorId(operator),
+            index: 0,
+        });
+        for group in 0..3 {
+            for (slot, node) in Slot::ALL.into_iter().zip(nodes) {
+                (map.previous_owners).insert((GroupId(group), slot), vec![node]);
+            }
+        }
+        assert_eq!(choose_nodes(&map, Slot::ALL[1]), [nodes[1]]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn next_node_is_asked_only_while_no_node_has_answered() {

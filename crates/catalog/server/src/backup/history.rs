@@ -70,6 +70,9 @@ impl LinkableGeneration<'_> {
         let (first, second) = (self.generation, other.generation);
         let time_order = first.created_unix_ms.cmp(&second.created_unix_ms);
         let is_in_sequence = first.path.parent() == second.path.parent()
+            // A renamed generation has no time.
+            && first.created_unix_ms.min(second.created_unix_ms) > 0
+            && time_order.is_ne()
             && time_order != second.next_index.cmp(&first.next_index);
         (self.has_branch && other.has_branch)
             || is_in_sequence

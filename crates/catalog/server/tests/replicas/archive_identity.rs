@@ -325,6 +325,17 @@ async fn archives_without_branches_are_combined_only_if_their_logs_overlap() {
     let summary = restore_paths(&cluster, &[&lost, &current], true).unwrap();
     assert_eq!(summary.restored_position.index, expected);
 
+    // Renamed generations have no date, so one directory does not make them a sequence.
+    let copies = cluster.get_path("copies");
+    fs::create_dir(&copies).unwrap();
+    copy_directory(&list_paths(&lost)[0], &copies.join("first"));
+    copy_directory(&list_paths(&current)[0], &copies.join("second"));
+    let result = restore_paths(&cluster, &[&copies], false);
+    assert!(
+        matches!(result, Err(ReplicaError::OmittedCommits { .. })),
+        "{result:?}"
+    );
+
     // A damaged generation lends its date to no other history.
     let damaged = cluster.get_path("damaged");
     copy_directory(&current, &damaged);
