@@ -44,7 +44,8 @@ the script gets 503 instead of 404. It costs listings, HEAD and deletions while 
 A running gateway needs up to a second to learn of a restore, or 60 s if it is cut off. Commands such as `access-key revoke` do not wait.
 At first the check also held back the access keys and readiness, which failed `restored_catalog_gets_every_revocation_back`. It now applies to each request,
 except one with a revoked key. A model tester also showed 503 for a GET that previous owners could serve, so those are asked too
-(`previous_owners_of_the_slot_are_asked`).
+(`previous_owners_of_the_slot_are_asked`). And on a link with a round trip of 1.6 s no check succeeded, so a second one now waits 20 s for replies
+while the short ones fail (`slow_replies_keep_the_incarnation_confirmed`).
 
 **Still open** (`isolated_old_quorum`, now for nodes). A node that reaches only the old quorum ends the grace periods that began after the backup. It sees
 the same as when two replicas are down. Nodes could ask each other before each deletion, which stops collection while operators are down, and fails if they share the partition.

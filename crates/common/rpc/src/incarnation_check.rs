@@ -13,7 +13,6 @@ use tokio::time::{sleep, timeout};
 
 /// The result is permanent, so three operators that collude must not cause it.
 const MIN_WITNESS_COUNT: usize = 4;
-const REPLY_TIMEOUT: Duration = Duration::from_secs(1);
 /// While no node of a slot has answered, one more is asked at this interval.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_NODES_PER_SLOT: usize = 8;
@@ -23,7 +22,7 @@ impl NodeClient {
     /// Gets the answer of one random node of each slot. If enough of them have left the incarnation
     /// of the map, this process never uses it again. Returns false if too few slots answer to
     /// decide that.
-    pub async fn check_incarnation(&self) -> bool {
+    pub async fn check_incarnation(&self, reply_timeout: Duration) -> bool {
         let map = self.get_view().get_map();
         if map.membership.feature_level < FeatureLevel::STRICT_RECOVERY || map.groups.is_empty() {
             return true;
@@ -36,7 +35,7 @@ impl NodeClient {
             let ask_node = move |node| async move {
                 self.call_node(node, slot, request, options()).await.ok()
             };
-            fetch_first_answer(choose_nodes(&map, slot), ask_node)
+            fetch_first_answer(choose_nodes(&map, slot), ask_node, reply_timeout)
         };
         let mut replies: FuturesUnordered<_> = (Slot::ALL.into_iter()).map(ask_slot).collect();
         drop(map);
@@ -67,10 +66,11 @@ impl NodeClient {
     }
 }
 
-/// Returns `None` if none of `nodes` answers within `REPLY_TIMEOUT`.
+/// Returns `None` if none of `nodes` answers within `reply_timeout`.
 async fn fetch_first_answer<N, F: Future<Output = Option<bool>>>(
     nodes: Vec<N>,
     ask_node: impl Fn(N) -> F,
+    reply_timeout: Duration,
 ) -> Option<bool> {
     let calls = FuturesUnordered::new();
     for (index, node) in (0..).zip(nodes) {
@@ -81,7 +81,7 @@ async fn fetch_first_answer<N, F: Future<Output = Option<bool>>>(
         });
     }
     let mut answers = calls.filter_map(std::future::ready);
-    timeout(REPLY_TIMEOUT, answers.next()).await.ok()?
+    timeout(reply_timeout, answers.next()).await.ok()?
 }
 
 fn choose_nodes(map: &ClusterMap, slot: Slot) -> Vec<NodeId> {
@@ -125,7 +125,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn next_node_is_asked_only_while_no_node_has_answered() {
-        let call_count = &Cell::new(0);
+        let (call_count, reply_timeout) = (&Cell::new(0), Duration::from_secs(1));
         let ask_node = |node| async move {
             call_count.set(call_count.get() + 1);
             match node {
@@ -135,9 +135,15 @@ mod tests {
             }
         };
         let nodes = vec!["unreachable", "failing", "running", "running"];
-        assert_eq!(fetch_first_answer(nodes, ask_node).await, Some(true));
+        assert_eq!(
+            fetch_first_answer(nodes, ask_node, reply_timeout).await,
+            Some(true)
+        );
         assert_eq!(call_count.get(), 3);
         let nodes = vec!["unreachable", "failing"];
-        assert_eq!(fetch_first_answer(nodes, ask_node).await, None);
+        assert_eq!(
+            fetch_first_answer(nodes, ask_node, reply_timeout).await,
+            None
+        );
     }
 }

@@ -28,6 +28,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 const INCARNATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the delay of a client's start, and of the next check, while nodes are silent.
+const SHORT_REPLY_TIMEOUT: Duration = Duration::from_secs(1);
+/// On a congested link, every reply takes longer than `SHORT_REPLY_TIMEOUT`.
+const LONG_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+/// Checks with `LONG_REPLY_TIMEOUT` run while the last confirmation is older than this.
+const LONG_CHECK_THRESHOLD: Duration = Duration::from_secs(5);
 /// Shorter than the time that an administrator needs to restore a catalog.
 const MAX_INCARNATION_CONFIRMATION_AGE: Duration = Duration::from_secs(60);
 /// Covers one more check, as after a pause of the process.
@@ -58,6 +64,39 @@ pub(crate) struct ClientState {
     incarnation_confirmed_at: watch::Sender<Option<Instant>>,
     lease_maintenance: TaskTracker,
     shutdown: CancellationToken,
+}
+
+/// Calls `check` with a reply timeout, and records the start of each call that returns true. Cancels
+/// `first_check` after the first call. Never returns.
+async fn run_incarnation_checks<F: Future<Output = bool>>(
+    check: impl Fn(Duration) -> F,
+    confirmed_at: &watch::Sender<Option<Instant>>,
+    first_check: &CancellationToken,
+) {
+    let run_check = async |reply_timeout| {
+        let start = Instant::now();
+        if check(reply_timeout).await {
+            confirmed_at.send_modify(|time| *time = (*time).max(Some(start)));
+        }
+    };
+    let short_checks = async {
+        loop {
+            run_check(SHORT_REPLY_TIMEOUT).await;
+            first_check.cancel();
+            tokio::time::sleep(INCARNATION_CHECK_INTERVAL).await;
+        }
+    };
+    let long_checks = async {
+        first_check.cancelled().await;
+        loop {
+            let time = *confirmed_at.borrow();
+            if time.is_none_or(|time| time.elapsed() > LONG_CHECK_THRESHOLD) {
+                run_check(LONG_REPLY_TIMEOUT).await;
+            }
+            tokio::time::sleep(INCARNATION_CHECK_INTERVAL).await;
+        }
+    };
+    tokio::join!(short_checks, long_checks);
 }
 
 impl Drop for ClientState {
@@ -145,14 +184,8 @@ impl Client {
                 maps.wait_for(|map| map.version != MapVersion::default())
                     .await,
             );
-            loop {
-                let start = Instant::now();
-                if nodes.check_incarnation().await {
-                    confirmed_at.send_replace(Some(start));
-                }
-                first_check.cancel();
-                tokio::time::sleep(INCARNATION_CHECK_INTERVAL).await;
-            }
+            let check = |reply_timeout| nodes.check_incarnation(reply_timeout);
+            run_incarnation_checks(check, &confirmed_at, &first_check).await;
         });
     }
 
@@ -286,5 +319,23 @@ impl Client {
     ) -> Result<T> {
         let content = open_document(&self.get_keyring(), label, context, sealed)?;
         Ok(postcard::from_bytes(&content).map_err(SealError::from)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_replies_keep_the_incarnation_confirmed() {
+        let (confirmed_at, first_check) = (watch::Sender::default(), CancellationToken::new());
+        let check = async |reply_timeout| {
+            let reply = tokio::time::sleep(Duration::from_secs(8));
+            timeout(reply_timeout, reply).await.is_ok()
+        };
+        let checks = run_incarnation_checks(check, &confirmed_at, &first_check);
+        (timeout(5 * MAX_INCARNATION_CONFIRMATION_AGE, checks).await).unwrap_err();
+        let age = confirmed_at.borrow().unwrap().elapsed();
+        assert!(age < MAX_INCARNATION_CONFIRMATION_AGE / 2, "{age:?}");
     }
 }
