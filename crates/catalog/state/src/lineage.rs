@@ -12,8 +12,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Stands for every ancestor that a restore by release 0.2.0 or earlier did not record.
 const UNRECORDED: CatalogIncarnation = CatalogIncarnation(0);
-/// A restore applies `StartRestoredIncarnation` and `SetCatalogAddresses`.
-const RESTORE_COMMAND_COUNT: u64 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct Lineage {
@@ -23,6 +21,9 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// A restore applies `StartRestoredIncarnation` and `SetCatalogAddresses`.
+    pub const RESTORE_COMMAND_COUNT: u64 = 2;
+
     /// Returns the lineage of a state without a lineage row.
     pub(crate) fn from_header(header: &Header) -> Self {
         let index = CommitIndex(header.incarnation_started_at.0.saturating_sub(1));
@@ -79,6 +80,6 @@ impl StateMachine {
     pub fn has_commands_after_restore(&self) -> bool {
         let view = self.get_view();
         let header = &view.state.header;
-        header.index.0 >= header.incarnation_started_at.0 + RESTORE_COMMAND_COUNT
+        header.index.0 >= header.incarnation_started_at.0 + Lineage::RESTORE_COMMAND_COUNT
     }
 }

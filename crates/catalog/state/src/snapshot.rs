@@ -79,6 +79,8 @@ pub struct SnapshotSummary {
     pub position: CatalogPosition,
     /// Whether the incarnation was started by a restore.
     pub is_restored: bool,
+    /// The incarnation's first commit.
+    pub started_at: CommitIndex,
     pub lineage: Lineage,
     pub branches: Branches,
     pub raft_metadata: Option<Vec<u8>>,
@@ -115,6 +117,7 @@ impl SnapshotSummary {
             is_format1,
             position: header.get_position(),
             is_restored: header.incarnation_started_at > CommitIndex(1),
+            started_at: header.incarnation_started_at,
             lineage: lineage.unwrap_or_else(|| Lineage::from_header(&header)),
             branches,
             raft_metadata,

@@ -5,6 +5,7 @@ use super::sources::Sources;
 use coravel_catalog_state::{Branches, Lineage};
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::history::BranchId;
+use coravel_types::CommitIndex;
 
 /// What a snapshot and the logs after it say about their commits.
 #[derive(Clone)]
@@ -13,8 +14,8 @@ pub struct ArchivedHistory {
     pub branches: Branches,
     /// The last readable commit.
     pub end: CatalogPosition,
-    /// An estimate of that commit's wall clock time, or 0 if the logs have no command.
-    pub end_unix_ms: u64,
+    /// The incarnation's first commit.
+    pub started_at: CommitIndex,
 }
 
 impl ArchivedHistory {
@@ -22,6 +23,11 @@ impl ArchivedHistory {
     pub fn read_generation(generation: &Generation) -> Option<Self> {
         let sources = Sources::from_generations(vec![generation.clone()]);
         sources.read_history().ok()?
+    }
+
+    /// Returns false for a restore that was abandoned before it served.
+    pub fn has_commands_after_restore(&self) -> bool {
+        self.end.index.0 >= self.started_at.0 + Lineage::RESTORE_COMMAND_COUNT
     }
 
     pub fn conflicts_with_branches(&self, branches: &Branches) -> bool {

@@ -13,7 +13,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use walkdir::WalkDir;
 
-/// The Unix times in milliseconds of the last generation, branch or commit, and of the last branch.
+/// The Unix times in milliseconds of the last generation or branch, and of the last branch.
 pub type Recency = (u64, u64);
 
 /// One history of an incarnation.
@@ -33,7 +33,7 @@ impl ArchivedIncarnation {
         self.history.as_ref().is_some_and(|history| {
             let end = history.end;
             if lineage.is_loss_accepted(end.incarnation) {
-                return self.get_recency() <= recency;
+                return !history.has_commands_after_restore() || self.get_recency() <= recency;
             }
             let has_index = match self.is_diverged {
                 false => lineage.includes_position(end),
@@ -48,9 +48,7 @@ impl ArchivedIncarnation {
     pub fn get_recency(&self) -> Recency {
         let branch = (self.history.as_ref()).map(|it| it.branches.get_last_branch());
         let started_unix_ms = branch.unwrap_or_default().started_unix_ms;
-        let end_unix_ms = self.history.as_ref().map_or(0, |it| it.end_unix_ms);
-        let last_unix_ms = self.created_unix_ms.max(started_unix_ms).max(end_unix_ms);
-        (last_unix_ms, started_unix_ms)
+        (self.created_unix_ms.max(started_unix_ms), started_unix_ms)
     }
 
     pub fn describe_commits(&self) -> String {

@@ -17,8 +17,6 @@ pub struct SnapshotSource {
     pub path: PathBuf,
     /// The first log index that the snapshot lacks; 0 for a backup file, which has no log.
     pub next_index: u64,
-    /// That of its generation, or 0.
-    created_unix_ms: u64,
 }
 
 #[derive(Default)]
@@ -40,7 +38,6 @@ impl Sources {
         let snapshot = SnapshotSource {
             path: path.to_owned(),
             next_index: 0,
-            created_unix_ms: 0,
         };
         Ok(Self {
             snapshots: vec![snapshot],
@@ -82,12 +79,9 @@ impl Sources {
             lineage: summary.lineage,
             branches: summary.branches,
             end: summary.position,
-            end_unix_ms: 0,
+            started_at: summary.started_at,
         };
         let (mut next_index, mut commands) = (snapshot.next_index, Vec::new());
-        // The catalog's time lags the wall clock by each period without a leader, so only its
-        // differences count. This holds a wall clock time and the catalog's time then.
-        let mut reference = None;
         while let Some(extent) = self.locate_entries(next_index)? {
             for entry in extent.read_entries()? {
                 next_index += 1;
@@ -96,18 +90,12 @@ impl Sources {
                 }
                 for command in commands.drain(..) {
                     history.end.index.0 += 1;
-                    let (LogCommand::Client { unix_ms, .. } | LogCommand::Internal { unix_ms, .. }) =
-                        command
-                    else {
-                        continue;
-                    };
                     match command {
                         LogCommand::Internal {
                             command: InternalCommand::StartBranch(branch),
                             ..
                         } => {
                             history.branches.add_branch(history.end.index, branch);
-                            reference = Some((branch.started_unix_ms, unix_ms));
                         }
                         LogCommand::Client {
                             command: Command::AcceptLoss(incarnation),
@@ -117,10 +105,6 @@ impl Sources {
                         }
                         _ => {}
                     }
-                    let (wall_unix_ms, catalog_unix_ms) =
-                        *reference.get_or_insert((snapshot.created_unix_ms, unix_ms));
-                    let elapsed_ms = unix_ms.saturating_sub(catalog_unix_ms);
-                    history.end_unix_ms = wall_unix_ms.saturating_add(elapsed_ms);
                 }
             }
         }
@@ -132,7 +116,6 @@ impl Sources {
         self.snapshots.push(SnapshotSource {
             path: get_snapshot_path(&generation.path),
             next_index: generation.next_index,
-            created_unix_ms: generation.created_unix_ms,
         });
         self.end_index = self.end_index.max(generation.next_index);
         let (log, damage) = match generation.open_log() {

@@ -395,13 +395,15 @@ async fn restore_passes_over_an_abandoned_one_whose_loss_is_accepted_in_the_log(
     let backup = cluster.get_path("backup");
     cluster.create_admin().write_backup(&backup).await.unwrap();
     cluster.crash_hosts(&[0]).await;
-    // A catalog of one host, under another address, so that the two do not meet.
+    // Under other addresses, so that the two catalogs do not meet.
     let mut other = create_with_archive(NEVER);
-    other.addresses.retain(|host, _| host.0 == 0);
     other.wipe_disk(0);
     let abandoned = restore_host(&other, 0, &backup).unwrap().new_incarnation;
-    other.start_hosts(&[0]).await;
-    wait_for_archive(&other, 0).await;
+    other.spawn_host(0);
+    crate::cluster::wait_until("the abandoned restore has a generation", async || {
+        restore_paths(&other, &[&other.get_path("archive")], false).ok()
+    })
+    .await;
     other.crash_hosts(&[0]).await;
 
     let admin = cluster.create_client(coravel_types::Identity::Admin);
