@@ -13,10 +13,10 @@ the present by the client's clock. Otherwise it is 30 minutes after, twice the s
 **Cost.** A request from a clock that is over 6 s fast looks new if a proxy has queued it for as long as that error, within 3 s. A gateway cannot tell
 it from a request after a correction. A client whose clock is set back together with its gateway's gets 503 for its recent keys, for up to 30 minutes.
 
-**A gateway with a wrong clock.** A model tester showed that 503 also after a correction to a time over 3 s from the gateway's. A date now also
-counts as current within 3 s of the median of the gateway's clock and two replicas'. A gateway that is over 3 s slow asks for those every 10 s too.
-`test_client_overwrites_after_a_clock_correction_beside_a_wrong_gateway_clock` fails without that, for a fast and for a slow gateway.
+**Open: a gateway with a wrong clock.** A model tester showed that 503 also after a correction to a time over 3 s from the gateway's. Counting a date as current
+if it agrees with two replicas fixed that, but lost writes, and was undone ([bug 611](bug-611-slow-replicas-and-queued-write.md)). **Expected failure:**
+`test_client_overwrites_after_a_clock_correction_beside_a_wrong_gateway_clock`.
 
-**Open.** After a step back of 3 to 5 s, the client gets 503 for up to 4 s. Its request is the same as one from a clock that is 3 s fast and
+**Open: a small step.** After a step back of 3 to 5 s, the client gets 503 for up to 4 s. Its request is the same as one from a clock that is 3 s fast and
 that a proxy has queued for 3 s, so accepting it could undo a newer write. **Expected failure:**
 `test_client_overwrites_at_once_after_a_clock_correction_of_five_seconds`.

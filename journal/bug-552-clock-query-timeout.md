@@ -5,7 +5,7 @@ the leader dated its versions 10 minutes ahead, also for some seconds after the 
 
 **Cause.** If two replicas did not answer within 1 s, the gateway's clock counted as correct for 10 s.
 
-**Fix.** A timeout keeps the previous times of two replicas. Without any, a write repeats the query for 15 s and then gets 503: of two
+**Fix.** A timeout keeps the previous time of two replicas. Without one, a write repeats the query for 15 s and then gets 503: of two
 clocks that differ, either can be the wrong one.
 
 **Test.** `timeout_of_the_clock_query_does_not_confirm_a_fast_clock`. With real processes and nftables, the PUT was dated 600 s ahead without the

@@ -147,7 +147,7 @@ impl MutationOrdering {
         let mut ordering = Self {
             start: start.position,
             order: MutationOrder::StartOrConflict,
-            signature: build_signature(client.0.positions.read_median_unix_ms()),
+            signature: build_signature(),
             arrival: get_arrival_interval(),
             is_backdated: false,
             may_be_overtaken: true,

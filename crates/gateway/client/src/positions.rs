@@ -1,6 +1,5 @@
 //! The catalog positions that this client has known, and since when.
 
-use crate::requester::MAX_CURRENT_SKEW_S;
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::{GetPosition, PositionResponse};
 use coravel_rpc::{CatalogClient, CatalogError};
@@ -30,13 +29,12 @@ pub(crate) struct KnownPosition {
     pub queried_at: Option<Instant>,
 }
 
-/// The comparison of a wall clock that differs from one replica's with those of two replicas.
+/// The comparison of a wall clock that is ahead of one replica's with those of two replicas.
 #[derive(Clone, Copy)]
 struct ClockCheck {
     started_at: Instant,
-    is_ahead: bool,
-    /// The latest times of two replicas in ascending order, and the start of their query.
-    replica_times: Option<([u64; 2], Instant)>,
+    /// The later time of the last two replicas that answered, and the start of their query.
+    replica_time: Option<(u64, Instant)>,
 }
 
 #[derive(Default)]
@@ -44,7 +42,7 @@ pub(crate) struct PositionHistory {
     /// Ascending in time and in index, and of one incarnation.
     entries: Mutex<VecDeque<KnownPosition>>,
     last_query_at: Mutex<Option<Instant>>,
-    /// `None` while the wall clock agrees with the replica that answered last.
+    /// `None` while the wall clock is not ahead of the replica that answered last.
     clock_check: Mutex<Option<ClockCheck>>,
 }
 
@@ -59,59 +57,54 @@ impl PositionHistory {
         let min_unix_ms = read_wall_clock_ms().saturating_sub(MAX_CLOCK_LEAD_MS);
         let response = catalog.run_query(GetPosition {}).await?;
         self.record_position(response.position, queried_at);
-        let max_unix_ms = read_wall_clock_ms() + MAX_CURRENT_SKEW_S * 1000;
-        match response.unix_ms {
-            Some(unix_ms) if !(min_unix_ms..=max_unix_ms).contains(&unix_ms) => {
-                if self.start_clock_check(unix_ms < min_unix_ms) {
-                    let query = query_replica_times(catalog);
-                    Box::pin(self.refresh_replica_times(query, CLOCK_QUERY_TIMEOUT)).await;
-                }
-            }
-            _ => *self.clock_check.lock() = None,
+        if response.unix_ms.is_none_or(|it| it >= min_unix_ms) {
+            *self.clock_check.lock() = None;
+        } else if self.start_clock_check() {
+            let query = query_replica_time(catalog);
+            Box::pin(self.refresh_replica_time(query, CLOCK_QUERY_TIMEOUT)).await;
         }
         Ok(response)
     }
 
-    /// Returns whether two replicas are due to be asked, because the clock of one may be wrong.
-    fn start_clock_check(&self, is_ahead: bool) -> bool {
+    /// Returns whether two replicas are due to be asked, because the clock of one may be slow.
+    fn start_clock_check(&self) -> bool {
         let (mut check, now) = (self.clock_check.lock(), Instant::now());
         let last_start = check.map(|check| check.started_at);
         let recent_start = last_start.filter(|&time| now < time + CLOCK_QUERY_INTERVAL);
         *check = Some(ClockCheck {
             started_at: recent_start.unwrap_or(now),
-            is_ahead,
-            replica_times: check.and_then(|check| check.replica_times),
+            replica_time: check.and_then(|check| check.replica_time),
         });
         recent_start.is_none()
     }
 
-    /// Keeps the previous times if `query` has no result within `query_timeout`.
-    async fn refresh_replica_times(
+    /// Keeps the previous time if `query` has no result within `query_timeout`.
+    async fn refresh_replica_time(
         &self,
-        query: impl Future<Output = Option<[u64; 2]>>,
+        query: impl Future<Output = Option<u64>>,
         query_timeout: Duration,
     ) {
         let queried_at = Instant::now();
-        if let Ok(Some(times)) = timeout(query_timeout, query).await
+        if let Ok(Some(unix_ms)) = timeout(query_timeout, query).await
             && let Some(check) = &mut *self.clock_check.lock()
         {
-            check.replica_times = Some((times, queried_at));
+            check.replica_time = Some((unix_ms, queried_at));
         }
     }
 
     /// Fails if the wall clock is ahead of one replica's and no second replica answers, because
     /// either clock could then be the wrong one.
     pub async fn require_clock_check(&self, catalog: &CatalogClient) -> Result<(), CatalogError> {
-        self.complete_clock_check(|| query_replica_times(catalog))
+        self.complete_clock_check(|| query_replica_time(catalog))
             .await
     }
 
-    async fn complete_clock_check<F: Future<Output = Option<[u64; 2]>>>(
+    async fn complete_clock_check<F: Future<Output = Option<u64>>>(
         &self,
         start_query: impl Fn() -> F,
     ) -> Result<(), CatalogError> {
         let mut factors = CLOCK_TIMEOUT_FACTORS.into_iter();
-        let is_undecided = |check: ClockCheck| check.is_ahead && check.replica_times.is_none();
+        let is_undecided = |check: ClockCheck| check.replica_time.is_none();
         while self.clock_check.lock().is_some_and(is_undecided) {
             let factor = factors.next().ok_or_else(|| CatalogError::Unavailable {
                 reason: format!(
@@ -119,28 +112,20 @@ impl PositionHistory {
                      and no second replica answers"
                 ),
             })?;
-            Box::pin(self.refresh_replica_times(start_query(), CLOCK_QUERY_TIMEOUT * factor)).await;
+            Box::pin(self.refresh_replica_time(start_query(), CLOCK_QUERY_TIMEOUT * factor)).await;
         }
         Ok(())
-    }
-
-    /// Returns the median of the wall clock and of two replicas' clocks, if it has been compared
-    /// with them. Otherwise returns the wall clock.
-    pub fn read_median_unix_ms(&self) -> u64 {
-        let replica_times = self.clock_check.lock().and_then(|it| it.replica_times);
-        let Some((times, queried_at)) = replica_times else {
-            return read_wall_clock_ms();
-        };
-        // Both clocks and the duration are rounded down.
-        let elapsed_ms = queried_at.elapsed().as_millis() as u64 + 2;
-        let [min_unix_ms, max_unix_ms] = times.map(|unix_ms| unix_ms.saturating_add(elapsed_ms));
-        read_wall_clock_ms().clamp(min_unix_ms, max_unix_ms)
     }
 
     /// Returns the wall clock, unless it is ahead of two replicas'. A version that is dated in the
     /// future would pass its date on to the key's later versions.
     pub fn read_modified_unix_ms(&self) -> u64 {
-        read_wall_clock_ms().min(self.read_median_unix_ms())
+        let replica_time = self.clock_check.lock().and_then(|it| it.replica_time);
+        let max_unix_ms = replica_time.map_or(u64::MAX, |(unix_ms, queried_at)| {
+            // Both clocks and the duration are rounded down.
+            unix_ms.saturating_add(queried_at.elapsed().as_millis() as u64 + 2)
+        });
+        read_wall_clock_ms().min(max_unix_ms)
     }
 
     /// Keeps the history current until it is dropped. Concurrent calls share their queries.
@@ -195,14 +180,10 @@ impl PositionHistory {
     }
 }
 
-/// Returns the times of two replicas in ascending order. A replica of an old release states none.
-async fn query_replica_times(catalog: &CatalogClient) -> Option<[u64; 2]> {
-    let responses = catalog.run_query_twice(GetPosition {}).await.ok()?;
-    let times = || responses.iter().filter_map(|response| response.unix_ms);
-    Some([
-        times().min().unwrap_or(0),
-        times().max().unwrap_or(u64::MAX),
-    ])
+/// Returns the later time of two replicas. A replica of an old release states none.
+async fn query_replica_time(catalog: &CatalogClient) -> Option<u64> {
+    let [first, second] = catalog.run_query_twice(GetPosition {}).await.ok()?;
+    Some(first.unix_ms.max(second.unix_ms).unwrap_or(u64::MAX))
 }
 
 #[cfg(test)]
@@ -242,26 +223,25 @@ mod tests {
         assert_eq!(find_position(60_000), Some(build_position(2, 7)));
     }
 
-    async fn set_replica_times(history: &PositionHistory, times: [u64; 2]) {
-        history.start_clock_check(true);
-        (history.refresh_replica_times(ready(Some(times)), CLOCK_QUERY_TIMEOUT)).await;
+    async fn set_replica_time(history: &PositionHistory, unix_ms: u64) {
+        history.start_clock_check();
+        (history.refresh_replica_time(ready(Some(unix_ms)), CLOCK_QUERY_TIMEOUT)).await;
     }
 
     #[tokio::test(start_paused = true)]
     async fn timeout_of_the_clock_query_does_not_confirm_a_fast_clock() {
         let (history, unix_ms) = (PositionHistory::default(), read_wall_clock_ms());
-        assert!(history.start_clock_check(false));
         assert_eq!(history.complete_clock_check(pending).await, Ok(()));
-        assert!(!history.start_clock_check(true));
+        assert!(history.start_clock_check());
         assert!(history.complete_clock_check(pending).await.is_err());
 
         let start_slow_query = async || {
             tokio::time::sleep(3 * CLOCK_QUERY_TIMEOUT).await;
-            Some([unix_ms - 600_000; 2])
+            Some(unix_ms - 600_000)
         };
         assert_eq!(history.complete_clock_check(start_slow_query).await, Ok(()));
-        assert!(history.start_clock_check(true));
-        (history.refresh_replica_times(pending(), CLOCK_QUERY_TIMEOUT)).await;
+        assert!(history.start_clock_check());
+        (history.refresh_replica_time(pending(), CLOCK_QUERY_TIMEOUT)).await;
         assert_eq!(history.complete_clock_check(pending).await, Ok(()));
         assert_eq!(history.read_modified_unix_ms(), unix_ms - 595_998);
     }
@@ -269,10 +249,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn modification_time_is_the_earlier_of_the_two_clocks() {
         let (history, unix_ms) = (PositionHistory::default(), read_wall_clock_ms());
-        set_replica_times(&history, [unix_ms - 600_000; 2]).await;
+        set_replica_time(&history, unix_ms - 600_000).await;
         tokio::time::advance(Duration::from_secs(1)).await;
         assert_eq!(history.read_modified_unix_ms(), unix_ms - 598_998);
-        set_replica_times(&history, [unix_ms + 600_000; 2]).await;
+        set_replica_time(&history, unix_ms + 600_000).await;
         assert!((unix_ms..unix_ms + 600_000).contains(&history.read_modified_unix_ms()));
     }
 

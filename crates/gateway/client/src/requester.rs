@@ -11,7 +11,7 @@ use tokio::time::Instant;
 /// A request is not refused for its date unless it took longer than this to reach the gateway.
 const MAX_HEADER_DELAY: Duration = Duration::from_millis(500);
 /// An SDK that adopts the `Date` of a response signs within this of the gateway's clock.
-pub(crate) const MAX_CURRENT_SKEW_S: u64 = 3;
+const MAX_CURRENT_SKEW_S: u64 = 3;
 /// Twice the clock skew that a signature may have.
 const MAX_DATE_DIFFERENCE_S: u64 = 1800;
 
@@ -50,19 +50,14 @@ pub fn run_with_signed_header<F: Future>(
 
 /// Must be called on the task that started the mutation, after its last byte has been read. The
 /// transfer of the body extends the deadline, so that a slow upload still supersedes other writes.
-/// `median_unix_ms` is the current time if this gateway's clock is wrong.
-pub(crate) fn build_signature(median_unix_ms: u64) -> Option<MutationSignature> {
+pub(crate) fn build_signature() -> Option<MutationSignature> {
     let SignedHeader { date, received_at } = SIGNED_HEADER.try_get().ok()??;
     let duration = get_arrival_interval()?.end - received_at + MAX_HEADER_DELAY;
     let deadline_unix_s = date.unix_s + duration.as_millis().div_ceil(1000) as u64;
-    let is_current = [read_wall_clock_ms(), median_unix_ms]
-        .iter()
-        .any(|unix_ms| {
-            let received_unix_ms = unix_ms.saturating_sub(received_at.elapsed().as_millis() as u64);
-            date.unix_s.abs_diff(received_unix_ms / 1000) <= MAX_CURRENT_SKEW_S
-        });
+    let received_unix_ms =
+        read_wall_clock_ms().saturating_sub(received_at.elapsed().as_millis() as u64);
     // A request with a current date has waited in a queue only if its signer's clock is fast by as much.
-    let max_lead_s = if is_current {
+    let max_lead_s = if date.unix_s.abs_diff(received_unix_ms / 1000) <= MAX_CURRENT_SKEW_S {
         2 * MAX_CURRENT_SKEW_S
     } else {
         MAX_DATE_DIFFERENCE_S
