@@ -10,6 +10,7 @@ use crate::http::{
     ConnectionShares, Query, RequestState, get_header_text, is_header_parameter, parse_http_date,
 };
 use coravel_client::Client;
+use futures::future::join;
 use hyper::HeaderMap;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::S3Auth;
@@ -337,7 +338,8 @@ impl S3Access for AccessPolicy {
         if rule.right == WRITE {
             // Another gateway may have activated it, because the sealing key has been disclosed.
             if (self.client.get_keyring().list_keys()).any(|key| key.is_pending) {
-                let setting = Box::pin(ActivatedKeys::read_setting(&self.client)).await;
+                let lookup = ActivatedKeys::read_setting(&self.client);
+                let (setting, ()) = Box::pin(join(lookup, self.client.sample_position())).await;
                 setting.into_s3()?.activate_pending_keys(&self.client);
             }
             // The key may have been activated before this process started.
