@@ -109,11 +109,10 @@ impl Key {
             .add_text(key)
     }
 
+    /// Has a hash instead of `key`, so that a deletion still frees more than it adds.
     pub fn for_date_marker(bucket: BucketNumber, key: &str, signer: u32) -> Self {
-        Self::from_integer(MarkerKind::ReplacedDate as u8)
-            .add_integer(bucket.0)
-            .add_text(key)
-            .add_integer(signer)
+        let hash = blake3::hash(Self::for_object(bucket, key).add_integer(signer).as_bytes());
+        Self::from_integer(MarkerKind::ReplacedDate as u8).add_bytes(&hash.as_bytes()[..16])
     }
 
     pub fn for_bucket_marker(hospital: HospitalId, bucket: &str) -> Self {
