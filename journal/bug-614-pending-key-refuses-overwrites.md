@@ -7,4 +7,4 @@ sequential overwrites got 503.
 
 **Fix.** It reads a position concurrently, as other lookups before a write do.
 
-**Test.** Only the tester's script, which passes. It depends on a round trip of 50 to 100 ms, which a busy machine cannot guarantee, so the suite lacks it.
+**Test.** `test_distant_gateway_with_a_pending_key_overwrites` fails without the fix. The tester's script passes.

@@ -1,5 +1,6 @@
 """No gateway that has an activated key seals a new object under the superseded one."""
 
+import contextlib
 import re
 import shutil
 import subprocess
@@ -8,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import BINARY, run_command, start_cluster, wait_until
+from proxy import start_delay_proxy
 from raw_client import RawClient
 
 
@@ -46,3 +48,23 @@ def test_first_writes_of_a_gateway_with_a_pending_key_use_that_key(tmp_path):
         names = {path.name for path in output_directory.rglob("*")}
         assert "before" in names
         assert [name for name in names if name.startswith("after")] == []
+
+
+def test_distant_gateway_with_a_pending_key_overwrites():
+    with start_cluster("--gateways", 2) as cluster, contextlib.ExitStack() as proxies:
+        path, gateway = f"/{cluster.create_bucket()}/key", cluster.get_gateway(1)
+        keyring = cluster.get_gateway_file(cluster.get_gateway_config()["keyring_file"])
+        run_command(BINARY, "keyring", "add-key", "--file", keyring)
+        config = Path(gateway["config_file"])
+        for replica in cluster.list_processes(role="catalog"):
+            # One round trip is within the 100 ms in which a write must know a position, and two are not.
+            address = proxies.enter_context(start_delay_proxy(replica["listen_address"], 0.052))
+            config.write_text(config.read_text().replace(f'"{replica["listen_address"]}"', f'"{address}"'))
+        cluster.stop_process(gateway)
+        cluster.start_process(gateway)
+
+        def overwrite_through_both_gateways():
+            return all(RawClient(cluster, index).send_signed("PUT", path).status == 200 for index in [0, 1] * 4)
+
+        # A stall of the machine causes a refusal too, so a series may be repeated.
+        wait_until(overwrite_through_both_gateways, "a series without a refusal", 60)

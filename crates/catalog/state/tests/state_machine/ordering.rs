@@ -591,3 +591,18 @@ fn versions_that_wait_for_the_catalog_do_not_share_a_second_that_has_ended() {
     harness.mutate_now(first).unwrap();
     assert!(harness.mutate_now(second).is_err(), "known issue");
 }
+
+#[test]
+fn replaced_date_takes_no_space_for_its_key() {
+    let key = "k".repeat(1000);
+    let [same_signer_size, other_signer_size] = [1, 2].map(|signer| {
+        let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+        let put = build_put(&key, &harness.build_object(&[0]), Precondition::None);
+        mutate_signed(&mut harness, 1, 100, put).unwrap();
+        let deletion = build_delete(&key, Precondition::None);
+        mutate_signed(&mut harness, signer, 100, deletion).unwrap();
+        harness.export_snapshot().len()
+    });
+    let added_size = other_signer_size - same_signer_size;
+    assert!(added_size < 200, "added_size={added_size}");
+}
