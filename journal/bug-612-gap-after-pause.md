@@ -13,3 +13,4 @@ expect the later one. The tester's script passed three times, with 503 for all 3
 
 **Cost.** [Bug 443](bug-443-early-pause-refuses-upload.md) also affects senders whose gaps are below that wait. The limit is a heuristic: a longer gap inside a backlog,
 as from an outage of the link, still ends the dating. Never ending it would refuse every slow upload that meets a stall and then any other write of its key.
+**Expected failure:** `outage_inside_a_backlog_keeps_the_date_of_the_pause`.

@@ -268,6 +268,16 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[should_panic = "known issue"]
+    async fn outage_inside_a_backlog_keeps_the_date_of_the_pause() {
+        let mut clock = start_clock();
+        advance(SECOND).await;
+        read_after_wait(&mut clock, Duration::ZERO).await;
+        let age = read_after_wait(&mut clock, 3 * SECOND).await;
+        assert!(age >= SECOND, "known issue: age={age:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn pause_does_not_date_a_connection_that_received_nothing_during_it() {
         let mut clock = start_clock();
         read_after_wait(&mut clock, Duration::ZERO).await;
