@@ -36,6 +36,6 @@ logs overlap, or one host wrote them in order. Others count as another history: 
 
 At first a damaged generation joined every history. A model tester showed that it then gave a stale archive its date, and `--accept-loss` restored that one.
 It now joins only the history that it links to, or else the most recent. The tester also showed that renamed generations in one directory
-counted as one host's sequence, which now needs their dates. The same test covers both.
+counted as one host's sequence, which now needs their dates. Undated histories then tied, so the greater index now decides among them. The same test covers all three.
 
 **Cost.** An archive from before level 5 that is merely stale is refused too, until it is left out or the loss is accepted.

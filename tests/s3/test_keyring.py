@@ -133,14 +133,20 @@ def rotate_key_of_stopped_gateway(cluster):
 
 
 @pytest.mark.parametrize("operation", ["put_object", "create_multipart_upload"])
-def test_activation_is_recorded_before_the_first_write_after_a_start(cluster, s3, bucket, operation):
-    gateway, key_id = cluster.get_gateway(0), rotate_key_of_stopped_gateway(cluster)
-    cluster.spawn_process(gateway)
-    # The periodic check records the key 0.5 s after the start, so the write must not wait for readiness.
-    deadline = time.monotonic() + 30
-    while not is_listening(urllib.parse.urlsplit(s3.meta.endpoint_url).port):
-        assert time.monotonic() < deadline, "the gateway does not listen"
-        time.sleep(0.002)
+def test_activation_is_recorded_before_the_first_write_after_a_start(cluster, bucket, operation):
+    gateway, path = cluster.get_gateway(0), get_keyring_path(cluster, 0)
+    s3 = cluster.create_client(retries={"total_max_attempts": 1})
+    key_id = rotate_key_of_stopped_gateway(cluster)
+    keyring = path.read_bytes()
+    # A gateway records a key only after it has found it in its file, so a damaged file prevents that.
+    with cluster.pause_processes(cluster.list_processes(role="catalog")):
+        cluster.spawn_process(gateway)
+        wait_until(lambda: is_listening(urllib.parse.urlsplit(gateway["s3_endpoint"]).port), "the gateway's start")
+        path.write_bytes(b"damaged")
+    wait_until(lambda: cluster.is_ready(gateway), "readiness")
+    with expect_error("InternalError"):
+        getattr(s3, operation)(Bucket=bucket, Key="k")
+    path.write_bytes(keyring)
     getattr(s3, operation)(Bucket=bucket, Key="k")
     cluster.stop_process(gateway)
     wait_until(lambda: f"lacks key {key_id}" in read_readiness_problem(cluster, 1), "the keyring's problem")

@@ -69,8 +69,15 @@ impl ArchivedIncarnation {
 pub fn list_incarnations(paths: &[PathBuf]) -> Result<Vec<ArchivedIncarnation>, ReplicaError> {
     let mut incarnations = Vec::new();
     for ((_, is_diverged), generations) in group_generations(paths)? {
-        for generations in split_histories(generations) {
-            let created_unix_ms = generations.iter().map(|it| it.created_unix_ms).max();
+        let get_date = |set: &[Generation]| set.iter().map(|it| it.created_unix_ms).max();
+        let last_unix_ms = get_date(&generations);
+        let sets = split_histories(generations);
+        // Renamed generations have no date, so no other set's date may outrank them.
+        let are_dated = sets.iter().all(|set| get_date(set) > Some(0));
+        for generations in sets {
+            let created_unix_ms = get_date(&generations)
+                .filter(|_| are_dated)
+                .or(last_unix_ms);
             let sources = Sources::from_generations(generations);
             incarnations.push(ArchivedIncarnation {
                 history: sources.read_history()?,
@@ -92,6 +99,7 @@ pub fn list_incarnations(paths: &[PathBuf]) -> Result<Vec<ArchivedIncarnation>, 
             incarnation.history.is_some(),
             !is_included,
             incarnation.get_recency(),
+            incarnation.history.as_ref().map(|it| it.end.index),
         )
     });
     Ok(incarnations)

@@ -336,6 +336,13 @@ async fn archives_without_branches_are_combined_only_if_their_logs_overlap() {
         "{result:?}"
     );
 
+    // Without both dates, the greater index decides.
+    let (first, second) = (copies.join("first"), copies.join("second"));
+    for paths in [[&*first, &second], [&*second, &first], [&*first, &current]] {
+        let summary = restore_paths(&cluster, &paths, true).unwrap();
+        assert_eq!(summary.restored_position.index, lost_index);
+    }
+
     // A damaged generation lends its date to no other history.
     let damaged = cluster.get_path("damaged");
     copy_directory(&current, &damaged);
