@@ -227,12 +227,11 @@ fn entries_after_damage_in_the_same_file_stay_readable() {
     let mut bytes = fs::read(&path).unwrap();
     let record_size = (bytes.len() - MAGIC_SIZE) / entries.len();
     bytes[MAGIC_SIZE + record_size..][..record_size + 8].fill(0);
-    bytes[MAGIC_SIZE + 5 * record_size + 50] ^= 1;
     fs::write(&path, bytes).unwrap();
     let (files, damage) = LogFiles::open_damaged(directory, true).unwrap();
     assert_eq!(damage.len(), 1);
     for (index, entry) in (0..).zip(entries) {
-        let expected = [0, 3, 4, 6].contains(&index).then_some(entry);
+        let expected = [0, 3, 4, 5, 6].contains(&index).then_some(entry);
         assert!(
             files.read_entry(index).unwrap() == expected,
             "index={index}"
@@ -260,4 +259,31 @@ fn flipped_bit_in_a_format_version_is_damage_and_no_later_format() {
     }
     fs::write(directory.path().join("replica"), "CVREPL03").unwrap();
     data_dir.check_formats().unwrap();
+}
+
+#[test]
+fn records_of_another_log_inside_damage_are_not_adopted() {
+    let write_log = |term, count| {
+        let directory = tempfile::tempdir().unwrap();
+        let entries = Vec::from_iter((0..count).map(|index| build_entry(term, index, 100)));
+        let mut files = LogFiles::open(directory.path()).unwrap();
+        files.append_entries(&entries).unwrap();
+        let bytes = fs::read(get_file_path(directory.path(), 0)).unwrap();
+        (directory, bytes)
+    };
+    let ((directory, own_bytes), (_, foreign_bytes)) = (write_log(1, 10), write_log(2, 20));
+    for offset in 0..foreign_bytes.len() - 400 {
+        let mut bytes = own_bytes.clone();
+        bytes[200..204].fill(0xff);
+        bytes[204..604].copy_from_slice(&foreign_bytes[offset..][..400]);
+        bytes[604..608].fill(0xff);
+        fs::write(get_file_path(directory.path(), 0), bytes).unwrap();
+        let (files, _) = LogFiles::open_damaged(directory.path(), true).unwrap();
+        assert_eq!(files.get_indexes(), 0..10, "offset={offset}");
+        for index in 0..10 {
+            let entry = files.read_entry(index).unwrap();
+            let is_own = entry.is_none_or(|it| it == build_entry(1, index, 100));
+            assert!(is_own, "offset={offset} index={index}");
+        }
+    }
 }

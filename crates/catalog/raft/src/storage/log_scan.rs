@@ -16,8 +16,6 @@ pub const MAGIC: &[u8] = b"CVRLOG02";
 const VERSION_1_MAGIC: &[u8] = b"CVRLOG01";
 const READ_ERROR_REASON: &str = "a read fails with an I/O error";
 const READ_BLOCK_SIZE: u64 = 4096;
-/// A device can take seconds for each unreadable block.
-const MAX_READ_ERROR_COUNT: usize = 32;
 
 /// A file, or in a damaged one a run of consecutive intact records.
 pub struct LogFile {
@@ -92,71 +90,60 @@ pub struct LogScan {
 }
 
 impl LogScan {
-    /// Adds the intact records that follow the damage in each file. Another archive may supply the
-    /// entries in between.
+    /// Adds the intact records that follow the last damage in each file. Another archive may supply
+    /// the entries in between.
     pub fn index_records_after_damage(&mut self) {
-        let mut files = std::mem::take(&mut self.files);
-        while let Some(file) = files.pop_front() {
-            let end_index = files.front().map_or(u64::MAX, |it| it.first_index);
-            let is_damaged = self.damage.iter().any(|it| it.path == file.path);
-            let later_runs = is_damaged.then(|| find_later_runs(&file, end_index));
+        for file in std::mem::take(&mut self.files) {
+            let damage = self.damage.iter().find(|it| it.path == file.path);
+            let run = damage.and_then(|it| find_last_run(&file, it.lost_entries.end_index?));
             self.files.push_back(file);
-            self.files.extend(later_runs.into_iter().flatten());
+            self.files.extend(run);
         }
     }
 }
 
-/// Returns the runs that follow the first damaged entry of `file`, and precede `end_index`.
-fn find_later_runs(file: &LogFile, end_index: u64) -> Vec<LogFile> {
-    let mut runs = Vec::<LogFile>::new();
-    let mut min_index = file.get_next_index() + 1;
-    for (range_offset, bytes) in read_readable_ranges(&file.path, file.get_size()) {
-        let mut remainder = &bytes[..];
-        let get_offset = |remainder: &[u8]| range_offset + (bytes.len() - remainder.len()) as u64;
-        while !remainder.is_empty() {
-            let record = split_record(remainder).and_then(|(payload, following)| {
-                Some((decode_value::<Entry>(payload).ok()?.log_id.index, following))
-            });
-            let Some((index, following)) =
-                record.filter(|it| (min_index..end_index).contains(&it.0))
-            else {
-                remainder = &remainder[1..];
-                continue;
-            };
-            let (start, end) = (get_offset(remainder), get_offset(following));
-            match runs.last_mut() {
-                Some(run) if (run.get_next_index(), run.get_size()) == (index, start) => {
-                    run.offsets.push(end)
-                }
-                _ => runs.push(LogFile {
-                    offsets: vec![start, end],
-                    ..LogFile::new(file.path.clone(), index)
-                }),
-            }
-            (min_index, remainder) = (index + 1, following);
-        }
+/// Returns the consecutive records that end both at the end of the damaged `file` and at `end_index`.
+///
+/// A checksum does not bind a record to its file. So any other run may be a part of another log
+/// that a lost or misdirected write has left.
+fn find_last_run(file: &LogFile, end_index: u64) -> Option<LogFile> {
+    let (range_offset, bytes) = read_readable_suffix(&file.path, file.get_size())?;
+    let get_offset = |remainder: &[u8]| range_offset + (bytes.len() - remainder.len()) as u64;
+    let (mut run, mut remainder) = (None::<LogFile>, &bytes[..]);
+    while !remainder.is_empty() {
+        let record = split_record(remainder).and_then(|(payload, following)| {
+            Some((decode_value::<Entry>(payload).ok()?.log_id.index, following))
+        });
+        let Some((index, following)) = record.filter(|it| it.0 > file.get_next_index()) else {
+            (run, remainder) = (None, &remainder[1..]);
+            continue;
+        };
+        run.take_if(|it| it.get_next_index() != index);
+        let run = run.get_or_insert_with(|| LogFile {
+            offsets: vec![get_offset(remainder)],
+            ..LogFile::new(file.path.clone(), index)
+        });
+        run.offsets.push(get_offset(following));
+        remainder = following;
     }
-    runs
+    run.filter(|it| it.get_next_index() == end_index)
 }
 
-/// Returns the offset and the bytes of each range between the unreadable blocks from `offset` on.
-fn read_readable_ranges(path: &Path, mut offset: u64) -> Vec<(u64, Vec<u8>)> {
-    let Ok((size, file)) = fs::File::open(path).and_then(|it| Ok((it.metadata()?.len(), it)))
-    else {
-        return Vec::new();
-    };
-    let (mut ranges, mut bytes) = (Vec::new(), Vec::new());
-    while offset < size && ranges.len() < MAX_READ_ERROR_COUNT {
-        let end = (offset + 1).next_multiple_of(READ_BLOCK_SIZE).min(size);
-        let mut block = vec![0; (end - offset) as usize];
-        match file.read_exact_at(&mut block, offset) {
-            Ok(()) => bytes.extend(block),
-            Err(_) => ranges.push((offset - bytes.len() as u64, std::mem::take(&mut bytes))),
+/// Returns the offset and the bytes that follow both `min_offset` and the last unreadable block.
+fn read_readable_suffix(path: &Path, min_offset: u64) -> Option<(u64, Vec<u8>)> {
+    let file = fs::File::open(path).ok()?;
+    let (mut offset, mut blocks) = (file.metadata().ok()?.len(), Vec::new());
+    while offset > min_offset {
+        let start = min_offset.max((offset - 1) / READ_BLOCK_SIZE * READ_BLOCK_SIZE);
+        let mut block = vec![0; (offset - start) as usize];
+        if file.read_exact_at(&mut block, start).is_err() {
+            break;
         }
-        offset = end;
+        blocks.push(block);
+        offset = start;
     }
-    ranges.push((offset - bytes.len() as u64, bytes));
-    ranges
+    blocks.reverse();
+    Some((offset, blocks.concat()))
 }
 
 /// What follows the intact records of a file.
