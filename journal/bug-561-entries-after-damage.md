@@ -5,7 +5,7 @@ different entries of one log file. Together they held every entry, but the resto
 
 **Cause.** The scan of a file ended at its first damage.
 
-**Fix.** For an archive it continues at the next record that has a valid checksum and a later index, and reads around up to 32 unreadable blocks.
+**Fix.** For an archive it also uses the records between the last damage and the end of the file. A first form used every later record, which was [bug 620](bug-620-foreign-log-block.md).
 The first damaged entry is never taken from that file, so one archive alone restores what it did before.
 
 **Tests.** `entries_after_damage_in_the_same_file_stay_readable` and `archives_with_damage_at_different_entries_of_one_log_file_are_combined` failed

@@ -145,10 +145,17 @@ impl Sources {
     pub fn check_logs_agree(&self) -> Result<(), ReplicaError> {
         for (log_index, first) in self.logs.iter().enumerate() {
             for second in &self.logs[..log_index] {
-                let end_index = first.get_indexes().end.min(second.get_indexes().end);
-                let index = end_index.saturating_sub(1);
-                if let (Some(first_entry), Some(second_entry)) =
-                    (first.read_entry(index)?, second.read_entry(index)?)
+                let [left, right] = [first, second].map(LogFiles::get_indexes);
+                let is_shared = |&index: &u64| {
+                    first
+                        .find_file_end(index)
+                        .and(second.find_file_end(index))
+                        .is_some()
+                };
+                let mut overlap = left.start.max(right.start)..left.end.min(right.end);
+                if let Some(index) = overlap.rfind(is_shared)
+                    && let (Some(first_entry), Some(second_entry)) =
+                        (first.read_entry(index)?, second.read_entry(index)?)
                     && first_entry != second_entry
                 {
                     let reason = format!(
@@ -184,5 +191,39 @@ impl Sources {
         let locate = |log: &LogFiles| log.locate_entries(next_index..u64::MAX, REPLAY_BATCH_BYTES);
         let mut extents = self.logs.iter().filter_map(|log| locate(log).transpose());
         extents.next().transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_catalog_raft::types::{Entry, LeaderId, LogId};
+
+    #[test]
+    fn divergence_is_found_if_a_log_ends_inside_the_damage_of_another() {
+        let mut sources = Sources::default();
+        let directories = [(1, 10), (2, 6)].map(|(term, count)| {
+            let directory = tempfile::tempdir().unwrap();
+            let entries = Vec::from_iter((0..count).map(|index| {
+                let node_id = Default::default();
+                let log_id = LogId::new(LeaderId { term, node_id }, index);
+                let payload = EntryPayload::Blank;
+                Entry { log_id, payload }
+            }));
+            let mut log = LogFiles::open(directory.path()).unwrap();
+            log.append_entries(&entries).unwrap();
+            directory
+        });
+        let path = directories[0].path().join(format!("{:020}.log", 0));
+        let mut bytes = fs::read(&path).unwrap();
+        let size = bytes.len();
+        bytes[size / 3..size * 2 / 3].fill(0);
+        fs::write(path, bytes).unwrap();
+        for directory in &directories {
+            let (log, _) = LogFiles::open_damaged(directory.path(), true).unwrap();
+            sources.logs.push(log);
+        }
+        let error = sources.check_logs_agree().unwrap_err().to_string();
+        assert!(error.contains("differs from"), "{error}");
     }
 }

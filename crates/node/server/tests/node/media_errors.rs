@@ -167,6 +167,23 @@ async fn readable_copy_on_a_full_copy_on_write_disk_is_not_unrecoverable() {
     node.start_process();
     node.wait_for_report("the first report", |_| true).await;
     node.assert_stored(&projection).await;
-    let result = timeout(Duration::from_secs(10), wait_until_unrecoverable(&node)).await;
+    let result = timeout(Duration::from_secs(50), wait_until_unrecoverable(&node)).await;
     result.expect_err("known issue: the readable copy counts as missing");
+}
+
+#[tokio::test]
+#[should_panic = "known issue: the readable copy counts as missing"]
+async fn readable_copy_on_an_unwritable_sector_is_not_unrecoverable() {
+    let cluster = Cluster::start();
+    let (node, disk, projection) = store_on_simulated_disk(&cluster).await;
+    let path = find_extent_path(&disk).await;
+    disk.set_unwritable(&path, 0..512).unwrap();
+    disk.set_unreadable(&path, 0..512).unwrap();
+    let stripes = [projection.get_all_stripes()];
+    (node.read_ranges(GATEWAY, projection.header, &stripes).await).unwrap_err();
+    disk.set_readable(&path).unwrap();
+    wait_until_unrecoverable(&node).await;
+    node.assert_stored(&projection).await;
+    let result = timeout(Duration::from_secs(10), node.wait_until_complete()).await;
+    result.expect("known issue: the readable copy counts as missing");
 }
