@@ -137,6 +137,7 @@ mod tests {
             })),
             next_cursor: None,
             offering_nodes: Vec::new(),
+            nodes_with_unnamed_failures: Vec::new(),
             unconfirmed_segments: Vec::from_iter(
                 cases.map(|(_, ids)| ids.iter().copied().map(build_segment).collect()),
             ),

@@ -349,6 +349,10 @@ pub struct AffectedObjectPage {
     /// The nodes whose `offered_group_count` is not 0. They may store what the owners lack.
     #[cbor(n(3), default)]
     pub offering_nodes: Vec<NodeId>,
+    /// The nodes whose `repair.unrecoverable_count` exceeds the length of `unrecoverable_segments`.
+    /// The pages omit an object whose damage only such an unnamed failure shows.
+    #[cbor(n(4), default)]
+    pub nodes_with_unnamed_failures: Vec<NodeId>,
 }
 
 /// A segment that may have four reachable projections, although the reports do not show them.

@@ -91,9 +91,11 @@ async fn print_affected_objects(administrator: &Administrator, is_json: bool) ->
     let mut next_cursor = Some(AffectedObjectCursor::default());
     let (client, mut unknown_count) = (NodeClient::new(administrator.open_view().await?), 0);
     let mut offering_nodes = BTreeSet::new();
+    let mut nodes_with_unnamed_failures = BTreeSet::<NodeId>::new();
     while let Some(cursor) = next_cursor {
         let page = (administrator.get_catalog().list_affected_objects(cursor)).await?;
         next_cursor = page.next_cursor;
+        nodes_with_unnamed_failures.extend(&page.nodes_with_unnamed_failures);
         let page_offering_nodes = page.offering_nodes.clone();
         let (objects, count) = confirm_affected_objects(&client, page).await;
         if !objects.is_empty() {
@@ -120,6 +122,14 @@ async fn print_affected_objects(administrator: &Administrator, is_json: bool) ->
              does not assign to them ({}): repeat the drains and replacements that a catalog \
              restore has undone before you delete any object",
             format_node_names(&Vec::from_iter(offering_nodes))
+        ));
+    }
+    if !nodes_with_unnamed_failures.is_empty() {
+        print_diagnostic(format_args!(
+            "warning: this list may be incomplete, because nodes have more failed repairs than \
+             their reports name ({}): an object whose projections are stored with wrong bytes can \
+             be missing from it",
+            format_node_names(&Vec::from_iter(nodes_with_unnamed_failures))
         ));
     }
     Ok(())

@@ -2,6 +2,7 @@
 
 use super::Monitor;
 use super::coverage::{GroupBounds, GroupCoverage, RepairFailure};
+use super::node_state::NodeObservation;
 use crate::error::{StateError, StateResult};
 use crate::machine::{StateMachine, View};
 use coravel_protocol::query::{IndexCursor, LiveSegment};
@@ -186,10 +187,13 @@ impl Monitor {
     ) -> StateResult<AffectedObjectPage> {
         let mut search = Search::new(self, view);
         let (mut objects, mut unconfirmed_segments) = (Vec::new(), Vec::new());
-        let offering_nodes = (self.nodes.iter())
-            .filter(|(_, node)| node.has_offered_groups())
-            .map(|(&id, _)| id)
-            .collect();
+        let select_nodes = |predicate: fn(&NodeObservation) -> bool| {
+            let nodes = self.nodes.iter().filter(|(_, node)| predicate(node));
+            Vec::from_iter(nodes.map(|(&id, _)| id))
+        };
+        let offering_nodes = select_nodes(NodeObservation::has_offered_groups);
+        let nodes_with_unnamed_failures =
+            select_nodes(NodeObservation::has_unnamed_unrecoverable_segments);
         let mut index = start.index;
         let remaining_groups = (0..=u16::MAX).map(GroupId).zip(groups);
         for (group, bounds) in remaining_groups.skip(start.group.0.into()) {
@@ -206,6 +210,7 @@ impl Monitor {
                         next_cursor,
                         unconfirmed_segments,
                         offering_nodes,
+                        nodes_with_unnamed_failures,
                     });
                 }
                 let scan = view.scan_live_segments(group, index, ROWS_PER_SCAN)?;
@@ -224,6 +229,7 @@ impl Monitor {
             next_cursor: None,
             unconfirmed_segments,
             offering_nodes,
+            nodes_with_unnamed_failures,
         })
     }
 }

@@ -58,3 +58,27 @@ fn page_names_the_nodes_that_offer_groups() {
     leader.send_report(node, |report| report.offered_group_count = 1);
     assert_eq!(read_first_page(&mut leader).offering_nodes, [node]);
 }
+
+#[test]
+fn page_names_the_nodes_with_unnamed_repair_failures() {
+    let mut leader = Leader::new();
+    let segment = crate::harness::get_first_segment(&leader.harness.put_object("a"));
+    let node = leader.harness.get_owner(0, 0);
+    for (unrecoverable_count, named_count, expected) in [
+        (1, 1, None),
+        (2, 1, Some(node)),
+        (16, 16, None),
+        (17, 17, Some(node)),
+    ] {
+        leader.send_report(node, |report| {
+            report.repair.unrecoverable_count = unrecoverable_count;
+            report.unrecoverable_segments = vec![segment; named_count];
+        });
+        let nodes = read_first_page(&mut leader).nodes_with_unnamed_failures;
+        assert_eq!(
+            nodes,
+            expected.as_slice(),
+            "unrecoverable_count={unrecoverable_count}"
+        );
+    }
+}

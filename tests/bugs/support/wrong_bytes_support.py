@@ -1,0 +1,54 @@
+"""Helpers of the scripts in which nodes store wrong bytes with valid checksums."""
+
+import random
+import re
+import shutil
+import subprocess
+
+from harness import wait_until
+from known_support import list_extents
+from restore_support import check_precondition
+
+EMPTIED_NODE = "op0-node0"
+# Adding the generator polynomial of CRC64-NVME leaves a block's checksum unchanged.
+POLYNOMIAL = (0x9A6C9329AC4BC9B5 << 1 | 1).to_bytes(9, "little")
+
+
+def corrupt_blocks(path):
+    content = bytearray(path.read_bytes())
+    for match in list(re.finditer(b"CORAVELP", bytes(content))):
+        for offset in random.sample(range(match.start() + 512, match.start() + 5500, 64), 40):
+            for index, value in enumerate(POLYNOMIAL):
+                content[offset + index] ^= value
+    with open(path, "r+b") as file:
+        file.write(content)
+
+
+def put_damaged_objects(cluster, object_count):
+    """Store objects, stop and empty EMPTIED_NODE, and corrupt the projections of two other operators."""
+    objects = cluster.put_objects([f"study{index}" for index in range(object_count)])
+    check_precondition(cluster.wait_for_redundancy(30), "no full redundancy after 30 s")
+    cluster.kill_process(EMPTIED_NODE)
+    shutil.rmtree(cluster.processes[EMPTIED_NODE]["data_dir"])
+    for path in list_extents(cluster, "op1-node0") + list_extents(cluster, "op2-node0"):
+        corrupt_blocks(path)
+    return objects
+
+
+def provoke_repair_failures(cluster, object_count):
+    """Store damaged objects, and wait until the catalog counts a failed repair for each."""
+    objects = put_damaged_objects(cluster, object_count)
+    cluster.start_process(EMPTIED_NODE)
+
+    def have_repairs_failed():
+        return cluster.get_status()["repair"]["unrecoverable_count"] >= object_count
+
+    check_precondition(wait_until(have_repairs_failed, 30), "not every repair has failed after 30 s")
+    check_precondition(len(cluster.list_failed_reads(objects)) == object_count, "a GET succeeded")
+
+
+def list_unrecoverable_objects(cluster):
+    """Return the number of objects that `status --unrecoverable` lists, and its standard error."""
+    command = [cluster.binary, "status", "--unrecoverable", "--config", cluster.description["admin_config"]]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
+    return result.stdout.count("s3://"), result.stderr
