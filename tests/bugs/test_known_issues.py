@@ -15,7 +15,7 @@ import pytest
 DIRECTORY = Path(__file__).parent
 CASES = sorted(path.stem for path in DIRECTORY.glob("cases/*.py"))
 # These must pass.
-FIXED_CASES = {"bad_archive_directory", "full_catalog"}
+FIXED_CASES = {"bad_archive_directory", "full_catalog", "incomplete_list_warning"}
 EXPECTED_FAILURE = pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)
 # Below the ports that `dev up` selects by itself.
 FIRST_PORT, PORTS_PER_CASE = 1100, 250
