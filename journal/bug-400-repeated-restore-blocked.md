@@ -16,5 +16,5 @@ describes, and the prober removes each host's present offset. That alone was a r
 abandoned restore in the future, and gained replicas. So the restore must be the later event with and without the correction
 (`abandoned_restore_gains_no_replica_under_a_skewed_or_stepped_clock`).
 
-**Still open** (`intended_restore_gains_replicas_beside_a_fast_clock`). A constant offset and a stepped clock look alike, so beside a fast clock
+**Still open** (`intended_restore_gains_replicas_beside_a_fast_clock`). A constant offset and a stepped clock look alike, so beside a clock that is ahead or was set back,
 an intended restore waits, and the empty replicas log the host to stop.
