@@ -14,6 +14,13 @@ is used up when the rows are back at their peak.
 **Tests.** `full_catalog` and `removed_rows_admit_new_data_above_the_threshold_of_deletions` fail without the fix. The first also checks
 the refusal's message. `freed_bytes_are_the_distance_from_the_peak_and_survive_a_restart` covers the count.
 
+**A regression.** A model tester showed that the first floor, a quarter of the deletions' margin, was below the charge of a cleanup on file
+systems under 2.5 GiB. Uploads took the difference, and no projection was erased any more. The floor now includes the charge of a deletion
+of 1,000 keys (`new_data_leaves_the_space_of_a_cleanup_and_of_the_largest_deletion`).
+
+**Open.** Under about 1.5 GiB, that leaves a credit only to a small state. Another model tester showed that the markers of keys of 160 bytes or more can outweigh
+the removed rows, until `tombstone_retention` has passed. **Expected failure:** `deletion_of_long_keys_frees_their_rows`.
+
 **Limits.** Rows that an earlier release removed give no credit. Deletions near their threshold are limited in rate, because each key is
 charged 32 KiB for 3 s, which keeps the log writable. At 1 MiB below the reserve of a 64 MiB file system, 1,600 objects were deleted in 40 s.
 By calculation, the default reserve of a disk of 20 GiB or more admits about 5,000 a second.

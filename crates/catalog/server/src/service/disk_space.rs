@@ -30,6 +30,8 @@ const GROWTH_FACTOR: u64 = 4;
 const GROWTH_BYTES_PER_KEY: u64 = 512;
 /// The pages that a change of one key copies, until the next checkpoint frees the old ones.
 const COPIED_BYTES_PER_KEY: u64 = 32 << 10;
+/// The keys of one `DeleteObjects` request of S3.
+const MAX_DELETED_KEY_COUNT: usize = 1000;
 /// From the warning on, the state file can grow by a third before a refill no longer fits.
 const REFILL_WARNING_FACTOR: u64 = REFILL_SIZE_FACTOR + 1;
 
@@ -76,17 +78,23 @@ impl DiskReport {
             SpaceClass::HospitalSetting => self.deletion_reserved_bytes / 2,
             SpaceClass::Control => return true,
         };
-        // Between two checkpoints, each page is copied at most once.
-        let charged_bytes = charge.growth_bytes + charge.copied_bytes.min(self.state_bytes);
-        self.free_bytes >= threshold_bytes.saturating_add(charged_bytes)
+        self.free_bytes >= threshold_bytes.saturating_add(self.sum_charge(charge))
+    }
+
+    /// Between two checkpoints, each page is copied at most once.
+    fn sum_charge(&self, charge: Charge) -> u64 {
+        charge.growth_bytes + charge.copied_bytes.min(self.state_bytes)
     }
 
     /// Returns the part of the reserve that the pages of removed rows replace. That is an estimate,
-    /// because a half-empty page is not free, so deletions keep a quarter of their margin.
+    /// because a half-empty page is not free, so deletions keep the charge of their largest command,
+    /// which exceeds that of a cleanup, and a part of their margin.
     fn compute_reuse_credit(&self) -> u64 {
         let margin_bytes = (self.reserved_bytes).saturating_sub(self.deletion_reserved_bytes);
         let reusable_bytes = self.freed_bytes.unwrap_or(0).saturating_mul(GROWTH_FACTOR);
-        reusable_bytes.min(margin_bytes - margin_bytes / 4)
+        let deletion_bytes = self.sum_charge(Charge::estimate(0, MAX_DELETED_KEY_COUNT));
+        let kept_bytes = (deletion_bytes + margin_bytes / 8).max(margin_bytes / 4);
+        reusable_bytes.min(margin_bytes.saturating_sub(kept_bytes))
     }
 
     /// The log cannot use the state file's pages, so they do not count here.
@@ -394,11 +402,11 @@ mod tests {
     #[test]
     fn removed_rows_admit_new_data_above_the_threshold_of_deletions() {
         for (free_kib, freed_kib, expected) in [
-            (3072, 0, false),
-            (3072, 250, false),
-            (3072, 300, true),
-            (2600, 1 << 20, true),
-            (2560, 1 << 20, false),
+            (3968, 0, false),
+            (3968, 30, false),
+            (3968, 50, true),
+            (3900, 1 << 20, true),
+            (3828, 1 << 20, false),
         ] {
             let mut ledger = build_ledger(&[free_kib << 10; 5]);
             for report in &mut ledger.reports {
@@ -410,6 +418,28 @@ mod tests {
                 .is_ok();
             assert_eq!(is_admitted, expected, "{free_kib} {freed_kib}");
             assert!(ledger.has_room(Deletion, Charge::estimate(100, 1)));
+        }
+    }
+
+    #[test]
+    fn new_data_leaves_the_space_of_a_cleanup_and_of_the_largest_deletion() {
+        for reserved_mib in [40, 80, 128, 1024] {
+            let mut report = DiskReport {
+                free_bytes: reserved_mib << 20,
+                reserved_bytes: reserved_mib << 20,
+                deletion_reserved_bytes: reserved_mib << 19,
+                state_bytes: 1 << 30,
+                freed_bytes: Some(1 << 30),
+                append_latency_ms: None,
+            };
+            let charges = [Limits::CURRENT.cleanup_batch_size, MAX_DELETED_KEY_COUNT]
+                .map(|key_count| Charge::estimate(0, key_count));
+            let expected = charges.map(|charge| report.has_room(Deletion, charge));
+            while report.has_room(NewData, Charge::estimate(0, 1)) {
+                report.free_bytes -= 4096;
+            }
+            let has_room = charges.map(|charge| report.has_room(Deletion, charge));
+            assert_eq!(has_room, expected, "reserved_mib={reserved_mib}");
         }
     }
 
