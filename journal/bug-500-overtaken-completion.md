@@ -11,3 +11,4 @@ could show that it followed that write. [Bug 22](bug-022-partial-deletion.md) wa
 **Test.** `overtaken_completion_is_refused_and_keeps_its_upload` fails without the fix. The tester's script found no violation, and no round in which a completion succeeded after the listing.
 
 **Cost.** A completion gets 503 if another write of its key commits during its second attempt.
+Three concurrent completions of one key gave a 503 in 75 of 120 rounds (before the fix: 0 of 60), and two gave none. All 41 retries succeeded.
