@@ -3,15 +3,17 @@
 use super::placement::{GroupChoice, PlacementInput, list_owners};
 use super::transfer::{TransferProgress, TransferSet};
 use crate::admission::get_current_tenant;
-use crate::health::NodeMonitor;
+use crate::health::{NodeMonitor, SlotNode};
 use crate::lease::{Lease, WriteLease};
 use crate::{Client, ClientError, ObjectReader, Result};
 use coravel_admission::Tenant;
 use coravel_runtime::{Buffer, PlaintextBuffer};
 use coravel_segment::{RecoveryRecord, SegmentEncoder};
 use coravel_types::{
-    Geometry, ManifestSegment, SLOT_COUNT, SegmentDescriptor, SegmentId, Slot, WRITE_QUORUM,
+    Geometry, GroupId, ManifestSegment, SLOT_COUNT, SegmentDescriptor, SegmentId, Slot,
+    WRITE_QUORUM,
 };
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::ops::Range;
 use std::sync::Arc;
@@ -352,7 +354,7 @@ async fn find_writable_group(monitor: &NodeMonitor) -> Result<GroupChoice> {
         count: 0,
         reason: "the placement groups are not placed".to_owned(),
     };
-    let mut choice = match choose_group(None) {
+    let choice = match choose_group(None) {
         Some(choice) => choice,
         None => {
             monitor.wait_for_placement().await;
@@ -362,24 +364,96 @@ async fn find_writable_group(monitor: &NodeMonitor) -> Result<GroupChoice> {
     if choice.targets.len() >= WRITE_QUORUM {
         return Ok(choice);
     }
-    let map = monitor.get_view().get_map();
-    let excluded = list_owners(&map, choice.group).filter(|owner| !choice.targets.contains(owner));
-    let probes = excluded.map(|owner| async move { (owner.node, monitor.probe_node(owner).await) });
-    let (mut probes, mut failures) = (FuturesUnordered::from_iter(probes), Vec::new());
-    while let Some((node, result)) = probes.next().await {
-        failures.extend(
-            result
-                .err()
-                .map(|error| monitor.describe_failure(node, &error)),
-        );
-        choice = choose_group(Some(choice.group)).ok_or_else(no_groups)?;
-        if choice.targets.len() >= WRITE_QUORUM {
+    let owners = list_owners(&monitor.get_view().get_map(), choice.group).collect();
+    let probe_owner = |owner: SlotNode| async move {
+        let result = monitor.probe_node(owner).await;
+        (result.map(drop)).map_err(|error| monitor.describe_failure(owner.node, &error))
+    };
+    let choose_again = |group| choose_group(Some(group));
+    probe_excluded_owners(choice, owners, probe_owner, choose_again).await
+}
+
+/// Probes each of `owners` that `choice` lacks once, and fails only if two probes fail.
+///
+/// Concurrent transfers may exclude owners from the result of `choose_group` at any time, so an
+/// owner also counts if it is in `choice` or has passed its probe.
+async fn probe_excluded_owners<F: Future<Output = Result<(), String>>>(
+    choice: GroupChoice,
+    owners: Vec<SlotNode>,
+    probe_owner: impl Fn(SlotNode) -> F,
+    choose_group: impl Fn(GroupId) -> Option<GroupChoice>,
+) -> Result<GroupChoice> {
+    let group = choice.group;
+    let (mut targets, excluded): (Vec<_>, Vec<_>) =
+        (owners.into_iter()).partition(|owner| choice.targets.contains(owner));
+    let mut probes: FuturesUnordered<_> = (excluded.into_iter())
+        .map(|owner| probe_owner(owner).map(move |result| result.map(|()| owner)))
+        .collect();
+    let mut failures = Vec::new();
+    while let Some(result) = probes.next().await {
+        match result {
+            Ok(owner) => targets.push(owner),
+            Err(failure) => failures.push(failure),
+        }
+        if let Some(choice) = choose_group(group).filter(|it| it.targets.len() >= WRITE_QUORUM) {
             return Ok(choice);
+        }
+        if targets.len() >= WRITE_QUORUM {
+            targets.sort();
+            return Ok(GroupChoice { group, targets });
         }
     }
     failures.sort();
     Err(ClientError::TooFewOperators {
-        count: choice.targets.len(),
+        count: targets.len(),
         reason: failures.join("; "),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::build_map;
+    use std::future::ready;
+
+    /// Slots 0 and 1 are excluded before the probes, and `later_excluded` after each probe.
+    fn find_target_slots(failing_slots: &[usize], later_excluded: &[usize]) -> Result<Vec<usize>> {
+        let (map, group) = (build_map(1), GroupId(0));
+        let build_choice = |excluded: &[usize]| GroupChoice {
+            group,
+            targets: list_owners(&map, group)
+                .filter(|owner| !excluded.contains(&owner.slot.to_index()))
+                .collect(),
+        };
+        let probe_owner = |owner: SlotNode| match owner.slot.to_index() {
+            index if failing_slots.contains(&index) => ready(Err(format!("slot {index}"))),
+            _ => ready(Ok(())),
+        };
+        let owners = list_owners(&map, group).collect();
+        let search = probe_excluded_owners(build_choice(&[0, 1]), owners, probe_owner, |_| {
+            Some(build_choice(later_excluded))
+        });
+        let targets = search.now_or_never().expect("no probe is pending")?.targets;
+        Ok(targets.iter().map(|it| it.slot.to_index()).collect())
+    }
+
+    #[test]
+    fn owners_excluded_during_the_probes_cause_no_refusal() {
+        assert_eq!(find_target_slots(&[], &[2, 3]).unwrap().len(), 5);
+        assert_eq!(find_target_slots(&[], &[0, 1]).unwrap().len(), 5);
+        assert_eq!(find_target_slots(&[0], &[0, 2]).unwrap(), [1, 2, 3, 4, 5]);
+    }
+
+    #[test]
+    fn current_choice_with_a_quorum_is_preferred() {
+        assert_eq!(find_target_slots(&[], &[2]).unwrap(), [0, 1, 3, 4, 5]);
+    }
+
+    #[test]
+    fn two_failed_probes_cause_an_immediate_refusal() {
+        assert!(matches!(
+            find_target_slots(&[0, 1], &[0, 1]),
+            Err(ClientError::TooFewOperators { count: 4, reason }) if reason == "slot 0; slot 1"
+        ));
+    }
 }
