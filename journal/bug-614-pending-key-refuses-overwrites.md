@@ -8,3 +8,7 @@ sequential overwrites got 503.
 **Fix.** It reads a position concurrently, as other lookups before a write do.
 
 **Test.** `test_distant_gateway_with_a_pending_key_overwrites` fails without the fix. The tester's script passes.
+It needs 16 more overwrites than refusals, because it runs in real time: without the fix 7 of 200 overwrites succeeded, and with it all 200.
+
+**Failed attempts.** A test that waited for four consecutive overwrites passed in 2 of 3 runs without the fix. With delays of up to 150 ms between
+the overwrites, 4 of 4 runs passed without it, probably because an idle gateway queries its position anyway.

@@ -63,8 +63,12 @@ def test_distant_gateway_with_a_pending_key_overwrites():
         cluster.stop_process(gateway)
         cluster.start_process(gateway)
 
-        def overwrite_through_both_gateways():
-            return all(RawClient(cluster, index).send_signed("PUT", path).status == 200 for index in [0, 1] * 4)
+        results = []
 
-        # A stall of the machine causes a refusal too, so a series may be repeated.
-        wait_until(overwrite_through_both_gateways, "a series without a refusal", 60)
+        def overwrite_through_both_gateways():
+            # No delay between writes: an idle gateway queries its position anyway, which hides the bug.
+            results.append(all(RawClient(cluster, index).send_signed("PUT", path).status == 200 for index in [0, 1]))
+            return results.count(True) - results.count(False) >= 16
+
+        # A stall of the machine can cause a refusal with the fix, and prevent one without it.
+        wait_until(overwrite_through_both_gateways, "16 more overwrites than refusals", 60)
