@@ -6,6 +6,8 @@ Clients were served. A new host that starts before the command joins.
 **Cause.** The command removes the old host from the map's addresses at once. Neither the new host's file nor the followers' probes
 then name the leader's address.
 
-**Open.** There was no time for a fix. A leader that the map no longer lists could hand over. The manual now gives the order that works.
+**Fix.** A probe's reply also has the addresses of the voters, and the prober adds those that it lacks. The field is optional, so the new host
+needs one follower of release 0.5.0. A first attempt added them to the reply's `addresses`, but that field also counts the hosts for
+the majority of a restored catalog. A handover by a leader that has left the map was the other option, and changes more.
 
-**Expected failure:** `replacement_of_running_leader`.
+**Test.** `successor_of_the_running_leader_joins_without_its_address`, which times out without the fix.

@@ -253,6 +253,10 @@ pub struct HostProbe {
     /// See `Replica::last_commit_unix_ms`.
     #[n(9)]
     pub last_commit_unix_ms: Option<u64>,
+    /// A replaced host has left `addresses`, but can lead until its successor has joined. `None`
+    /// before release 0.5.0.
+    #[n(10)]
+    pub voter_addresses: Option<Addresses>,
 }
 
 /// The space on the file system of a replica's data directory.
@@ -321,6 +325,10 @@ impl Dialer {
         self.addresses.read().keys().copied().collect()
     }
 
+    pub fn get_address(&self, host: CatalogHostId) -> Option<String> {
+        self.addresses.read().get(&host).cloned()
+    }
+
     /// Takes the addresses of the most recent map. A configured address stays, because the route to
     /// a host can differ between sites.
     pub fn update_addresses(&self, addresses: &Addresses) {
@@ -341,8 +349,9 @@ impl Dialer {
         host: CatalogHostId,
         priority: Priority,
     ) -> Result<Stream, RequestError> {
-        let address = self.addresses.read().get(&host).cloned();
-        let address = address.ok_or(RequestError::UnknownHost { host })?;
+        let address = self
+            .get_address(host)
+            .ok_or(RequestError::UnknownHost { host })?;
         let options = StreamOptions {
             class: match priority {
                 Priority::Background => coravel_types::WorkClass::Maintenance,

@@ -379,6 +379,7 @@ mod tests {
                 ancestors: (host == 0).then(BTreeSet::new),
                 unix_ms: to_time(now),
                 last_commit_unix_ms: to_time(event),
+                voter_addresses: None,
             };
             (probe.id, probe)
         };

@@ -62,6 +62,8 @@ pub async fn answer_probe(replica: &Replica, promise: Epoch) -> Result<HostProbe
     } else {
         None
     };
+    let voter_addresses = (membership.voter_ids())
+        .filter_map(|id| Some((id.host, replica.dialer.get_address(id.host)?)));
     Ok(HostProbe {
         id: replica.id,
         group: record.group,
@@ -81,6 +83,7 @@ pub async fn answer_probe(replica: &Replica, promise: Epoch) -> Result<HostProbe
         ancestors: list_ancestors(replica).map_err(|error| replica.stop_with_error(error))?,
         unix_ms: Some(read_wall_clock_ms()),
         last_commit_unix_ms: *replica.last_commit_unix_ms.lock(),
+        voter_addresses: Some(voter_addresses.collect()),
     })
 }
 
@@ -236,6 +239,10 @@ async fn probe_hosts(replica: &Replica, promise: Epoch) -> BTreeMap<ReplicaId, H
                     replica.dialer.update_addresses(&probe.addresses);
                 } else {
                     replica.dialer.add_addresses(&probe.addresses);
+                }
+                // The map's addresses come first, because an address that is known is kept.
+                if let Some(addresses) = &probe.voter_addresses {
+                    replica.dialer.add_addresses(addresses);
                 }
                 probes.insert(probe.id, probe);
             }

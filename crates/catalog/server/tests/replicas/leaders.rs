@@ -442,6 +442,20 @@ async fn replaced_host_rejoins_while_it_votes() {
 }
 
 #[tokio::test]
+async fn successor_of_the_running_leader_joins_without_its_address() {
+    let mut cluster = Cluster::start().await;
+    let (leader, address) = (cluster.find_leader().await, cluster.add_address(5));
+    replace_host(&cluster, leader, 5, address).await;
+    let leader_address = cluster.addresses.remove_entry(&CatalogHostId(leader));
+    cluster.spawn_host(5);
+    cluster.addresses.extend(leader_address);
+    let mut voters = list_other_hosts(&[leader]);
+    voters.push(5);
+    wait_for_voters(&cluster, &voters).await;
+    cluster.create_bucket("first").await;
+}
+
+#[tokio::test]
 async fn follower_that_receives_no_large_message_is_not_ready() {
     let (cluster, proxies) = start_with_proxies().await;
     let follower = list_other_hosts(&[cluster.find_leader().await])[0];
