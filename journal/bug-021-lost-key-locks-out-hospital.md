@@ -13,7 +13,7 @@ need to open the old rules. An automatic reset was rejected: a gateway whose key
 access key.
 
 **Tests:** `test_access_keys_and_cors_rules_survive_the_loss_of_the_sealing_key` fails on 0.3.0;
-`test_settings_that_are_already_sealed_under_a_lost_key_are_replaced` covers the reset. Both scripts pass unchanged.
+`test_settings_that_are_already_sealed_under_a_lost_key_are_replaced` covers the reset. Both scripts passed unchanged at that commit.
 
 **Cost:** someone with a disclosed keyring and a later catalog backup reads the access keys' IDs, descriptions and rights,
 and the CORS rules, also after a rotation. Secrets are sealed for the gateways' own keys, and are not affected. No format

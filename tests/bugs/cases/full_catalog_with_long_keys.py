@@ -1,60 +1,6 @@
 """Deleting every object must end the refusals of a full catalog, also with long keys and no metadata. Needs root."""
 
-import shutil
-import time
-from concurrent.futures import ThreadPoolExecutor
+from full_catalog_support import is_recovery_blocked
+from harness import run_case
 
-from harness import MIB, Cluster, log_message, run_case, wait_until
-
-OBJECT_COUNT = 3000
-KEY_LENGTH = 190
-RESERVED_BYTES = 16 * MIB
-SHORTAGE_BYTES = MIB // 4
-REFUSAL_MESSAGE = "disks are almost full"
-
-
-def send_upload(cluster, key):
-    return cluster.create_client(timeout_s=10).send_request("PUT", f"/scans/{str(key).zfill(KEY_LENGTH)}", b"")
-
-
-def put_object(cluster, key):
-    return send_upload(cluster, key)[0] == 200
-
-
-def find_bug():
-    with Cluster("full-catalog") as cluster:
-        for name in cluster.list_names("catalog"):
-            cluster.kill_process(name)
-            cluster.mount_tmpfs(name, "96m")
-            cluster.start_process(name)
-        client = cluster.create_client()
-        assert wait_until(lambda: client.send_request("PUT", "/scans/")[0] == 200, 60) is not None
-        pool = ThreadPoolExecutor(8)
-        try:
-            results = pool.map(lambda key: put_object(cluster, key), range(OBJECT_COUNT))
-            keys = [key for key, is_stored in enumerate(results) if is_stored]
-        finally:
-            pool.shutdown(cancel_futures=True)
-        assert len(keys) > OBJECT_COUNT / 2, f"stored_count={len(keys)}"
-        # The rows take their space at the next checkpoint.
-        time.sleep(3)
-        for mount in cluster.mounts:
-            (mount / "padding").write_bytes(bytes(shutil.disk_usage(mount).free - RESERVED_BYTES + SHORTAGE_BYTES))
-        assert wait_until(lambda: cluster.get_status()["catalog"]["is_full"], 20) is not None
-        refusal = send_upload(cluster, "new")
-        log_message(f"{refusal=}")
-        if refusal[0] != 503 or REFUSAL_MESSAGE not in repr(refusal):
-            return True
-
-        def delete_objects():
-            while keys and client.delete_keys("scans", [str(key).zfill(KEY_LENGTH) for key in keys[-20:]])[0] == 200:
-                del keys[-20:]
-            return not keys
-
-        deletion_s = wait_until(delete_objects, 120)
-        recovery_s = wait_until(lambda: put_object(cluster, "new"), 20)
-        log_message(f"undeleted_count={len(keys)} {deletion_s=} {recovery_s=}")
-        return bool(keys) or recovery_s is None
-
-
-run_case(find_bug)
+run_case(lambda: is_recovery_blocked(object_count=3000, key_length=190, headers={}, deletion_timeout_s=120))

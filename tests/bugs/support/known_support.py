@@ -1,6 +1,5 @@
 """Helpers of the cases with process and disk faults."""
 
-import collections
 import contextlib
 import ctypes
 import errno
@@ -9,15 +8,12 @@ import mmap
 import multiprocessing
 import os
 import random
-import re
 import select
 import signal
-import socket
 import struct
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -351,55 +347,6 @@ def find_leader(cluster, names=None):
         for name in names or cluster.list_names("catalog")
         if sum_metric(cluster, name, "coravel_catalog_is_leader")
     )
-
-
-class ReadLoad:
-    """connection_count clients that GET keys in a closed loop, and discard the bodies."""
-
-    def __init__(self, cluster, keys, connection_count):
-        self.is_stopped, self.statuses = False, collections.Counter()
-        for _ in range(connection_count):
-            threading.Thread(target=self.run_client, args=(cluster.create_client(), keys), daemon=True).start()
-
-    def run_client(self, client, keys):
-        buffer = bytearray(MIB)
-        while not self.is_stopped:
-            try:
-                with client.open_request("GET", f"/scans/{random.choice(keys)}", {"Connection": "close"}) as stream:
-                    status = stream.recv(12, socket.MSG_WAITALL)[9:].decode()
-                    while stream.recv_into(buffer, MIB, socket.MSG_TRUNC):
-                        pass
-            except OSError as error:
-                status = type(error).__name__
-                time.sleep(0.1)
-            self.statuses[status] += 1
-
-
-def count_projection_states(cluster, keys, slot, command="inspect"):
-    """Return how often `object inspect` or `object verify` reports each state for slot."""
-
-    def list_states(key):
-        result = run_program(
-            cluster.binary,
-            "object",
-            command,
-            f"s3://scans/{key}",
-            "--json",
-            "--config",
-            cluster.processes["gateway0"]["config_file"],
-            check=False,
-        )
-        return re.findall(r'"state":\s*"(\w+)"', result.stdout)[slot::6] or ["error"]
-
-    with ThreadPoolExecutor(8) as pool:
-        return dict(collections.Counter(state for states in pool.map(list_states, keys) for state in states))
-
-
-def run_scrub(cluster):
-    result = run_program(
-        cluster.binary, "scrub", "start", "--wait", "--config", cluster.description["admin_config"], check=False
-    )
-    return result.returncode, (result.stdout + result.stderr).strip()
 
 
 def list_extents(cluster, name):

@@ -58,13 +58,6 @@ def put_objects(cluster, keys, size, thread_count=8):
     require_precondition(all(map_keys(cluster, keys, put_object, thread_count)), "a PUT of the preload failed")
 
 
-def list_unreadable_keys(cluster, keys, size):
-    def is_readable(client, key):
-        return client.send_request("GET", f"/scans/{key}")[:2] == (200, generate_body(key, size))
-
-    return [key for key, result in zip(keys, map_keys(cluster, keys, is_readable, 16), strict=False) if not result]
-
-
 def require_redundancy(cluster, timeout_s=60):
     require_precondition(cluster.wait_for_redundancy(timeout_s) is not None, f"no full_redundancy in {timeout_s} s")
 
@@ -86,9 +79,3 @@ def replace_disk(cluster, name):
     shutil.rmtree(cluster.processes[name]["data_dir"], ignore_errors=True)
     os.mkdir(cluster.processes[name]["data_dir"], 0o700)
     start_node(cluster, name)
-
-
-def describe_status(cluster):
-    status = cluster.get_status()
-    fields = ["readable", "full_redundancy", "segments_by_reachable_projections"]
-    return {**{field: status[field] for field in fields}, **status["repair"]}
