@@ -28,3 +28,15 @@ Its first version restored the content from before the mutation, which no fsync 
 
 **Costs.** Each mutation waits for a write and one or two fsyncs, which concurrent ones share. It stops waiting after 100 ms for the write or 1 s for
 the fsync, so that a hung disk stops no writes; the record then lags.
+
+Requests a second for 4 KiB objects, in three alternating runs of 3 s on an idle 32-core virtual machine with one ext4 disk. The second
+column includes every fix up to that commit; they were not measured separately.
+
+| | 0.4.0 | 78bf73f |
+|---|---|---|
+| PUT, 1 client | 183, 190, 188 | 160, 172, 165 |
+| PUT, 32 clients | 1,675, 1,677, 1,708 | 1,513, 1,585, 1,484 |
+| GET, 1 client | 649, 659, 682 | 546, 534, 527 |
+| GET, 32 clients | 6,094, 6,581, 6,708 | 5,482, 5,776, 5,647 |
+
+With a gateway disk that took 200 ms per flush, a model tester's PUTs fell from 53 to 5 a second.
