@@ -11,7 +11,16 @@ The second then committed with the same date, so `If-Modified-Since` got 304, an
 
 **Cost.** Salvage reports the time of the last byte, which precedes `Last-Modified` by the time that the nodes took.
 
-**Open.** Both commits can also wait for a second after they were sent, as during an election, and a read can fall between them. The catalog cannot
-see that wait: its time stops without a leader, so it is not comparable with a gateway's clock. Always requiring a later second would move a busy key
-into the future, and a leader's wall clock in the log would let one fast replica do so ([bug 23](bug-023-clock-skew.md)). Neither was built. `If-Match` is not affected.
-**Expected failure:** `versions_that_wait_for_the_catalog_do_not_share_a_second_that_has_ended`.
+**Second fix.** Both commits can also wait after they were sent, and a read can fall between them. Always requiring a later second would move a busy key
+into the future. Instead, from feature level 5, the catalog marks a shared date as weak unless it can show that the commits were sequential, timely and
+of one leader. A date condition treats a weak date as changed. The leader's wall clock shows whether a commit is timely; a wrong one
+only marks more dates. The test of overlap needs no clock, and covers commits that wait together for the replicas' disks.
+
+**Tests.** `shared_date_is_weak_only_if_the_leaders_clock_is_outside_its_second`, `date_of_overlapping_commits_is_weak_for_all_versions_of_their_second` and
+`test_date_conditions_do_not_confirm_a_shared_second_that_the_leader_saw_end`, which gets 304 without the fix. Two scripts with slow catalog disks did not show this trigger on unfixed processes.
+
+**Cost.** About 6 bytes per object and delete marker. Until its next overwrite, an object with a weak date gives 200 and 412 for its own `Last-Modified`.
+
+**Open.** Two sequential, timely writes of one second keep a date that satisfies conditions, also if the second commit stalls after the leader has proposed it.
+Marking every shared date would end that, but then a plain PUT, PUT, HEAD and GET with `If-Unmodified-Since` would get 412 for as long as the version exists.
+**Expected failure:** `sequential_versions_of_one_second_differ_for_date_conditions`.

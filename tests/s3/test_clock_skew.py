@@ -2,10 +2,11 @@
 
 import shutil
 import time
+from datetime import timedelta
 
 import pytest
 
-from cluster import run_command, start_cluster, wait_until
+from cluster import expect_error, run_command, start_cluster, wait_until
 from test_queued_writes import create_earlier_client
 
 pytestmark = pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
@@ -78,3 +79,31 @@ def test_one_slow_replica_dates_no_version_in_the_past(tmp_path):
             client.put_object(Bucket=bucket, Key=clock_file.name, Body=b"scan")
             assert client.head_object(Bucket=bucket, Key=clock_file.name)["LastModified"].timestamp() > started_at - 2
             replace_text(clock_file, "+0")
+
+
+def test_date_conditions_do_not_confirm_a_shared_second_that_the_leader_saw_end():
+    with start_cluster("--gateways", 2) as cluster:
+        client, bucket = cluster.create_client(), cluster.create_bucket()
+        name = {"Bucket": bucket, "Key": "key"}
+        # To a fast leader, every commit appears delayed.
+        replicas = cluster.list_processes(role="catalog")
+        for replica in replicas:
+            cluster.stop_process(replica)
+        for replica in replicas:
+            cluster.spawn_process(add_faketime(replica, "FAKETIME=+5"))
+        path = f"/{bucket}/key"
+        wait_until(lambda: create_earlier_client(cluster, 0).send_signed("PUT", path).status == 200, "a write", 90)
+
+        def write_shared_date():
+            previous = client.head_object(**name)["LastModified"]
+            client.put_object(**name, Body=b"scan")
+            return client.head_object(**name)["LastModified"] == previous and previous
+
+        date = wait_until(write_shared_date, "two versions of one second", 90)
+        assert client.get_object(**name, IfModifiedSince=date)["Body"].read() == b"scan"
+        with expect_error("PreconditionFailed"):
+            client.get_object(**name, IfUnmodifiedSince=date, Range="bytes=2-")
+        with expect_error("PreconditionFailed"):
+            client.copy_object(Bucket=bucket, Key="copy", CopySource=name, CopySourceIfUnmodifiedSince=date)
+        with expect_error("304"):
+            client.get_object(**name, IfModifiedSince=date + timedelta(seconds=1))

@@ -293,6 +293,7 @@ impl Gateway {
             order: MutationOrder::Start,
             tags_index: None,
             signature: None,
+            proposed_unix_ms: None,
             request_id: RequestId {
                 lease: self.lease,
                 sequence,

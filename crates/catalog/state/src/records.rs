@@ -141,12 +141,18 @@ pub(crate) struct ObjectRecord {
     pub tags_start: CommitIndex,
     #[n(7)]
     pub segments: Vec<SegmentKey>,
-    /// The catalog's time at the commit. `None` below feature level 4.
+    /// The leader's wall clock at the commit. The catalog's time at feature level 4, `None` below.
     #[n(8)]
     pub committed_unix_ms: Option<u64>,
     /// The catalog's time before which `SetTags` is refused. `None` below feature level 5.
     #[n(9)]
     pub tags_locked_until_unix_ms: Option<u64>,
+    /// `None` below feature level 5.
+    #[n(10)]
+    pub committed_at: Option<CommitIndex>,
+    /// As in `LookupResponse`. False is stored as `None`.
+    #[n(11)]
+    pub is_date_weak: Option<bool>,
 }
 
 impl ObjectRecord {
@@ -154,6 +160,8 @@ impl ObjectRecord {
         VersionTimes {
             modified_unix_ms: self.summary.modified_unix_ms,
             committed_unix_ms: self.committed_unix_ms.unwrap_or(0),
+            committed_at: self.committed_at,
+            is_date_weak: self.is_date_weak,
         }
     }
 }
@@ -165,6 +173,10 @@ pub(crate) struct VersionTimes {
     pub modified_unix_ms: u64,
     #[n(1)]
     pub committed_unix_ms: u64,
+    #[n(2)]
+    pub committed_at: Option<CommitIndex>,
+    #[n(3)]
+    pub is_date_weak: Option<bool>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

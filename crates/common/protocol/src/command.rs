@@ -135,6 +135,9 @@ pub struct Mutation {
     /// `None` unless the request was signed just before it was sent. Ignored below feature level 5.
     #[n(5)]
     pub signature: Option<MutationSignature>,
+    /// The wall clock of the leader, which sets it in the log from feature level 5.
+    #[n(6)]
+    pub proposed_unix_ms: Option<u64>,
 }
 
 /// Who signed a request, and when by its own clock. The dates of one signer reveal a request that

@@ -132,6 +132,10 @@ pub struct LookupResponse {
     /// Grows with every change of this version's tags.
     #[n(3)]
     pub tags_revision: CommitIndex,
+    /// Whether a date condition must not take the version's `Last-Modified` to identify it.
+    /// `None` means false.
+    #[n(4)]
+    pub is_date_weak: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -144,6 +144,7 @@ impl Client {
             order: ordering.order,
             tags_index,
             signature: ordering.signature,
+            proposed_unix_ms: None,
         };
         let catalog = self.0.monitor.get_view().get_catalog();
         let mut outcome = Ok(());

@@ -44,6 +44,7 @@ pub struct StoredObject {
     /// The error is their key, which the keyring lacks. It may differ from the manifest's.
     tags: std::result::Result<Tags, KeyId>,
     tags_revision: CommitIndex,
+    is_date_weak: bool,
 }
 
 #[derive(Debug)]
@@ -110,6 +111,11 @@ impl StoredObject {
             .tags
             .as_ref()
             .map_err(|&id| SealError::UnknownKey(id))?)
+    }
+
+    /// Whether a client may hold an earlier version with the same `Last-Modified`.
+    pub fn has_weak_date(&self) -> bool {
+        self.is_date_weak
     }
 
     pub fn get_segments(&self) -> &[ManifestSegment] {
@@ -188,6 +194,7 @@ impl Client {
                 tags => Ok(tags?.unwrap_or_default()),
             },
             tags_revision: response.tags_revision,
+            is_date_weak: response.is_date_weak == Some(true),
         })
     }
 

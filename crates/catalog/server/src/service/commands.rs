@@ -9,12 +9,13 @@ use coravel_catalog_state::{InternalCommand, LogCommand, is_planned_command, val
 use coravel_pki::{find_operator_keys, list_public_keys};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
-use coravel_types::{CertificateChain, Identity, OperatorId};
+use coravel_runtime::read_wall_clock_ms;
+use coravel_types::{CertificateChain, FeatureLevel, Identity, OperatorId};
 
 pub async fn run_command(
     replica: &Replica,
     caller: Identity,
-    command: Command,
+    mut command: Command,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let clock = get_leadership(replica)?.clock;
     let validation = validate_command(&replica.state.get_map(), caller, &command);
@@ -39,6 +40,11 @@ pub async fn run_command(
     }
     if is_planned_command(&command) {
         return Box::pin(run_planned_command(replica, caller, command)).await;
+    }
+    if let Command::Mutate(mutation) = &mut command {
+        let level = replica.state.get_map().membership.feature_level;
+        mutation.proposed_unix_ms =
+            (level >= FeatureLevel::STRICT_RECOVERY).then(read_wall_clock_ms);
     }
     let command = LogCommand::Client {
         caller,

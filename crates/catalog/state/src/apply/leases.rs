@@ -159,6 +159,9 @@ impl Batch<'_> {
             },
             tags_index: mutation.tags_index,
             signature: mutation.signature.filter(|_| self.has_strict_recovery()),
+            proposed_unix_ms: (mutation.proposed_unix_ms)
+                .filter(|_| self.has_strict_recovery())
+                .unwrap_or(self.unix_ms),
             must_take_effect: mutation.order == MutationOrder::StartOrConflict,
         };
         let key =

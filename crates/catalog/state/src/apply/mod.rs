@@ -54,6 +54,8 @@ struct Request {
     tags_index: Option<CommitIndex>,
     /// `None` below feature level 5.
     signature: Option<MutationSignature>,
+    /// The leader's wall clock, or the catalog's time below feature level 5.
+    proposed_unix_ms: u64,
 }
 
 impl<'a> Batch<'a> {

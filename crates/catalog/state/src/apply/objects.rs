@@ -16,6 +16,8 @@ use coravel_types::{CommitIndex, FeatureLevel, VersionId};
 const HTTP_DATE_RESOLUTION_MS: u64 = 1000;
 /// The documented limit of a day. A version that is dated further ahead does not date its successors.
 const MAX_CLOCK_SKEW_MS: u64 = 86_400_000;
+/// A commit is timely if the leader's clock is at most this far outside its version's second.
+const MAX_PROPOSAL_OFFSET_MS: u64 = 100;
 /// Covers the backoff of an SDK's first retry.
 const TAGS_LOCK_DURATION_MS: u64 = 2000;
 /// Twice the clock skew that a signature may have. No gateway accepts a date that precedes an
@@ -48,6 +50,8 @@ impl ObjectWrite<'_> {
             segments,
             committed_unix_ms: None,
             tags_locked_until_unix_ms: None,
+            committed_at: None,
+            is_date_weak: None,
         }
     }
 }
@@ -103,6 +107,32 @@ impl Request {
         Ok(is_overtaken)
     }
 
+    /// Refuses a version whose `Last-Modified` precedes the last version's, or equals it although
+    /// that second has ended on the clock that dated the last version. A date condition would take
+    /// one for the other. Always requiring a later second would move a busy key into the future.
+    pub(super) fn check_modified_time(
+        &self,
+        change: &KeyChange,
+        object: &StoredManifest,
+    ) -> Result<(), Refusal> {
+        let Some(last) = change.last_times.filter(|_| !change.is_overtaken) else {
+            return Ok(());
+        };
+        let elapsed_ms = self.proposed_unix_ms.saturating_sub(last.committed_unix_ms);
+        let unix_ms = last
+            .modified_unix_ms
+            .saturating_add(elapsed_ms.min(HTTP_DATE_RESOLUTION_MS));
+        let delay_ms = (unix_ms - unix_ms % HTTP_DATE_RESOLUTION_MS)
+            .saturating_sub(object.manifest.summary.modified_unix_ms);
+        if (1..=MAX_CLOCK_SKEW_MS).contains(&delay_ms) {
+            // A rounded time would lose the elapsed fraction of a second at each overwrite.
+            return Err(Refusal::ModifiedTimeTooEarly {
+                min_unix_ms: unix_ms,
+            });
+        }
+        Ok(())
+    }
+
     /// Refuses a backdated mutation unless it follows the change with the order index `last_index`.
     pub(super) fn check_backdated_index(&self, last_index: CommitIndex) -> Result<(), Refusal> {
         match self.backdated_index {
@@ -130,7 +160,7 @@ impl Batch<'_> {
         let bucket = self.require_bucket(request, &name.bucket)?;
         let change = self.check_key_change(request, bucket, &name.key, *write.precondition)?;
         let new_segments = self.check_segments(request, write.object, 0)?;
-        self.check_modified_time(&change, write.object)?;
+        request.check_modified_time(&change, write.object)?;
         let named_at = self.get_index();
         self.add_name(request, bucket.number, &name.key)?;
         let segments = self.add_segments(new_segments, named_at)?;
@@ -331,30 +361,36 @@ impl Batch<'_> {
         })
     }
 
-    /// Refuses a version whose `Last-Modified` precedes the last version's, or equals it although
-    /// that second has ended on the clock that dated the last version. A date condition would take
-    /// one for the other. Always requiring a later second would move a busy key into the future.
-    pub(super) fn check_modified_time(
+    /// Returns whether a version shares its second with the key's last version, which may have been
+    /// read after that second. Only sequential, timely commits of one leader exclude that.
+    fn has_weak_date(
         &self,
-        change: &KeyChange,
-        object: &StoredManifest,
-    ) -> Result<(), Refusal> {
-        let Some(last) = change.last_times.filter(|_| !change.is_overtaken) else {
-            return Ok(());
-        };
-        let elapsed_ms = self.unix_ms.saturating_sub(last.committed_unix_ms);
-        let unix_ms = last
-            .modified_unix_ms
-            .saturating_add(elapsed_ms.min(HTTP_DATE_RESOLUTION_MS));
-        let delay_ms = (unix_ms - unix_ms % HTTP_DATE_RESOLUTION_MS)
-            .saturating_sub(object.manifest.summary.modified_unix_ms);
-        if (1..=MAX_CLOCK_SKEW_MS).contains(&delay_ms) {
-            // A rounded time would lose the elapsed fraction of a second at each overwrite.
-            return Err(Refusal::ModifiedTimeTooEarly {
-                min_unix_ms: unix_ms,
-            });
+        request: &Request,
+        last: VersionTimes,
+        modified_unix_ms: u64,
+    ) -> StateResult<bool> {
+        let second = modified_unix_ms / HTTP_DATE_RESOLUTION_MS;
+        if second != last.modified_unix_ms / HTTP_DATE_RESOLUTION_MS {
+            return Ok(false);
         }
-        Ok(())
+        let [min_second, max_second] = [
+            request
+                .proposed_unix_ms
+                .saturating_sub(MAX_PROPOSAL_OFFSET_MS),
+            request
+                .proposed_unix_ms
+                .saturating_add(MAX_PROPOSAL_OFFSET_MS),
+        ]
+        .map(|unix_ms| unix_ms / HTTP_DATE_RESOLUTION_MS);
+        let Some(last_index) = last
+            .committed_at
+            .filter(|&index| index <= request.order_index)
+        else {
+            return Ok(true);
+        };
+        Ok(last.is_date_weak == Some(true)
+            || !(min_second..=max_second).contains(&second)
+            || (self.tables.read_branches()?).has_start_within(last_index..self.get_index()))
     }
 
     /// Makes `record` current, or supersedes it at once if `change` is overtaken.
@@ -374,7 +410,16 @@ impl Batch<'_> {
         }
         self.save_replaced_date(&change.dates)?;
         record.tags_start = change.kept_tags_start.unwrap_or_default();
-        record.committed_unix_ms = self.has_strict_ordering().then_some(self.unix_ms);
+        record.committed_unix_ms = self
+            .has_strict_ordering()
+            .then_some(request.proposed_unix_ms);
+        record.committed_at = self.has_strict_recovery().then(|| self.get_index());
+        if let Some(last) = change.last_times
+            && self.has_strict_recovery()
+            && self.has_weak_date(request, last, record.summary.modified_unix_ms)?
+        {
+            record.is_date_weak = Some(true);
+        }
         self.tables.insert(OBJECTS, key, &record)
     }
 

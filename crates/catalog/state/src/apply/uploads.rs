@@ -100,7 +100,7 @@ impl Batch<'_> {
         let change = self.check_key_change(request, bucket, &name.key, *write.precondition)?;
         let new_segments = self.check_segments(request, write.object, segments.len())?;
         self.check_discarded_parts(request, &upload, parts)?;
-        self.check_modified_time(&change, write.object)?;
+        request.check_modified_time(&change, write.object)?;
 
         for &(part_number, _) in parts {
             (self.tables).remove(PARTS, &Key::for_part(upload.created_at, part_number))?;

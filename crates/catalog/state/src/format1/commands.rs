@@ -43,7 +43,12 @@ define_frozen! {
         request_id: RequestId,
         start: CatalogPosition,
         operation: Operation,
-    } with { order: live::MutationOrder::Start, tags_index: None, signature: None }
+    } with {
+        order: live::MutationOrder::Start,
+        tags_index: None,
+        signature: None,
+        proposed_unix_ms: None
+    }
 
     struct RequestId => live::RequestId {
         lease: LeaseId,

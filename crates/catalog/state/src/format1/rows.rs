@@ -170,7 +170,12 @@ define_frozen! {
         sealed_tags: Option<Bytes>,
         tags_start: CommitIndex,
         segments: Vec<SegmentKey>,
-    } with { committed_unix_ms: None, tags_locked_until_unix_ms: None }
+    } with {
+        committed_unix_ms: None,
+        tags_locked_until_unix_ms: None,
+        committed_at: None,
+        is_date_weak: None
+    }
 
     struct UploadRecord => live::UploadRecord {
         created_at: CommitIndex,

@@ -100,6 +100,7 @@ impl View {
             manifest,
             sealed_tags: record.sealed_tags,
             tags_revision: record.tags_start,
+            is_date_weak: record.is_date_weak,
             map_version: self.state.map.version,
         })
     }

@@ -183,6 +183,7 @@ impl Writer {
             order: MutationOrder::Start,
             tags_index: None,
             signature: None,
+            proposed_unix_ms: None,
         }))
     }
 

@@ -2,6 +2,7 @@
 
 mod access;
 mod affected_objects;
+mod dates;
 mod fixture;
 mod format1;
 mod fuzzing;

@@ -579,20 +579,6 @@ fn dates_outlast_the_deletion_of_their_bucket() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn versions_that_wait_for_the_catalog_do_not_share_a_second_that_has_ended() {
-    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
-    let [first, second] = [(); 2].map(|()| {
-        let mut object = harness.build_object(&[0]);
-        object.manifest.summary.modified_unix_ms = harness.catalog.unix_ms / 1000 * 1000;
-        build_put("a", &object, Precondition::None)
-    });
-    harness.catalog.unix_ms += 2000;
-    harness.mutate_now(first).unwrap();
-    assert!(harness.mutate_now(second).is_err(), "known issue");
-}
-
-#[test]
 fn replaced_date_takes_no_space_for_its_key() {
     let key = "k".repeat(1000);
     let [same_signer_size, other_signer_size] = [1, 2].map(|signer| {

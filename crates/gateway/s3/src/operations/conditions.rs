@@ -29,9 +29,16 @@ fn match_etag(
     }))
 }
 
-fn is_modified_since(headers: &HeaderMap, name: &str, info: &ObjectInfo) -> Option<bool> {
-    let time = parse_http_date(get_header_text(headers, name)?)?;
-    Some(convert_time(info.modified_unix_ms) > Timestamp::from(time))
+/// A date that equals a weak `Last-Modified` may be that of an earlier version.
+fn is_modified_since(
+    headers: &HeaderMap,
+    name: &str,
+    info: &ObjectInfo,
+    is_date_weak: bool,
+) -> Option<bool> {
+    let time = Timestamp::from(parse_http_date(get_header_text(headers, name)?)?);
+    let modified_time = convert_time(info.modified_unix_ms);
+    Some(modified_time > time || (is_date_weak && modified_time == time))
 }
 
 /// Evaluates the conditions whose header names start with `prefix`, in the order of RFC 9110.
@@ -40,16 +47,25 @@ pub(super) fn check_read_conditions(
     headers: &HeaderMap,
     prefix: &str,
     info: &ObjectInfo,
+    is_date_weak: bool,
 ) -> S3Result<bool> {
     let get_name = |suffix| format!("{prefix}{suffix}");
     let has_changed = match_etag(headers, &get_name("if-match"), info, false)
         .map(|is_match| !is_match)
-        .or_else(|| is_modified_since(headers, &get_name("if-unmodified-since"), info));
+        .or_else(|| {
+            is_modified_since(
+                headers,
+                &get_name("if-unmodified-since"),
+                info,
+                is_date_weak,
+            )
+        });
     if has_changed == Some(true) {
         return Err(s3_error!(PreconditionFailed, "the object has changed"));
     }
     let is_current = match_etag(headers, &get_name("if-none-match"), info, true).or_else(|| {
-        is_modified_since(headers, &get_name("if-modified-since"), info).map(|modified| !modified)
+        is_modified_since(headers, &get_name("if-modified-since"), info, is_date_weak)
+            .map(|modified| !modified)
     });
     Ok(is_current == Some(true))
 }

@@ -49,7 +49,12 @@ async fn open_source<T>(
     }
     let name = create_name(bucket, key);
     let object = client.lookup_object_for_write(&name).await.into_s3()?;
-    if check_read_conditions(&request.headers, "x-amz-copy-source-", object.get_info())? {
+    if check_read_conditions(
+        &request.headers,
+        "x-amz-copy-source-",
+        object.get_info(),
+        object.has_weak_date(),
+    )? {
         return Err(s3_error!(
             PreconditionFailed,
             "the copy source has not changed"

@@ -29,7 +29,7 @@ pub(super) async fn get_object(
     let input = &request.input;
     let name = create_name(&input.bucket, &input.key);
     let predict_range = |info: &ObjectInfo| {
-        let is_unmodified = check_read_conditions(&request.headers, "", info).ok()?;
+        let is_unmodified = check_read_conditions(&request.headers, "", info, false).ok()?;
         let selection = select_range(&request.headers, info, input.part_number).ok()?;
         (!is_unmodified).then(|| selection.unwrap_or(0..info.size))
     };
@@ -84,8 +84,12 @@ fn split_user_metadata(info: &ObjectInfo, headers: &mut HeaderMap) -> Option<Met
 }
 
 /// Fails with 412 or 304 if a condition of `request` does not hold.
-pub(super) fn enforce_read_conditions<T>(request: &S3Request<T>, info: &ObjectInfo) -> S3Result {
-    if check_read_conditions(&request.headers, "", info)? {
+pub(super) fn enforce_read_conditions<T>(
+    request: &S3Request<T>,
+    object: &StoredObject,
+) -> S3Result {
+    let info = object.get_info();
+    if check_read_conditions(&request.headers, "", info, object.has_weak_date())? {
         let mut error = S3Error::new(S3ErrorCode::NotModified);
         error.set_headers(create_object_headers(request, info)?);
         return Err(error);
@@ -101,7 +105,7 @@ fn plan_response<T>(
 ) -> S3Result<(Range<u64>, HeaderMap)> {
     let info = object.get_info();
     let mut headers = create_object_headers(request, info)?;
-    enforce_read_conditions(request, info)?;
+    enforce_read_conditions(request, object)?;
     let selection = select_range(&request.headers, info, part_number)?;
     let range = selection.clone().unwrap_or(0..info.size);
     if selection.is_some() && !range.is_empty() {

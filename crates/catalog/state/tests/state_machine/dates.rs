@@ -1,0 +1,116 @@
+//! Versions of one key whose modification times are in the same second.
+
+use crate::fixture::*;
+use crate::harness::*;
+use coravel_catalog_state::InternalCommand;
+use coravel_protocol::command::*;
+use coravel_protocol::history::{Branch, BranchId};
+use coravel_types::FeatureLevel;
+
+fn put_version_from(
+    harness: &mut Harness,
+    start: CatalogPosition,
+    modified_unix_ms: u64,
+    proposed_unix_ms: u64,
+) -> Outcome {
+    let mut object = harness.build_object(&[0]);
+    object.manifest.summary.modified_unix_ms = modified_unix_ms;
+    let operation = build_put("a", &object, Precondition::None);
+    let Command::Mutate(mut mutation) = harness.writer.build_mutation(start, operation) else {
+        unreachable!("build_mutation returns a mutation");
+    };
+    mutation.proposed_unix_ms = Some(proposed_unix_ms);
+    harness.apply_client(CALLER, Command::Mutate(mutation))
+}
+
+fn put_version(harness: &mut Harness, modified_unix_ms: u64, proposed_unix_ms: u64) -> Outcome {
+    let start = harness.machine.get_position();
+    put_version_from(harness, start, modified_unix_ms, proposed_unix_ms)
+}
+
+fn has_weak_date(harness: &Harness) -> bool {
+    let response = harness.run_query(CALLER, build_lookup("a")).unwrap();
+    response.is_date_weak == Some(true)
+}
+
+fn elect_leader(harness: &Harness) {
+    let branch = Branch {
+        id: BranchId(1),
+        ..Branch::default()
+    };
+    (harness.apply_internal(InternalCommand::StartBranch(branch))).unwrap();
+}
+
+#[test]
+fn time_without_a_leader_ends_the_second_of_a_version() {
+    let refusal = Refusal::ModifiedTimeTooEarly {
+        min_unix_ms: 501_200,
+    };
+    for (level, expected) in [
+        (FeatureLevel::STRICT_ORDERING, Ok(())),
+        (FeatureLevel::STRICT_RECOVERY, Err(refusal)),
+    ] {
+        let mut harness = Harness::with_level(level);
+        put_version(&mut harness, 500_200, 500_210).unwrap();
+        if level == FeatureLevel::STRICT_RECOVERY {
+            elect_leader(&harness);
+        }
+        assert_eq!(put_version(&mut harness, 500_200, 503_000), expected);
+        assert!(!has_weak_date(&harness));
+    }
+}
+
+#[test]
+fn date_is_weak_if_a_new_leaders_slow_clock_hides_the_election() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+    put_version(&mut harness, 500_200, 500_210).unwrap();
+    elect_leader(&harness);
+    (harness.mutate_now(build_delete("a", Precondition::None))).unwrap();
+    put_version(&mut harness, 500_300, 500_310).unwrap();
+    assert!(has_weak_date(&harness));
+}
+
+#[test]
+fn shared_date_is_weak_only_if_the_leaders_clock_is_outside_its_second() {
+    for (proposed_unix_ms, expected) in [
+        (499_899, true),
+        (499_900, false),
+        (501_099, false),
+        (501_100, true),
+    ] {
+        let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+        put_version(&mut harness, 500_200, proposed_unix_ms).unwrap();
+        assert!(!has_weak_date(&harness));
+        put_version(&mut harness, 500_300, proposed_unix_ms).unwrap();
+        assert_eq!(
+            has_weak_date(&harness),
+            expected,
+            "proposed_unix_ms={proposed_unix_ms}"
+        );
+    }
+}
+
+#[test]
+fn date_of_overlapping_commits_is_weak_for_all_versions_of_their_second() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+    let first_start = harness.machine.get_position();
+    harness.put_object("b");
+    for start in [first_start, harness.machine.get_position()] {
+        put_version_from(&mut harness, start, 500_200, 500_210).unwrap();
+    }
+    assert!(has_weak_date(&harness));
+    (harness.mutate_now(build_delete("a", Precondition::None))).unwrap();
+    put_version(&mut harness, 500_300, 500_310).unwrap();
+    assert!(has_weak_date(&harness));
+    put_version(&mut harness, 501_000, 501_010).unwrap();
+    assert!(!has_weak_date(&harness));
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn sequential_versions_of_one_second_differ_for_date_conditions() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+    put_version(&mut harness, 500_200, 500_210).unwrap();
+    let outcome = put_version(&mut harness, 500_300, 500_310);
+    assert!(outcome.is_err() || has_weak_date(&harness), "known issue");
+}
