@@ -1,12 +1,25 @@
-# Bug 502: one deletion of many large objects stalls the catalog
+# Bug 502: one deletion of many large objects stalled the catalog
 
 **Found by** a model tester. A `DeleteObjects` of 320,000 segments delayed another hospital's reads by 1.8 s, with three leader changes;
-one of 768,000 by 5 s. No request failed. The same objects in 100 commands delayed them by 0.05 s.
+one of 768,000 by 5 s. No request failed.
 
-**Cause.** `delete_objects` supersedes every segment of every key in one transaction, and every read waits for that entry. The leader takes
-the long command for a stalled disk, and hands over.
+**Cause.** `delete_objects` superseded every segment of every key in one transaction, and every read waited for that entry. The leader took
+the long command for a stalled disk, and handed over. An overwrite, an abort and `DeleteBucket` did the same for up to 131,072 segments.
 
-**Open.** No fix was built. A refusal above a number of segments would fail clients' default batches. A queue of segment lists for
-the cleanup commands would keep the deletion atomic, but leaves live segments without an object, which repair, the audit and `status` do not expect.
+**Fix.** From feature level 5, such a command supersedes at most 4,096 segments. It moves the other segment lists to `SUPERSEDE_QUEUE`, which
+the leader drains with its cleanup commands. The keys still disappear atomically. A queued segment stays live, so its grace period only starts later.
+The two lookups from a segment to its object accept an absent name only if the queue has it.
 
-**Expected failure:** `deletion_of_many_objects_supersedes_a_bounded_number_of_segments`.
+**Rejected.** A refusal above a number of segments would fail clients' default batches, and several commands would not be atomic.
+
+**Tests.** `deletion_of_many_objects_supersedes_a_bounded_number_of_segments` and the two `queued_segments_*` tests fail without the bound.
+The tester's script was not kept. A new one deleted 1,000 objects of 320 segments, once with each build, at a load average of about 100 on 32 cores:
+
+| | Before | After |
+|---|---|---|
+| The deletion | 4.2 s | 0.11 s, and 23 s to drain the queue |
+| Another hospital's slowest HEAD | 3.9 s | 0.41 s |
+| Leader afterwards | Another | The same |
+
+**Cost.** A table and a logged command. Until a segment leaves the queue, nodes repair it and `status` counts it, as unreadable too.
+The deletion still copies about 10 bytes per segment. `CompleteUpload` still reads, or discards, all of its upload's segments in one command.

@@ -110,6 +110,10 @@ pub enum InternalCommand {
     /// has no record.
     #[n(42)]
     RecordRollback(#[n(0)] GatewayId),
+    /// From `FeatureLevel::STRICT_RECOVERY`. Supersedes some of the segments that deletions,
+    /// overwrites and aborts have queued.
+    #[n(50)]
+    SupersedeQueuedSegments,
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

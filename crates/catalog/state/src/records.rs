@@ -214,6 +214,15 @@ pub(crate) struct NameRecord {
     pub key: String,
 }
 
+/// Live segments of a deleted or overwritten object, or of an aborted upload.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) struct UnnamedSegments {
+    #[n(0)]
+    pub segments: Vec<SegmentKey>,
+    #[n(1)]
+    pub is_upload: bool,
+}
+
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 #[cbor(flat)]
 pub(crate) enum SegmentRecord {

@@ -138,6 +138,8 @@ define_tables! {
     20 FINDINGS: ();
     /// Role, party, index.
     21 PROCESSES: ProcessRecord;
+    /// Former key in `NAMES`, chunk index. Empty below feature level 5.
+    22 SUPERSEDE_QUEUE: UnnamedSegments;
 }
 
 pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {

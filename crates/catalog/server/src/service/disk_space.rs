@@ -206,10 +206,10 @@ impl DiskSpace {
 
     /// Charges a cleanup command, or refuses it. Other internal commands pass.
     pub fn admit_cleanup(&self, command: &InternalCommand) -> Result<(), Refusal> {
-        use InternalCommand::{AbortUploads, EndGracePeriods, Trim};
+        use InternalCommand::{AbortUploads, EndGracePeriods, SupersedeQueuedSegments, Trim};
         if !matches!(
             command,
-            EndGracePeriods { .. } | Trim { .. } | AbortUploads { .. }
+            EndGracePeriods { .. } | Trim { .. } | AbortUploads { .. } | SupersedeQueuedSegments
         ) {
             return Ok(());
         }

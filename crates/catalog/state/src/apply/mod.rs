@@ -38,6 +38,8 @@ pub(crate) struct Batch<'a> {
     changed_groups: BTreeSet<GroupId>,
     /// The catalog's time at the current command. It never decreases.
     unix_ms: u64,
+    /// The segments of objects and aborted uploads that the current command has superseded.
+    superseded_count: usize,
 }
 
 /// A mutation whose lease is open and belongs to its caller.
@@ -65,6 +67,7 @@ impl<'a> Batch<'a> {
             state,
             changed_groups: BTreeSet::new(),
             unix_ms: 0,
+            superseded_count: 0,
         }
     }
 
@@ -107,6 +110,7 @@ impl<'a> Batch<'a> {
         self.state.header.index.0 += 1;
         self.unix_ms = self.state.unix_ms.unwrap_or(0).max(unix_ms);
         self.state.unix_ms = Some(self.unix_ms);
+        self.superseded_count = 0;
     }
 
     /// Writes the rows that mirror `state`, and returns the state hash after the command.
@@ -244,6 +248,7 @@ impl<'a> Batch<'a> {
             }),
             InternalCommand::RaiseFeatureLevel(level) => self.raise_feature_level(*level),
             InternalCommand::ExpireLeases(leases) => Ok(self.expire_leases(leases)?),
+            InternalCommand::SupersedeQueuedSegments => Ok(self.supersede_queued_segments()?),
             InternalCommand::EndGracePeriods { through_unix_ms } => {
                 Ok(self.end_grace_periods(*through_unix_ms)?)
             }

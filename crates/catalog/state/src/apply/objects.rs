@@ -4,8 +4,8 @@ use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{
-    BucketNumber, BucketRecord, MarkerRecord, NameRecord, ObjectRecord, SegmentKey, VersionTimes,
-    WriteOrder,
+    BucketNumber, BucketRecord, MarkerRecord, NameRecord, ObjectRecord, SegmentKey,
+    UnnamedSegments, VersionTimes, WriteOrder,
 };
 use crate::tables::{MARKER_QUEUE, MARKERS, NAMES, OBJECTS};
 use bytes::Bytes;
@@ -424,8 +424,13 @@ impl Batch<'_> {
     }
 
     fn supersede_object(&mut self, request: &Request, record: &ObjectRecord) -> StateResult<()> {
-        (self.tables).remove(NAMES, &Key::for_name(request.hospital, record.named_at))?;
-        self.supersede_segments(&record.segments)
+        let name_key = Key::for_name(request.hospital, record.named_at);
+        self.tables.remove(NAMES, &name_key)?;
+        let unnamed = UnnamedSegments {
+            segments: record.segments.clone(),
+            is_upload: false,
+        };
+        self.supersede_or_queue_segments(&name_key, &unnamed)
     }
 
     /// Records the name of the current command's object or upload.

@@ -5,8 +5,8 @@ use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::group_summary::GroupSummary;
 use crate::keys::Key;
-use crate::records::{IndexRecord, LiveRecord, SegmentKey, SegmentRecord};
-use crate::tables::{GRACE_QUEUE, GROUP_INDEX, MARKERS, SEGMENTS};
+use crate::records::{IndexRecord, LiveRecord, SegmentKey, SegmentRecord, UnnamedSegments};
+use crate::tables::{GRACE_QUEUE, GROUP_INDEX, MARKERS, SEGMENTS, SUPERSEDE_QUEUE};
 use crate::validation::build_denial;
 use coravel_protocol::command::{Acknowledgement, Refusal, StoredManifest};
 use coravel_types::{
@@ -16,6 +16,9 @@ use coravel_types::{
 
 /// The slot whose projection sizes a group's `live_bytes` counts.
 const SHORTEST_SLOT: Slot = Slot::ALL[2];
+/// From feature level 5, a command supersedes at most this many segments of objects and uploads, and
+/// queues the others, because every read waits for it. A change needs a new feature level.
+const MAX_SUPERSEDED_COUNT: usize = 4096;
 
 /// A segment that has passed every check.
 pub(super) struct NewSegment {
@@ -156,6 +159,48 @@ impl Batch<'_> {
 
     pub(super) fn supersede_segments(&mut self, segments: &[SegmentKey]) -> StateResult<()> {
         (segments.iter()).try_for_each(|&segment| self.start_grace_period(segment, &[]))
+    }
+
+    /// `name_key` is the former key in `NAMES` of the object or upload that had the segments.
+    pub(super) fn supersede_or_queue_segments(
+        &mut self,
+        name_key: &Key,
+        unnamed: &UnnamedSegments,
+    ) -> StateResult<()> {
+        if self.superseded_count + unnamed.segments.len() <= MAX_SUPERSEDED_COUNT
+            || !self.has_strict_recovery()
+        {
+            return self.supersede_unnamed_segments(unnamed);
+        }
+        let batch_size = self.state.header.limits.cleanup_batch_size;
+        for (chunk_index, chunk) in (0u32..).zip(unnamed.segments.chunks(batch_size)) {
+            let key = name_key.clone().add_integer(chunk_index);
+            let row = UnnamedSegments {
+                segments: chunk.to_vec(),
+                is_upload: unnamed.is_upload,
+            };
+            self.tables.insert(SUPERSEDE_QUEUE, &key, &row)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn supersede_queued_segments(&mut self) -> StateResult<()> {
+        let prefix = Key::default();
+        while self.superseded_count < self.state.header.limits.cleanup_batch_size
+            && let Some((key, row)) = self.tables.list_rows(SUPERSEDE_QUEUE, &prefix, 1)?.pop()
+        {
+            self.tables.remove(SUPERSEDE_QUEUE, &key)?;
+            self.supersede_unnamed_segments(&row)?;
+        }
+        Ok(())
+    }
+
+    fn supersede_unnamed_segments(&mut self, unnamed: &UnnamedSegments) -> StateResult<()> {
+        self.superseded_count += unnamed.segments.len();
+        match unnamed.is_upload {
+            true => self.discard_part_segments(&unnamed.segments),
+            false => self.supersede_segments(&unnamed.segments),
+        }
     }
 
     /// `suffix` ends the key of the entry in `GRACE_QUEUE`.

@@ -4,7 +4,7 @@ use super::objects::ObjectWrite;
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
-use crate::records::{ObjectRecord, PartRecord, SegmentKey, UploadRecord};
+use crate::records::{ObjectRecord, PartRecord, SegmentKey, UnnamedSegments, UploadRecord};
 use crate::tables::{NAMES, OBJECTS, PARTS, UPLOAD_QUEUE, UPLOADS};
 use crate::validation::check_range;
 use bytes::Bytes;
@@ -105,7 +105,8 @@ impl Batch<'_> {
         for &(part_number, _) in parts {
             (self.tables).remove(PARTS, &Key::for_part(upload.created_at, part_number))?;
         }
-        self.remove_upload(&upload_key, &upload)?;
+        let unused_segments = self.remove_upload(&upload_key, &upload)?;
+        self.discard_part_segments(&unused_segments)?;
         segments.extend(self.add_segments(new_segments, upload.created_at)?);
         let record = ObjectRecord {
             completion,
@@ -176,19 +177,25 @@ impl Batch<'_> {
         key: &Key,
         upload: &UploadRecord,
     ) -> StateResult<()> {
-        (self.tables).remove(NAMES, &Key::for_name(hospital, upload.created_at))?;
-        self.remove_upload(key, upload)
+        let name_key = Key::for_name(hospital, upload.created_at);
+        self.tables.remove(NAMES, &name_key)?;
+        let unnamed = UnnamedSegments {
+            segments: self.remove_upload(key, upload)?,
+            is_upload: true,
+        };
+        self.supersede_or_queue_segments(&name_key, &unnamed)
     }
 
-    /// Removes the upload, and discards the segments of the parts that it still has.
-    fn remove_upload(&mut self, key: &Key, upload: &UploadRecord) -> StateResult<()> {
-        let prefix = Key::from_integer(upload.created_at.0);
+    /// Removes the upload and the parts that it still has, and returns their segments.
+    fn remove_upload(&mut self, key: &Key, upload: &UploadRecord) -> StateResult<Vec<SegmentKey>> {
+        let (prefix, mut segments) = (Key::from_integer(upload.created_at.0), Vec::new());
         for (part_key, part) in self.tables.list_rows(PARTS, &prefix, usize::MAX)? {
-            self.discard_part_segments(&part.segments)?;
+            segments.extend(part.segments);
             self.tables.remove(PARTS, &part_key)?;
         }
         (self.tables).remove(UPLOAD_QUEUE, &build_queue_key(key, upload))?;
-        self.tables.remove(UPLOADS, key)
+        self.tables.remove(UPLOADS, key)?;
+        Ok(segments)
     }
 
     fn require_upload(

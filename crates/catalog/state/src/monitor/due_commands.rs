@@ -9,7 +9,8 @@ use crate::log_command::{InternalCommand, Release};
 use crate::machine::{StateMachine, View};
 use crate::planner::Draft;
 use crate::tables::{
-    DEAD_QUEUE, GRACE_QUEUE, LEASES, MARKER_QUEUE, MARKERS, OPEN_LEASES, UPLOAD_QUEUE,
+    DEAD_QUEUE, GRACE_QUEUE, LEASES, MARKER_QUEUE, MARKERS, OPEN_LEASES, SUPERSEDE_QUEUE,
+    UPLOAD_QUEUE,
 };
 use coravel_protocol::command::Refusal;
 use coravel_types::{CommitIndex, DiskHealth, Identity, NodeId, NodeState, OperatorId};
@@ -263,6 +264,17 @@ impl Monitor {
         let mut add_commands = |command: InternalCommand, row_count: usize| {
             commands.extend(std::iter::repeat_n(command, row_count.div_ceil(batch_size)));
         };
+        let (start, mut queued_count) = (Key::default(), 0);
+        let mut chunks = tables.scan_range(SUPERSEDE_QUEUE, &start, &start.to_prefix_end())?;
+        while queued_count < max_count
+            && let Some(chunk) = chunks.next()
+        {
+            queued_count += chunk?.1.segments.len();
+        }
+        add_commands(
+            InternalCommand::SupersedeQueuedSegments,
+            queued_count.min(max_count),
+        );
         if let Some(through_unix_ms) = subtract_age(self.config.grace_period) {
             let entries = tables.list_due_entries(GRACE_QUEUE, through_unix_ms, max_count)?;
             add_commands(

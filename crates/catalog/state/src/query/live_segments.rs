@@ -5,7 +5,7 @@ use crate::error::{StateResult, extract_outcome};
 use crate::keys::Key;
 use crate::machine::View;
 use crate::records::ObjectRecord;
-use crate::tables::{NAMES, OBJECTS, PARTS};
+use crate::tables::{OBJECTS, PARTS};
 use coravel_protocol::query::{IndexCursor, IndexEntry, LiveSegment};
 use coravel_types::{CommitIndex, GroupId, SegmentId};
 
@@ -80,7 +80,9 @@ impl View {
             return Ok(None);
         };
         let named_at = CommitIndex(record.committed_at.0 - record.name_distance);
-        let name = (self.tables).get_required(NAMES, &Key::for_name(id.hospital, named_at))?;
+        let Some(name) = self.find_name(id.hospital, named_at)? else {
+            return Ok(None);
+        };
         let object = (self.tables).get(OBJECTS, &Key::for_object(name.bucket, &name.key))?;
         let object = object.filter(|object| object.named_at == named_at);
         Ok(Some(

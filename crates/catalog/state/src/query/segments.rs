@@ -4,8 +4,8 @@ use super::lookup::LeaseCache;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::machine::View;
-use crate::records::{LiveRecord, SegmentKey, SegmentRecord};
-use crate::tables::{BUCKETS, MARKERS, NAMES, OBJECTS, OPEN_LEASES, SEGMENTS};
+use crate::records::{LiveRecord, NameRecord, SegmentKey, SegmentRecord};
+use crate::tables::{BUCKETS, MARKERS, NAMES, OBJECTS, OPEN_LEASES, SEGMENTS, SUPERSEDE_QUEUE};
 use crate::validation::{build_denial, check_range, require_gateway};
 use coravel_protocol::query::{LiveSegment, SampleSegments, Verdict};
 use coravel_protocol::status::AffectedObject;
@@ -67,6 +67,20 @@ impl View {
         })
     }
 
+    /// Returns the name that a live segment refers to, or `None` if the segment is in `SUPERSEDE_QUEUE`.
+    pub(super) fn find_name(
+        &self,
+        hospital: HospitalId,
+        named_at: CommitIndex,
+    ) -> StateResult<Option<NameRecord>> {
+        let key = Key::for_name(hospital, named_at);
+        let name = self.tables.get(NAMES, &key)?;
+        if name.is_none() && self.tables.list_rows(SUPERSEDE_QUEUE, &key, 1)?.is_empty() {
+            return Err(NAMES.build_corruption_error("the name of a live segment is absent"));
+        }
+        Ok(name)
+    }
+
     /// Returns the object or upload that a live segment belongs to.
     pub fn find_object_name(&self, id: SegmentId) -> StateResult<Option<AffectedObject>> {
         let Some(record) = self.find_live_record(id)? else {
@@ -74,7 +88,9 @@ impl View {
         };
         let hospital = id.hospital;
         let named_at = CommitIndex(record.committed_at.0 - record.name_distance);
-        let name = (self.tables).get_required(NAMES, &Key::for_name(hospital, named_at))?;
+        let Some(name) = self.find_name(hospital, named_at)? else {
+            return Ok(None);
+        };
         let buckets =
             (self.tables).list_rows(BUCKETS, &Key::from_integer(hospital.0), usize::MAX)?;
         let (bucket_key, _) = (buckets.iter())

@@ -11,6 +11,7 @@ mod guards;
 mod harness;
 mod integrity;
 mod known_issues;
+mod large_deletions;
 mod map_changes;
 mod model;
 mod monitor;

@@ -91,7 +91,7 @@ impl Leader {
             .unwrap()
     }
 
-    fn apply_due_commands(&mut self) {
+    pub fn apply_due_commands(&mut self) {
         for command in self.poll_commands() {
             self.harness.apply_internal(command).unwrap();
         }

@@ -33,7 +33,7 @@ impl Leader {
     }
 
     /// Returns the sorted keys, and the number of pages.
-    fn list_affected_keys(&mut self) -> (Vec<String>, usize) {
+    pub fn list_affected_keys(&mut self) -> (Vec<String>, usize) {
         let (mut keys, mut page_count) = (Vec::new(), 0);
         let mut next_cursor = Some(AffectedObjectCursor::default());
         while let Some(cursor) = next_cursor {

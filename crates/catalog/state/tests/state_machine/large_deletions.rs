@@ -1,0 +1,157 @@
+//! Deletions and overwrites of more segments than one command supersedes (I15, I17).
+
+use crate::fixture::*;
+use crate::harness::*;
+use crate::monitor::Leader;
+use coravel_catalog_state::{InternalCommand, Limits, MonitorConfig};
+use coravel_protocol::command::*;
+use coravel_protocol::query::{GetVerdicts, Verdict};
+use coravel_types::*;
+
+const MAX_SUPERSEDED_COUNT: usize = 4096;
+const OBJECT_COUNT: usize = 20;
+const SEGMENTS_PER_OBJECT: usize = 600;
+
+fn create_leader(level: FeatureLevel) -> Leader {
+    let leader = Leader::new();
+    let command = InternalCommand::RaiseFeatureLevel(level);
+    leader.harness.apply_internal(command).unwrap();
+    leader
+}
+
+/// Writes `OBJECT_COUNT` objects, deletes them with one command, and returns their segments.
+fn delete_large_objects(leader: &mut Leader) -> Vec<SegmentId> {
+    let keys = Vec::from_iter((0..OBJECT_COUNT).map(|index| format!("scan{index}")));
+    let mut segments = Vec::new();
+    for key in &keys {
+        let object = leader.put_segments(key, &[0; SEGMENTS_PER_OBJECT]);
+        segments.extend(list_segments(&object.manifest));
+    }
+    let deletion = Operation::DeleteObjects {
+        bucket: BUCKET.into(),
+        keys: keys.clone(),
+        precondition: Precondition::None,
+    };
+    leader.harness.mutate_now(deletion).unwrap();
+    for key in &keys {
+        assert_eq!(leader.harness.lookup_object(key), Err(Refusal::NoSuchKey));
+    }
+    segments
+}
+
+fn count_verdicts(leader: &Leader, segments: &[SegmentId], expected: Verdict) -> usize {
+    let segments = segments.to_vec();
+    let verdicts = leader.harness.run_query(CALLER, GetVerdicts { segments });
+    verdicts
+        .unwrap()
+        .iter()
+        .filter(|&&it| it == expected)
+        .count()
+}
+
+#[test]
+fn deletion_of_many_objects_supersedes_a_bounded_number_of_segments() {
+    let mut leader = create_leader(FeatureLevel::STRICT_RECOVERY);
+    let segments = delete_large_objects(&mut leader);
+    let first_count = count_verdicts(&leader, &segments, Verdict::Retained);
+    assert!(
+        first_count <= MAX_SUPERSEDED_COUNT,
+        "first_count={first_count}"
+    );
+
+    let command = InternalCommand::SupersedeQueuedSegments;
+    leader.harness.apply_internal(command).unwrap();
+    assert_eq!(
+        count_verdicts(&leader, &segments, Verdict::Retained),
+        first_count + Limits::CURRENT.cleanup_batch_size
+    );
+
+    let backup = leader.harness.export_snapshot();
+    leader.harness.restore_backup(&backup, 7);
+    leader.start_new_term();
+    (0..4).for_each(|_| leader.apply_due_commands());
+    assert_eq!(
+        count_verdicts(&leader, &segments, Verdict::Retained),
+        segments.len()
+    );
+    assert_eq!(leader.get_status().segment_count, 1);
+    leader.harness.lookup_object("a").unwrap();
+
+    leader.advance_time(MonitorConfig::default().grace_period);
+    (0..3).for_each(|_| leader.apply_due_commands());
+    assert_eq!(
+        count_verdicts(&leader, &segments, Verdict::Dead),
+        segments.len()
+    );
+}
+
+#[test]
+fn deletion_queues_no_segment_at_feature_level_4() {
+    let mut leader = create_leader(FeatureLevel::STRICT_ORDERING);
+    let segments = delete_large_objects(&mut leader);
+    assert_eq!(
+        count_verdicts(&leader, &segments, Verdict::Retained),
+        segments.len()
+    );
+}
+
+#[test]
+fn queued_segments_name_no_object_after_an_overwrite_or_the_deletion_of_their_bucket() {
+    let mut leader = create_leader(FeatureLevel::STRICT_RECOVERY);
+    leader
+        .harness
+        .mutate_now(build_delete("a", Precondition::None))
+        .unwrap();
+    leader.put_segments("scan", &[0; MAX_SUPERSEDED_COUNT + 1]);
+    leader.put_segments("scan", &[1]);
+    leader.start_new_term();
+    leader.stop_nodes(&leader.list_owners(0, &[0, 1, 2]));
+    assert_eq!(
+        leader.get_status().segment_count as usize,
+        MAX_SUPERSEDED_COUNT + 2
+    );
+    assert_eq!(leader.list_affected_keys().0, [""; 0]);
+
+    let bucket = BUCKET.into();
+    for operation in [
+        build_delete("scan", Precondition::None),
+        Operation::DeleteBucket { bucket },
+    ] {
+        leader.harness.mutate_now(operation).unwrap();
+    }
+    assert_eq!(leader.list_affected_keys().0, [""; 0]);
+    (0..2).for_each(|_| leader.apply_due_commands());
+    let status = leader.get_status();
+    assert_eq!((status.segment_count, status.readable), (0, true));
+}
+
+#[test]
+fn queued_segments_of_an_aborted_upload_survive_a_later_rollback_report() {
+    for (has_report, expected) in [(false, Verdict::Dead), (true, Verdict::Unknown)] {
+        let mut leader = create_leader(FeatureLevel::STRICT_RECOVERY);
+        let (harness, upload) = (&mut leader.harness, UploadId([1; 16]));
+        let part = (1, harness.build_object(&[0; MAX_SUPERSEDED_COUNT + 1]));
+        let name = build_name("scan");
+        for operation in [
+            build_create_upload("scan", upload),
+            build_put_part("scan", upload, &part),
+            Operation::AbortUpload { name, upload },
+        ] {
+            harness.mutate_now(operation).unwrap();
+        }
+        let segments = Vec::from_iter(list_segments(&part.1.manifest));
+        assert_eq!(count_verdicts(&leader, &segments, Verdict::Retained), 0);
+
+        let report = has_report.then_some(InternalCommand::RecordRollback(GATEWAY));
+        for command in [InternalCommand::SupersedeQueuedSegments]
+            .into_iter()
+            .chain(report)
+        {
+            leader.harness.apply_internal(command).unwrap();
+        }
+        leader.apply_due_commands();
+        leader.advance_time(MonitorConfig::default().grace_period);
+        (0..2).for_each(|_| leader.apply_due_commands());
+        assert_eq!(count_verdicts(&leader, &segments, expected), segments.len());
+    }
+}
