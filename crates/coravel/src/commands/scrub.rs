@@ -7,11 +7,14 @@ use clap::Subcommand;
 use coravel_protocol::node::{NodeRequest, ScrubSummary};
 use coravel_rpc::{NodeClient, receive_reply};
 use coravel_transport::StreamOptions;
-use coravel_types::{DiskHealth, NodeId, NodeState, Slot};
+use coravel_types::{ClusterMap, DiskHealth, NodeId, NodeState, Slot};
 use futures::future::join_all;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 const START_TIMEOUT: Duration = Duration::from_secs(30);
+/// Each pass after the first scrubs the nodes that received a group during the previous one.
+const MAX_PASS_COUNT: usize = 8;
 
 #[derive(Subcommand)]
 pub enum ScrubCommand {
@@ -29,8 +32,9 @@ impl ScrubCommand {
     pub async fn run_command(self) -> Result<()> {
         let Self::Start { wait, admin } = self;
         let administrator = admin.create_administrator()?;
-        let client = NodeClient::new(administrator.open_view().await?);
-        let slot_operators = client.get_view().get_map().membership.slot_operators;
+        let mut client = NodeClient::new(administrator.open_view().await?);
+        let mut map = client.get_view().get_map();
+        let slot_operators = map.membership.slot_operators;
         let (mut targets, mut failed_disk_count) = (Vec::new(), 0);
         for node in administrator.get_status().await?.nodes {
             let holds_slot =
@@ -55,14 +59,31 @@ impl ScrubCommand {
         }
         ensure!(!targets.is_empty(), "no node is up");
 
-        let scrubs = (targets.iter()).map(|&(node, slot)| scrub_node(&client, node, slot, wait));
-        let mut summaries = Vec::new();
-        for ((node, _), result) in targets.iter().zip(join_all(scrubs).await) {
-            match result {
-                Ok(summary) => summaries.push(summary),
-                Err(error) => print_diagnostic(format_args!("node {node}: {error:#}")),
+        let (mut summaries, mut failed_nodes) = (BTreeMap::new(), BTreeSet::new());
+        for _ in 0..MAX_PASS_COUNT {
+            let scrubs =
+                (targets.iter()).map(|&(node, slot)| scrub_node(&client, node, slot, wait));
+            let results = join_all(scrubs).await;
+            for ((node, _), result) in targets.drain(..).zip(results) {
+                match result {
+                    Ok(summary) => merge_summary(summaries.entry(node).or_default(), summary),
+                    Err(error) => {
+                        print_diagnostic(format_args!("node {node}: {error:#}"));
+                        failed_nodes.insert(node);
+                    }
+                }
+            }
+            if wait {
+                // A scrub covers only the groups that its node owns from its start to its end.
+                client = NodeClient::new(administrator.open_view().await?);
+                let previous_map = std::mem::replace(&mut map, client.get_view().get_map());
+                targets.extend(list_new_owners(&previous_map, &map));
+            }
+            if targets.is_empty() {
+                break;
             }
         }
+        let summaries = Vec::from_iter(summaries.into_values());
         match wait {
             true => report_summaries(&summaries)?,
             false => print_line(format_args!(
@@ -70,13 +91,44 @@ impl ScrubCommand {
                 summaries.len()
             ))?,
         }
-        let failure_count = failed_disk_count + targets.len() - summaries.len();
+        let failure_count = failed_disk_count + failed_nodes.len();
         ensure!(
             failure_count == 0,
             "the scrub failed on {failure_count} nodes"
         );
+        ensure!(
+            targets.is_empty(),
+            "{} nodes have unverified groups, because groups moved during each of {MAX_PASS_COUNT} passes",
+            targets.len()
+        );
         Ok(())
     }
+}
+
+/// Returns the nodes that have received a group since `previous`, even one that they had owned then.
+fn list_new_owners(previous: &ClusterMap, current: &ClusterMap) -> BTreeSet<(NodeId, Slot)> {
+    let is_restored = previous.version.incarnation != current.version.incarnation;
+    let mut owners = BTreeSet::new();
+    for (group, assignments) in current.list_groups() {
+        for slot in Slot::ALL {
+            let assignment = assignments[slot.to_index()];
+            if is_restored || previous.get_assignment(group, slot) != Some(assignment) {
+                owners.insert((assignment.owner, slot));
+            }
+        }
+    }
+    owners
+}
+
+/// Adds a node's `latest` pass to `total`. That pass has found the unrepaired projections again,
+/// unless their group has moved to a node that is scrubbed too.
+fn merge_summary(total: &mut ScrubSummary, latest: ScrubSummary) {
+    let repaired_count = total.damaged_count.saturating_sub(total.unrepaired_count);
+    *total = ScrubSummary {
+        damaged_count: latest.damaged_count.saturating_add(repaired_count),
+        deleted_count: latest.deleted_count.saturating_add(total.deleted_count),
+        ..latest
+    };
 }
 
 /// Returns an empty summary unless `wait` is set.
