@@ -5,9 +5,9 @@
 **Cause.** Clearing a damage mark, and the scan of a quarantine, write the record in place ([bug 16](bug-016-failed-sync-adopted.md)). Any error of
 that write failed the disk until a restart.
 
-**Fix.** After a media error the record keeps or gets its mark, and a repair replaces it.
+**Fix.** After a media error the record keeps or gets its mark, and a repair or [a copy](bug-621-unwritable-marked-copy.md) replaces it.
 
-**Tests.** `write_error_keeps_a_damage_mark_and_does_not_fail_the_disk` and
+**Tests.** `write_error_in_a_rewrite_moves_the_record_and_does_not_fail_the_disk` and
 `write_error_in_the_scan_of_a_quarantine_does_not_fail_the_disk` fail without the fix.
 
 **Failed attempt.** Treating a recovery alike made acknowledged records count as damaged after one transient error, which

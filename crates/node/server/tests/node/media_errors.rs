@@ -172,7 +172,6 @@ async fn readable_copy_on_a_full_copy_on_write_disk_is_not_unrecoverable() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue: the readable copy counts as missing"]
 async fn readable_copy_on_an_unwritable_sector_is_not_unrecoverable() {
     let cluster = Cluster::start();
     let (node, disk, projection) = store_on_simulated_disk(&cluster).await;
@@ -181,9 +180,8 @@ async fn readable_copy_on_an_unwritable_sector_is_not_unrecoverable() {
     disk.set_unreadable(&path, 0..512).unwrap();
     let stripes = [projection.get_all_stripes()];
     (node.read_ranges(GATEWAY, projection.header, &stripes).await).unwrap_err();
-    disk.set_readable(&path).unwrap();
     wait_until_unrecoverable(&node).await;
+    disk.set_readable(&path).unwrap();
+    node.wait_until_complete().await;
     node.assert_stored(&projection).await;
-    let result = timeout(Duration::from_secs(10), node.wait_until_complete()).await;
-    result.expect("known issue: the readable copy counts as missing");
 }

@@ -4,7 +4,7 @@ use super::{Group, GroupWriter, format_format1_path};
 use crate::data_directory::allow_absence;
 use crate::index_format::Entry;
 use crate::location::{Location, Span};
-use crate::record::{ExtentName, PREFIX_SIZE, Prefix, get_record_size, is_zero};
+use crate::record::{ExtentName, PREFIX_SIZE, Prefix, Record, get_record_size, is_zero};
 use crate::{Corruption, Presence, StoreError};
 use coravel_disk::{BLOCK_SIZE, DiskFile};
 use coravel_runtime::Buffer;
@@ -71,6 +71,18 @@ impl Source {
             (stored_span == span && prefix.segment == self.segment).then_some(prefix)
         });
         prefix.ok_or_else(|| self.describe_corruption(Corruption::RecordPrefix))
+    }
+}
+
+impl GroupWriter {
+    /// Replaces the record at `span` with a durable copy. Fails unless its checksums match.
+    async fn append_copy(&mut self, segment: SegmentId, span: Span) -> Result<(), StoreError> {
+        let class = self.get_class();
+        self.group.volume.check_writable(span.get_size())?;
+        let source = self.group.open_record(class, segment, span).await?;
+        let bytes = source.read_range(class, 0..span.get_size()).await?;
+        let record = Record::copy_from_payload(segment, source.verify_record(&bytes)?);
+        self.write_records(vec![record]).await
     }
 }
 
@@ -171,7 +183,8 @@ impl Group {
     }
 
     /// Undoes `mark_damaged` for the copy at `span`, whose digest has since been verified. It first
-    /// writes the record in place, because the mark may be that of a refused rewrite.
+    /// writes the record in place, because the mark may be that of a refused rewrite. After a media
+    /// error it appends a copy instead.
     pub async fn clear_damage_mark(
         self: &Arc<Self>,
         segment: SegmentId,
@@ -181,9 +194,17 @@ impl Group {
             match span {
                 _ if !writer.group.is_marked_damaged(segment, span) => {}
                 Some(span) => {
-                    writer.rewrite_record(span).await?;
-                    let is_damaged = false;
-                    writer.record_entries([Entry::Put(segment, Location { span, is_damaged })]);
+                    match writer.rewrite_record(span).await {
+                        Ok(()) => {
+                            let is_damaged = false;
+                            let location = Location { span, is_damaged };
+                            writer.record_entries([Entry::Put(segment, location)]);
+                        }
+                        Err(error) if error.is_media_error() => {
+                            writer.append_copy(segment, span).await?
+                        }
+                        Err(error) => return Err(error),
+                    }
                     writer.try_write_index().await;
                 }
                 None => drop(

@@ -241,7 +241,7 @@ async fn bad_sector_in_the_middle_of_the_index_hides_no_record() {
 }
 
 #[tokio::test]
-async fn write_error_keeps_a_damage_mark_and_does_not_fail_the_disk() {
+async fn write_error_in_a_rewrite_moves_the_record_and_does_not_fail_the_disk() {
     for is_sync in [false, true] {
         let (mut node, store, projections, extent) = create_indexed_group().await;
         let projection = &projections[0];
@@ -255,9 +255,8 @@ async fn write_error_keeps_a_damage_mark_and_does_not_fail_the_disk() {
         let reader = store.open_projection(projection.get_id()).await.unwrap();
         let result = reader.verify_digest(projection.get_descriptor()).await;
         assert_eq!(store.get_status().health, DiskHealth::Healthy);
-        assert!(result.unwrap_err().is_media_error());
-        assert_eq!(projection.get_presence(&store).await, Presence::Damaged);
-        projection.restore_to(&store).await.unwrap();
+        result.unwrap();
+        assert_eq!(projection.get_presence(&store).await, Presence::Stored);
         node.device.lose_power();
         assert_readable(&node.reopen_store().await, &projections).await;
     }
