@@ -91,6 +91,11 @@ pub struct IncompleteGroup {
     #[n(3)]
     #[serde(default)]
     pub gap_summary: Option<GapSummary>,
+    /// The highest commit index of a segment that the node's slot has acknowledged, and that the node
+    /// has found missing since the group was last complete.
+    #[n(4)]
+    #[serde(default)]
+    pub last_lost_at: Option<CommitIndex>,
 }
 
 /// The node holds every live segment of a group through `listed_through`, except `missing`.

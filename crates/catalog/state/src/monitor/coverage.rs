@@ -247,7 +247,11 @@ impl Monitor {
             coverage.missing_segments = node.list_missing_segments(group).collect();
             // A node that is behind may have lost what it acknowledged before it last started.
             let trusted_after = owned.listed_through.or(node.reporting_since);
-            coverage.acknowledged_after = trusted_after.unwrap_or(NEVER).max(assignment.epoch);
+            let lost_through = node.get_unnamed_loss_index(group).unwrap_or_default();
+            coverage.acknowledged_after = trusted_after
+                .unwrap_or(NEVER)
+                .max(assignment.epoch)
+                .max(lost_through);
             coverage.owner_check = node.find_moving_group(group, assignment.epoch);
         }
         // Damage that a previous owner has not found shows only in the owner's failed repairs.

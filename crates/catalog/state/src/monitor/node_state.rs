@@ -124,6 +124,13 @@ impl NodeObservation {
         reported.chain(found).copied()
     }
 
+    /// Returns the index through which the node may have lost segments of `group` that it has
+    /// acknowledged and does not name.
+    pub fn get_unnamed_loss_index(&self, group: GroupId) -> Option<CommitIndex> {
+        let incomplete = find_incomplete_group(self.report.as_ref()?, group)?;
+        (incomplete.last_lost_at).filter(|_| incomplete.listed_through.is_none())
+    }
+
     /// Returns `None` unless all that the node lacks in `group` is known.
     pub fn summarize_gaps(&self, group: GroupId) -> Option<GapSummary> {
         let owned = self.find_group(group).filter(|it| it.watermark.is_some())?;

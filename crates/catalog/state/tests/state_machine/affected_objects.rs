@@ -1,5 +1,6 @@
 //! The effect of failed repairs and offered groups on the list of affected objects.
 
+use crate::fixture::build_report;
 use crate::monitor::Leader;
 use coravel_protocol::status::*;
 use coravel_types::*;
@@ -81,4 +82,30 @@ fn page_names_the_nodes_with_unnamed_repair_failures() {
             "unrecoverable_count={unrecoverable_count}"
         );
     }
+}
+
+#[test]
+fn acknowledgement_does_not_count_for_a_node_that_has_lost_unnamed_segments() {
+    let mut leader = Leader::new();
+    leader.stop_nodes(&leader.list_owners(0, &[0, 1]));
+    let node = leader.harness.get_owner(0, 2);
+    let stream = leader.send_report(node, |_| {});
+    let watermark = leader.harness.machine.get_position().index;
+    leader.put_segments("lost", &[0]);
+    let last_lost_at = Some(leader.harness.machine.get_position().index);
+    leader.put_segments("later", &[0]);
+    let machine = &leader.harness.machine;
+    let mut report = build_report(&machine.get_map(), node, machine.get_position().index);
+    report.groups[0].complete_through = watermark;
+    report.incomplete_groups.push(IncompleteGroup {
+        group: GroupId(0),
+        listed_through: None,
+        missing_segments: Vec::new(),
+        gap_summary: None,
+        last_lost_at,
+    });
+    (leader.monitor).handle_report(machine, node, stream, report, leader.now);
+    let objects = read_first_page(&mut leader).objects;
+    assert_eq!(Vec::from_iter(objects.iter().map(|it| &it.key)), ["lost"]);
+    assert!(!leader.get_status().readable);
 }

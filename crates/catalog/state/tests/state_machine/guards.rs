@@ -230,6 +230,7 @@ fn revocation_does_not_count_a_refilling_owner() {
             group: GroupId(0),
             listed_through: None,
             missing_segments: Vec::new(),
+            last_lost_at: None,
             gap_summary: None,
         });
     });
@@ -249,6 +250,7 @@ fn revocation_counts_the_projections_of_each_missing_segment() {
                 group: GroupId(0),
                 listed_through: Some(report.groups[0].complete_through),
                 missing_segments: vec![segments[segment]],
+                last_lost_at: None,
                 gap_summary: None,
             });
             report.groups[0].complete_through = complete_through;

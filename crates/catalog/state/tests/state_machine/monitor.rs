@@ -156,6 +156,7 @@ fn incomplete_group_lowers_no_other_groups_hinted_watermark() {
             group,
             listed_through: None,
             missing_segments: Vec::new(),
+            last_lost_at: None,
             gap_summary: None,
         });
     });

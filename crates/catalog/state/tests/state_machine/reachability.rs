@@ -120,6 +120,7 @@ fn counts_and_list_equal_the_contents_of_the_reachable_disks() {
                             group: progress.group,
                             listed_through: Some(listed_through),
                             missing_segments,
+                            last_lost_at: None,
                             gap_summary: None,
                         });
                     }
@@ -152,6 +153,7 @@ fn node_that_is_behind_counts_only_for_what_it_acknowledged_since_it_started() {
             group: GroupId(0),
             listed_through: None,
             missing_segments: Vec::new(),
+            last_lost_at: None,
             gap_summary: None,
         });
     });
@@ -380,6 +382,7 @@ fn object_above_the_watermarks_is_listed_with_the_nodes_that_can_confirm_it() {
                 group: GroupId(0),
                 listed_through: None,
                 missing_segments: Vec::new(),
+                last_lost_at: None,
                 gap_summary: None,
             });
         });
@@ -417,6 +420,7 @@ fn build_status_with_gaps(hashes: [u64; 6], is_listed: bool) -> ClusterStatus {
                 group: GroupId(0),
                 listed_through: None,
                 missing_segments: Vec::new(),
+                last_lost_at: None,
                 gap_summary: Some(GapSummary {
                     listed_through: CommitIndex(index.0 - u64::from(!is_listed)),
                     missing: SegmentSetDigest { count: 2, hash },

@@ -26,6 +26,7 @@ impl<Handle> Planner<Handle> {
                 listed_through: is_known.then_some(state.cursor.complete_through),
                 missing_segments,
                 gap_summary,
+                last_lost_at: state.last_lost_at,
             }
         });
         groups.collect()

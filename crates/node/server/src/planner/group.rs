@@ -21,6 +21,8 @@ pub struct GroupState {
     /// Whether the index is known or presumed to have entries after the cursor.
     pub is_behind: bool,
     pub pending: BTreeSet<(CommitIndex, SegmentId)>,
+    /// See `IncompleteGroup::last_lost_at`.
+    pub last_lost_at: Option<CommitIndex>,
     /// The index just before the earliest deferred segment: one that failed when the pending set
     /// had no capacity to keep it. A later pass from this index finds it again.
     pub deferred_floor: Option<CommitIndex>,
@@ -60,6 +62,7 @@ impl GroupState {
             is_reconciled: false,
             is_behind: true,
             pending: BTreeSet::new(),
+            last_lost_at: None,
             deferred_floor: None,
             is_retrying: false,
             has_returned_helper: false,

@@ -295,6 +295,16 @@ impl<Handle> Planner<Handle> {
             self.add_pending(segment, start_repair);
         } else if !self.pending.contains_key(&id) {
             self.rewind_group(id.group, get_index_before(segment.committed_at));
+            self.record_loss(&segment);
+        }
+    }
+
+    /// Withdraws the acknowledgement of a missing `segment`, whose group must be incomplete.
+    fn record_loss(&mut self, segment: &LiveSegment) {
+        if (self.slot).is_some_and(|slot| segment.acknowledged_slots.contains(slot))
+            && let Some(group) = self.groups.get_mut(&segment.descriptor.id.group)
+        {
+            group.last_lost_at = group.last_lost_at.max(Some(segment.committed_at));
         }
     }
 
@@ -455,6 +465,7 @@ impl<Handle> Planner<Handle> {
         {
             return;
         }
+        self.record_loss(&segment);
         let repair = PendingRepair {
             committed_at: segment.committed_at,
             size: segment.descriptor.geometry.get_projection_size(slot) as u64,
@@ -482,6 +493,9 @@ impl<Handle> Planner<Handle> {
         };
         let (old_milestones, old_watermark) = (get_milestones(group), group.get_watermark());
         let result = update(group);
+        if group.is_complete() {
+            group.last_lost_at = None;
+        }
         let is_lowered = group.get_watermark() < old_watermark;
         self.signals.needs_checkpoint |= is_lowered;
         self.signals.needs_report |= is_lowered || get_milestones(group) != old_milestones;

@@ -478,3 +478,33 @@ fn gap_summaries_cover_pending_and_deferred_segments_in_every_pass() {
         );
     }
 }
+
+#[test]
+fn report_has_the_last_acknowledged_segment_that_is_missing() {
+    let mut simulation = Simulation::new(0);
+    let mut expected = BTreeMap::new();
+    // The later segments exceed `active_count`.
+    for index in 0..20 {
+        let id = simulation.commit_segments(1)[0];
+        let mut segment = simulation.live[&id];
+        if index % 2 == 1 {
+            segment.acknowledged_slots.insert(Slot::ALL[0]);
+            expected.insert(id.group, segment.committed_at);
+        }
+        simulation.planner.add_damaged_segment(segment, |_| ());
+        for incomplete in simulation.planner.list_incomplete_groups() {
+            assert_eq!(
+                incomplete.last_lost_at.as_ref(),
+                expected.get(&incomplete.group)
+            );
+        }
+    }
+    for &id in simulation.live.keys() {
+        simulation.stored.insert(id);
+        simulation.planner.remove_pending(id);
+    }
+    while !simulation.planner.has_listed_all_groups() {
+        simulation.advance_listing();
+    }
+    assert!((simulation.planner.groups.values()).all(|it| it.last_lost_at.is_none()));
+}
