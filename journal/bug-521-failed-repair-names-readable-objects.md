@@ -16,7 +16,8 @@ That includes the tester's second trigger, a source that has returned since the 
 **Tests.** `failed_repair_requires_a_confirmation_by_every_source`, `unattempted_repair_does_not_hide_an_object_with_three_sources`,
 `source_failure_outlasts_later_repairs_that_reach_no_helper` and `object_is_omitted_only_if_each_segment_is_confirmed_in_four_slots`.
 
-**Open.** If the returned source is a previous owner, and an empty owner had already made its slot usable, `report_returned_helpers` sees no change.
-The segments stay listed until their next repair, which `max_bytes_per_second` can delay. `returned_previous_owner` is expected to fail.
+**Second fix.** If the returned source was a previous owner, and an empty owner had already made its slot usable, `report_returned_helpers` saw no change.
+The segments stayed listed until their next repair, which `max_bytes_per_second` can delay. It now compares nodes instead of slots.
+`previous_owner_that_returns_beside_an_empty_owner_resets_the_failures` failed before.
 
 **Cost.** An optional field in the node's report and one in the list. Earlier releases skip them.

@@ -14,7 +14,8 @@ use rand::{SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 use tokio::time::Instant;
 
-/// Covers the five helper subsets and a failure of each helper.
+/// Covers the five helper subsets and a failure of each helper. Each node that lacks a block adds
+/// one attempt, because a slot can have any number of previous owners.
 const MAX_ATTEMPT_COUNT: u32 = 16;
 const BUSY_AVOIDANCE: Duration = Duration::from_millis(100);
 const REFUSAL_AVOIDANCE: Duration = Duration::from_secs(10);
@@ -357,7 +358,8 @@ impl Scheduler {
             return;
         };
         entry.history.attempt_count += 1;
-        if entry.history.attempt_count < MAX_ATTEMPT_COUNT {
+        let max_count = MAX_ATTEMPT_COUNT + entry.history.incomplete_nodes.len() as u32;
+        if entry.history.attempt_count < max_count {
             self.make_ready(id, now);
         } else {
             self.park_segment(id, RepairOutcome::Failed, now);
@@ -373,8 +375,8 @@ impl Scheduler {
     /// The segment holds no capacity until a helper returns, the map changes or a backoff passes.
     pub(super) fn park_segment(&mut self, id: SegmentId, mut outcome: RepairOutcome, now: Instant) {
         let sources = self.list_group_sources(id.group, now);
-        let (reachable_slots, usable_slots) =
-            (sources.get_reachable_slots(), sources.get_usable_slots());
+        let (reachable_slots, usable_nodes) =
+            (sources.get_reachable_slots(), sources.list_usable_nodes());
         let Some(entry) = self.queue.get_segment_mut(id) else {
             return;
         };
@@ -387,14 +389,9 @@ impl Scheduler {
             entry.failed_slots = Some(reachable_slots);
         }
         if matches!(outcome, RepairOutcome::Unrecoverable { .. }) {
-            let slots = self
-                .unrecoverable_groups
-                .entry(id.group)
-                .or_insert(usable_slots);
-            *slots = slots
-                .iter()
-                .filter(|&it| usable_slots.contains(it))
-                .collect();
+            (self.unrecoverable_groups.entry(id.group))
+                .and_modify(|nodes| nodes.retain(|it| usable_nodes.contains(it)))
+                .or_insert(usable_nodes);
         }
         let earliest = now + MIN_PARKING_DELAY;
         self.queue

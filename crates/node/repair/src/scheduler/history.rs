@@ -25,7 +25,8 @@ impl AttemptHistory {
     /// On another helper's report alone, only the chain is ruled out: excluding the named node
     /// would put a Byzantine reporter in every other chain.
     pub fn record_fault(&mut self, source: Source, fault: AttributedFault) {
-        if fault.fault == HelperFault::NoProjection {
+        if fault.fault == HelperFault::NoProjection && !self.incomplete_nodes.contains(&fault.node)
+        {
             self.incomplete_nodes.push(fault.node);
         }
         if matches!(fault.fault, HelperFault::Unreachable | HelperFault::Busy) {

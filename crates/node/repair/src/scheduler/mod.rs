@@ -20,7 +20,7 @@ use crate::RepairConfig;
 use batches::BatchTable;
 use coravel_peers::{PeerTable, TransferSample};
 use coravel_protocol::query::LiveSegment;
-use coravel_types::{GroupId, NodeId, SLOT_COUNT, SegmentId, Slot, SlotSet};
+use coravel_types::{GroupId, NodeId, SLOT_COUNT, SegmentId, Slot};
 use queue::{Demotion, QueuedSegment, ReadyQueue, SegmentQueue, SegmentState};
 use rand::{SeedableRng, rngs::SmallRng};
 use selection::{GroupSources, Preferences};
@@ -65,8 +65,8 @@ pub struct Scheduler {
     demoted_batch_limit: usize,
     /// As in the last `ReportUrgentGroups`.
     urgent_groups: BTreeSet<GroupId>,
-    /// For each group with an `Unrecoverable` outcome, the slots that were usable at all of them.
-    unrecoverable_groups: BTreeMap<GroupId, SlotSet>,
+    /// For each group with an `Unrecoverable` outcome, the nodes that were usable at all of them.
+    unrecoverable_groups: BTreeMap<GroupId, BTreeSet<NodeId>>,
     /// When the queue was last empty.
     active_since: Option<Instant>,
     /// Whether a change of reachability, hints or `stalled_groups` may have changed a segment's queue.
@@ -303,10 +303,10 @@ impl Scheduler {
     }
 
     fn report_returned_helpers(&mut self, now: Instant) {
-        for (group, old_slots) in std::mem::take(&mut self.unrecoverable_groups) {
-            let slots = self.list_group_sources(group, now).get_usable_slots();
-            if slots.iter().all(|slot| old_slots.contains(slot)) {
-                self.unrecoverable_groups.insert(group, old_slots);
+        for (group, old_nodes) in std::mem::take(&mut self.unrecoverable_groups) {
+            let nodes = self.list_group_sources(group, now).list_usable_nodes();
+            if nodes.is_subset(&old_nodes) {
+                self.unrecoverable_groups.insert(group, old_nodes);
             } else {
                 (self.actions).push_back(RepairAction::ReportReturnedHelper(group));
             }

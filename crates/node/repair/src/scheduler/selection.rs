@@ -132,8 +132,8 @@ impl<'a> GroupSources<'a> {
     }
 
     /// Unlike `get_reachable_slots`, it omits a node whose first probe has not ended.
-    pub fn get_usable_slots(&self) -> SlotSet {
-        self.list_live_candidates().map(|it| it.slot).collect()
+    pub fn list_usable_nodes(&self) -> BTreeSet<NodeId> {
+        self.list_live_candidates().map(|it| it.node).collect()
     }
 
     fn list_live_candidates(&self) -> impl Iterator<Item = &Candidate> {

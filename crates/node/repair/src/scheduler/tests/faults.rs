@@ -214,3 +214,57 @@ fn previous_owner_that_is_down_does_not_count_as_a_projection() {
     let classes: Vec<_> = model.plans.iter().map(|plan| plan.class).collect();
     assert_eq!(classes, [WorkClass::Repair, WorkClass::Read]);
 }
+
+#[test]
+fn previous_owner_that_returns_beside_an_empty_owner_resets_the_failures() {
+    let mut model = build_model(0);
+    let segment = model.add_segments(1, SMALL_SIZE, 1)[0];
+    let previous_owners = [0, 1].map(|operator| get_node(operator, NODES_PER_OPERATOR));
+    for (slot, node) in Slot::ALL.into_iter().zip(previous_owners) {
+        let owner = model.get_helper(segment, slot.to_index());
+        for node in [owner, node] {
+            model.damage.insert((segment, node), [0].into());
+        }
+        model.edit_cluster(|map, hints| {
+            map.previous_owners
+                .insert((segment.group, slot), vec![node]);
+            hints.down_nodes.insert(node);
+        });
+    }
+    model.set_behavior(&previous_owners, Behavior::Dead);
+    model.run_for(5.0);
+    assert!(matches!(
+        model.pending[&segment],
+        Some(RepairOutcome::Unrecoverable { .. })
+    ));
+    assert!(model.reset_groups.is_empty());
+    model.behaviors.clear();
+    model.edit_cluster(|_, hints| hints.down_nodes.clear());
+    model.run_for(0.02);
+    assert_eq!(model.reset_groups, [segment.group].into());
+}
+
+#[test]
+fn repair_finds_its_sources_behind_over_16_empty_owners() {
+    for seed in SEEDS {
+        let mut model = build_model(seed);
+        let segment = model.add_segments(1, SMALL_SIZE, 1)[0];
+        for (index, &slot) in Slot::ALL[..5].iter().enumerate() {
+            let previous_owners =
+                [0, 1, 2, 3].map(|it| get_node(index as u32, NODES_PER_OPERATOR + it));
+            let owner = model.get_helper(segment, index);
+            for &node in previous_owners[..3].iter().chain([&owner]) {
+                model.damage.insert((segment, node), [0].into());
+            }
+            model.edit_cluster(|map, _| {
+                (map.previous_owners).insert((segment.group, slot), previous_owners.into());
+            });
+        }
+        let empty_copies = [1, 2, 3].map(|index| get_node(5, index));
+        (model.damage).extend(empty_copies.map(|node| ((segment, node), [0].into())));
+        model.edit_cluster(|map, _| {
+            (map.previous_owners).insert((segment.group, Slot::ALL[5]), empty_copies.into());
+        });
+        assert!(model.run_to_completion() < 2.0, "seed={seed}");
+    }
+}
