@@ -5,3 +5,6 @@ stripe is missing only if fewer than four intact blocks are reachable, and the w
 would help only if the helpers of different stripes are never reachable at once, and would make parked segments hold memory. Bug 32 limits the retries.
 
 **A target cut off from one of four helpers tries no other order.** Bug 301.
+
+**`object verify` fails briefly after a node is marked in.** Not a wrong answer: it reports that the new owner lacks the projection, until that has copied it.
+In four runs that first waited for `full_redundancy`, it succeeded at once.

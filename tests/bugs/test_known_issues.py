@@ -15,7 +15,14 @@ import pytest
 DIRECTORY = Path(__file__).parent
 CASES = sorted(path.stem for path in DIRECTORY.glob("cases/*.py"))
 # These must pass.
-FIXED_CASES = {"bad_archive_directory", "full_catalog", "incomplete_list_warning"}
+FIXED_CASES = {
+    "bad_archive_directory",
+    "full_catalog",
+    "incomplete_list_warning",
+    "isolated_target_with_wrong_bytes",
+    "mark_in_during_scrub",
+    "unnamed_repair_failures",
+}
 EXPECTED_FAILURE = pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)
 # Below the ports that `dev up` selects by itself.
 FIRST_PORT, PORTS_PER_CASE = 1100, 250

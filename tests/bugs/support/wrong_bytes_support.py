@@ -36,7 +36,7 @@ def put_damaged_objects(cluster, object_count):
 
 
 def provoke_repair_failures(cluster, object_count):
-    """Store damaged objects, and wait until the catalog counts a failed repair for each."""
+    """Store damaged objects, and return them once the catalog counts a failed repair for each."""
     objects = put_damaged_objects(cluster, object_count)
     cluster.start_process(EMPTIED_NODE)
 
@@ -44,7 +44,7 @@ def provoke_repair_failures(cluster, object_count):
         return cluster.get_status()["repair"]["unrecoverable_count"] >= object_count
 
     check_precondition(wait_until(have_repairs_failed, 30), "not every repair has failed after 30 s")
-    check_precondition(len(cluster.list_failed_reads(objects)) == object_count, "a GET succeeded")
+    return objects
 
 
 def list_unrecoverable_objects(cluster):

@@ -117,6 +117,14 @@ pub enum NodeRequest {
         #[n(0)]
         segments: Vec<SegmentId>,
     },
+    /// An owner of the segment's group, after a repair from this node had the wrong digest. Like
+    /// `CheckProjection`, but it ignores an absent projection. Nodes before release 0.5 refuse it.
+    /// Reply: `()`.
+    #[n(40)]
+    VerifyProjection {
+        #[n(0)]
+        segment: SegmentId,
+    },
 }
 
 impl NodeRequest {

@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 pub(crate) const SUSPICION_QUEUE_SIZE: usize = 256;
+pub(crate) const DECODE_FAILURE_QUEUE_SIZE: usize = 4096;
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_RECHECKS_PER_INTERVAL: usize = 16;
 /// Rechecks without a usable answer after which a projection is reported as unreadable.
@@ -30,6 +31,12 @@ pub(crate) struct Suspicion {
     pub descriptor: SegmentDescriptor,
     /// Whether a block differed from the projection of the authenticated stripe.
     pub is_proven_corrupt: bool,
+}
+
+/// A stripe of which no four received blocks authenticate, so the wrong ones are unknown.
+pub(crate) struct DecodeFailure {
+    pub sources: Vec<SlotNode>,
+    pub descriptor: SegmentDescriptor,
 }
 
 /// A projection that failed an audit or did not answer it.
@@ -58,7 +65,11 @@ impl Auditor {
         }
     }
 
-    pub async fn run_audits(mut self, mut suspicions: mpsc::Receiver<Suspicion>) {
+    pub async fn run_audits(
+        mut self,
+        mut suspicions: mpsc::Receiver<Suspicion>,
+        mut decode_failures: mpsc::Receiver<DecodeFailure>,
+    ) {
         let mut audit_at = Instant::now() + self.config.audit.interval;
         let mut recheck_at = Instant::now();
         loop {
@@ -67,6 +78,7 @@ impl Auditor {
             }
             let result = tokio::select! {
                 Some(suspicion) = suspicions.recv() => self.handle_suspicion(suspicion).await,
+                Some(failure) = decode_failures.recv() => self.audit_sources(failure).await,
                 () = sleep_until(audit_at) => {
                     let result = self.adopt_findings().await.and(self.audit_sample().await);
                     audit_at = Instant::now() + self.config.audit.interval;
@@ -97,6 +109,22 @@ impl Auditor {
         }
         if self.is_settled_owner(target, descriptor) {
             self.request_check(target, descriptor).await;
+        }
+        Ok(())
+    }
+
+    /// Finds the wrong projections by their digests, and reports them.
+    async fn audit_sources(&mut self, failure: DecodeFailure) -> Result<(), CatalogError> {
+        let DecodeFailure {
+            sources,
+            descriptor,
+        } = failure;
+        let audits = (sources.iter()).map(|&source| self.audit_projection(source, descriptor));
+        let findings = futures::future::join_all(audits).await;
+        for (source, finding) in sources.into_iter().zip(findings) {
+            if let Some(finding @ Finding::DigestMismatch) = finding {
+                self.report_fault(source, descriptor, finding).await?;
+            }
         }
         Ok(())
     }

@@ -1,7 +1,9 @@
 //! The client's shared state and its lifecycle.
 
 use crate::admission::Admission;
-use crate::audit::{Auditor, SUSPICION_QUEUE_SIZE, Suspicion};
+use crate::audit::{
+    Auditor, DECODE_FAILURE_QUEUE_SIZE, DecodeFailure, SUSPICION_QUEUE_SIZE, Suspicion,
+};
 use crate::health::NodeMonitor;
 use crate::lease::LeaseManager;
 use crate::metrics::ClientMetrics;
@@ -57,6 +59,8 @@ pub(crate) struct ClientState {
     /// Sixth transfers that outlive their write.
     pub stragglers: TaskTracker,
     pub suspicions: mpsc::Sender<Suspicion>,
+    /// Separate from `suspicions`, which the reads during a rebuild can keep full.
+    pub decode_failures: mpsc::Sender<DecodeFailure>,
     keyring: ArcSwap<Keyring>,
     /// Cancelled after the first `NodeClient::check_incarnation` with a map.
     first_incarnation_check: CancellationToken,
@@ -129,6 +133,7 @@ impl Client {
         metrics.register_counters(&context.metrics);
         let shutdown = CancellationToken::new();
         let (suspicions, suspicion_receiver) = mpsc::channel(SUSPICION_QUEUE_SIZE);
+        let (decode_failures, decode_failure_receiver) = mpsc::channel(DECODE_FAILURE_QUEUE_SIZE);
         let positions = Arc::new(PositionHistory::default());
         let client = Self(Arc::new(ClientState {
             hospital,
@@ -144,6 +149,7 @@ impl Client {
             )),
             stragglers: TaskTracker::new(),
             suspicions,
+            decode_failures,
             keyring: ArcSwap::from_pointee(keyring),
             first_incarnation_check: CancellationToken::new(),
             incarnation_confirmed_at: watch::Sender::default(),
@@ -151,12 +157,16 @@ impl Client {
             shutdown,
             config,
         }));
-        client.spawn_background_tasks(suspicion_receiver);
+        client.spawn_background_tasks(suspicion_receiver, decode_failure_receiver);
         Ok(client)
     }
 
     /// The tasks hold no reference to the client, so dropping its last clone ends them.
-    fn spawn_background_tasks(&self, suspicions: mpsc::Receiver<Suspicion>) {
+    fn spawn_background_tasks(
+        &self,
+        suspicions: mpsc::Receiver<Suspicion>,
+        decode_failures: mpsc::Receiver<DecodeFailure>,
+    ) {
         let state = &self.0;
         let executors = state.monitor.get_view().get_endpoint().get_executors();
         let (leases, shutdown) = (state.leases.clone(), state.shutdown.clone());
@@ -173,7 +183,7 @@ impl Client {
         let audits = state
             .shutdown
             .clone()
-            .run_until_cancelled_owned(auditor.run_audits(suspicions));
+            .run_until_cancelled_owned(auditor.run_audits(suspicions, decode_failures));
         executors.spawn(Priority::Background, audits);
         let nodes = NodeClient::new(state.monitor.get_view().clone());
         let first_check = state.first_incarnation_check.clone();

@@ -176,6 +176,13 @@ impl BatchTask {
             Some(ItemOutcome::Failed(fault)) => Err(AttemptFailure::Source(fault)),
             Some(ItemOutcome::DigestMismatch) => {
                 tracing::warn!(segment = %id, ?method, "discarded a repair with the wrong digest");
+                let sources = match method {
+                    RepairMethod::WholeProjections(source) => std::slice::from_ref(source),
+                    RepairMethod::Stripes(sources) => sources,
+                };
+                for &node in sources.iter().flat_map(Source::list_nodes) {
+                    self.context.verifications.add_request(node, id);
+                }
                 Err(AttemptFailure::DigestMismatch)
             }
             Some(ItemOutcome::Received(_)) => unreachable!("the item was a whole projection"),

@@ -8,6 +8,7 @@ mod metrics;
 mod repairer;
 pub mod scheduler;
 mod stripe_repair;
+mod verification;
 
 pub use config::RepairConfig;
 pub use repairer::{RepairHandle, RepairHost, Repairer};

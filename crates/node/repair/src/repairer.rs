@@ -6,6 +6,7 @@ use crate::metrics::RepairMetrics;
 use crate::scheduler::{
     BatchId, ClusterState, PROGRESS_INTERVAL, RepairAction, RepairEvent, RepairOutcome, Scheduler,
 };
+use crate::verification::VerificationQueue;
 use coravel_chain::{Chain, RateLimiter};
 use coravel_peers::Reachability;
 use coravel_protocol::node::NodeRequest;
@@ -52,6 +53,7 @@ pub(crate) struct RepairContext {
     pub metrics: RepairMetrics,
     pub rate_limiter: Option<RateLimiter>,
     pub config: RepairConfig,
+    pub verifications: VerificationQueue,
     nodes: NodeClient,
     /// Holds a few events per pending segment at most.
     sender: mpsc::UnboundedSender<RepairEvent>,
@@ -106,6 +108,7 @@ impl Repairer {
             metrics: RepairMetrics::register_metrics(registry),
             rate_limiter: NonZeroU64::new(config.max_bytes_per_second).map(RateLimiter::new),
             config,
+            verifications: VerificationQueue::default(),
             nodes,
             sender,
             receiver: Mutex::new(receiver),
@@ -161,6 +164,10 @@ impl Repairer {
         let context = self.0.clone();
         let mut receiver = self.0.receiver.lock().await;
         let cluster = wait_for_slot(&context).await;
+        let _verification_task = context.spawn_task(Priority::Background, {
+            let context = context.clone();
+            async move { context.verifications.send_requests(&context.nodes).await }
+        });
         let mut driver = Driver {
             scheduler: Scheduler::new(context.config.clone(), cluster, rand::random()),
             context,

@@ -101,19 +101,27 @@ pub async fn check_projection(
     context: &Arc<NodeContext>,
     segment: SegmentId,
 ) -> Result<(), MaintenanceError> {
-    if context
-        .maintenance_store
-        .stat_segments(vec![segment])
-        .await?
-        != [Presence::Stored]
-    {
+    if !check_stored_projection(context, segment).await? {
         context.store.report_damage(segment);
-    } else if let [(_, Verdict::Live(live))] = context.fetch_verdicts(&[segment]).await?[..]
+    }
+    Ok(())
+}
+
+/// Schedules a repair if the projection of `segment` is wrong. Returns false, and does nothing, if
+/// it is absent or already has a damage mark.
+pub async fn check_stored_projection(
+    context: &Arc<NodeContext>,
+    segment: SegmentId,
+) -> Result<bool, MaintenanceError> {
+    let store = &context.maintenance_store;
+    let is_stored = store.stat_segments(vec![segment]).await? == [Presence::Stored];
+    if is_stored
+        && let [(_, Verdict::Live(live))] = context.fetch_verdicts(&[segment]).await?[..]
         && !verify_projection(context, live.descriptor).await?
     {
         add_damaged_segment(context, live);
     }
-    Ok(())
+    Ok(is_stored)
 }
 
 /// The failed verifications of one copy.

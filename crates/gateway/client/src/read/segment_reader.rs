@@ -5,7 +5,7 @@ use super::hedging::compute_timeout;
 use super::selection::{Candidate, Tier, rank_candidates};
 use super::source::Source;
 use super::subset_decoder::SubsetDecoder;
-use crate::audit::Suspicion;
+use crate::audit::{DecodeFailure, Suspicion};
 use crate::health::{Observation, SlotNode, TransferError};
 use crate::{Client, ClientError};
 use bytes::Bytes;
@@ -528,8 +528,22 @@ impl SegmentReader {
         }
     }
 
+    /// Requests an audit of the sources if four slots have sent the current stripe.
+    fn report_decode_failure(&self) {
+        let has_block = |source: &Source| source.has_block(self.stripes.start);
+        if self.count_slots(has_block) >= ROW_COUNT {
+            let sources = self.sources.iter().filter(|source| has_block(source));
+            // A full queue drops the report, and the next read repeats it.
+            let _ = self.client.0.decode_failures.try_send(DecodeFailure {
+                sources: sources.map(|source| source.target).collect(),
+                descriptor: self.descriptor,
+            });
+        }
+    }
+
     pub fn build_error(&self, reason: String) -> ClientError {
         self.client.0.metrics.unreadable_segments.inc();
+        self.report_decode_failure();
         ClientError::Unreadable {
             segment: self.descriptor.id,
             reason,

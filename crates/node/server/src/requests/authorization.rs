@@ -56,6 +56,12 @@ pub async fn authorize_request(
         // A gateway's right does not depend on the map, so its reads never wait for the catalog.
         (NodeRequest::ReadProjection { header, .. }, _) => check_hospital(caller, header.segment),
         (NodeRequest::CheckProjection { segment }, _) => check_hospital(caller, *segment),
+        (NodeRequest::VerifyProjection { segment }, Identity::Node(node)) => check_owner(
+            &context.view.get_map(),
+            node,
+            get_slot(node)?,
+            segment.group,
+        ),
         (NodeRequest::StatProjections { segments }, _) => {
             (segments.iter()).try_for_each(|segment| check_hospital(caller, *segment))
         }
@@ -88,9 +94,12 @@ pub async fn authorize_request(
             | NodeRequest::FindProjections { .. },
             _,
         ) => Err(deny_request(format!("{caller} is not an administrator"))),
-        (NodeRequest::GetForegroundLoad | NodeRequest::ConfirmProjections { .. }, _) => {
-            Err(deny_request(format!("{caller} is not a node")))
-        }
+        (
+            NodeRequest::GetForegroundLoad
+            | NodeRequest::ConfirmProjections { .. }
+            | NodeRequest::VerifyProjection { .. },
+            _,
+        ) => Err(deny_request(format!("{caller} is not a node"))),
         (NodeRequest::ComputeTerm(_) | NodeRequest::RepairBatch(_), _) => {
             unreachable!("the chain authorizes repair requests")
         }
@@ -122,11 +131,19 @@ fn check_recipient(
     slot: Slot,
     header: ProjectionHeader,
 ) -> Result<(), NodeFailure> {
-    let group = header.segment.group;
     if slot != header.slot {
         let reason = format!("node {node} has slot {slot}, not slot {}", header.slot);
         return Err(deny_request(reason));
     }
+    check_owner(map, node, slot, header.segment.group)
+}
+
+fn check_owner(
+    map: &ClusterMap,
+    node: NodeId,
+    slot: Slot,
+    group: GroupId,
+) -> Result<(), NodeFailure> {
     match map.get_owner(group, slot) == Some(node) {
         true => Ok(()),
         false => Err(deny_request(format!(

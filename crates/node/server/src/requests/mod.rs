@@ -200,6 +200,11 @@ impl RequestServer {
                 Box::pin(scrub::check_projection(context, segment)).await?;
                 send_reply(stream, ()).await
             }
+            NodeRequest::VerifyProjection { segment } => {
+                let _permit = acquire_permit(&self.checks, caller)?;
+                Box::pin(scrub::check_stored_projection(context, segment)).await?;
+                send_reply(stream, ()).await
+            }
             NodeRequest::Scrub => self.serve_scrub(stream).await,
             NodeRequest::Revoke(signed) => {
                 Box::pin(apply_revocation(context, *signed)).await?;
@@ -258,6 +263,7 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::ReadProjection { .. } => "read_projection",
         NodeRequest::StatProjections { .. } => "stat_projections",
         NodeRequest::CheckProjection { .. } => "check_projection",
+        NodeRequest::VerifyProjection { .. } => "verify_projection",
         NodeRequest::ComputeTerm(_) => "compute_term",
         NodeRequest::RepairBatch(_) => "repair_batch",
         NodeRequest::ConfirmProjections { .. } => "confirm_projections",

@@ -108,6 +108,12 @@ async fn only_the_hospital_and_the_owner_in_the_same_slot_read() {
         assert_denied(node.call_node::<StoredProjections>(caller, request).await);
     }
     assert_denied(node.call_node::<()>(GATEWAY, NodeRequest::Scrub).await);
+    let verify_projection =
+        |caller| node.call_node::<()>(caller, NodeRequest::VerifyProjection { segment });
+    for caller in [GATEWAY, Identity::Admin, nodes[0]] {
+        assert_denied(verify_projection(caller).await);
+    }
+    verify_projection(nodes[1]).await.unwrap();
     let find_projections = |caller| {
         let segments = vec![segment];
         node.call_node::<StoredProjections>(caller, NodeRequest::FindProjections { segments })
