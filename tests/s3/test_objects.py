@@ -144,6 +144,14 @@ def test_unusual_keys(s3, bucket):
     assert list_keys(s3, bucket) == ["\x01\n", "copy"]
 
 
+def test_plus_in_a_copy_source_is_a_space(s3, raw, bucket):
+    for key in ["a b", "a+b"]:
+        s3.put_object(Bucket=bucket, Key=key, Body=key.encode())
+    for source, expected in [("a+b", b"a b"), ("a%2Bb", b"a+b"), ("a%20b", b"a b")]:
+        assert raw.send_signed("PUT", f"/{bucket}/copy", {"x-amz-copy-source": f"{bucket}/{source}"}).status == 200
+        check_object(s3, bucket, "copy", expected)
+
+
 @pytest.mark.parametrize("key", ["a\x01b", "a\uffffb"])
 def test_responses_omit_a_key_that_xml_cannot_represent(s3, bucket, key):
     upload = {"Bucket": bucket, "Key": key}

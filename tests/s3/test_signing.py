@@ -144,6 +144,29 @@ def test_presigned_url_carries_headers_as_parameters(s3, raw, bucket):
     assert s3.head_object(**name)["Metadata"] == {"a": "1"}
 
 
+def test_presigned_url_ignores_only_the_checksum_that_an_sdk_computed_without_a_body(cluster, s3, raw, bucket):
+    name = {"Bucket": bucket, "Key": "k"}
+
+    def upload_body(query, operation="put_object", **arguments):
+        def add_query(request, **_):
+            request.url += f"{'&' if '?' in request.url else '?'}{query}"
+
+        client = cluster.create_client(signature_version="s3v4")
+        client.meta.events.register("before-sign.s3", add_query)
+        return raw.send_url("PUT", client.generate_presigned_url(operation, name | arguments), body=b"123")
+
+    empty_checksum, algorithm = "x-amz-checksum-crc32=AAAAAA%3D%3D", "&x-amz-sdk-checksum-algorithm=CRC32"
+    for query in [empty_checksum, "x-amz-checksum-crc32=BAAAAA%3D%3D" + algorithm]:
+        assert upload_body(query).outcome == (400, "BadDigest")
+    assert upload_body(empty_checksum + algorithm).status == 200
+    response = s3.get_object(**name, ChecksumMode="ENABLED")
+    assert (response["Body"].read(), response["ChecksumCRC32"]) == (b"123", "iEhj0g==")
+    upload_id = s3.create_multipart_upload(**name)["UploadId"]
+    assert upload_body(empty_checksum + algorithm, "upload_part", UploadId=upload_id, PartNumber=1).status == 200
+    parts = [{"PartNumber": 1, "ETag": response["ETag"]}]
+    s3.complete_multipart_upload(**name, UploadId=upload_id, MultipartUpload={"Parts": parts})
+
+
 def test_payload_hash_in_a_presigned_url_is_verified(cluster, raw, bucket):
     def presign(operation, payload_hash, **arguments):
         def add_hash(request, **_):

@@ -10,7 +10,9 @@ use super::interim_response::expects_continue;
 use super::rate_guard::{CurrentPermit, RateGuard};
 use super::refusal_pacer::RefusalPacer;
 use super::request_state::{BodySource, RequestBody, RequestHead, ResponseBody};
-use super::s3s_request::{encode_literal_metadata, remove_withheld_fields};
+use super::s3s_request::{
+    encode_copy_source_spaces, encode_literal_metadata, remove_withheld_fields,
+};
 use super::{HostParser, RequestState, get_header_text};
 use crate::access::SignatureClaim;
 use crate::audit::{AuditLog, AuditRecord, ResponseFailure};
@@ -254,6 +256,7 @@ impl RequestHandler {
             return create_error_response(error);
         }
         encode_literal_metadata(&mut parts.headers);
+        encode_copy_source_spaces(&mut parts.headers);
         parts.extensions.insert(state.clone());
         let body = s3s::Body::http_body(RequestBody(state.clone()));
         let result = self.s3_service.call(Request::from_parts(parts, body)).await;

@@ -62,6 +62,14 @@ pub(crate) fn parse_query(uri: &Uri) -> S3Result<Query> {
     Ok(query)
 }
 
+/// The JavaScript SDK presigns an upload without its body, and adds the CRC32 of no bytes.
+/// `x-amz-sdk-checksum-algorithm` still makes the gateway compute and store the body's CRC32.
+fn is_placeholder_checksum(query: &Query, name: &str, value: &str) -> bool {
+    (name, value) == ("x-amz-checksum-crc32", "AAAAAA==")
+        && query.contains_key("x-amz-sdk-checksum-algorithm")
+        && query.contains_key("X-Amz-Signature")
+}
+
 /// Copies header parameters into `headers`, where s3s looks for them. They are signed either way:
 /// as part of the query in version 4, and as headers in version 2.
 pub(super) fn copy_header_parameters(query: &Query, headers: &mut HeaderMap) -> S3Result {
@@ -69,6 +77,9 @@ pub(super) fn copy_header_parameters(query: &Query, headers: &mut HeaderMap) -> 
         // `UNSIGNED-PAYLOAD` in a URL leaves its sender free to give a hash in the header.
         let is_payload_hash = name == "X-Amz-Content-Sha256" && value != "UNSIGNED-PAYLOAD";
         if !is_payload_hash && !is_header_parameter(name) {
+            continue;
+        }
+        if is_placeholder_checksum(query, name, value) && !headers.contains_key(name) {
             continue;
         }
         let (Ok(name), Ok(value)) = (

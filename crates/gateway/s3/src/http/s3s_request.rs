@@ -56,6 +56,14 @@ pub(super) fn encode_literal_metadata(headers: &mut HeaderMap) {
     }
 }
 
+/// In Amazon S3, a `+` in the copy source is a space. s3s decodes only percent escapes.
+pub(super) fn encode_copy_source_spaces(headers: &mut HeaderMap) {
+    if let Some(value) = headers.get_mut("x-amz-copy-source") {
+        let bytes = Vec::from_iter(value.as_bytes().split(|&byte| byte == b'+')).join(&b"%20"[..]);
+        *value = HeaderValue::try_from(bytes).expect("only printable ASCII was added");
+    }
+}
+
 pub(super) fn remove_withheld_fields(request: &mut Parts) -> S3Result {
     for name in WITHHELD_HEADERS.iter().chain(&STORED_HEADERS) {
         request.headers.remove(*name);
