@@ -153,6 +153,10 @@ pub(crate) struct ObjectRecord {
     /// As in `LookupResponse`. False is stored as `None`.
     #[n(11)]
     pub is_date_weak: Option<bool>,
+    /// For the last signer of a `SetTags`, a date that none of its writes or deletions of the key
+    /// follows. `None` below feature level 5.
+    #[n(12)]
+    pub date_before_tags: Option<SignatureDate>,
 }
 
 impl ObjectRecord {

@@ -52,6 +52,7 @@ impl ObjectWrite<'_> {
             tags_locked_until_unix_ms: None,
             committed_at: None,
             is_date_weak: None,
+            date_before_tags: None,
         }
     }
 }
@@ -73,6 +74,8 @@ pub(super) struct KeyChange {
 struct KeyDates {
     /// The date for the key's row.
     last: Option<SignatureDate>,
+    /// The signer's date before the mutation, with a `unix_s` of 0 if it had none.
+    previous: Option<SignatureDate>,
     /// The date of another signer that `last` replaces, and the key of its marker.
     replaced: Option<(Key, SignatureDate)>,
 }
@@ -224,7 +227,7 @@ impl Batch<'_> {
         // The gateway may have looked up `version` long after the request arrived.
         request.check_backdated_index(record.order.start)?;
         let dates =
-            self.check_signature_date(request, bucket, &name.key, record.order.signature)?;
+            self.check_signature_date(request, bucket, &name.key, record.order.signature, None)?;
         if self.are_tags_locked(&record) {
             return Err(Refusal::TagsLocked.into());
         }
@@ -232,6 +235,11 @@ impl Batch<'_> {
             record.tags_start = request.order_index;
             record.sealed_tags = sealed_tags.clone();
             record.order.signature = dates.last;
+            if let Some(previous) = dates.previous
+                && (record.date_before_tags).is_none_or(|date| date.signer != previous.signer)
+            {
+                record.date_before_tags = Some(previous);
+            }
             self.save_replaced_date(&dates)?;
             self.tables.insert(OBJECTS, &key, &record)?;
         }
@@ -240,16 +248,19 @@ impl Batch<'_> {
 
     /// Refuses the mutation if its signer signed a change of `key` after its deadline. `last` is the
     /// date in the key's row. The clocks of different signers are not comparable.
+    /// A mutation that keeps the tags passes the row's `date_before_tags`.
     fn check_signature_date(
         &self,
         request: &Request,
         bucket: BucketRecord,
         key: &str,
         last: Option<SignatureDate>,
+        date_before_tags: Option<SignatureDate>,
     ) -> RequestResult<KeyDates> {
         let Some(signature) = request.signature else {
             return Ok(KeyDates {
                 last,
+                previous: None,
                 replaced: None,
             });
         };
@@ -262,8 +273,11 @@ impl Batch<'_> {
             }
             last => last,
         };
-        if let Some(previous) = previous.filter(|it| it.unix_s <= signature.max_unix_s) {
-            if previous.unix_s > signature.deadline_unix_s {
+        let previous = previous.filter(|it| it.unix_s <= signature.max_unix_s);
+        if let Some(previous) = previous {
+            let date_before_tags = date_before_tags
+                .filter(|it| it.signer == date.signer && it.unix_s <= previous.unix_s);
+            if date_before_tags.unwrap_or(previous).unix_s > signature.deadline_unix_s {
                 return Err(Refusal::SignedTooEarly.into());
             }
             date.unix_s = date.unix_s.max(previous.unix_s);
@@ -272,6 +286,7 @@ impl Batch<'_> {
         let replaced = last.filter(|last| last.signer != date.signer && last.unix_s >= min_unix_s);
         Ok(KeyDates {
             last: Some(date),
+            previous: previous.or(Some(SignatureDate { unix_s: 0, ..date })),
             replaced: replaced.map(|replaced| (build_key(replaced.signer), replaced)),
         })
     }
@@ -326,7 +341,10 @@ impl Batch<'_> {
                 }),
         };
         let last_date = last_order.and_then(|last| last.signature);
-        let dates = self.check_signature_date(request, bucket, key, last_date)?;
+        let keeps_tags = matches!(precondition, Precondition::Unmodified { .. });
+        let date_before_tags =
+            (current.as_ref().filter(|_| keeps_tags)).and_then(|current| current.date_before_tags);
+        let dates = self.check_signature_date(request, bucket, key, last_date, date_before_tags)?;
         let order = WriteOrder {
             start: request.order_index,
             // A backdated mutation may be older than those that it would overtake.
@@ -345,7 +363,6 @@ impl Batch<'_> {
         let tags_start = current.as_ref().map(|current| current.tags_start);
         let tags_start =
             tags_start.filter(|_| self.has_strict_ordering() && overtaking_order.is_none());
-        let keeps_tags = matches!(precondition, Precondition::Unmodified { .. });
         let tags_index = request.tags_index.max(Some(request.get_checked_index()));
         if !keeps_tags && tags_start >= tags_index {
             self.lock_tags(&object_key)?;

@@ -174,7 +174,8 @@ define_frozen! {
         committed_unix_ms: None,
         tags_locked_until_unix_ms: None,
         committed_at: None,
-        is_date_weak: None
+        is_date_weak: None,
+        date_before_tags: None
     }
 
     struct UploadRecord => live::UploadRecord {

@@ -579,6 +579,53 @@ fn dates_outlast_the_deletion_of_their_bucket() {
 }
 
 #[test]
+fn date_of_tags_does_not_refuse_a_replacement_that_keeps_them() {
+    for (keeps_tags, unix_s, expected) in [
+        (true, 110, Ok(())),
+        (true, 90, Err(Refusal::SignedTooEarly)),
+        (false, 110, Err(Refusal::SignedTooEarly)),
+    ] {
+        let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+        let original = harness.build_object(&[0]);
+        mutate_signed(
+            &mut harness,
+            1,
+            100,
+            build_put("a", &original, Precondition::None),
+        )
+        .unwrap();
+        for tags_unix_s in [120, 130] {
+            mutate_signed(
+                &mut harness,
+                1,
+                tags_unix_s,
+                build_set_tags(&original, "newer"),
+            )
+            .unwrap();
+        }
+        let version = original.manifest.summary.version;
+        let tags_revision = harness
+            .run_query(CALLER, build_lookup("a"))
+            .unwrap()
+            .tags_revision;
+        let precondition = match keeps_tags {
+            true => Precondition::Unmodified {
+                version,
+                tags_revision,
+            },
+            false => Precondition::Version(version),
+        };
+        let copy = build_put("a", &harness.build_object(&[0]), precondition);
+        assert_eq!(mutate_signed(&mut harness, 1, unix_s, copy), expected);
+        let deletion = build_delete("a", Precondition::None);
+        assert_eq!(
+            mutate_signed(&mut harness, 1, 125, deletion),
+            Err(Refusal::SignedTooEarly)
+        );
+    }
+}
+
+#[test]
 fn replaced_date_takes_no_space_for_its_key() {
     let key = "k".repeat(1000);
     let [same_signer_size, other_signer_size] = [1, 2].map(|signer| {
