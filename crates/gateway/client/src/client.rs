@@ -109,6 +109,10 @@ impl Drop for ClientState {
     }
 }
 
+fn is_confirmation_recent(confirmed_at: &Option<Instant>) -> bool {
+    confirmed_at.is_some_and(|time| time.elapsed() < MAX_INCARNATION_CONFIRMATION_AGE)
+}
+
 impl Client {
     /// Starts the background tasks. `context` must have a gateway's credentials. Its shutdown
     /// token does not stop the client, so that requests can finish; call `shut_down` after them.
@@ -205,17 +209,19 @@ impl Client {
         self.0.first_incarnation_check.cancelled().await;
     }
 
+    /// Returns whether `confirm_incarnation` succeeds without waiting.
+    pub fn is_incarnation_confirmed(&self) -> bool {
+        is_confirmation_recent(&self.0.incarnation_confirmed_at.borrow())
+    }
+
     /// Fails unless enough nodes have recently answered whether a restore has superseded the catalog.
     /// A client that reaches neither them nor the restored catalog cannot know of the restore.
     pub async fn confirm_incarnation(&self) -> Result<()> {
-        let is_recent = |time: &Option<Instant>| {
-            time.is_some_and(|time| time.elapsed() < MAX_INCARNATION_CONFIRMATION_AGE)
-        };
-        if is_recent(&self.0.incarnation_confirmed_at.borrow()) {
+        if self.is_incarnation_confirmed() {
             return Ok(());
         }
         let mut receiver = self.0.incarnation_confirmed_at.subscribe();
-        let confirmation = Box::pin(receiver.wait_for(is_recent));
+        let confirmation = Box::pin(receiver.wait_for(is_confirmation_recent));
         match timeout(INCARNATION_CONFIRMATION_TIMEOUT, confirmation).await {
             Ok(_) => Ok(()),
             Err(_) => Err(ClientError::CatalogUnavailable {
