@@ -11,7 +11,9 @@ for four times `lease_timeout`, and no table is added.
 **Tests:** `expired_lease_keeps_its_segments_until_its_gateway_closes_it_or_stays_silent`, and `put_succeeds_after_its_lease_has_expired`,
 which fails on 0.4.0. The tester's script passes.
 
-**Cost.** A dead gateway's unfinished uploads stay for 10 minutes instead of 2.
+**Second fix.** After those 10 minutes the upload still got 503. The short time now runs only while the gateway has an open lease: it is then back,
+and extends what it needs. A silent gateway's segments stay for `grace_period`, like those of a deleted object. The timer restarts when the gateway returns.
+`gateway_that_returns_within_the_grace_period_has_time_to_retain_its_segments` fails without that, and replaces the case `expired_lease`, which passes.
 
-**Open.** After those 10 minutes the upload still gets 503. The catalog cannot tell a silent gateway from a dead one, so any bound on the
-dead one's space leaves this case. **Expected failure:** `expired_lease`, now with a pause of six times `lease_timeout`.
+**Cost.** The unfinished uploads of a gateway that never returns stay for a day, counted from the last election. A restarted gateway's stay for 10 minutes.
+An upload that is interrupted for longer than `grace_period` gets 503, as a read of that duration can fail too.

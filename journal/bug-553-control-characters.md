@@ -10,4 +10,5 @@
 
 **Open.** A listing must name the key, which `encoding-type=url` allows. Without that parameter it still has a character reference, which
 strict parsers refuse. Encoding it unasked, or omitting it, would give other parsers a wrong key or an incomplete listing without an error.
+Amazon S3 sends the same references, according to responses quoted in aws-sdk-php's issue 169 and riak_cs's pull request 1255. Refusing such keys would break clients that store them today.
 **Expected failure:** `test_listing_of_a_control_character_is_well_formed_without_encoding_type`.

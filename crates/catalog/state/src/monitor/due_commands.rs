@@ -20,8 +20,8 @@ use std::time::{Duration, Instant};
 const MAX_RELEASE_COUNT: usize = 4096;
 /// Bounds the cleanup of one poll. At four polls a second it allows 16,384 rows a second.
 const MAX_CLEANUP_COMMAND_COUNT: usize = 8;
-/// An expired lease's segments are kept for this many times `lease_timeout`, or for `grace_period`
-/// if that is shorter.
+/// An expired lease's segments are kept for `grace_period`, but for at most this many times
+/// `lease_timeout` once its gateway is revoked, or has an open lease and so can extend that time.
 const LEASE_RETENTION_FACTOR: u32 = 4;
 const MARK_OUT_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -72,10 +72,14 @@ impl Monitor {
         let mut expired_leases = Vec::new();
         let mut check_lease = |id, renewed_at, timeout| {
             let seen_at = match self.lease_renewals.get(&id) {
-                Some(&(index, seen_at)) if index == renewed_at => seen_at,
+                Some(&(index, last_timeout, seen_at))
+                    if (index, last_timeout) == (renewed_at, timeout) =>
+                {
+                    seen_at
+                }
                 _ => now,
             };
-            renewals.insert(id, (renewed_at, seen_at));
+            renewals.insert(id, (renewed_at, timeout, seen_at));
             if now.saturating_duration_since(seen_at) >= timeout {
                 expired_leases.push((id, renewed_at));
             }
@@ -86,8 +90,15 @@ impl Monitor {
             running_gateways.insert(open.lease.gateway);
             check_lease(open.lease.id, open.renewed_at, timeout);
         }
-        let retention =
-            (timeout.saturating_mul(LEASE_RETENTION_FACTOR)).min(self.config.grace_period);
+        let get_retention = |gateway| {
+            if running_gateways.contains(&gateway)
+                || view.state.map.is_revoked(Identity::Gateway(gateway))
+            {
+                (timeout.saturating_mul(LEASE_RETENTION_FACTOR)).min(self.config.grace_period)
+            } else {
+                self.config.grace_period
+            }
+        };
         let (prefix, branches) = (Key::for_expired_lease_prefix(), tables.read_branches()?);
         for (key, marker) in tables.list_rows(MARKERS, &prefix, usize::MAX)? {
             let lease_key = Key::from_bytes(&key.as_bytes()[prefix.as_bytes().len()..]);
@@ -99,7 +110,7 @@ impl Monitor {
                 && !running_gateways.contains(&lease.gateway)
                 && !view.state.map.is_revoked(Identity::Gateway(lease.gateway));
             if !awaits_report {
-                check_lease(lease.id, marker.recorded_at, retention);
+                check_lease(lease.id, marker.recorded_at, get_retention(lease.gateway));
             }
         }
         self.lease_renewals = renewals;

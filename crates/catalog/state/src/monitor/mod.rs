@@ -29,7 +29,7 @@ use lag::CommitTimes;
 use node_state::{NodeObservation, OwnedGroup};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 const MAX_FINDINGS_PER_NODE: usize = 256;
 const MAX_LISTED_FINDING_COUNT: usize = 256;
@@ -47,8 +47,8 @@ pub struct Monitor {
     map_version: Option<MapVersion>,
     nodes: BTreeMap<NodeId, NodeObservation>,
     stream_count: u64,
-    /// For each open lease, its last renewal and when the monitor first saw that renewal.
-    lease_renewals: BTreeMap<LeaseId, (CommitIndex, Instant)>,
+    /// For each timed lease, its last renewal, its timeout, and when the monitor first saw both.
+    lease_renewals: BTreeMap<LeaseId, (CommitIndex, Duration, Instant)>,
     audit_failure_counts: BTreeMap<OperatorId, u64>,
     commit_times: CommitTimes,
 }

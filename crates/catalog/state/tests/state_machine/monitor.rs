@@ -498,7 +498,7 @@ fn expired_lease_keeps_its_segments_until_its_gateway_closes_it_or_stays_silent(
             let command = Command::AbandonSegments { lease, segments };
             leader.harness.apply_client(CALLER, command).unwrap();
         }
-        let mut duration = 4 * timeout;
+        let mut duration = MonitorConfig::default().grace_period;
         if is_closed {
             leader.harness.close_lease(&leader.harness.writer);
             duration = Duration::ZERO;
@@ -531,6 +531,22 @@ fn run_gateway(leader: &mut Leader, index: u32) {
         leader.apply_due_commands();
         leader.advance_time(MonitorConfig::default().lease_timeout);
     }
+}
+
+#[test]
+fn gateway_that_returns_within_the_grace_period_has_time_to_retain_its_segments() {
+    let (mut leader, config) = (Leader::new(), MonitorConfig::default());
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY);
+    leader.harness.apply_internal(command).unwrap();
+    let segment = get_first_segment(&leader.harness.build_object(&[0]));
+    run_gateway(&mut leader, GATEWAY.index + 1);
+    leader.advance_time(config.grace_period / 2);
+    leader.apply_due_commands();
+    leader.harness.catalog.open_lease(GATEWAY);
+    leader.apply_due_commands();
+    assert_eq!(leader.harness.get_verdict(segment), Verdict::Retained);
+    run_gateway(&mut leader, GATEWAY.index);
+    assert_eq!(leader.harness.get_verdict(segment), Verdict::Dead);
 }
 
 #[test]
