@@ -18,8 +18,7 @@ the refusal's message. `freed_bytes_are_the_distance_from_the_peak_and_survive_a
 systems under 2.5 GiB. Uploads took the difference, and no projection was erased any more. The floor now includes the charge of a deletion
 of 1,000 keys (`new_data_leaves_the_space_of_a_cleanup_and_of_the_largest_deletion`).
 
-**Open.** Under about 1.5 GiB, that leaves a credit only to a small state. Another model tester showed that the markers of keys of 160 bytes or more can outweigh
-the removed rows, until `tombstone_retention` has passed. **Expected failure:** `deletion_of_long_keys_frees_their_rows`.
+That left small file systems no credit, and markers of long keys could cancel it: [bug 613](bug-613-markers-keep-catalog-full.md).
 
 **Limits.** Rows that an earlier release removed give no credit. Deletions near their threshold are limited in rate, because each key is
 charged 32 KiB for 3 s, which keeps the log writable. At 1 MiB below the reserve of a 64 MiB file system, 1,600 objects were deleted in 40 s.

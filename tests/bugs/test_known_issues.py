@@ -18,6 +18,7 @@ CASES = sorted(path.stem for path in DIRECTORY.glob("cases/*.py"))
 FIXED_CASES = {
     "bad_archive_directory",
     "full_catalog",
+    "full_catalog_with_long_keys",
     "incomplete_list_warning",
     "isolated_target_with_wrong_bytes",
     "mark_in_during_scrub",

@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import MIB, Cluster, log_message, wait_until
 
-RESERVED_BYTES = 16 * MIB
+# The default of storage.reserved_bytes on a file system of 96 MiB.
+RESERVED_BYTES = 24 * MIB
 SHORTAGE_BYTES = MIB // 4
 REFUSAL_MESSAGE = "disks are almost full"
 

@@ -19,6 +19,8 @@ enum MarkerKind {
     ExpiredLease = 4,
     /// From feature level 5: a signed date that another signer's has replaced in its key's row.
     ReplacedDate = 5,
+    /// From feature level 5, instead of `DeletedObject`.
+    HashedDeletedObject = 9,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +109,14 @@ impl Key {
         Self::from_integer(MarkerKind::DeletedObject as u8)
             .add_integer(bucket.0)
             .add_text(key)
+    }
+
+    /// A marker and its queue entry with the whole `key` would outweigh the deleted rows.
+    pub fn for_hashed_object_marker(bucket: BucketNumber, key: &str) -> Self {
+        let hash = blake3::hash(key.as_bytes());
+        Self::from_integer(MarkerKind::HashedDeletedObject as u8)
+            .add_integer(bucket.0)
+            .add_bytes(&hash.as_bytes()[..16])
     }
 
     /// Has a hash instead of `key`, so that a deletion still frees more than it adds.

@@ -22,8 +22,11 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_DEFAULT_RESERVED_BYTES: u64 = 1 << 30;
 /// On a smaller file system, the default reserve is its size divided by this.
 const DEFAULT_RESERVE_DIVISOR: u64 = 20;
-/// The default reserve is at least this, or a quarter of the file system.
-const MIN_DEFAULT_RESERVED_BYTES: u64 = 16 << 20;
+/// The default threshold of deletions is at least this, or an eighth of the file system.
+const MIN_DELETION_RESERVED_BYTES: u64 = 8 << 20;
+/// The default reserve is this far above that threshold, unless it would exceed a quarter of the
+/// file system. Half is the charge of the largest deletion, which the reuse credit excludes.
+const MIN_DEFAULT_MARGIN_BYTES: u64 = 64 << 20;
 /// A command's bytes are stored in the log, and in rows of pages that may be half empty.
 const GROWTH_FACTOR: u64 = 4;
 /// What a command adds for each key: its outcome, a deletion marker and index rows.
@@ -291,6 +294,16 @@ fn describe_refill_shortage(report: DiskReport) -> Option<String> {
     })
 }
 
+/// Returns the free space that new data must leave, and that which deletions must leave.
+fn compute_thresholds(size_bytes: u64, configured_bytes: Option<u64>) -> (u64, u64) {
+    let min_bytes = MIN_DELETION_RESERVED_BYTES.min(size_bytes / 8);
+    let deletion_bytes =
+        (size_bytes / DEFAULT_RESERVE_DIVISOR / 2).clamp(min_bytes, MAX_DEFAULT_RESERVED_BYTES / 2);
+    let default_bytes = deletion_bytes + deletion_bytes.max(MIN_DEFAULT_MARGIN_BYTES);
+    let reserved_bytes = configured_bytes.unwrap_or(default_bytes.min(size_bytes / 4));
+    (reserved_bytes, deletion_bytes.min(reserved_bytes / 2))
+}
+
 fn measure_local_disk(replica: &Replica) {
     let Ok(FileSystemSpace {
         free_bytes,
@@ -301,18 +314,12 @@ fn measure_local_disk(replica: &Replica) {
     };
     replica.metrics.disk_free_bytes.set(free_bytes as i64);
     replica.metrics.disk_size_bytes.set(size_bytes as i64);
-    let min_bytes = MIN_DEFAULT_RESERVED_BYTES.min(size_bytes / 4);
-    let default_bytes =
-        (size_bytes / DEFAULT_RESERVE_DIVISOR).clamp(min_bytes, MAX_DEFAULT_RESERVED_BYTES);
-    let reserved_bytes = replica
-        .config
-        .storage
-        .reserved_bytes
-        .unwrap_or(default_bytes);
+    let (reserved_bytes, deletion_reserved_bytes) =
+        compute_thresholds(size_bytes, replica.config.storage.reserved_bytes);
     let report = DiskReport {
         free_bytes,
         reserved_bytes,
-        deletion_reserved_bytes: reserved_bytes.min(default_bytes) / 2,
+        deletion_reserved_bytes,
         state_bytes: replica.directory.get_state_size(),
         freed_bytes: Some(replica.state.get_freed_bytes()),
         append_latency_ms: Some(
@@ -441,6 +448,39 @@ mod tests {
             let has_room = charges.map(|charge| report.has_room(Deletion, charge));
             assert_eq!(has_room, expected, "reserved_mib={reserved_mib}");
         }
+    }
+
+    /// Returns whether a state that has filled `size_mib`, and then lost half of its rows, accepts
+    /// an upload and a cleanup. The deletions have taken 2 MiB of the reserve.
+    fn has_room_after_deletions(size_mib: u64) -> bool {
+        let (reserved_bytes, deletion_reserved_bytes) = compute_thresholds(size_mib << 20, None);
+        let report = DiskReport {
+            free_bytes: reserved_bytes - (2 << 20),
+            reserved_bytes,
+            deletion_reserved_bytes,
+            state_bytes: (size_mib << 20) - reserved_bytes,
+            freed_bytes: Some(size_mib << 18),
+            append_latency_ms: None,
+        };
+        let cleanup_charge = Charge::estimate(0, Limits::CURRENT.cleanup_batch_size);
+        report.has_room(NewData, Charge::estimate(100, 1))
+            && report.has_room(Deletion, cleanup_charge)
+    }
+
+    #[test]
+    fn deletions_end_the_refusals_on_file_systems_from_200_mib() {
+        for size_mib in [200, 256, 512, 1024, 1536, 4096, 512 << 10] {
+            assert!(has_room_after_deletions(size_mib), "size_mib={size_mib}");
+        }
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn deletions_end_the_refusals_on_a_file_system_of_128_mib() {
+        assert!(
+            has_room_after_deletions(128),
+            "known issue: no reuse credit"
+        );
     }
 
     #[test]

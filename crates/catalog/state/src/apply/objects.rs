@@ -203,10 +203,11 @@ impl Batch<'_> {
                 version_times: change.last_times,
                 ..self.build_marker(change.order)
             };
-            self.insert_marker(
-                &Key::for_object_marker(bucket.get_marker_number(), key),
-                &marker,
-            )?;
+            let marker_key = match self.has_strict_recovery() {
+                true => Key::for_hashed_object_marker(bucket.get_marker_number(), key),
+                false => Key::for_object_marker(bucket.get_marker_number(), key),
+            };
+            self.insert_marker(&marker_key, &marker)?;
         }
         Ok(())
     }
@@ -332,10 +333,7 @@ impl Batch<'_> {
         let (last_order, last_times) = match &current {
             Some(current) => (Some(current.order), Some(current.get_times())),
             None => self
-                .find_marker(
-                    request,
-                    &Key::for_object_marker(bucket.get_marker_number(), key),
-                )?
+                .find_object_marker(request, bucket.get_marker_number(), key)?
                 .map_or((None, None), |marker| {
                     (Some(marker.order), marker.version_times)
                 }),
@@ -461,6 +459,20 @@ impl Batch<'_> {
         let key = key.to_owned();
         self.tables
             .insert(NAMES, &name_key, &NameRecord { bucket, key })
+    }
+
+    /// A hashed marker is later than one from before feature level 5, and is trimmed after it.
+    fn find_object_marker(
+        &self,
+        request: &Request,
+        bucket: BucketNumber,
+        key: &str,
+    ) -> RequestResult<Option<MarkerRecord>> {
+        let hashed_key = Key::for_hashed_object_marker(bucket, key);
+        match self.tables.get(MARKERS, &hashed_key)? {
+            None => self.find_marker(request, &Key::for_object_marker(bucket, key)),
+            marker => Ok(marker),
+        }
     }
 
     /// Returns the deletion at `key`. A marker outlives the leases that were open when it was

@@ -233,3 +233,41 @@ fn freed_bytes_are_the_distance_from_the_peak_and_survive_a_restart() {
     put_objects(&mut harness);
     assert_eq!(harness.machine.get_freed_bytes(), 0);
 }
+
+#[test]
+fn deletion_of_long_keys_frees_their_rows() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+    let keys = Vec::from_iter((0..20).map(|number| format!("{number:01000}")));
+    keys.iter().for_each(|key| drop(harness.put_object(key)));
+    for key in &keys {
+        (harness.mutate_now(build_delete(key, Precondition::None))).unwrap();
+    }
+    let freed_bytes = harness.machine.get_freed_bytes();
+    assert!(freed_bytes > 20_000, "freed_bytes={freed_bytes}");
+}
+
+#[test]
+fn deletion_overtakes_an_older_write_with_either_form_of_its_marker() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_ORDERING);
+    let delete_keys = |harness: &mut Harness, keys: [&str; 2]| {
+        let start = harness.machine.get_position();
+        for key in keys {
+            (harness.mutate_now(build_delete(key, Precondition::None))).unwrap();
+        }
+        start
+    };
+    let first_start = delete_keys(&mut harness, ["level 4", "both"]);
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY);
+    harness.apply_internal(command).unwrap();
+    let second_start = delete_keys(&mut harness, ["level 5", "both"]);
+    for (key, start, expected) in [
+        ("level 4", first_start, false),
+        ("level 5", second_start, false),
+        ("both", second_start, false),
+        ("neither", first_start, true),
+    ] {
+        let put = build_put(key, &harness.build_object(&[0]), Precondition::None);
+        harness.mutate_from(start, put).unwrap();
+        assert_eq!(harness.lookup_object(key).is_ok(), expected, "key={key}");
+    }
+}
