@@ -384,11 +384,15 @@ async fn cancel_obsolete_repairs(context: &NodeContext) -> Infallible {
         let incarnation = context.planner.lock().get_map_version().incarnation;
         match fetch_repair_verdicts(context, &segments).await {
             Ok(verdicts) => context.update_planner(|planner| {
+                if planner.get_map_version().incarnation != incarnation {
+                    return;
+                }
                 for (segment, verdict) in verdicts {
-                    if planner.get_map_version().incarnation == incarnation
-                        && matches!(verdict, Verdict::Retained | Verdict::Dead)
-                    {
-                        planner.remove_pending(segment);
+                    match verdict {
+                        Verdict::Live(_) => {}
+                        Verdict::Retained | Verdict::Dead => planner.remove_pending(segment),
+                        // A discarded part from before a restore, or another incarnation's verdict.
+                        Verdict::Unknown => planner.relist_segment(segment),
                     }
                 }
             }),

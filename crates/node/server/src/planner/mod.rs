@@ -335,6 +335,15 @@ impl<Handle> Planner<Handle> {
         self.update_group(segment.group, |group| group.pending.remove(&key));
     }
 
+    /// Cancels the repair of `segment` without raising the watermark. The next listing starts it
+    /// again if the index still has the segment.
+    pub fn relist_segment(&mut self, segment: SegmentId) {
+        if let Some(repair) = self.pending.get(&segment) {
+            self.rewind_group(segment.group, get_index_before(repair.committed_at));
+            self.remove_pending(segment);
+        }
+    }
+
     pub fn record_source_failure(&mut self, segment: SegmentId) {
         if let Some(repair) = self.pending.get_mut(&segment) {
             repair.has_source_failure = true;

@@ -437,3 +437,27 @@ async fn sources_of_a_moving_group_report_what_they_hold() {
     };
     previous.wait_for_report("the loss", has_loss).await;
 }
+
+#[tokio::test]
+async fn repair_of_an_unknown_segment_ends_only_if_the_index_omits_it() {
+    let cluster = Cluster::start();
+    let node = cluster.start_node(0, |_| {}).await;
+    let projection = Projection::generate(1, SLOT);
+    let segment = projection.get_id();
+    cluster.commit_segment(&projection);
+    let committed_at = cluster.catalog.get_state().get_index();
+    let has_failed = |report: &NodeReport| report.unrecoverable_segments == [segment];
+    node.wait_for_report("the failed repair", has_failed).await;
+    let listed_count = cluster.catalog.update_state(|state| {
+        state.verdicts.insert(segment, Verdict::Unknown);
+        state.listed_entry_count
+    });
+    wait_until("two more listings", || {
+        let state = cluster.catalog.get_state();
+        assert!(state.reports[&node.id].groups[0].complete_through < committed_at);
+        state.listed_entry_count >= listed_count + 2
+    })
+    .await;
+    (cluster.catalog).update_state(|state| state.log[committed_at.0 as usize - 1] = None);
+    node.wait_until_complete().await;
+}
