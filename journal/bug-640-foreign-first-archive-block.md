@@ -4,10 +4,20 @@
 archives reported lost entries, and with `--accept-loss` it restored commit 262 to 272 instead of 366, in 12 of 64 combinations. With zeros in that place, all 24 were right.
 Nothing is lost without `--accept-loss`.
 
-**Cause,** by reading. The records before the damage have valid checksums, which bind neither the file nor the incarnation. Their `StartBranch` makes the generation
+**Cause.** The records before the damage have valid checksums, which bind neither the file nor the incarnation. Their `StartBranch` makes the generation
 another history, and the selection prefers it if it is the newest.
 
-**Open, not attempted.** There was no time to have a change of the selection tested, and the last two such changes each caused a regression (600, 620).
-A history whose generations are all damaged could rank below an intact one with a later branch. Until then, leave the damaged archive out; that was not tried.
+**Fix.** The selection is unchanged; the foreign records now count as damage before it.
 
-**Expected failure:** `foreign_first_archive_block`.
+- An entry must have the index of its position, and a leader that the snapshot or an earlier entry names. A restore gives every replica a random ID,
+  so this binds an entry to its incarnation, also in a single archive and in those of earlier releases.
+- Histories of one incarnation, and catalogs that were never restored, share their IDs. There, a damaged log that has the same commands as an intact one
+  at some index loses its earlier entries that differ.
+- Two logs were compared only at their last shared entry, so foreign records without a `StartBranch` could be replayed silently. Every shared entry is now compared.
+
+**Tests,** seen to fail without the fix: `first_block_of_another_log_changes_no_restore`, `divergence_is_found_if_only_an_entry_before_the_damage_differs`. The script passes.
+
+**Limit.** If a block has the same IDs and no intact log confirms a later entry, the file equals the damaged log of a real rollback, and counts as that.
+
+**Costs.** A restore reads the shared entries twice more. A replica can be elected until it learns that its removal is committed. If a snapshot falls between
+that removal and such an election, its log counts as damaged, and the archiver's scrub starts a new generation.

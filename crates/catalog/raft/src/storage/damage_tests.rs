@@ -65,7 +65,7 @@ fn missing_or_damaged_file_names_the_lost_entries() {
     let bytes = fs::read(&path).unwrap();
     fs::write(&path, flip_bit(&bytes, 8000)).unwrap();
     assert_lost(directory, "log entries 1 to 1");
-    let (files, _) = LogFiles::open_damaged(directory, true).unwrap();
+    let (files, _) = LogFiles::open_damaged(directory, true, |_| true).unwrap();
     let is_readable = [0, 1, 2].map(|index| files.read_entry(index).unwrap().is_some());
     assert_eq!(is_readable, [true, false, true]);
 
@@ -207,7 +207,7 @@ fn read_error_loses_only_the_entries_that_it_hides() {
         fs::remove_file(&path).unwrap();
         // Address 0 is not mapped, so a read there fails with EIO.
         std::os::unix::fs::symlink("/proc/self/mem", &path).unwrap();
-        let (files, damage) = LogFiles::open_damaged(directory.path(), true).unwrap();
+        let (files, damage) = LogFiles::open_damaged(directory.path(), true, |_| true).unwrap();
         let is_readable = [0, 1, 2].map(|index| files.read_entry(index).unwrap().is_some());
         assert_eq!(is_readable, expected);
         assert_eq!(Vec::from_iter(damage.iter().map(|it| &it.path)), [&path]);
@@ -228,7 +228,7 @@ fn entries_after_damage_in_the_same_file_stay_readable() {
     let record_size = (bytes.len() - MAGIC_SIZE) / entries.len();
     bytes[MAGIC_SIZE + record_size..][..record_size + 8].fill(0);
     fs::write(&path, bytes).unwrap();
-    let (files, damage) = LogFiles::open_damaged(directory, true).unwrap();
+    let (files, damage) = LogFiles::open_damaged(directory, true, |_| true).unwrap();
     assert_eq!(damage.len(), 1);
     for (index, entry) in (0..).zip(entries) {
         let expected = [0, 3, 4, 5, 6].contains(&index).then_some(entry);
@@ -278,7 +278,7 @@ fn records_of_another_log_inside_damage_are_not_adopted() {
         bytes[204..604].copy_from_slice(&foreign_bytes[offset..][..400]);
         bytes[604..608].fill(0xff);
         fs::write(get_file_path(directory.path(), 0), bytes).unwrap();
-        let (files, _) = LogFiles::open_damaged(directory.path(), true).unwrap();
+        let (files, _) = LogFiles::open_damaged(directory.path(), true, |_| true).unwrap();
         assert_eq!(files.get_indexes(), 0..10, "offset={offset}");
         for index in 0..10 {
             let entry = files.read_entry(index).unwrap();

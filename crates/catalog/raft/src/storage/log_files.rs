@@ -9,7 +9,7 @@ use super::record::{
     append_record, decode_record, evict_cached_pages, replace_file, sync_directory,
 };
 use crate::error::{PathContext, ReplicaError};
-use crate::types::Entry;
+use crate::types::{Entry, decode_value};
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};
 use std::io::ErrorKind;
@@ -68,7 +68,7 @@ pub struct LogFiles {
 impl LogFiles {
     /// Reads the files of `directory`, and changes nothing. Any damage is an error.
     pub fn open(directory: &Path) -> Result<Self, ReplicaError> {
-        let scan = scan_log(directory, false)?;
+        let scan = scan_log(directory, false, &mut |_, _| true)?;
         match scan.damage.into_iter().next() {
             Some(damage) => Err(damage.into()),
             None => Ok(Self::new(directory, scan.files)),
@@ -77,11 +77,20 @@ impl LogFiles {
 
     /// Returns the readable entries, and the damage in index order. A damaged log has gaps, and
     /// must not be written. `needs_marker` is false if the log may be of format version 1.
+    ///
+    /// An entry at another index than its own is damage, and so is one that `is_own_entry` refuses.
+    /// That function gets each file's entries up to its first damage, in index order.
     pub fn open_damaged(
         directory: &Path,
         needs_marker: bool,
+        mut is_own_entry: impl FnMut(&Entry) -> bool,
     ) -> Result<(Self, Vec<LogDamage>), ReplicaError> {
-        let mut scan = scan_log(directory, needs_marker)?;
+        // A read names an unknown format.
+        let mut is_own_record = |index, payload: &[u8]| {
+            let entry = decode_value::<Entry>(payload).ok();
+            entry.is_none_or(|entry| entry.log_id.index == index && is_own_entry(&entry))
+        };
+        let mut scan = scan_log(directory, needs_marker, &mut is_own_record)?;
         scan.index_records_after_damage();
         Ok((Self::new(directory, scan.files), scan.damage))
     }
@@ -202,7 +211,8 @@ impl LogFiles {
         if !self.directory.parent().is_some_and(Path::is_dir) {
             return error;
         }
-        let damage = scan_log(&self.directory, true).map(|scan| scan.damage.into_iter().next());
+        let damage = scan_log(&self.directory, true, &mut |_, _| true)
+            .map(|scan| scan.damage.into_iter().next());
         match (damage, error) {
             (Ok(Some(damage)), _) => damage.into(),
             (_, ReplicaError::Io { path, error }) if error.kind() == ErrorKind::NotFound => {

@@ -15,7 +15,12 @@ pub const MAGIC: &[u8] = b"CVRLOG02";
 /// The same records, in a log that may lack an end marker.
 const VERSION_1_MAGIC: &[u8] = b"CVRLOG01";
 const READ_ERROR_REASON: &str = "a read fails with an I/O error";
+const FOREIGN_RECORD_REASON: &str = "a record belongs to another log";
 const READ_BLOCK_SIZE: u64 = 4096;
+
+/// Takes an index and the payload of the record at it, in index order. Returns false if the record
+/// belongs to another log.
+pub type RecordCheck<'a> = &'a mut dyn FnMut(u64, &[u8]) -> bool;
 
 /// A file, or in a damaged one a run of consecutive intact records.
 pub struct LogFile {
@@ -95,21 +100,27 @@ impl LogScan {
     pub fn index_records_after_damage(&mut self) {
         for file in std::mem::take(&mut self.files) {
             let damage = self.damage.iter().find(|it| it.path == file.path);
-            let run = damage.and_then(|it| find_last_run(&file, it.lost_entries.end_index?));
+            let run = damage.and_then(|it| find_last_run(&file, it));
             self.files.push_back(file);
             self.files.extend(run);
         }
     }
 }
 
-/// Returns the consecutive records that end both at the end of the damaged `file` and at `end_index`.
+/// Returns the consecutive records that end both at the end of `file` and at that of its `damage`.
 ///
 /// A checksum does not bind a record to its file. So any other run may be a part of another log
 /// that a lost or misdirected write has left.
-fn find_last_run(file: &LogFile, end_index: u64) -> Option<LogFile> {
+fn find_last_run(file: &LogFile, damage: &LogDamage) -> Option<LogFile> {
+    let end_index = damage.lost_entries.end_index?;
     let (range_offset, bytes) = read_readable_suffix(&file.path, file.get_size())?;
     let get_offset = |remainder: &[u8]| range_offset + (bytes.len() - remainder.len()) as u64;
     let (mut run, mut remainder) = (None::<LogFile>, &bytes[..]);
+    while damage.reason == FOREIGN_RECORD_REASON
+        && let Some((_, following)) = split_record(remainder)
+    {
+        remainder = following;
+    }
     while !remainder.is_empty() {
         let record = split_record(remainder).and_then(|(payload, following)| {
             Some((decode_value::<Entry>(payload).ok()?.log_id.index, following))
@@ -154,6 +165,7 @@ enum FileTail {
     Truncated,
     BadChecksum,
     BadMagic,
+    ForeignRecord,
     Unreadable,
 }
 
@@ -184,6 +196,7 @@ impl FileTail {
             Self::Truncated => "it is truncated",
             Self::BadChecksum => "a record fails its checksum",
             Self::BadMagic => "its format marker is unknown",
+            Self::ForeignRecord => FOREIGN_RECORD_REASON,
             Self::Unreadable => READ_ERROR_REASON,
         }
     }
@@ -211,7 +224,7 @@ pub fn check_log_version(directory: &Path) -> Result<(), ReplicaError> {
     check_magic_version(&get_marker_path(directory), super::log_end::MAGIC)
 }
 
-fn index_records(file: &mut LogFile) -> Result<FileTail, ReplicaError> {
+fn index_records(file: &mut LogFile, is_own_record: RecordCheck) -> Result<FileTail, ReplicaError> {
     let mut bytes = Vec::new();
     // The bytes before a bad sector stay in `bytes`.
     let result = fs::File::open(&file.path).and_then(|mut it| it.read_to_end(&mut bytes));
@@ -224,7 +237,10 @@ fn index_records(file: &mut LogFile) -> Result<FileTail, ReplicaError> {
         return Ok(read_failure.unwrap_or(FileTail::BadMagic));
     }
     let mut remainder = &bytes[MAGIC.len()..];
-    while let Some((_, following)) = split_record(remainder) {
+    while let Some((payload, following)) = split_record(remainder) {
+        if !is_own_record(file.get_next_index(), payload) {
+            return Ok(FileTail::ForeignRecord);
+        }
         remainder = following;
         file.offsets.push((bytes.len() - remainder.len()) as u64);
     }
@@ -232,7 +248,11 @@ fn index_records(file: &mut LogFile) -> Result<FileTail, ReplicaError> {
 }
 
 /// Reads `directory` and changes nothing. Only a log of format version 1 may lack its end marker.
-pub fn scan_log(directory: &Path, needs_marker: bool) -> Result<LogScan, ReplicaError> {
+pub fn scan_log(
+    directory: &Path,
+    needs_marker: bool,
+    is_own_record: RecordCheck,
+) -> Result<LogScan, ReplicaError> {
     // The marker is read first, because another process may be appending.
     let stored_end = read_marker(directory)?;
     let mut files = list_log_files(directory)?;
@@ -254,13 +274,13 @@ pub fn scan_log(directory: &Path, needs_marker: bool) -> Result<LogScan, Replica
     for file_index in 0..files.len() {
         let successor_index = files.get(file_index + 1).map(|file| file.first_index);
         let file = &mut files[file_index];
-        let tail = index_records(file)?;
+        let tail = index_records(file, is_own_record)?;
         let next_index = file.get_next_index();
         let is_intact = match (successor_index, marked_end) {
             _ if matches!(tail, FileTail::BadMagic | FileTail::Unreadable) => false,
             (Some(successor_index), _) => next_index == successor_index,
             (None, Some(end_index)) => next_index >= end_index,
-            (None, None) => tail != FileTail::BadChecksum,
+            (None, None) => !matches!(tail, FileTail::BadChecksum | FileTail::ForeignRecord),
         };
         if !is_intact {
             let end_index = successor_index.or(marked_end);

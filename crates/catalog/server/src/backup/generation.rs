@@ -3,11 +3,12 @@
 use coravel_catalog_raft::storage::{
     AppliedState, LogDamage, LogFiles, PendingFile, evict_cached_pages,
 };
-use coravel_catalog_raft::types::{Entry, LogId};
+use coravel_catalog_raft::types::{Entry, LogId, ReplicaId};
 use coravel_catalog_raft::{PathContext, ReplicaError};
 use coravel_catalog_state::{SnapshotSummary, verify_snapshot};
 use coravel_types::CatalogIncarnation;
-use openraft::LogIdOptionExt;
+use openraft::{EntryPayload, LogIdOptionExt};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::BufReader;
 use std::path::{Path, PathBuf};
@@ -35,6 +36,43 @@ pub struct Generation {
     pub next_index: u64,
     /// A later version gets its name only when it has a snapshot and a log with an end marker.
     pub is_version_1: bool,
+    /// The last entry that another generation has shown to belong to another log.
+    pub last_foreign_index: Option<u64>,
+}
+
+/// The replicas that can have led the log entry `next_index`. A restore gives every replica a random
+/// ID, so the leader binds an entry to its incarnation, which its checksum does not.
+struct KnownReplicas {
+    ids: BTreeSet<ReplicaId>,
+    next_index: u64,
+}
+
+impl KnownReplicas {
+    fn from_summary(summary: &SnapshotSummary) -> Result<Self, ReplicaError> {
+        let applied = AppliedState::decode(summary.raft_metadata.as_deref())?;
+        let members = applied.membership.nodes().map(|(&id, _)| id);
+        let leader = applied.last_applied.map(|it| it.leader_id.node_id);
+        Ok(Self {
+            ids: members.chain(leader).collect(),
+            next_index: applied.last_applied.next_index(),
+        })
+    }
+
+    /// Returns false if the leader of `entry` is unknown. A gap before it can hide a membership, so
+    /// any leader passes then.
+    fn check_entry(&mut self, entry: &Entry) -> bool {
+        if entry.log_id.index != self.next_index {
+            return true;
+        }
+        if !self.ids.contains(&entry.log_id.leader_id.node_id) {
+            return false;
+        }
+        if let EntryPayload::Membership(membership) = &entry.payload {
+            self.ids.extend(membership.nodes().map(|(&id, _)| id));
+        }
+        self.next_index += 1;
+        true
+    }
 }
 
 impl Generation {
@@ -51,6 +89,7 @@ impl Generation {
         Self {
             path: archive_path.join(name),
             is_version_1: false,
+            last_foreign_index: None,
             created_unix_ms,
             named_incarnation: incarnation,
             next_index,
@@ -70,6 +109,7 @@ impl Generation {
             named_incarnation: CatalogIncarnation(u64::from_str_radix(incarnation, 16).ok()?),
             next_index: next_index.parse().ok()?,
             is_version_1: stem.is_none(),
+            last_foreign_index: None,
             path,
         })
     }
@@ -83,6 +123,7 @@ impl Generation {
             named_incarnation: summary.position.incarnation,
             next_index: get_last_log_id(&summary)?.next_index(),
             is_version_1: summary.is_format1,
+            last_foreign_index: None,
         })
     }
 
@@ -108,7 +149,14 @@ impl Generation {
     }
 
     pub fn open_log(&self) -> Result<(LogFiles, Vec<LogDamage>), ReplicaError> {
-        LogFiles::open_damaged(&get_log_path(&self.path), !self.is_version_1)
+        // The callers that need the snapshot report its damage.
+        let mut replicas = (self.read_summary())
+            .and_then(|it| KnownReplicas::from_summary(&it))
+            .ok();
+        LogFiles::open_damaged(&get_log_path(&self.path), !self.is_version_1, |entry| {
+            Some(entry.log_id.index) > self.last_foreign_index
+                && replicas.as_mut().is_none_or(|it| it.check_entry(entry))
+        })
     }
 
     /// Reads the log from the device, and fails on any damage. The page cache can hold entries whose

@@ -2,7 +2,7 @@
 
 use super::generation::{Generation, PENDING_NAME, get_log_path, get_snapshot_path};
 use super::history::{ArchivedHistory, split_histories};
-use super::sources::Sources;
+use super::sources::{Sources, exclude_foreign_entries};
 use coravel_catalog_raft::{PathContext, ReplicaError};
 use coravel_catalog_state::{Branches, Lineage};
 use coravel_protocol::command::CatalogPosition;
@@ -68,7 +68,8 @@ impl ArchivedIncarnation {
 /// includes.
 pub fn list_incarnations(paths: &[PathBuf]) -> Result<Vec<ArchivedIncarnation>, ReplicaError> {
     let mut incarnations = Vec::new();
-    for ((_, is_diverged), generations) in group_generations(paths)? {
+    for ((_, is_diverged), mut generations) in group_generations(paths)? {
+        exclude_foreign_entries(&mut generations);
         let get_date = |set: &[Generation]| set.iter().map(|it| it.created_unix_ms).max();
         let last_unix_ms = get_date(&generations);
         let sets = split_histories(generations);

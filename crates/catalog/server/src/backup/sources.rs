@@ -141,29 +141,16 @@ impl Sources {
         self.logs.push(log);
     }
 
-    /// Refuses logs that have diverged, by the last entry that each pair of logs shares.
+    /// Refuses logs that differ in any entry that they share.
     pub fn check_logs_agree(&self) -> Result<(), ReplicaError> {
-        for (log_index, first) in self.logs.iter().enumerate() {
-            for second in &self.logs[..log_index] {
-                let [left, right] = [first, second].map(LogFiles::get_indexes);
-                let is_shared = |&index: &u64| {
-                    first
-                        .find_file_end(index)
-                        .and(second.find_file_end(index))
-                        .is_some()
-                };
-                let mut overlap = left.start.max(right.start)..left.end.min(right.end);
-                if let Some(index) = overlap.rfind(is_shared)
-                    && let (Some(first_entry), Some(second_entry)) =
-                        (first.read_entry(index)?, second.read_entry(index)?)
-                    && first_entry != second_entry
-                {
-                    let reason = format!(
-                        "its entry {index} differs from that of {}",
-                        second.get_directory().display()
-                    );
-                    return Err(ReplicaError::from_corruption(first.get_directory(), reason));
-                }
+        for (log_index, log) in self.logs.iter().enumerate() {
+            let others = &self.logs[..log_index];
+            if let Some(index) = compare_logs(log, others)?.last_different_index
+                && let Some(other) = find_log(others, index)
+            {
+                let other_path = other.get_directory().display();
+                let reason = format!("its entry {index} differs from that of {other_path}");
+                return Err(ReplicaError::from_corruption(log.get_directory(), reason));
             }
         }
         Ok(())
@@ -194,17 +181,74 @@ impl Sources {
     }
 }
 
+#[derive(Default)]
+struct LogComparison {
+    last_different_index: Option<u64>,
+    /// Counts only entries with commands. Two histories can repeat any other entry.
+    last_equal_index: Option<u64>,
+}
+
+fn find_log(logs: &[LogFiles], index: u64) -> Option<&LogFiles> {
+    logs.iter().find(|log| log.find_file_end(index).is_some())
+}
+
+/// Compares each entry of `log` with that of the first of `others` that has its index.
+fn compare_logs(log: &LogFiles, others: &[LogFiles]) -> Result<LogComparison, ReplicaError> {
+    let (mut comparison, mut indexes) = (LogComparison::default(), log.get_indexes());
+    while let Some(first_index) = indexes.next() {
+        let Some(other) = (log.find_file_end(first_index)).and(find_log(others, first_index))
+        else {
+            continue;
+        };
+        let read_batch = |log: &LogFiles| {
+            let extent = log.locate_entries(first_index..u64::MAX, REPLAY_BATCH_BYTES)?;
+            extent.map_or(Ok(Vec::new()), |it| it.read_entries())
+        };
+        for (entry, other_entry) in read_batch(log)?.into_iter().zip(read_batch(other)?) {
+            let index = entry.log_id.index;
+            if entry != other_entry {
+                comparison.last_different_index = Some(index);
+            } else if let EntryPayload::Normal(_) = entry.payload {
+                comparison.last_equal_index = Some(index);
+            }
+            indexes.start = index + 1;
+        }
+    }
+    Ok(comparison)
+}
+
+/// Sets `Generation::last_foreign_index`. A damaged log that has the same commands as an intact one
+/// at some index is of that history, so its earlier entries that differ belong to another log.
+pub fn exclude_foreign_entries(generations: &mut [Generation]) {
+    let (mut intact_logs, mut damaged_logs) = (Vec::new(), Vec::new());
+    for generation in generations {
+        match generation.open_log() {
+            Ok((log, damage)) if damage.is_empty() => intact_logs.push(log),
+            Ok((log, _)) => damaged_logs.push((generation, log)),
+            // `Sources` reports the errors.
+            Err(_) => {}
+        }
+    }
+    for (generation, log) in damaged_logs {
+        generation.last_foreign_index = (intact_logs.chunks(1))
+            .filter_map(|intact_log| compare_logs(&log, intact_log).ok())
+            .filter(|it| it.last_equal_index > it.last_different_index)
+            .filter_map(|it| it.last_different_index)
+            .max();
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use coravel_catalog_raft::types::{Entry, LeaderId, LogId};
 
-    #[test]
-    fn divergence_is_found_if_a_log_ends_inside_the_damage_of_another() {
+    /// Compares two logs whose entries have `terms`, after the middle of the first is zeroed.
+    fn assert_divergence(terms: [&[u64]; 2]) {
         let mut sources = Sources::default();
-        let directories = [(1, 10), (2, 6)].map(|(term, count)| {
+        let directories = terms.map(|terms| {
             let directory = tempfile::tempdir().unwrap();
-            let entries = Vec::from_iter((0..count).map(|index| {
+            let entries = Vec::from_iter((0..).zip(terms).map(|(index, &term)| {
                 let node_id = Default::default();
                 let log_id = LogId::new(LeaderId { term, node_id }, index);
                 let payload = EntryPayload::Blank;
@@ -220,10 +264,20 @@ mod tests {
         bytes[size / 3..size * 2 / 3].fill(0);
         fs::write(path, bytes).unwrap();
         for directory in &directories {
-            let (log, _) = LogFiles::open_damaged(directory.path(), true).unwrap();
+            let (log, _) = LogFiles::open_damaged(directory.path(), true, |_| true).unwrap();
             sources.logs.push(log);
         }
         let error = sources.check_logs_agree().unwrap_err().to_string();
         assert!(error.contains("differs from"), "{error}");
+    }
+
+    #[test]
+    fn divergence_is_found_if_a_log_ends_inside_the_damage_of_another() {
+        assert_divergence([&[1; 10], &[2; 6]]);
+    }
+
+    #[test]
+    fn divergence_is_found_if_only_an_entry_before_the_damage_differs() {
+        assert_divergence([&[1, 2, 2, 2, 2, 2, 2, 2, 2, 2], &[2; 10]]);
     }
 }

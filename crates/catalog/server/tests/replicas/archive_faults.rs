@@ -3,10 +3,15 @@
 use crate::backups::{start_with_archive, wait_for_archive};
 use crate::cluster::{Cluster, GATEWAY, HOSTS, copy_directory, wait_until};
 use coravel_catalog::{ReplicaError, RestoreOptions, RestoreSummary, restore_data_dir};
+use coravel_catalog_raft::storage::LogFiles;
+use coravel_catalog_raft::types::{CommandBatch, LogId, ReplicaId};
+use coravel_catalog_state::{InternalCommand, LogCommand};
 use coravel_protocol::catalog::CatalogRequest;
+use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::GetPosition;
 use coravel_protocol::status::ClusterStatus;
 use coravel_types::{CatalogHostId, CommitIndex, Identity};
+use openraft::EntryPayload;
 use std::path::{Path, PathBuf};
 use std::{fs, process::Command, time::Duration};
 
@@ -292,10 +297,10 @@ async fn generation_whose_log_starts_late_is_not_resumed() {
     let (mut cluster, archive, generation) = start_with_generation().await;
     cluster.crash_hosts(&[1]).await;
     let log_path = generation.join("log");
-    let log = coravel_catalog_raft::storage::LogFiles::open(&log_path).unwrap();
+    let log = LogFiles::open(&log_path).unwrap();
     let last_entry = log.read_entry(log.get_indexes().end - 1).unwrap().unwrap();
     fs::remove_dir_all(&log_path).unwrap();
-    let mut log = coravel_catalog_raft::storage::LogFiles::open(&log_path).unwrap();
+    let mut log = LogFiles::open(&log_path).unwrap();
     log.append_entries(&[last_entry]).unwrap();
     cluster.start_hosts(&[1]).await;
     wait_for_generation_after(&archive, &generation).await;
@@ -372,4 +377,58 @@ async fn archives_with_damage_at_different_entries_of_one_log_file_are_combined(
     let summary = restore_paths(&cluster, &[&archives[0], &archives[1]], false).unwrap();
     assert!(summary.restored_position.index >= expected);
     assert_eq!(summary.damage.len(), 2);
+}
+
+/// Returns a log file whose only entry starts another branch. Its log ID is that of the first entry
+/// of `generation`, after `edit_log_id`.
+fn build_foreign_log(generation: &Path, edit_log_id: fn(&mut LogId)) -> Vec<u8> {
+    let log = LogFiles::open(&generation.join("log")).unwrap();
+    let mut entry = log.read_entry(log.get_indexes().start).unwrap().unwrap();
+    edit_log_id(&mut entry.log_id);
+    let command = InternalCommand::StartBranch(Branch {
+        id: BranchId(1),
+        started_unix_ms: u64::MAX,
+    });
+    let commands = [LogCommand::Internal {
+        command,
+        unix_ms: 0,
+    }];
+    entry.payload = EntryPayload::Normal(CommandBatch::encode_commands(&commands));
+    let directory = tempfile::tempdir().unwrap();
+    let mut foreign_log = LogFiles::open(directory.path()).unwrap();
+    foreign_log.append_entries(&[entry]).unwrap();
+    fs::read(list_paths(directory.path()).pop().unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn first_block_of_another_log_changes_no_restore() {
+    let (mut cluster, damaged, generation) = start_with_generation().await;
+    commit_and_archive(&cluster, "after", &[1]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    let intact = cluster.get_path("intact");
+    copy_directory(&generation, &intact);
+    let expected = restore_paths(&cluster, &[&intact], false).unwrap();
+    let path = list_paths(&generation.join("log")).pop().unwrap();
+    let own_bytes = fs::read(&path).unwrap();
+    let check_restore = |edit_log_id| {
+        let block = [build_foreign_log(&intact, edit_log_id), vec![0xff; 4]].concat();
+        fs::write(&path, [&block, &own_bytes[block.len()..]].concat()).unwrap();
+        for accepts_loss in [false, true] {
+            let summary = restore_paths(&cluster, &[&damaged, &intact], accepts_loss).unwrap();
+            assert_eq!(summary.restored_position, expected.restored_position);
+            assert_eq!(summary.damage.len(), 1);
+        }
+    };
+    // Two catalogs that have never been restored have the same replica IDs.
+    let edits: [fn(&mut LogId); 3] = [
+        |_| {},
+        |log_id| log_id.leader_id.node_id = ReplicaId::generate(CatalogHostId(1)),
+        |log_id| log_id.index += 1,
+    ];
+    check_restore(edits[0]);
+    for &edit_log_id in &edits[1..] {
+        check_restore(edit_log_id);
+        let summary = restore_paths(&cluster, &[&generation], true).unwrap();
+        assert_eq!(summary.replayed_entry_count, 0);
+    }
 }
