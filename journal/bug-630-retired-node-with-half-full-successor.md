@@ -1,12 +1,15 @@
-# Bug 630 (open): after a restore, a retired node is not marked out if its successor is half full
+# Bug 630: after a restore, a retired node is not marked out if its successor is half full
 
 **Found by** a model tester. Three operators drained and retired a node after the backup, and the new disks were 56% full. After the restore,
 the retired nodes stayed `in`, and 50 of 50 GETs failed. Repeating `node drain`, as the runbook says, ends that.
 
-**Cause.** `has_space_for_node` adds the retired node's live bytes to the successor's `used_bytes`, which already include them.
+**Cause.** `has_space_for_node` added the retired node's live bytes to the successor's `used_bytes`, which already include them.
 
-**Considered, not built.** Counting those bytes once while the operator offers groups. A report gives only the number of offered groups, so the
-leader cannot tell the retired node's data from other surplus, such as groups from before the restore, which are kept without a bound.
-If it guessed wrongly, the mark-out would fill a working disk. A safe fix needs the offered bytes of each group in the report.
+**Fix.** A report has the live bytes that the node stores of each group that it offers. The leader plans the mark-out, and counts those bytes once
+if the group goes to that node. If it goes to another, it is copied and the first copy stays, so it still counts twice.
+The number of offered groups alone was not enough: it cannot tell the retired node's data from other surplus, and a wrong guess would fill a working disk.
 
-**Test.** `retired_node_with_half_full_successor`, expected to fail.
+**Tests.** `offered_groups_need_no_space_on_the_recipient_that_stores_them` fails without the fix, and
+`owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it` checks the report. The script passes.
+
+**Cost.** An optional field in the report. Each round of offers first asks for the verdicts of the offered segments.

@@ -217,6 +217,7 @@ async fn simulate_node(node: NodeId, client: CatalogClient, map: Arc<ClusterMap>
             incomplete_groups: Vec::new(),
             boot_id: 0,
             offered_group_count: 0,
+            offered_bytes: Vec::new(),
             moving_groups: Vec::new(),
             seen_indexes: Vec::new(),
         };

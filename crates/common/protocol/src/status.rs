@@ -54,6 +54,9 @@ pub struct NodeReport {
     /// helper has failed otherwise.
     #[cbor(n(13), default)]
     pub unattempted_segments: Vec<SegmentId>,
+    /// The size of the live projections that the node stores of each group that it offers.
+    #[cbor(n(14), default)]
+    pub offered_bytes: Vec<(GroupId, u64)>,
 }
 
 /// What a source of a slot that has previous owners holds of the live segments that it may have

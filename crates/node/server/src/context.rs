@@ -18,7 +18,7 @@ use coravel_repair::Repairer;
 use coravel_rpc::ClusterView;
 use coravel_runtime::Priority;
 use coravel_store::{DiskStatus, ProjectionStore};
-use coravel_types::{DiskHealth, MapVersion, NodeId, SegmentId};
+use coravel_types::{DiskHealth, GroupId, MapVersion, NodeId, SegmentId};
 use parking_lot::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use tokio::sync::Notify;
@@ -45,6 +45,7 @@ pub struct NodeContext {
     pub safety_record: SafetyRecord,
     pub release_fence: ReleaseFence,
     pub offered_group_count: AtomicU32,
+    pub offered_bytes: Mutex<Vec<(GroupId, u64)>>,
     pub moving_groups: Mutex<MovingGroups>,
     /// Change it only through `update_planner`.
     pub planner: Mutex<Planner<PendingRepair>>,

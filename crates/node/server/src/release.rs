@@ -120,6 +120,17 @@ async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedG
     releases.retain(|it| confirmed_groups.get(&it.group) != Some(&get_assignment(it)));
     let offered_count = releases.iter().filter(|it| it.record.is_none()).count();
     (context.offered_group_count).store(offered_count as u32, Ordering::Relaxed);
+    // First, because each request to an owner that is down can take `CONFIRMATION_TIMEOUT`.
+    let mut offered_bytes = Vec::new();
+    for offer in releases.iter().filter(|it| it.record.is_none()) {
+        match offer.sum_live_bytes().await {
+            Ok(size_bytes) => offered_bytes.push((offer.group, size_bytes)),
+            Err(error) => {
+                tracing::debug!(group = %offer.group, %error, "cannot measure an offered group")
+            }
+        }
+    }
+    *context.offered_bytes.lock() = offered_bytes;
     let mut failures = Vec::new();
     for release in &releases {
         match release.transfer_projections().await {
@@ -127,6 +138,7 @@ async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedG
                 confirmed_groups.insert(release.group, get_assignment(release));
                 let is_offer = release.record.is_none();
                 (context.offered_group_count).fetch_sub(is_offer.into(), Ordering::Relaxed);
+                (context.offered_bytes.lock()).retain(|&(group, _)| group != release.group);
             }
             Err(error) => failures.push((release.group, release.successor.owner, error)),
         }
@@ -150,6 +162,20 @@ struct Release<'a> {
 }
 
 impl Release<'_> {
+    async fn sum_live_bytes(&self) -> Result<u64, MaintenanceError> {
+        let (context, group) = (self.context, self.group);
+        let listing = context.maintenance_store.list_segments(group).await?;
+        let mut size_bytes = 0;
+        for segments in listing.chunks(QUERY_BATCH_SIZE) {
+            for (_, verdict) in context.fetch_verdicts(segments).await? {
+                if let Verdict::Live(live) = verdict {
+                    size_bytes += live.descriptor.geometry.get_projection_size(self.slot) as u64;
+                }
+            }
+        }
+        Ok(size_bytes)
+    }
+
     /// The new owner copies only live segments. A retained one stays: it may still be needed by a
     /// read or a backup, or be committed with this node's acknowledgement if the group returns.
     async fn transfer_projections(&self) -> Result<(), MaintenanceError> {

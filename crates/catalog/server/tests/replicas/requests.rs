@@ -347,6 +347,7 @@ async fn closed_report_stream_marks_the_node_down_through_a_follower() {
         incomplete_groups: Vec::new(),
         boot_id: 0,
         offered_group_count: 0,
+        offered_bytes: Vec::new(),
         moving_groups: Vec::new(),
         seen_indexes: Vec::new(),
     };

@@ -7,6 +7,7 @@ use crate::keys::Key;
 use crate::limits::Limits;
 use crate::log_command::{InternalCommand, Release};
 use crate::machine::{StateMachine, View};
+use crate::map_store::find_held_slot;
 use crate::planner::Draft;
 use crate::tables::{
     DEAD_QUEUE, GRACE_QUEUE, LEASES, MARKER_QUEUE, MARKERS, OPEN_LEASES, SUPERSEDE_QUEUE,
@@ -14,6 +15,7 @@ use crate::tables::{
 };
 use coravel_protocol::command::Refusal;
 use coravel_types::{CommitIndex, DiskHealth, Identity, NodeId, NodeState, OperatorId};
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -225,8 +227,8 @@ impl Monitor {
         if working.is_empty() || is_outage {
             return None;
         }
-        let &(id, _) = unavailable.iter().find(|(_, node)| {
-            self.is_mark_out_due(node, now) && self.has_space_for_node(node, &working, view)
+        let &(id, _) = unavailable.iter().find(|&&(id, node)| {
+            self.is_mark_out_due(node, now) && self.has_space_for_node(id, node, &working, view)
         })?;
         Some(id)
     }
@@ -243,6 +245,7 @@ impl Monitor {
     /// Counts data that `recipients` own and have yet to restore, such as an earlier node's.
     fn has_space_for_node(
         &self,
+        id: NodeId,
         node: &NodeObservation,
         recipients: &[(NodeId, &NodeObservation)],
         view: &View,
@@ -257,13 +260,44 @@ impl Monitor {
                 .sum()
         };
         let (mut required_bytes, mut capacity_bytes) = (sum_live_bytes(node), 0);
-        for (_, recipient) in recipients {
+        let mut stored_bytes = self.sum_offered_bytes_by_new_owner(id, node, recipients, view);
+        for (recipient_id, recipient) in recipients {
             if let Some(report) = &recipient.report {
-                required_bytes += sum_live_bytes(recipient).max(report.used_bytes.into());
+                let stored_bytes = stored_bytes.remove(recipient_id).unwrap_or_default();
+                let other_bytes = report.used_bytes.saturating_sub(stored_bytes);
+                required_bytes += sum_live_bytes(recipient).max(other_bytes.into());
                 capacity_bytes += u128::from(report.used_bytes) + u128::from(report.free_bytes);
             }
         }
         required_bytes * 100 <= capacity_bytes * u128::from(self.config.max_fill_percent)
+    }
+
+    /// Returns the live bytes that each of `recipients` already stores of the groups that it would
+    /// receive from `node`. A group that another recipient stores is copied, and needs its space twice.
+    fn sum_offered_bytes_by_new_owner(
+        &self,
+        id: NodeId,
+        node: &NodeObservation,
+        recipients: &[(NodeId, &NodeObservation)],
+        view: &View,
+    ) -> BTreeMap<NodeId, u64> {
+        let draft = LazyCell::new(|| {
+            let (mut draft, health) = (Draft::new(view), self.summarize_disks());
+            let outcome = draft.mark_node_out(id, &health, self.config.max_fill_percent);
+            outcome.ok().map(|()| draft)
+        });
+        let slot = find_held_slot(&view.state.map, id.operator);
+        let get_new_owner = |group| draft.as_ref()?.get_map().get_owner(group, slot?);
+        let mut totals = BTreeMap::new();
+        for &(recipient_id, recipient) in recipients {
+            for &(group, size_bytes) in recipient.report.iter().flat_map(|it| &it.offered_bytes) {
+                if node.find_group(group).is_some() && get_new_owner(group) == Some(recipient_id) {
+                    let live_bytes = view.state.groups.get(group).live_bytes;
+                    *totals.entry(recipient_id).or_default() += size_bytes.min(live_bytes);
+                }
+            }
+        }
+        totals
     }
 
     fn find_cleanup(&self, view: &View, unix_ms: u64) -> StateResult<Vec<InternalCommand>> {

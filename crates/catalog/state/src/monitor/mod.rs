@@ -310,6 +310,9 @@ fn normalize_report(report: &mut NodeReport, group_count: usize, commit_index: C
         limit_length(segments, remaining_count);
         remaining_count -= segments.len();
     }
+    limit_length(&mut report.offered_bytes, group_count);
+    report.offered_bytes.sort_unstable();
+    report.offered_bytes.dedup_by_key(|&mut (group, _)| group);
     limit_length(&mut report.moving_groups, group_count);
     report.moving_groups.sort_unstable_by_key(|it| it.group);
     for moving in &mut report.moving_groups {

@@ -94,6 +94,10 @@ impl<'a> Draft<'a> {
         }
     }
 
+    pub fn get_map(&self) -> &ClusterMap {
+        &self.map
+    }
+
     pub fn into_command(self) -> Option<InternalCommand> {
         let base = &*self.view.state.map;
         (self.map != *base).then(|| {

@@ -117,6 +117,7 @@ pub fn build_empty_report(map: &ClusterMap, node: NodeId) -> NodeReport {
         incomplete_groups: Vec::new(),
         boot_id: 0,
         offered_group_count: 0,
+        offered_bytes: Vec::new(),
         moving_groups: Vec::new(),
         seen_indexes: Vec::new(),
     }

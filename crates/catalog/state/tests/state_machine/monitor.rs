@@ -400,6 +400,36 @@ fn down_nodes_of_a_restored_map_are_marked_out_if_their_operator_offers_groups()
 }
 
 #[test]
+fn offered_groups_need_no_space_on_the_recipient_that_stores_them() {
+    let retired = build_node_id(0, 0);
+    // Node `holder_indexes[N]` offers the groups that node N + 1 would receive.
+    for (holder_indexes, expected) in [([1, 2], NodeState::Out), ([2, 1], NodeState::In)] {
+        let [mut leader, mut reference] = [(); 2].map(|()| {
+            let mut leader = Leader::new();
+            leader.put_segments("b", &Vec::from_iter(0..GROUP_COUNT));
+            leader.send_reports_except(&[]);
+            leader.send_report(retired, |report| report.disk_health = DiskHealth::Failed);
+            leader
+        });
+        reference.apply_due_commands();
+        for (new_owner_index, holder_index) in (1..).zip(holder_indexes) {
+            let groups = (0..GROUP_COUNT).filter(|&group| {
+                leader.harness.get_owner(group, 0) == retired
+                    && reference.harness.get_owner(group, 0).index == new_owner_index
+            });
+            let offered_bytes = Vec::from_iter(groups.map(|group| (GroupId(group), u64::MAX)));
+            leader.send_report(build_node_id(0, holder_index), |report| {
+                // Exactly `max_fill_percent`.
+                (report.used_bytes, report.free_bytes) = (9 << 20, 1 << 20);
+                report.offered_bytes = offered_bytes;
+            });
+        }
+        leader.apply_due_commands();
+        assert_eq!(leader.get_node_state(retired), expected);
+    }
+}
+
+#[test]
 fn failed_disk_is_marked_out_at_once_if_its_data_fits() {
     let mut leader = Leader::new();
     let node = leader.harness.get_owner(0, 0);

@@ -26,17 +26,22 @@ async fn owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it
     }
     (cluster.catalog).update_state(|state| state.map.version.incarnation = CatalogIncarnation(2));
     cluster.assign_group(owner.id, &[]);
-    for (node, _) in &mut holders {
+    for (node, projection) in &mut holders {
         node.start_process();
-        node.wait_for_report("the offer", |it| it.offered_group_count == 1)
-            .await;
+        let expected = [(GROUP, projection.blocks.len() as u64)];
+        node.wait_for_report("the offer", |it| {
+            it.offered_group_count == 1 && it.offered_bytes == expected
+        })
+        .await;
     }
     owner.start_process();
     owner.wait_until_complete().await;
     for (node, projection) in &holders {
         owner.assert_stored(projection).await;
-        node.wait_for_report("the confirmation", |it| it.offered_group_count == 0)
-            .await;
+        node.wait_for_report("the confirmation", |it| {
+            it.offered_group_count == 0 && it.offered_bytes.is_empty()
+        })
+        .await;
         node.run_scrub().await;
         node.assert_stored(projection).await;
     }
