@@ -32,10 +32,15 @@ being freed; `status` names it, and a revocation ends that for later leases.
 **A gateway that stays down.** Its lease then expired twice, and nodes deleted the write. Commits are lost only at an election, so for a lease
 in which a branch started, the second timeout now runs only while its gateway has an open lease, and therefore reports.
 `lease_that_spans_an_election_keeps_its_segments_until_its_gateway_runs_again` fails without the rule, and the script `last_second_rollback` passes.
-Such a gateway's unfinished uploads keep their space until it returns or is revoked.
+Such a gateway's unfinished uploads keep their space until it returns.
 
-**Still open** (`lost_write_of_a_revoked_gateway_keeps_its_segments`). If the gateway never returns, every process and disk is exactly as after a
-tolerated restart in which the PUT never committed, so nothing can report the loss. The revocation frees the segments; otherwise they would stay for good.
+**A revoked gateway.** The revocation started the second timeout, so nodes deleted the lost write. It no longer does
+(`lost_write_of_a_revoked_gateway_keeps_its_segments`, an expected failure before). The uncommitted segments of a gateway that crashed, or was revoked,
+in a lease that spans an election keep their space for good. Other leases are freed as before.
+
+**No report is possible** if that gateway never returns. Take history A: the PUT commits on replicas 1 to 3 and is acknowledged; the gateway and replica 1 are destroyed
+before a node or an archive reads the commit; replicas 2 and 3 return to disks from just before it. In history B the same two hosts are destroyed just before the commit
+is sent, and 2 and 3 restart. Every surviving disk and later message is the same, and B has lost nothing. So a report in A is a false one in B. Salvage finds the object in both.
 
 **A corrupt replica.** By reading, one that was marked corrupt before the rollback still refilled. It now stores its last applied entry beside the marker,
 or reads it from the state file if only the log or `replica` is damaged, and compares it with the leader's history before a refill.

@@ -13,5 +13,11 @@ a report has arrived when its grace period ends. `rollback_report_keeps_the_part
 
 **Cost.** Such parts keep their space.
 
-**Still open** (`rollback_report_after_the_grace_period_keeps_the_parts`). A later report comes too late. Waiting for every stopped gateway would
-let one of them keep all aborted uploads of its hospital.
+**A report after the grace period** came too late. A part's grace period now starts again while a gateway of its hospital may report a rollback: its lease spans an election that
+follows the part's lease, and it has not run since. A stopped gateway therefore keeps only uploads from before that election, not all of its hospital's.
+They stay for good if it never returns. `rollback_report_after_the_grace_period_keeps_the_parts` fails without the rule. Its earlier form had no election
+and no lease of the reporter, and is now the test below.
+
+**Still open** (`late_rollback_report_of_a_lost_lease_keeps_the_parts`). If the lost second also holds the opening of the gateway's only lease, the catalog has no trace of that run.
+Every running process is then as in a history in which the gateway never started, and the client aborted an ordinary upload after an ordinary election.
+So the only safe rule would never free a part that spans an election. That leaks every such abort, and leaves its data on the operators' disks.

@@ -43,7 +43,12 @@ impl Branches {
 
     /// Returns whether a branch starts within `indexes`, so that commits may have been lost there.
     pub fn has_start_within(&self, indexes: Range<CommitIndex>) -> bool {
-        (self.0.iter()).any(|(first_index, _)| indexes.contains(first_index))
+        self.find_last_start(indexes).is_some()
+    }
+
+    pub fn find_last_start(&self, indexes: Range<CommitIndex>) -> Option<CommitIndex> {
+        let mut starts = self.0.iter().map(|&(first_index, _)| first_index);
+        starts.rfind(|first_index| indexes.contains(first_index))
     }
 
     /// Returns whether this history has another commit at `index` than that of the branch `id`, or

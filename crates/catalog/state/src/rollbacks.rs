@@ -4,11 +4,12 @@
 use crate::error::{StateError, StateResult};
 use crate::keys::Key;
 use crate::machine::StateMachine;
-use crate::records::LeaseNumber;
-use crate::tables::{LEASES, META, RawTable, Table, Tables};
+use crate::records::{LeaseNumber, LeaseRecord};
+use crate::tables::{LEASES, MARKERS, META, OPEN_LEASES, RawTable, Table, Tables};
 use crate::validation::check_not_revoked;
-use coravel_types::{CommitIndex, GatewayId, Identity};
+use coravel_types::{CommitIndex, GatewayId, HospitalId, Identity};
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 pub(crate) const ROLLBACKS_ROW: (Table<RollbackReports>, u8) = (META.with_value_type(), 7);
 
@@ -30,6 +31,39 @@ impl<T: RawTable> Tables<T> {
         }
         let owner = (self.get_required(LEASES, &Key::from_integer(lease.0))?).gateway;
         Ok(reports.keys().any(|it| it.hospital == owner.hospital))
+    }
+
+    /// Returns each expired lease whose segments are retained, with the indexes from its opening to
+    /// its marker.
+    pub(crate) fn list_expired_leases(
+        &self,
+    ) -> StateResult<Vec<(LeaseRecord, Range<CommitIndex>)>> {
+        let prefix = Key::for_expired_lease_prefix();
+        let mut leases = Vec::new();
+        for (key, marker) in self.list_rows(MARKERS, &prefix, usize::MAX)? {
+            let lease_key = Key::from_bytes(&key.as_bytes()[prefix.as_bytes().len()..]);
+            let lease = self.get_required(LEASES, &lease_key)?;
+            let opened_at = CommitIndex(LEASES.decode_key(&lease_key, |key| key.read_integer())?);
+            leases.push((lease, opened_at..marker.recorded_at));
+        }
+        Ok(leases)
+    }
+
+    /// Returns each hospital's last election whose rollback one of its gateways may yet report: one
+    /// during an expired lease, or since the last renewal of an open one.
+    pub(crate) fn find_unconfirmed_elections(
+        &self,
+    ) -> StateResult<BTreeMap<HospitalId, CommitIndex>> {
+        let open_leases = (self.list_all_rows(OPEN_LEASES)?.into_iter())
+            .map(|(_, open)| (open.lease, open.renewed_at..CommitIndex(u64::MAX)));
+        let (branches, mut elections) = (self.read_branches()?, BTreeMap::new());
+        for (lease, indexes) in open_leases.chain(self.list_expired_leases()?) {
+            if let Some(index) = branches.find_last_start(indexes) {
+                let last_index = elections.entry(lease.gateway.hospital).or_insert(index);
+                *last_index = index.max(*last_index);
+            }
+        }
+        Ok(elections)
     }
 }
 

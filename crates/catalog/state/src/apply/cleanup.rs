@@ -78,13 +78,23 @@ impl<T: RawTable> Tables<T> {
 impl Batch<'_> {
     pub(super) fn end_grace_periods(&mut self, through_unix_ms: u64) -> StateResult<()> {
         let batch_size = self.state.header.limits.cleanup_batch_size;
+        let elections = self.tables.find_unconfirmed_elections()?;
         for entry in (self.tables).list_due_entries(GRACE_QUEUE, through_unix_ms, batch_size)? {
             let key = &entry.target_key;
             self.tables.remove(GRACE_QUEUE, &entry.queue_key)?;
             let (segment, is_part) = GRACE_QUEUE
                 .decode_key(key, |key| Some((key.read_segment()?, key.0 == PART_SUFFIX)))?;
+            let awaits_report = || -> StateResult<bool> {
+                let lease =
+                    (self.tables).get_required(LEASES, &Key::from_integer(segment.lease.0))?;
+                let election = elections.get(&lease.gateway.hospital);
+                Ok(election.is_some_and(|index| segment.lease.0 < index.0))
+            };
             if is_part && self.tables.precedes_rollback_report(segment.lease)? {
                 self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
+            } else if is_part && awaits_report()? {
+                let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
+                self.tables.insert(GRACE_QUEUE, &queue_key, &())?;
             } else {
                 self.add_dead_segment(segment)?;
             }

@@ -10,11 +10,10 @@ use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
 use crate::planner::Draft;
 use crate::tables::{
-    DEAD_QUEUE, GRACE_QUEUE, LEASES, MARKER_QUEUE, MARKERS, OPEN_LEASES, SUPERSEDE_QUEUE,
-    UPLOAD_QUEUE,
+    DEAD_QUEUE, GRACE_QUEUE, MARKER_QUEUE, OPEN_LEASES, SUPERSEDE_QUEUE, UPLOAD_QUEUE,
 };
 use coravel_protocol::command::Refusal;
-use coravel_types::{CommitIndex, DiskHealth, Identity, NodeId, NodeState, OperatorId};
+use coravel_types::{DiskHealth, Identity, NodeId, NodeState, OperatorId};
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -101,18 +100,14 @@ impl Monitor {
                 self.config.grace_period
             }
         };
-        let (prefix, branches) = (Key::for_expired_lease_prefix(), tables.read_branches()?);
-        for (key, marker) in tables.list_rows(MARKERS, &prefix, usize::MAX)? {
-            let lease_key = Key::from_bytes(&key.as_bytes()[prefix.as_bytes().len()..]);
-            let lease = tables.get_required(LEASES, &lease_key)?;
-            let opened_at = CommitIndex(LEASES.decode_key(&lease_key, |key| key.read_integer())?);
+        let branches = tables.read_branches()?;
+        for (lease, indexes) in tables.list_expired_leases()? {
             // An election may have lost commits of the lease, and only its gateway can report that.
-            let awaits_report = opened_at >= view.state.header.incarnation_started_at
-                && branches.has_start_within(opened_at..marker.recorded_at)
-                && !running_gateways.contains(&lease.gateway)
-                && !view.state.map.is_revoked(Identity::Gateway(lease.gateway));
+            let awaits_report = indexes.start >= view.state.header.incarnation_started_at
+                && branches.has_start_within(indexes.clone())
+                && !running_gateways.contains(&lease.gateway);
             if !awaits_report {
-                check_lease(lease.id, marker.recorded_at, get_retention(lease.gateway));
+                check_lease(lease.id, indexes.end, get_retention(lease.gateway));
             }
         }
         self.lease_renewals = renewals;

@@ -596,12 +596,10 @@ fn lease_that_spans_an_election_keeps_its_segments_until_its_gateway_runs_again(
 
 /// Without the gateway's report, a lost write cannot be told from an unfinished one.
 #[test]
-#[should_panic = "known issue"]
 fn lost_write_of_a_revoked_gateway_keeps_its_segments() {
     let (mut leader, segment) = elect_leader_beside_open_lease();
     let command = AdminCommand::Revoke(Revocation::Identity(CALLER));
     leader.harness.apply_admin(command).unwrap();
     run_gateway(&mut leader, GATEWAY.index + 1);
-    let verdict = leader.harness.get_verdict(segment);
-    assert_ne!(verdict, Verdict::Dead, "known issue: nodes delete it");
+    assert_eq!(leader.harness.get_verdict(segment), Verdict::Retained);
 }

@@ -4,6 +4,7 @@ use crate::fixture::*;
 use crate::harness::*;
 use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::*;
+use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::*;
 use coravel_types::*;
 
@@ -227,11 +228,67 @@ fn rollback_report_keeps_the_parts_that_are_in_their_grace_period() {
     assert_eq!(get_verdict_after_early_abort(true), Verdict::Unknown);
 }
 
+/// The catalog has no lease of the reporting gateway that spans an election.
 #[test]
 #[should_panic = "known issue"]
-fn rollback_report_after_the_grace_period_keeps_the_parts() {
+fn late_rollback_report_of_a_lost_lease_keeps_the_parts() {
     let verdict = get_verdict_after_early_abort(false);
     assert_eq!(verdict, Verdict::Unknown, "known issue: nodes delete them");
+}
+
+/// Aborts an upload after an election since which `stopped_gateway` has been silent. Returns that
+/// gateway's lease and a segment of the upload.
+fn abort_upload_after_election(stopped_gateway: GatewayId) -> (Harness, LeaseId, SegmentId) {
+    let (mut harness, parts) = create_upload();
+    let lease = LeaseId([0xee; _]);
+    let incarnation = harness.machine.get_position().incarnation;
+    let renewal = Command::RenewLease { lease, incarnation };
+    (harness.apply_client(Identity::Gateway(stopped_gateway), renewal)).unwrap();
+    let branch = Branch {
+        id: BranchId(1),
+        started_unix_ms: 0,
+    };
+    for command in [
+        InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY),
+        InternalCommand::StartBranch(branch),
+    ] {
+        harness.apply_internal(command).unwrap();
+    }
+    (harness.apply_client(CALLER, harness.writer.build_renewal())).unwrap();
+    harness.mutate_now(build_abort()).unwrap();
+    harness.end_grace_periods(u64::MAX);
+    (harness, lease, get_first_segment(&parts[0].1))
+}
+
+#[test]
+fn rollback_report_after_the_grace_period_keeps_the_parts() {
+    let gateway = GatewayId {
+        index: GATEWAY.index + 1,
+        ..GATEWAY
+    };
+    for (has_report, expected) in [(true, Verdict::Unknown), (false, Verdict::Dead)] {
+        let (harness, lease, segment) = abort_upload_after_election(gateway);
+        assert_eq!(harness.get_verdict(segment), Verdict::Retained);
+        let get_verdict_after_expiry = || {
+            let leases = vec![(lease, harness.machine.get_position().index)];
+            (harness.apply_internal(InternalCommand::ExpireLeases(leases))).unwrap();
+            harness.end_grace_periods(u64::MAX);
+            harness.get_verdict(segment)
+        };
+        assert_eq!(get_verdict_after_expiry(), Verdict::Retained);
+        if has_report {
+            (harness.apply_internal(InternalCommand::RecordRollback(gateway))).unwrap();
+        }
+        // The second expiry follows the gateway's return.
+        assert_eq!(get_verdict_after_expiry(), expected);
+    }
+}
+
+#[test]
+fn stopped_gateway_keeps_no_parts_of_another_hospital() {
+    let hospital = HospitalId(GATEWAY.hospital.0 + 1);
+    let (harness, _, segment) = abort_upload_after_election(GatewayId { hospital, index: 0 });
+    assert_eq!(harness.get_verdict(segment), Verdict::Dead);
 }
 
 #[test]
