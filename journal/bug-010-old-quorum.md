@@ -47,5 +47,12 @@ except one with a revoked key. A model tester also showed 503 for a GET that pre
 (`previous_owners_of_the_slot_are_asked`). And on a link with a round trip of 1.6 s no check succeeded, so a second one now waits 20 s for replies
 while the short ones fail (`slow_replies_keep_the_incarnation_confirmed`).
 
-**Still open** (`isolated_old_quorum`, now for nodes). A node that reaches only the old quorum ends the grace periods that began after the backup. It sees
-the same as when two replicas are down. Nodes could ask each other before each deletion, which stops collection while operators are down, and fails if they share the partition.
+**Fifth fix.** A node that reached only the old quorum ended the grace periods that began after the backup. It now deletes dead projections only if nodes of three
+other operators have denied a restore in the last 10 s. Two would let three isolated operators confirm each other, which loses the object.
+`dead_projection_stays_until_three_other_operators_confirm_the_incarnation` fails without the rule. It costs level 5, five requests per 10 s of deletions,
+and all collection while three operators are unreachable; a sweep follows their return. A release is not checked, because the new owner has confirmed its copy.
+
+**Still open** (`isolated_old_quorum`): nodes of four operators share the old quorum's partition. Take history A, with no restore: two replicas and two operators are down.
+In history B they are cut off instead, and the administrator restores a backup on their side. No message crosses the partition, so the three replicas and four operators
+receive the same in both. If they ever free a deleted object in A, they do in B. Requiring all replicas and operators stops collection at every fault, and is still not safe:
+a restore needs only a backup file and new hosts, and no old process can see it until a message arrives. The restored catalog serves no read in B, and `grace_period` is the time to notice that.

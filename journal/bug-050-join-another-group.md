@@ -29,4 +29,11 @@ it last applied an entry while active, keeps that in `last-commit-ID`, and repor
 A resumed process applies old entries, so it notes nothing for 2 s. An intended restore now waits for such a replica to stop, and the log names it.
 
 **Still open** (`abandoned_restore_gains_no_replica_while_two_hosts_are_down`). If no replica of the real catalog answers, every disk and message equals that
-of an intended restore on three hosts, which must succeed. Only the administrator's intent differs.
+of an intended restore on three hosts, which must succeed. Only the administrator's intent differs:
+
+- A: the catalog runs on hosts 1 to 4 after a restore on the stopped host 0. Hosts 1 and 2 are emptied, 3 and 4 go down, and 0 starts.
+- B: hosts 3 and 4 are destroyed, the administrator restores on host 0, empties 1 and 2, and starts the three.
+
+Hosts 0 to 2 have the same disks, and hear only each other. Whatever makes them serve in B does so in A. Nodes and gateways cannot decide it either: in both they
+have seen commits that the backup lacks. Only the time of those commits against that of the restore could differ, and not even that if the old quorum ran on during B's restore.
+Waiting for a fourth host would refuse B's reads, and would move the same pair of histories to three emptied hosts.

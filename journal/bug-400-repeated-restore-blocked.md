@@ -18,3 +18,7 @@ abandoned restore in the future, and gained replicas. So the restore must be the
 
 **Still open** (`intended_restore_gains_replicas_beside_a_fast_clock`). A constant offset and a stepped clock look alike, so beside a clock that is ahead or was set back,
 an intended restore waits, and the empty replicas log the host to stop.
+
+No rule can separate the two. In A, the old host's clock is always an hour ahead, its last commit is at 10:00, and the restore follows at 10:30. In B, the restore
+at 10:30 is abandoned, the last commit is at 11:00 by a correct clock, and that clock then steps an hour ahead. The hosts exchange no message until 12:00, and then hold
+the same two dates and measure the same offset. Joining in A means joining in B, which loses commits. Waiting loses none.

@@ -4,15 +4,17 @@
 use crate::NodeClient;
 use coravel_protocol::node::NodeRequest;
 use coravel_transport::{PermanentRevocations, StreamOptions};
-use coravel_types::{ClusterMap, FeatureLevel, NodeId, NodeState, Slot};
+use coravel_types::{CatalogIncarnation, ClusterMap, FeatureLevel, NodeId, NodeState, Slot};
 use futures::stream::{FuturesUnordered, StreamExt};
-use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
 /// The result is permanent, so three operators that collude must not cause it.
 const MIN_WITNESS_COUNT: usize = 4;
+/// With the node that asks, four slots: two operators may be down, and no three confirm each other.
+const MIN_PEER_DENIAL_COUNT: usize = 3;
 /// While no node of a slot has answered, one more is asked at this interval.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_NODES_PER_SLOT: usize = 8;
@@ -29,15 +31,8 @@ impl NodeClient {
         }
         let incarnation = map.version.incarnation;
         let endpoint = self.get_view().get_endpoint();
-        let request = &NodeRequest::IsSuperseded(incarnation);
-        let ask_slot = |slot| {
-            let options = StreamOptions::default;
-            let ask_node = move |node| async move {
-                self.call_node(node, slot, request, options()).await.ok()
-            };
-            fetch_first_answer(choose_nodes(&map, slot), ask_node, reply_timeout)
-        };
-        let mut replies: FuturesUnordered<_> = (Slot::ALL.into_iter()).map(ask_slot).collect();
+        let slots = Slot::ALL.map(|slot| (slot, choose_nodes(&map, slot, &mut rand::rng())));
+        let mut replies = self.ask_slots(slots.into(), incarnation, reply_timeout);
         drop(map);
         let (mut witness_count, mut denial_count) = (0, 0);
         while witness_count < MIN_WITNESS_COUNT {
@@ -64,6 +59,48 @@ impl NodeClient {
         }
         true
     }
+
+    /// Returns whether nodes of three slots other than that of `node` deny that the incarnation of the
+    /// map is superseded. It asks the same nodes each time, which bounds the connections.
+    pub async fn confirm_incarnation(&self, node: NodeId, reply_timeout: Duration) -> bool {
+        let map = self.get_view().get_map();
+        if map.membership.feature_level < FeatureLevel::STRICT_RECOVERY {
+            return true;
+        }
+        let own_slot = map.get_grant(node.operator).map(|grant| grant.slot);
+        let mut rng =
+            StdRng::seed_from_u64(u64::from(node.operator.0) << 32 | u64::from(node.index));
+        let slots = (Slot::ALL.into_iter().filter(|&slot| Some(slot) != own_slot))
+            .map(|slot| (slot, choose_nodes(&map, slot, &mut rng)));
+        let replies = self.ask_slots(
+            Vec::from_iter(slots),
+            map.version.incarnation,
+            reply_timeout,
+        );
+        drop(map);
+        let denials = replies.filter(|&reply| std::future::ready(reply == Some(false)));
+        denials.take(MIN_PEER_DENIAL_COUNT).count().await == MIN_PEER_DENIAL_COUNT
+    }
+
+    /// For the nodes of each of `slots`, yields the first answer to whether `incarnation` is superseded.
+    fn ask_slots(
+        &self,
+        slots: Vec<(Slot, Vec<NodeId>)>,
+        incarnation: CatalogIncarnation,
+        reply_timeout: Duration,
+    ) -> FuturesUnordered<impl Future<Output = Option<bool>>> {
+        let ask_slot = |(slot, nodes)| {
+            let ask_node = move |node| async move {
+                let (request, options) = (
+                    NodeRequest::IsSuperseded(incarnation),
+                    StreamOptions::default(),
+                );
+                self.call_node(node, slot, &request, options).await.ok()
+            };
+            fetch_first_answer(nodes, ask_node, reply_timeout)
+        };
+        slots.into_iter().map(ask_slot).collect()
+    }
 }
 
 /// Returns `None` if none of `nodes` answers within `reply_timeout`.
@@ -84,7 +121,7 @@ async fn fetch_first_answer<N, F: Future<Output = Option<bool>>>(
     timeout(reply_timeout, answers.next()).await.ok()?
 }
 
-fn choose_nodes(map: &ClusterMap, slot: Slot) -> Vec<NodeId> {
+fn choose_nodes(map: &ClusterMap, slot: Slot, rng: &mut impl Rng) -> Vec<NodeId> {
     let operator = map.membership.slot_operators[slot.to_index()];
     let nodes = (map.nodes.iter())
         .filter(|(id, record)| Some(id.operator) == operator && record.state == NodeState::In);
@@ -94,9 +131,9 @@ fn choose_nodes(map: &ClusterMap, slot: Slot) -> Vec<NodeId> {
     let mut previous_owners = BTreeSet::from_iter(previous_owners.flat_map(|it| it.1).copied());
     previous_owners.retain(|id| !nodes.contains(id));
     let mut previous_owners = Vec::from_iter(previous_owners);
-    previous_owners.shuffle(&mut rand::rng());
+    previous_owners.shuffle(rng);
     previous_owners.truncate(MAX_PREVIOUS_OWNERS_PER_SLOT);
-    nodes.shuffle(&mut rand::rng());
+    nodes.shuffle(rng);
     nodes.truncate(MAX_NODES_PER_SLOT - previous_owners.len());
     nodes.extend(previous_owners);
     nodes
@@ -120,7 +157,10 @@ mod tests {
                 (map.previous_owners).insert((GroupId(group), slot), vec![node]);
             }
         }
-        assert_eq!(choose_nodes(&map, Slot::ALL[1]), [nodes[1]]);
+        assert_eq!(
+            choose_nodes(&map, Slot::ALL[1], &mut rand::rng()),
+            [nodes[1]]
+        );
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,16 +5,20 @@ use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
 use crate::reconciler::handle_rollback;
 use coravel_protocol::query::{GetVerdicts, Verdict};
+use coravel_rpc::NodeClient;
 use coravel_store::StoreError;
 use coravel_types::{FeatureLevel, GroupId, SegmentId};
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// Limits the periodic sweep's load on the disk and on the catalog.
 const SWEEP_BATCH_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const INCARNATION_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// Deletions within this time share one confirmation of the incarnation.
+const INCARNATION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Records a rollback unless the catalog still has the last commit that the node has seen.
 pub async fn check_commit_history(context: &NodeContext) -> Result<(), MaintenanceError> {
@@ -52,10 +56,45 @@ pub async fn follow_commit_history(context: &NodeContext) -> Infallible {
     }
 }
 
+/// Returns whether other operators' nodes know of no restore that supersedes this node's catalog.
+async fn confirm_incarnation(context: &NodeContext) -> bool {
+    let mut last_check = context.last_incarnation_check.lock().await;
+    let start = Instant::now();
+    if let Some((_, is_confirmed)) = last_check.filter(|&(expiry, _)| start < expiry) {
+        return is_confirmed;
+    }
+    // A node without a map knows neither the feature level nor the other nodes.
+    if context.view.get_map().version == Default::default()
+        && context.wait_for_current_map().await.is_err()
+    {
+        return false;
+    }
+    let nodes = NodeClient::new(context.view.clone());
+    let is_confirmed = (nodes.confirm_incarnation(context.id, INCARNATION_CHECK_TIMEOUT)).await;
+    let validity = match is_confirmed {
+        true => INCARNATION_CHECK_INTERVAL,
+        // Timeouts then delay reconciliation for at most half of the time.
+        false => start.elapsed(),
+    };
+    *last_check = Some((Instant::now() + validity, is_confirmed));
+    is_confirmed
+}
+
 pub async fn sweep_periodically(context: &NodeContext) -> Infallible {
     loop {
         let last_end = context.checkpointer.state.lock().last_sweep_end;
-        wait_until_due(last_end, context.config.sweep_interval).await;
+        tokio::select! {
+            () = wait_until_due(last_end, context.config.sweep_interval) => {}
+            () = context.wakeups.sweep.notified() => {
+                while !confirm_incarnation(context).await {
+                    tracing::warn!(
+                        "keeping dead projections until nodes of three other operators confirm the \
+                         catalog's incarnation"
+                    );
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+        }
         match sweep_orphans(context, SWEEP_BATCH_DELAY).await {
             Ok(_) => context.checkpointer.state.lock().last_sweep_end = SystemTime::now(),
             Err(error) => {
@@ -101,7 +140,7 @@ async fn delete_orphans(
 }
 
 /// Deletes those of `candidates` that two catalog replicas declare dead, so that the corruption of
-/// one deletes nothing (I16).
+/// one deletes nothing (I16). If their incarnation is unconfirmed, a sweep follows its confirmation.
 pub async fn delete_confirmed_dead(
     context: &NodeContext,
     candidates: &[SegmentId],
@@ -109,6 +148,10 @@ pub async fn delete_confirmed_dead(
 ) -> Result<u64, MaintenanceError> {
     let mut deleted_count = 0;
     for batch in candidates.chunks(QUERY_BATCH_SIZE) {
+        if !confirm_incarnation(context).await {
+            context.wakeups.sweep.notify_one();
+            break;
+        }
         let query = GetVerdicts {
             segments: batch.to_vec(),
         };

@@ -43,6 +43,8 @@ pub struct NodeContext {
     pub uncommitted: UncommittedSegments,
     pub checkpointer: Checkpointer,
     pub safety_record: SafetyRecord,
+    /// The expiry time and the result of the last `NodeClient::confirm_incarnation`.
+    pub last_incarnation_check: tokio::sync::Mutex<Option<(tokio::time::Instant, bool)>>,
     pub release_fence: ReleaseFence,
     pub offered_group_count: AtomicU32,
     pub offered_bytes: Mutex<Vec<(GroupId, u64)>>,
@@ -62,6 +64,7 @@ pub struct Wakeups {
     pub deferral: Notify,
     pub report: Notify,
     pub checkpoint: Notify,
+    pub sweep: Notify,
 }
 
 impl NodeContext {

@@ -9,7 +9,7 @@ use coravel_protocol::status::NodeReport;
 use coravel_runtime::Executors;
 use coravel_service::ServiceContext;
 use coravel_store::testing::StoredProjection;
-use coravel_transport::{Endpoint, Stream, StreamOptions};
+use coravel_transport::{Endpoint, PermanentRevocations, Stream, StreamOptions};
 use coravel_types::tagged::Tagged;
 use coravel_types::*;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -156,7 +156,14 @@ impl Cluster {
         index: u32,
         configure: impl FnOnce(&mut NodeConfig),
     ) -> Node<'_> {
-        let id = get_node_id(1, index);
+        (self.start_node_with_id(get_node_id(1, index), configure)).await
+    }
+
+    pub async fn start_node_with_id(
+        &self,
+        id: NodeId,
+        configure: impl FnOnce(&mut NodeConfig),
+    ) -> Node<'_> {
         let data_dir = self.directory.path().join(id.to_string());
         let mut config = NodeConfig::new(data_dir, "127.0.0.1:0".parse().unwrap());
         configure(&mut config);
@@ -245,6 +252,14 @@ impl Node<'_> {
             drop(sender.send(result));
         });
         self.process = Some((service, receiver));
+    }
+
+    pub fn add_superseded_incarnation(&self, incarnation: CatalogIncarnation) {
+        let (service, _) = self.process.as_ref().unwrap();
+        (service.endpoint).add_permanent_revocations(&PermanentRevocations {
+            superseded_incarnations: [incarnation].into(),
+            ..Default::default()
+        });
     }
 
     pub async fn wait_for_exit(&mut self) -> Result<(), NodeRunError> {

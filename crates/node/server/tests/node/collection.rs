@@ -352,3 +352,30 @@ async fn rollback_is_detected_after_new_commits_have_reused_its_indexes() {
     assert_eq!(node.run_scrub().await.deleted_count, 0);
     node.assert_stored(&projection).await;
 }
+
+#[tokio::test]
+async fn dead_projection_stays_until_three_other_operators_confirm_the_incarnation() {
+    let cluster = Cluster::start();
+    cluster.catalog.update_state(|state| {
+        let membership = &mut state.map.membership;
+        membership.feature_level = coravel_types::FeatureLevel::STRICT_RECOVERY;
+        membership.slot_operators =
+            std::array::from_fn(|index| Some(coravel_types::OperatorId(index as u32)));
+    });
+    let node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    let start_peer = |operator| cluster.start_node_with_id(get_node_id(operator, 0), |_| {});
+    let peers = [
+        start_peer(0).await,
+        start_peer(2).await,
+        start_peer(3).await,
+    ];
+    peers[0].add_superseded_incarnation(CatalogIncarnation(1));
+    cluster.catalog.update_state(|state| {
+        state.verdicts.insert(projection.get_id(), Verdict::Dead);
+    });
+    assert_eq!(node.run_scrub().await.deleted_count, 0);
+    node.assert_stored(&projection).await;
+    let _peer = start_peer(4).await;
+    wait_until("the erasure", || !node.find_stored(&projection).exists()).await;
+}
