@@ -1,7 +1,7 @@
 # Bug 340: a write that was abandoned in a proxy's queue undid a newer one
 
 **Found by** a model that read the code. Through HAProxy 2.6 with `maxconn 1`, PUTs of 10 bytes, 60 kB and 1 MB that their client
-had given up each undid its next write. With `option abortonclose` none did, with or without `timeout queue`.
+had given up each undid its next write. With `option abortonclose` none did, with or without `timeout queue`, but that is [only a race](bug-714-abortonclose.md).
 
 **Cause.** A gateway dates a request by its arrival, and the proxy keeps its own connection open.
 

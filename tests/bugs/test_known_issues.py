@@ -17,6 +17,7 @@ CASES = sorted(path.stem for path in DIRECTORY.glob("cases/*.py"))
 # These must pass.
 FIXED_CASES = {
     "bad_archive_directory",
+    "documented_proxy_settings",
     "full_catalog",
     "full_catalog_with_long_keys",
     "incomplete_list_warning",

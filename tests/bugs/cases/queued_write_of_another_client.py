@@ -1,6 +1,6 @@
 """A PUT that was abandoned in a proxy's queue must not undo a later PUT of another client.
 
-The proxy forwards a request after its client has disconnected, as HAProxy does without `option abortonclose`.
+The proxy forwards a request after its client has disconnected, as HAProxy does without a short `timeout queue`.
 In the control, the later PUT is from the same client.
 """
 

@@ -1,0 +1,105 @@
+"""Behind HAProxy with the settings of docs/monitoring.md, an abandoned PUT must not undo another client's later PUT.
+
+The PUTs wait in the server's queue or, with --redispatch, for the connection to a silent server. HAProxy is then paused
+for 20 ms at a time, as on a busy host.
+"""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
+
+from harness import S3Client, log_message, run_case
+from known_support import create_cluster, read_response, require_success
+
+BODY = b"o" * 30_000
+DOCUMENT = Path(__file__).resolve().parents[3] / "docs/monitoring.md"
+IS_REDISPATCH = "--redispatch" in sys.argv
+KEY_COUNT = 100
+CONFIGURATION = """
+global
+  maxconn 400
+  nbthread 4
+listen s3
+  bind {address}
+  mode http
+  {settings}
+  timeout client 120s
+  timeout server 120s
+  server gateway {gateway} {suffix}
+"""
+
+
+@contextlib.contextmanager
+def pause_repeatedly(process):
+    def send_signals():
+        while not stop_event.wait(0.0001):
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(0.02)
+            process.send_signal(signal.SIGCONT)
+
+    stop_event, thread = threading.Event(), threading.Thread(target=send_signals)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
+def count_undone_writes(client, proxy, proxy_client, paths):
+    if not IS_REDISPATCH:
+        slow_upload = proxy_client.open_request("PUT", "/scans/slow", {"Content-Length": 1})
+        time.sleep(0.3)
+    with contextlib.ExitStack() as stack:
+        for path in paths:
+            stream = stack.enter_context(socket.create_connection(tuple(proxy_client.address.split(":")), 10))
+            headers = client.sign_headers("PUT", path, {}, {"Host": "s3", "Content-Length": len(BODY)})
+            lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+            stream.sendall(f"PUT {path} HTTP/1.1\r\n{lines}\r\n".encode() + BODY)
+            time.sleep(0.01)
+        time.sleep(1)
+    time.sleep(1)
+    for path in paths:
+        require_success(client, "PUT", path, b"newer", headers={"User-Agent": "other"})
+    time.sleep(0.5)
+    with pause_repeatedly(proxy):
+        if IS_REDISPATCH:
+            time.sleep(8)
+        else:
+            with slow_upload:
+                slow_upload.sendall(b"x")
+                read_response(slow_upload)
+            require_success(proxy_client, "HEAD", "/scans/")
+    time.sleep(1)
+    return sum(require_success(client, "GET", path)[1] == BODY for path in paths)
+
+
+def test_abandoned_writes():
+    with create_cluster("abortonclose") as cluster, contextlib.ExitStack() as stack:
+        client, port = cluster.create_client(), int(os.environ.get("STRESS_BASE_PORT", "12000")) + 40
+        require_success(client, "PUT", "/scans/")
+        suffix, address = "maxconn 1", f"127.0.0.1:{port}"
+        if IS_REDISPATCH:
+            # A full backlog drops each SYN, as a dead host does.
+            listener = stack.enter_context(socket.create_server(("127.0.0.1", port + 1), backlog=0))
+            stack.enter_context(socket.create_connection(listener.getsockname()))
+            suffix = f"\n  server silent 127.0.0.1:{port + 1}"
+        path = cluster.directory / "haproxy.cfg"
+        values = {"address": address, "gateway": client.address, "suffix": suffix}
+        settings = DOCUMENT.read_text().split("```haproxy")[1].split("```")[0]
+        path.write_text(CONFIGURATION.format(settings=settings, **values))
+        cluster.children.append(subprocess.Popen(["haproxy", "-db", "-q", "-f", path]))
+        time.sleep(1)
+        paths = [f"/scans/{index}" for index in range(KEY_COUNT)]
+        undone_count = count_undone_writes(client, cluster.children[-1], S3Client(address, client.credentials), paths)
+        log_message(f"undone_count={undone_count} key_count={KEY_COUNT}")
+        return undone_count > 0
+
+
+run_case(test_abandoned_writes)
