@@ -14,6 +14,10 @@ mounted. `absent_mount_of_fstab_is_found_beside_stray_files_and_at_data_dir` cov
 
 **Cost.** In both cases a new node listens only once it has a cluster map. An obsolete entry in `/etc/fstab` stops a node that gets a new disk.
 
-**Open.** For a disk that is mounted in another way, a mount point with stray files, or one that is `data_dir` itself, is the same on the machine as a
-directory that an operator has emptied. Only a record of the mount point in the catalog could tell them apart; that was not tried.
-`registered_node_creates_no_directory_below_a_mount_point_with_a_stray_file` is expected to fail.
+**Third fix.** For a disk that is mounted in another way, a mount point with stray files, or one that is `data_dir` itself, is the same on the machine as a
+directory that an operator has emptied. So from level 5 on, a node's registration has its mount point. A node exits instead of registering a new disk on the file system below it.
+`node_exits_if_nothing_is_mounted_at_its_registered_mount_point` replaces the expected failure, which mounted nothing and so described an emptied disk.
+A cluster with a real tmpfs at `data_dir` showed the bug before the fix, and not after it, also when the node started during an outage of the catalog.
+
+**Its cost.** An optional field in the cluster map, so each node registers once more after `upgrade finalize`. The refused node leaves its empty store, which the mount hides.
+A Btrfs subvolume counts as a mount. A disk that is already unmounted at the upgrade is not detected.

@@ -138,6 +138,7 @@ async fn place_groups(
             host: format!("host{node}"),
             capacity_bytes: 1 << 40,
             disk_incarnation: DiskIncarnation(1),
+            mount_point: None,
             certificate_chain: client.get_endpoint().get_credentials().get_chain(),
         };
         client

@@ -229,6 +229,9 @@ fn validate_manifest(name: &ObjectName, stored: &StoredManifest) -> Validation {
 fn validate_registration(registration: &NodeRegistration) -> Validation {
     validate_name("address size", &registration.address)?;
     validate_name("host size", &registration.host)?;
+    if let Some(mount_point) = &registration.mount_point {
+        validate_name("mount_point size", mount_point)?;
+    }
     ensure_valid!(
         registration.capacity_bytes > 0,
         "capacity_bytes must be positive"

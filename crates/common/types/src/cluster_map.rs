@@ -79,6 +79,10 @@ pub struct NodeRegistration {
     pub disk_incarnation: DiskIncarnation,
     #[n(4)]
     pub certificate_chain: CertificateChain,
+    /// Where the file system of `data_dir` is mounted, unless that is `/`. From
+    /// `FeatureLevel::STRICT_RECOVERY`.
+    #[n(5)]
+    pub mount_point: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -24,6 +24,11 @@ pub enum NodeRunError {
          or create the directory on its new disk and correct /etc/fstab"
     )]
     AbsentDataDirectory(std::path::PathBuf),
+    #[error(
+        "nothing is mounted at {0:?}, where this node had its disk: mount its disk or a new one \
+         there, or set data_dir to a path outside of it"
+    )]
+    UnusedMountPoint(String),
     #[error(transparent)]
     Store(#[from] StoreError),
     #[error("cannot use the safety record, which holds the revocations: {0}")]

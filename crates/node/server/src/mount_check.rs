@@ -4,10 +4,64 @@ use crate::NodeRunError;
 use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_runtime::simulator::is_simulated;
 use coravel_service::ServiceContext;
-use coravel_types::{Identity, MapVersion};
+use coravel_types::{DiskIncarnation, Identity, MapVersion, NodeRegistration};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
+
+/// The catalog refuses a longer name.
+const MAX_MOUNT_POINT_SIZE: usize = 255;
+
+/// The canonical path of `data_dir`, and the root of its file system.
+pub struct DataMount {
+    data_dir: PathBuf,
+    mount_point: PathBuf,
+}
+
+impl DataMount {
+    /// Returns `None` if the path cannot be examined.
+    pub fn from_directory(data_dir: &Path) -> Option<Self> {
+        if is_simulated() {
+            return None;
+        }
+        let data_dir = data_dir.canonicalize().ok()?;
+        let (device, mut mount_point) = (data_dir.metadata().ok()?.dev(), data_dir.clone());
+        while let Some(parent) = mount_point.parent()
+            && parent.metadata().ok()?.dev() == device
+        {
+            mount_point.pop();
+        }
+        Some(Self {
+            data_dir,
+            mount_point,
+        })
+    }
+
+    /// Returns the value for `NodeRegistration::mount_point`.
+    pub fn format_mount_point(&self) -> Option<String> {
+        let path = self.mount_point.to_str()?;
+        (path != "/" && path.len() <= MAX_MOUNT_POINT_SIZE).then(|| path.to_owned())
+    }
+
+    /// Fails if `disk` is not the `registered` one, and is on the file system that the registered
+    /// mount used to hide.
+    pub fn check_registered_mount(
+        &self,
+        disk: DiskIncarnation,
+        registered: &NodeRegistration,
+    ) -> Result<(), NodeRunError> {
+        match &registered.mount_point {
+            Some(path)
+                if disk != registered.disk_incarnation
+                    && self.data_dir.starts_with(path)
+                    && !self.mount_point.starts_with(path) =>
+            {
+                Err(NodeRunError::UnusedMountPoint(path.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
 
 /// Fails if the disk of a registered node is not mounted. Only that case waits for the catalog.
 pub async fn check_data_directory(

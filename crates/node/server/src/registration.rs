@@ -1,39 +1,56 @@
 //! Keeps the node's record in the cluster map equal to what the node is.
 
+use crate::NodeRunError;
 use crate::context::NodeContext;
+use crate::mount_check::DataMount;
 use coravel_protocol::command::Command;
+use coravel_protocol::query::GetPosition;
 use coravel_rpc::CatalogError;
 use coravel_service::{ProblemKind, Readiness};
-use coravel_types::{ClusterMap, MapVersion, NodeRegistration};
-use std::convert::Infallible;
+use coravel_types::{ClusterMap, FeatureLevel, MapVersion, NodeRegistration};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
-/// Without a map by then, the node registers without comparing its record.
+/// Without a map from a reachable catalog by then, the node registers without comparing its record.
 const FIRST_MAP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the delay until renewed credentials are registered.
 const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
+/// Returns only if the node's disk is not mounted.
 pub async fn maintain_registration(
     context: &NodeContext,
     address: String,
     readiness: Readiness,
-) -> Infallible {
+) -> NodeRunError {
     let host = &context.host;
     let mut maps = context.view.subscribe_map();
-    let first_map = maps.wait_for(|map| map.version != MapVersion::default());
-    drop(timeout(FIRST_MAP_TIMEOUT, first_map).await);
+    let mount = DataMount::from_directory(&context.config.data_dir);
+    wait_for_first_map(context).await;
     let (mut last_error, mut last_weight) = (None, None);
     loop {
+        let map = maps.borrow_and_update().clone();
+        let (record, has_map) = (
+            map.nodes.get(&context.id).cloned(),
+            map.version != MapVersion::default(),
+        );
+        let stores_mount_point = map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY;
+        drop(map);
         let registration = NodeRegistration {
             address: address.clone(),
             host: host.clone(),
             capacity_bytes: context.store.get_status().capacity_bytes,
             disk_incarnation: context.store.get_disk_incarnation(),
             certificate_chain: context.view.get_endpoint().get_credentials().get_chain(),
+            mount_point: (mount.as_ref().filter(|_| stores_mount_point))
+                .and_then(DataMount::format_mount_point),
         };
-        let record = maps.borrow_and_update().nodes.get(&context.id).cloned();
+        if let (Some(mount), Some(record)) = (&mount, &record)
+            && let Err(error) =
+                mount.check_registered_mount(registration.disk_incarnation, &record.registration)
+        {
+            return error;
+        }
         if let Some(record) = record.filter(|record| record.registration == registration) {
             readiness.set_problem(ProblemKind::RefusedNode, None);
             let (weight, capacity_bytes) = (record.get_weight(), registration.capacity_bytes);
@@ -49,7 +66,18 @@ pub async fn maintain_registration(
             continue;
         }
         let command = Command::RegisterNode(Box::new(registration));
-        let error = context.view.get_catalog().run_command(command).await.err();
+        let (catalog, mut error) = (context.view.get_catalog(), None);
+        if !has_map {
+            // A catalog that returns must send its map before the command replaces the record.
+            match catalog.run_query(GetPosition {}).await {
+                Ok(_) if wait_for_first_map(context).await => continue,
+                Ok(_) | Err(CatalogError::Refused(_)) => {}
+                Err(cause) => error = Some(cause),
+            }
+        }
+        if error.is_none() {
+            error = catalog.run_command(command).await.err();
+        }
         match &error {
             None => tracing::info!(address, host, "registered the node"),
             Some(_) if error == last_error => {}
@@ -62,6 +90,13 @@ pub async fn maintain_registration(
         last_error = error;
         sleep(RETRY_DELAY).await;
     }
+}
+
+/// Returns false after `FIRST_MAP_TIMEOUT`.
+async fn wait_for_first_map(context: &NodeContext) -> bool {
+    let mut maps = context.view.subscribe_map();
+    let first_map = maps.wait_for(|map| map.version != MapVersion::default());
+    timeout(FIRST_MAP_TIMEOUT, first_map).await.is_ok()
 }
 
 pub fn read_host_name() -> String {

@@ -35,6 +35,7 @@ fn build_registration(cluster: &Cluster, subject: NodeId) -> Command {
         host: "host".into(),
         capacity_bytes: 1 << 30,
         disk_incarnation: DiskIncarnation(1),
+        mount_point: None,
         certificate_chain: cluster
             .pki
             .issue_credentials(Identity::Node(subject))

@@ -6,7 +6,7 @@ use super::membership::get_node_mut;
 use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
 use coravel_protocol::command::Refusal;
-use coravel_types::{Identity, NodeId, NodeRecord, NodeRegistration, NodeState};
+use coravel_types::{FeatureLevel, Identity, NodeId, NodeRecord, NodeRegistration, NodeState};
 use std::sync::Arc;
 
 const MAX_NODES_PER_OPERATOR: usize = 4096;
@@ -17,11 +17,16 @@ impl Draft<'_> {
         id: NodeId,
         registration: &NodeRegistration,
     ) -> Result<(), Refusal> {
+        let mut registration = registration.clone();
+        if self.map.membership.feature_level < FeatureLevel::STRICT_RECOVERY {
+            // Replicas of earlier releases do not store it.
+            registration.mount_point = None;
+        }
         let current = self.map.nodes.get(&id).cloned();
         let owns_slot =
             !self.map.groups.is_empty() && find_held_slot(&self.map, id.operator).is_some();
         let approved_bytes = match &current {
-            Some(node) if node.registration == *registration => return Ok(()),
+            Some(node) if node.registration == registration => return Ok(()),
             Some(node) => {
                 if node.registration.host != registration.host {
                     self.check_host_change(id, &registration.host)?;
@@ -40,7 +45,7 @@ impl Draft<'_> {
             }
         };
         let record = NodeRecord {
-            registration: registration.clone(),
+            registration,
             state: current.as_ref().map_or(NodeState::In, |node| node.state),
             approved_bytes,
         };

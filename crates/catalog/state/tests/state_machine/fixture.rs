@@ -39,6 +39,7 @@ pub fn build_registration(node: NodeId) -> NodeRegistration {
         host: format!("host-{node}"),
         capacity_bytes: CAPACITY_BYTES,
         disk_incarnation: DiskIncarnation(1),
+        mount_point: None,
         certificate_chain: CertificateChain::default(),
     }
 }

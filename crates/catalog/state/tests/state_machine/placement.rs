@@ -330,3 +330,20 @@ fn revoked_nodes_lose_their_groups_and_are_no_sources() {
     assert_balanced(&map, 1, 2);
     assert_eq!(map.previous_owners, BTreeMap::new());
 }
+
+#[test]
+fn mount_point_is_stored_from_level_5() {
+    for level in [FeatureLevel::STRICT_ORDERING, FeatureLevel::STRICT_RECOVERY] {
+        let (harness, node) = (Harness::with_level(level), build_node_id(0, 0));
+        let registration = NodeRegistration {
+            mount_point: Some("/srv/coravel/0".into()),
+            ..build_registration(node)
+        };
+        harness.register_node(node, registration);
+        let stored = harness.machine.get_map().nodes[&node].clone();
+        assert_eq!(
+            stored.registration.mount_point.is_some(),
+            level == FeatureLevel::STRICT_RECOVERY
+        );
+    }
+}

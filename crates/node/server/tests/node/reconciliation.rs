@@ -395,18 +395,41 @@ async fn node_without_its_checkpoint_deletes_a_group_that_a_restored_catalog_rel
 }
 
 #[tokio::test]
-#[should_panic = "known issue: the node starts"]
-async fn registered_node_creates_no_directory_below_a_mount_point_with_a_stray_file() {
+async fn node_exits_if_nothing_is_mounted_at_its_registered_mount_point() {
     let cluster = Cluster::start();
+    (cluster.catalog)
+        .update_state(|state| state.map.membership.feature_level = FeatureLevel::STRICT_RECOVERY);
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let data_dir = directory.path().join("data");
     let mut node = cluster
-        .start_node(0, |config| config.data_dir.push("data"))
+        .start_node(0, |config| config.data_dir = data_dir.clone())
         .await;
     node.stop_process().await;
-    fs::remove_dir_all(&node.config.data_dir).unwrap();
-    fs::write(node.config.data_dir.with_file_name("stray"), []).unwrap();
+    let original = cluster.catalog.get_state().map.nodes[&node.id].clone();
+    assert_eq!(
+        original.registration.mount_point.as_deref(),
+        Some("/dev/shm")
+    );
+    fs::remove_dir_all(&data_dir).unwrap();
+    fs::write(directory.path().join("stray"), []).unwrap();
+    for mount_point in [directory.path(), &data_dir] {
+        let mut record = (*original).clone();
+        record.registration.mount_point = Some(mount_point.display().to_string());
+        let registration_count = cluster.catalog.update_state(|state| {
+            state.map.nodes.insert(node.id, record.into());
+            state.registration_count
+        });
+        node.start_process();
+        let message = node.wait_for_exit().await.unwrap_err().to_string();
+        assert!(message.contains("nothing is mounted"), "{message}");
+        assert_eq!(
+            cluster.catalog.get_state().registration_count,
+            registration_count
+        );
+    }
+    (cluster.catalog).update_state(|state| state.map.nodes.insert(node.id, original));
     node.start_process();
-    let result = tokio::time::timeout(Duration::from_secs(5), node.wait_for_exit()).await;
-    result.expect("known issue: the node starts").unwrap_err();
+    node.wait_until_complete().await;
 }
 
 #[tokio::test]
