@@ -139,6 +139,7 @@ async fn place_groups(
             capacity_bytes: 1 << 40,
             disk_incarnation: DiskIncarnation(1),
             mount_point: None,
+            unassigned_groups: None,
             certificate_chain: client.get_endpoint().get_credentials().get_chain(),
         };
         client

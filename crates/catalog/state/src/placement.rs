@@ -13,6 +13,9 @@ use coravel_types::{
 };
 use std::collections::{BTreeMap, BTreeSet};
 
+/// A node gets the groups that it already stores up to this multiple of its share by weight (I17).
+const MAX_STORED_SHARE_MULTIPLE: u128 = 2;
+
 /// The parameters of one command's placement changes.
 #[derive(Clone, Copy)]
 pub(crate) struct Placement {
@@ -95,6 +98,31 @@ impl Placement {
             }
         }
         self.store_owners(map, slot, &planner);
+    }
+
+    /// Gives `node` the groups that it stores from before a restore. Returns whether any has moved.
+    pub fn assign_stored_groups(self, map: &mut ClusterMap, node: NodeId) -> bool {
+        let has_groups = map.nodes[&node].registration.unassigned_groups.is_some();
+        let Some(slot) = find_held_slot(map, node.operator).filter(|_| has_groups) else {
+            return false;
+        };
+        let mut planner = self.build_planner(map, slot, &BTreeSet::new());
+        let mut has_moved = false;
+        for source in 0..planner.candidates.len() {
+            for position in (0..planner.candidates[source].groups.len()).rev() {
+                if let Some(holder) =
+                    planner.find_holder(planner.candidates[source].groups[position])
+                    && planner.candidates[holder].id == node
+                    && holder != source
+                {
+                    let group = planner.edit_groups(source, |groups| groups.swap_remove(position));
+                    planner.edit_groups(holder, |groups| groups.push(group));
+                    has_moved = true;
+                }
+            }
+        }
+        self.store_owners(map, slot, &planner);
+        has_moved
     }
 
     /// Balances the operator's slot. A group that no eligible node can take keeps its owner.
@@ -181,8 +209,11 @@ struct SlotPlanner {
     candidates: Vec<Candidate>,
     /// Each candidate's load with one more group, and its index.
     recipients: BTreeSet<(u128, usize)>,
-    /// For each group, the hosts of its sources in the other slots.
+    /// For each group, the hosts that store one of its other slots.
     used_hosts: Vec<Vec<usize>>,
+    /// For each group, the greatest segment count in a candidate's `unassigned_groups`, and its index.
+    holders: BTreeMap<usize, (u32, usize)>,
+    total_weight: u128,
     /// Groups whose owner is not a candidate or shares a host.
     pending_groups: Vec<usize>,
 }
@@ -222,6 +253,11 @@ impl SlotPlanner {
             recipients: BTreeSet::new(),
             used_hosts: (0..=u16::MAX).zip(owners).map(list_used_hosts).collect(),
             pending_groups: Vec::new(),
+            holders: BTreeMap::new(),
+            total_weight: (nodes
+                .iter()
+                .map(|id| u128::from(map.nodes[id].get_weight())))
+            .sum(),
         };
         for group in shuffle_groups(owners.len(), placement.epoch, slot) {
             let owner = owners[group][slot.to_index()].and_then(|id| nodes.binary_search(&id).ok());
@@ -232,7 +268,35 @@ impl SlotPlanner {
         }
         let next_loads = planner.candidates.iter().map(Candidate::compute_next_load);
         planner.recipients = next_loads.zip(0..).collect();
+        // After the present owners, so that a node's statement displaces none of them.
+        for (&id, node) in &map.nodes {
+            let Some(groups) = &node.registration.unassigned_groups else {
+                continue;
+            };
+            let uses_host = !placement.allow_shared_hosts
+                && !map.is_revoked(Identity::Node(id))
+                && map
+                    .get_grant(id.operator)
+                    .is_none_or(|grant| grant.slot != slot);
+            for (&GroupId(group), &segment_count) in groups {
+                if let Ok(index) = nodes.binary_search(&id) {
+                    let holder = planner.holders.entry(group.into()).or_default();
+                    *holder = (segment_count, index).max(*holder);
+                } else if uses_host {
+                    planner.used_hosts[usize::from(group)].push(hosts[&id]);
+                }
+            }
+        }
         planner
+    }
+
+    /// Returns the candidate that stores `group` from before a restore, if it may receive it.
+    fn find_holder(&self, group: usize) -> Option<usize> {
+        let &(_, index) = self.holders.get(&group)?;
+        let (holder, group_count) = (&self.candidates[index], self.used_hosts.len() as u128);
+        let is_below_limit = holder.groups.len() as u128 * self.total_weight
+            < MAX_STORED_SHARE_MULTIPLE * group_count * u128::from(holder.weight);
+        (is_below_limit && self.can_own_group(index, group)).then_some(index)
     }
 
     fn can_own_group(&self, candidate: usize, group: usize) -> bool {
@@ -249,8 +313,14 @@ impl SlotPlanner {
         result
     }
 
-    /// Gives each pending group to the least loaded candidate that can own it, if there is one.
+    /// Gives each pending group to its holder, or else to the least loaded candidate that can own it.
     fn assign_placeable_groups(&mut self) {
+        for group in std::mem::take(&mut self.pending_groups) {
+            match self.find_holder(group) {
+                Some(index) => self.edit_groups(index, |groups| groups.push(group)),
+                None => self.pending_groups.push(group),
+            }
+        }
         for group in std::mem::take(&mut self.pending_groups) {
             let mut recipients = self.recipients.iter().map(|&(_, index)| index);
             match recipients.find(|&index| self.can_own_group(index, group)) {

@@ -83,6 +83,10 @@ pub struct NodeRegistration {
     /// `FeatureLevel::STRICT_RECOVERY`.
     #[n(5)]
     pub mount_point: Option<String>,
+    /// The segment count of each group that the node stores from before a catalog restore, without
+    /// being its source. The map has it from feature level 5.
+    #[n(6)]
+    pub unassigned_groups: Option<BTreeMap<GroupId, u32>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

@@ -3,11 +3,13 @@
 use crate::NodeRunError;
 use crate::context::NodeContext;
 use crate::mount_check::DataMount;
+use crate::release::list_unassigned_groups;
 use coravel_protocol::command::Command;
 use coravel_protocol::query::GetPosition;
 use coravel_rpc::CatalogError;
 use coravel_service::{ProblemKind, Readiness};
-use coravel_types::{ClusterMap, FeatureLevel, MapVersion, NodeRegistration};
+use coravel_types::{ClusterMap, FeatureLevel, GroupId, MapVersion, NodeRegistration};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -28,6 +30,7 @@ pub async fn maintain_registration(
     let mount = DataMount::from_directory(&context.config.data_dir);
     wait_for_first_map(context).await;
     let (mut last_error, mut last_weight) = (None, None);
+    let (mut segment_counts, mut registered_groups) = (BTreeMap::new(), None);
     loop {
         let map = maps.borrow_and_update().clone();
         let (record, has_map) = (
@@ -35,12 +38,23 @@ pub async fn maintain_registration(
             map.version != MapVersion::default(),
         );
         let stores_mount_point = map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY;
+        update_segment_counts(context, &map, &mut segment_counts).await;
+        let incarnation = map.version.incarnation;
         drop(map);
-        let registration = NodeRegistration {
+        let mut groups = segment_counts.clone();
+        groups.retain(|_, count| *count > 0);
+        let groups = Some(groups).filter(|groups| !groups.is_empty());
+        // The leader records only some of the stated groups.
+        let recorded_groups =
+            (record.as_ref()).and_then(|it| it.registration.unassigned_groups.clone());
+        let are_groups_current =
+            recorded_groups == groups || registered_groups == Some((incarnation, groups.clone()));
+        let mut registration = NodeRegistration {
             address: address.clone(),
             host: host.clone(),
             capacity_bytes: context.store.get_status().capacity_bytes,
             disk_incarnation: context.store.get_disk_incarnation(),
+            unassigned_groups: recorded_groups,
             certificate_chain: context.view.get_endpoint().get_credentials().get_chain(),
             mount_point: (mount.as_ref().filter(|_| stores_mount_point))
                 .and_then(DataMount::format_mount_point),
@@ -51,7 +65,9 @@ pub async fn maintain_registration(
         {
             return error;
         }
-        if let Some(record) = record.filter(|record| record.registration == registration) {
+        if let Some(record) =
+            record.filter(|it| are_groups_current && it.registration == registration)
+        {
             readiness.set_problem(ProblemKind::RefusedNode, None);
             let (weight, capacity_bytes) = (record.get_weight(), registration.capacity_bytes);
             if last_weight.replace(weight) != Some(weight) && weight < capacity_bytes {
@@ -65,6 +81,7 @@ pub async fn maintain_registration(
             drop(timeout(RECHECK_INTERVAL, maps.changed()).await);
             continue;
         }
+        registration.unassigned_groups = groups.clone();
         let command = Command::RegisterNode(Box::new(registration));
         let (catalog, mut error) = (context.view.get_catalog(), None);
         if !has_map {
@@ -78,6 +95,7 @@ pub async fn maintain_registration(
         if error.is_none() {
             error = catalog.run_command(command).await.err();
         }
+        registered_groups = error.is_none().then_some((incarnation, groups));
         match &error {
             None => tracing::info!(address, host, "registered the node"),
             Some(_) if error == last_error => {}
@@ -97,6 +115,32 @@ async fn wait_for_first_map(context: &NodeContext) -> bool {
     let mut maps = context.view.subscribe_map();
     let first_map = maps.wait_for(|map| map.version != MapVersion::default());
     timeout(FIRST_MAP_TIMEOUT, first_map).await.is_ok()
+}
+
+/// Makes `segment_counts` cover the groups that the node stores from before a restore.
+async fn update_segment_counts(
+    context: &NodeContext,
+    map: &ClusterMap,
+    segment_counts: &mut BTreeMap<GroupId, u32>,
+) {
+    let known_counts = std::mem::take(segment_counts);
+    let is_restored = map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY
+        && !(context.view.get_endpoint().get_superseded_incarnations()).is_empty();
+    if !is_restored {
+        return;
+    }
+    for group in list_unassigned_groups(context, map) {
+        let count = match known_counts.get(&group) {
+            Some(&count) => Ok(count),
+            None => {
+                (context.maintenance_store.list_segments(group).await).map(|it| it.len() as u32)
+            }
+        };
+        match count {
+            Ok(count) => drop(segment_counts.insert(group, count)),
+            Err(error) => tracing::debug!(%group, %error, "cannot list an unassigned group"),
+        }
+    }
 }
 
 pub fn read_host_name() -> String {

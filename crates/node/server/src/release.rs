@@ -67,6 +67,22 @@ fn is_released(
         && map.list_sources(group, slot).all(|source| source != node)
 }
 
+/// Returns the stored groups that `map` neither assigns to the node nor releases it from.
+pub fn list_unassigned_groups(context: &NodeContext, map: &ClusterMap) -> Vec<GroupId> {
+    let Some(slot) = context.store.get_slot() else {
+        return Vec::new();
+    };
+    let records = context.checkpointer.state.lock().groups.clone();
+    let inferred_record = infer_group_record(context, map);
+    let is_unassigned = |&group: &GroupId| {
+        let record = records.get(&group).copied().or(inferred_record);
+        map.list_sources(group, slot).all(|it| it != context.id)
+            && !record.is_some_and(|it| is_released(map, context.id, slot, group, it))
+    };
+    let groups = context.maintenance_store.list_groups();
+    groups.into_iter().filter(is_unassigned).collect()
+}
+
 /// For each group whose live projections its owner has confirmed, the assignment of that owner, and
 /// whether the group was released.
 type ConfirmedGroups = BTreeMap<GroupId, (CatalogIncarnation, Assignment, bool)>;

@@ -36,6 +36,7 @@ fn build_registration(cluster: &Cluster, subject: NodeId) -> Command {
         capacity_bytes: 1 << 30,
         disk_incarnation: DiskIncarnation(1),
         mount_point: None,
+        unassigned_groups: None,
         certificate_chain: cluster
             .pki
             .issue_credentials(Identity::Node(subject))

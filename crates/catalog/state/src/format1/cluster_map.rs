@@ -73,7 +73,7 @@ define_frozen! {
         capacity_bytes: u64,
         disk_incarnation: DiskIncarnation,
         certificate_chain: CertificateChain,
-    } with { mount_point: None }
+    } with { mount_point: None, unassigned_groups: None }
 
     struct NodeRecord => live::NodeRecord {
         registration: NodeRegistration,

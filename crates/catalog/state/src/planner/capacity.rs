@@ -90,6 +90,14 @@ impl Draft<'_> {
                 }
             }
         }
+        for (id, (required_bytes, _)) in &mut loads {
+            let unassigned_groups = &self.map.nodes[id].registration.unassigned_groups;
+            for (&group, _) in unassigned_groups.iter().flatten() {
+                if self.map.list_sources(group, slot).all(|node| node != *id) {
+                    *required_bytes += get_group_bytes(group);
+                }
+            }
+        }
         let get_capacity = |id: &NodeId| {
             let disk_bytes = health.disk_bytes.get(id).copied().unwrap_or(u64::MAX);
             u128::from(disk_bytes.min(self.map.nodes[id].registration.capacity_bytes))

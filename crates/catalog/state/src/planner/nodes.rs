@@ -6,10 +6,15 @@ use super::membership::get_node_mut;
 use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
 use coravel_protocol::command::Refusal;
-use coravel_types::{FeatureLevel, Identity, NodeId, NodeRecord, NodeRegistration, NodeState};
+use coravel_types::{
+    CommitIndex, FeatureLevel, GroupId, Identity, NodeId, NodeRecord, NodeRegistration, NodeState,
+};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 const MAX_NODES_PER_OPERATOR: usize = 4096;
+/// Bounds one operator's `unassigned_groups`, as a multiple of the group count (I17).
+const MAX_UNASSIGNED_COPY_COUNT: usize = 2;
 
 impl Draft<'_> {
     pub(super) fn register_node(
@@ -22,7 +27,9 @@ impl Draft<'_> {
             // Replicas of earlier releases do not store it.
             registration.mount_point = None;
         }
+        registration.unassigned_groups = self.select_unassigned_groups(id, &registration);
         let current = self.map.nodes.get(&id).cloned();
+        let is_new = current.is_none();
         let owns_slot =
             !self.map.groups.is_empty() && find_held_slot(&self.map, id.operator).is_some();
         let approved_bytes = match &current {
@@ -51,11 +58,40 @@ impl Draft<'_> {
         };
         let changes_weight = current.is_none_or(|node| node.get_weight() != record.get_weight());
         self.map.nodes.insert(id, Arc::new(record));
-        if changes_weight {
+        let has_own_groups = is_new && self.get_placement().assign_stored_groups(&mut self.map, id);
+        if changes_weight && !has_own_groups {
             self.get_placement()
                 .rebalance_operator(&mut self.map, id.operator);
         }
         Ok(())
+    }
+
+    /// Returns the stated groups of which the node has at least half as many segments as are live, if
+    /// the catalog has been restored.
+    fn select_unassigned_groups(
+        &self,
+        id: NodeId,
+        registration: &NodeRegistration,
+    ) -> Option<BTreeMap<GroupId, u32>> {
+        let (map, groups) = (&self.map, registration.unassigned_groups.clone()?);
+        if map.membership.feature_level < FeatureLevel::STRICT_RECOVERY
+            || self.header.incarnation_started_at <= CommitIndex(1)
+        {
+            return None;
+        }
+        let other_count: usize = (map.list_operator_nodes(id.operator))
+            .filter(|&(other, _)| other != id && !map.is_revoked(Identity::Node(other)))
+            .filter_map(|(_, node)| Some(node.registration.unassigned_groups.as_ref()?.len()))
+            .sum();
+        let max_count = (MAX_UNASSIGNED_COPY_COUNT * map.groups.len()).saturating_sub(other_count);
+        let slot = map.get_grant(id.operator).map(|grant| grant.slot);
+        let selected = groups.into_iter().filter(|&(group, segment_count)| {
+            usize::from(group.0) < map.groups.len()
+                && (1..=2 * u64::from(segment_count))
+                    .contains(&self.view.state.groups.get(group).live_count)
+                && slot.is_none_or(|slot| map.list_sources(group, slot).all(|node| node != id))
+        });
+        Some(BTreeMap::from_iter(selected.take(max_count))).filter(|groups| !groups.is_empty())
     }
 
     /// Moving groups would not help: the node keeps their projections as a previous owner.

@@ -40,6 +40,7 @@ pub fn build_registration(node: NodeId) -> NodeRegistration {
         capacity_bytes: CAPACITY_BYTES,
         disk_incarnation: DiskIncarnation(1),
         mount_point: None,
+        unassigned_groups: None,
         certificate_chain: CertificateChain::default(),
     }
 }

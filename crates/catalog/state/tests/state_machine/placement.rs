@@ -2,8 +2,8 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::ClusterHealth;
-use coravel_protocol::command::{AdminCommand, Command};
+use coravel_catalog_state::{ClusterHealth, InternalCommand};
+use coravel_protocol::command::{AdminCommand, Command, Precondition};
 use coravel_types::*;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -345,5 +345,76 @@ fn mount_point_is_stored_from_level_5() {
             stored.registration.mount_point.is_some(),
             level == FeatureLevel::STRICT_RECOVERY
         );
+    }
+}
+
+/// Returns a catalog with one node per operator, and one segment in each of its 40 groups.
+fn build_filled_catalog(is_restored: bool) -> Harness {
+    let mut harness = Harness::with_size(1, 40);
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY);
+    harness.apply_internal(command).unwrap();
+    let object = harness.build_object(&Vec::from_iter(0..40));
+    (harness.mutate_now(build_put("a", &object, Precondition::None))).unwrap();
+    if is_restored {
+        harness.restore_backup(&harness.export_snapshot(), 7);
+    }
+    harness
+}
+
+fn register_holder(harness: &Harness, node: NodeId, host: &str, groups: &[u16]) {
+    let registration = NodeRegistration {
+        host: host.into(),
+        unassigned_groups: Some(groups.iter().map(|&group| (GroupId(group), 1)).collect()),
+        ..build_registration(node)
+    };
+    harness.register_node(node, registration);
+}
+
+fn list_owned_groups(harness: &Harness, node: NodeId, slot: usize) -> Vec<u16> {
+    Vec::from_iter((0..40).filter(|&group| harness.get_owner(group, slot) == node))
+}
+
+#[test]
+fn nodes_get_the_groups_that_they_store_from_before_a_restore() {
+    for operator in [0, 6] {
+        let harness = build_filled_catalog(true);
+        harness.add_operator(6, None, 0);
+        let holders = [0, 1, 2, 3].map(|index| {
+            let groups = Vec::from_iter(index * 10..index * 10 + 10);
+            (build_node_id(operator, u32::from(index) + 1), groups)
+        });
+        for (node, groups) in &holders {
+            register_holder(&harness, *node, "new", groups);
+        }
+        if operator == 6 {
+            harness.replace_operator(0, 6, 0).unwrap();
+        }
+        for (node, expected) in holders {
+            assert_eq!(list_owned_groups(&harness, node, 0), expected);
+        }
+    }
+}
+
+#[test]
+fn group_from_before_a_restore_keeps_its_other_slots_off_the_host() {
+    let harness = build_filled_catalog(true);
+    let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
+    register_holder(&harness, holder, "shared", &[]);
+    register_holder(&harness, holder, "shared", &Vec::from_iter(0..100));
+    assert_eq!(list_owned_groups(&harness, holder, 0).len(), 20);
+    register_holder(&harness, other, "shared", &[]);
+    assert!(list_owned_groups(&harness, other, 1).is_empty());
+}
+
+#[test]
+fn stated_groups_at_most_double_a_share_and_only_after_a_restore() {
+    for (is_restored, expected) in [(false, 10), (true, 20)] {
+        let harness = build_filled_catalog(is_restored);
+        for index in 1..3 {
+            register_holder(&harness, build_node_id(0, index), "new", &[]);
+        }
+        let node = build_node_id(0, 3);
+        register_holder(&harness, node, "new", &Vec::from_iter(0..40));
+        assert_eq!(list_owned_groups(&harness, node, 0).len(), expected);
     }
 }

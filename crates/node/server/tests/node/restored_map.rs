@@ -47,6 +47,31 @@ async fn owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it
     }
 }
 
+#[tokio::test]
+async fn registration_lists_a_group_from_before_a_restore_until_it_is_assigned() {
+    let cluster = Cluster::start();
+    let mut node = cluster.start_node(0, |_| {}).await;
+    node.store_segment(1).await;
+    node.stop_process().await;
+    cluster.catalog.update_state(|state| {
+        state.map.version.incarnation = CatalogIncarnation(2);
+        state.map.membership.feature_level = coravel_types::FeatureLevel::STRICT_RECOVERY;
+    });
+    cluster.assign_group(get_node_id(1, 1), &[]);
+    node.start_process();
+    node.add_superseded_incarnation(CatalogIncarnation(1));
+    let get_groups = || {
+        let record = cluster.catalog.get_state().map.nodes[&node.id].clone();
+        record.registration.unassigned_groups.clone()
+    };
+    wait_until("the group is listed", || {
+        get_groups() == Some([(GROUP, 1)].into())
+    })
+    .await;
+    cluster.assign_group(node.id, &[]);
+    wait_until("no group is listed", || get_groups().is_none()).await;
+}
+
 /// Returns the owner in a restored map, and a node that stores its confirmed projection.
 async fn restore_moved_group(
     cluster: &Cluster,
