@@ -56,7 +56,7 @@ pub enum CatalogRequest {
     /// Any replica; linearizable; from `FeatureLevel::STRICT_ORDERING`. Reply: `CommitHistory`.
     #[n(21)]
     GetCommitHistory(#[n(0)] IncarnationFence),
-    /// A follower; gateways only. The caller cannot reach this leader. Advisory. Reply: `()`.
+    /// A follower; gateways and nodes. The caller cannot reach this leader. Advisory. Reply: `()`.
     #[n(22)]
     ReportUnreachableLeader(#[n(0)] CatalogHostId),
     /// Leader; gateways only; from `FeatureLevel::STRICT_ORDERING`. The caller's last acknowledged

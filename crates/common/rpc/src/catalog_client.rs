@@ -352,10 +352,12 @@ impl CatalogClient {
         }
     }
 
-    /// On a gateway, asks `follower` for another leader, and does not await the reply.
+    /// On a gateway or node, asks `follower` for another leader, and does not await the reply.
     fn report_unreachable_leader(&self, follower: CatalogHostId, leader: CatalogHostId) {
         let address = self.router.lock().get_address(follower);
-        if let (Identity::Gateway(_), Some(address)) = (self.endpoint.get_identity(), address) {
+        if let (Identity::Gateway(_) | Identity::Node(_), Some(address)) =
+            (self.endpoint.get_identity(), address)
+        {
             let client = self.clone();
             let report = async move {
                 let mut stream = client.open_stream(follower, &address).await?;

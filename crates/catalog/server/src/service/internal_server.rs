@@ -1,7 +1,7 @@
 //! Serves the requests of other replicas and the administrator's requests about replicas.
 
 use super::dispatch::{build_role_failure, send_reply};
-use super::{feed, map_changes, reads};
+use super::{feed, leadership, map_changes, reads};
 use crate::consensus::{
     accepts_handover, admit_replica, answer_probe, build_log_report, send_export,
     serve_raft_message,
@@ -107,11 +107,17 @@ async fn serve_peer_request(
             replica.ping_count.fetch_add(1, Relaxed);
             send_reply(stream, ()).await
         }
-        PeerRequest::RequestHandover => {
-            replica.is_handover_requested.store(true, Relaxed);
+        PeerRequest::RequestHandover(requester) => {
+            replica.handover_requesters.lock().insert(requester);
             send_reply(stream, ()).await
         }
-        PeerRequest::AcceptsHandover => send_reply(stream, accepts_handover(replica)).await,
+        PeerRequest::AcceptsHandover(requester) => {
+            send_reply(stream, accepts_handover(replica, requester)).await
+        }
+        PeerRequest::ReportCutOffOperator(operator) => {
+            leadership::record_cut_off_operator(replica, operator).await?;
+            send_reply(stream, ()).await
+        }
         PeerRequest::GetWallClock => send_reply(stream, read_wall_clock_ms()).await,
         PeerRequest::GetStateHash { index } => {
             let reply = answer_hash_request(&replica.state, replica.applied.clone(), index).await;

@@ -22,7 +22,8 @@ use coravel_protocol::status::{
 use coravel_runtime::read_wall_clock_ms;
 use coravel_transport::Stream;
 use coravel_types::{
-    CatalogIncarnation, FeatureLevel, FeatureRange, GatewayId, Identity, NodeId, SegmentId,
+    CatalogIncarnation, FeatureLevel, FeatureRange, GatewayId, Identity, NodeId, OperatorId,
+    SegmentId,
 };
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -89,6 +90,17 @@ pub fn get_leadership(replica: &Replica) -> Result<Arc<Leadership>, CatalogFailu
     replica.check_leader()?;
     let leadership = replica.leadership.borrow().clone();
     leadership.ok_or_else(|| build_unavailable("the leader has not confirmed a quorum yet"))
+}
+
+pub async fn record_cut_off_operator(
+    replica: &Replica,
+    operator: OperatorId,
+) -> Result<(), CatalogFailure> {
+    let leadership = get_leadership(replica)?;
+    if (leadership.monitor.lock().await).handle_cut_off_report(operator, Instant::now()) {
+        replica.handover_requesters.lock().insert(None);
+    }
+    Ok(())
 }
 
 /// Runs the tasks of a leader or a follower, while its state is trusted, and restarts them at each

@@ -8,7 +8,11 @@ use coravel_catalog::{CatalogAdmin, CatalogConfig};
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal, SettingName};
 use coravel_rpc::{CatalogClient, CatalogError};
-use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Revocation, SegmentId, Software};
+use coravel_transport::Endpoint;
+use coravel_types::{
+    CatalogHostId, GatewayId, HospitalId, Identity, NodeId, OperatorId, Revocation, SegmentId,
+    Software,
+};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, process, time::Duration};
@@ -66,9 +70,8 @@ async fn leader_with_a_blocked_port_hands_over() {
     wait_for_other_leader(&cluster, followers[0], leader).await;
 }
 
-#[tokio::test]
-async fn leader_that_a_gateway_cannot_reach_hands_over() {
-    let cluster = Cluster::start().await;
+/// Returns the replicas' addresses, with a blocked proxy in place of the leader's.
+async fn block_leader_address(cluster: &Cluster) -> BTreeMap<CatalogHostId, String> {
     let mut addresses = cluster.addresses.clone();
     let address = addresses
         .get_mut(&CatalogHostId(cluster.find_leader().await))
@@ -76,6 +79,31 @@ async fn leader_that_a_gateway_cannot_reach_hands_over() {
     let proxy = Proxy::start(address.clone(), Duration::ZERO).await;
     proxy.is_blocked.store(true, Relaxed);
     *address = proxy.address;
+    addresses
+}
+
+#[tokio::test]
+async fn leader_that_two_operators_cannot_reach_hands_over() {
+    let cluster = Cluster::start().await;
+    let addresses = block_leader_address(&cluster).await;
+    let [first, second] = [1, 2].map(|operator| {
+        let node = Identity::Node(NodeId {
+            operator: OperatorId(operator),
+            index: 0,
+        });
+        CatalogClient::new(cluster.create_endpoint(node), addresses.clone())
+    });
+    wait_until("a leader answers", async || {
+        let results = tokio::join!(first.open_report_stream(), second.open_report_stream());
+        results.0.and(results.1).ok()
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn leader_that_a_gateway_cannot_reach_hands_over() {
+    let cluster = Cluster::start().await;
+    let addresses = block_leader_address(&cluster).await;
     let client = CatalogClient::new(cluster.create_endpoint(GATEWAY), addresses);
     wait_until("a leader answers", async || {
         client.list_findings().await.ok()
@@ -471,6 +499,38 @@ async fn follower_that_receives_no_large_message_is_not_ready() {
     }
 }
 
+/// Returns the new leader, if the report of `endpoint` has changed it within a second.
+async fn report_unreachable_leader(
+    cluster: &Cluster,
+    endpoint: &Endpoint,
+    leader: u32,
+) -> Option<u32> {
+    let request = CatalogRequest::ReportUnreachableLeader(CatalogHostId(leader));
+    let call = cluster.call_host::<()>(endpoint, (leader + 1) % 5, &request);
+    call.await.0.unwrap();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    Some(cluster.find_leader().await).filter(|&host| host != leader)
+}
+
+#[tokio::test]
+async fn one_hospital_cannot_exhaust_the_handovers_of_another() {
+    let cluster = Cluster::start().await;
+    let [first, second] = [1, 2].map(|hospital| {
+        cluster.create_endpoint(Identity::Gateway(GatewayId {
+            hospital: HospitalId(hospital),
+            index: 0,
+        }))
+    });
+    for _ in 0..2 * HOSTS.len() {
+        report_unreachable_leader(&cluster, &first, cluster.find_leader().await).await;
+    }
+    let leader = cluster.find_leader().await;
+    wait_until("the leader hands over", async || {
+        report_unreachable_leader(&cluster, &second, leader).await
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn reported_leader_hands_over_again_until_every_replica_is_reported() {
     let mut cluster = Cluster::start().await;
@@ -479,11 +539,7 @@ async fn reported_leader_hands_over_again_until_every_replica_is_reported() {
         cluster.find_leader().await,
     );
     let report_leader = async |cluster: &Cluster, leader: u32| {
-        let request = CatalogRequest::ReportUnreachableLeader(CatalogHostId(leader));
-        let call = cluster.call_host::<()>(&endpoint, (leader + 1) % 5, &request);
-        call.await.0.unwrap();
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        Some(cluster.find_leader().await).filter(|&host| host != leader)
+        report_unreachable_leader(cluster, &endpoint, leader).await
     };
     let description = "the leader hands over";
     wait_until(description, async || {

@@ -34,6 +34,10 @@ use std::time::{Duration, Instant};
 const MAX_FINDINGS_PER_NODE: usize = 256;
 const MAX_LISTED_FINDING_COUNT: usize = 256;
 const MAX_UNRECOVERABLE_SEGMENTS_PER_NODE: usize = 16;
+/// A node that cannot reach the leader reports that every 10 s.
+const CUT_OFF_REPORT_TIMEOUT: Duration = Duration::from_secs(30);
+/// One absent operator stops no request, and must not restart the monitor's timers (I17).
+const MIN_CUT_OFF_OPERATOR_COUNT: usize = 2;
 
 /// Tells a node's current report stream from an earlier one whose end is noticed late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +54,7 @@ pub struct Monitor {
     /// For each timed lease, its last renewal, its timeout, and when the monitor first saw both.
     lease_renewals: BTreeMap<LeaseId, (CommitIndex, Duration, Instant)>,
     audit_failure_counts: BTreeMap<OperatorId, u64>,
+    cut_off_report_times: BTreeMap<OperatorId, Instant>,
     commit_times: CommitTimes,
 }
 
@@ -68,6 +73,7 @@ impl Monitor {
             stream_count: 0,
             lease_renewals: BTreeMap::new(),
             audit_failure_counts: BTreeMap::new(),
+            cut_off_report_times: BTreeMap::new(),
             commit_times: CommitTimes::default(),
         };
         (monitor.commit_times).record_index(machine.get_position().index, now);
@@ -94,6 +100,17 @@ impl Monitor {
             observation.is_disconnected = true;
             observation.forget_report();
         }
+    }
+
+    /// Records that a node of `operator` reaches only followers. Returns whether enough operators
+    /// without a reporting node have said so for another replica to lead.
+    pub fn handle_cut_off_report(&mut self, operator: OperatorId, now: Instant) -> bool {
+        self.cut_off_report_times.insert(operator, now);
+        self.cut_off_report_times.retain(|&operator, &mut time| {
+            now.saturating_duration_since(time) < CUT_OFF_REPORT_TIMEOUT
+                && !(self.nodes.iter()).any(|(id, node)| id.operator == operator && node.is_up())
+        });
+        self.cut_off_report_times.len() >= MIN_CUT_OFF_OPERATOR_COUNT
     }
 
     /// Returns false once another stream has replaced `stream`. The caller must then end it, so

@@ -51,6 +51,30 @@ impl Leader {
 }
 
 #[test]
+fn handover_needs_recent_reports_of_two_operators_without_a_reporting_node() {
+    let mut leader = Leader::new();
+    let owners = leader.list_owners(0, &[0, 1, 2]);
+    let [first, second, reporting] = [0, 1, 2].map(|index| owners[index].operator);
+    let mut down_nodes = Vec::from_iter(leader.harness.machine.get_map().nodes.keys().copied());
+    down_nodes.retain(|node| [first, second].contains(&node.operator));
+    leader.stop_nodes(&down_nodes);
+    for (operator, elapsed_s, expected) in [
+        (first, 0, false),
+        (first, 10, false),
+        (reporting, 10, false),
+        (second, 40, false),
+        (first, 50, true),
+    ] {
+        let now = leader.now + Duration::from_secs(elapsed_s);
+        let needs_handover = leader.monitor.handle_cut_off_report(operator, now);
+        assert_eq!(
+            needs_handover, expected,
+            "operator={operator} elapsed_s={elapsed_s}"
+        );
+    }
+}
+
+#[test]
 fn third_down_owner_makes_a_segment_unreadable_at_once() {
     let mut leader = Leader::new();
     for down_count in 0..=SLOT_COUNT {
