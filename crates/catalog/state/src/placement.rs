@@ -135,6 +135,15 @@ impl Placement {
         }
     }
 
+    /// Like `rebalance_operator`, but a group whose owner is not eligible keeps that owner.
+    pub fn balance_eligible_nodes(self, map: &mut ClusterMap, operator: OperatorId) {
+        if let Some(slot) = find_held_slot(map, operator) {
+            let mut planner = self.build_planner(map, slot, &BTreeSet::new());
+            planner.balance_nodes();
+            self.store_owners(map, slot, &planner);
+        }
+    }
+
     fn build_planner(
         self,
         map: &ClusterMap,

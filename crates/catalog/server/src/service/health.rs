@@ -53,6 +53,7 @@ pub async fn compute_health(
         let silent_voters = find_silent_voters(replica, &map, voters).await;
         (health.unavailable_hosts).extend(silent_voters.iter().map(|id| id.host));
     }
+    health.max_fill_percent = Some(replica.config.monitor.max_fill_percent);
     Ok(health)
 }
 

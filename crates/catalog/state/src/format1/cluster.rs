@@ -155,7 +155,7 @@ impl Replay<'_> {
             AdminCommand::DrainNode { node } => self.drain_node(node),
             AdminCommand::MarkNodeIn { node } => self.mark_node_in(node),
             AdminCommand::Revoke(revocation) => {
-                revoke_identities(&mut self.map, revocation.upgrade(), placement);
+                revoke_identities(&mut self.map, revocation.upgrade(), Some(placement));
                 Ok(())
             }
         }

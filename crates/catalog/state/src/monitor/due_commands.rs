@@ -169,7 +169,9 @@ impl Monitor {
             if let Some(id) = self.find_node_to_mark_in(operator, view, now) {
                 drop(try_edit(&|draft| draft.mark_node_in(id)));
             }
-            if let Some(id) = self.find_node_to_mark_out(operator, view, now) {
+            if let Some(id) = (self.find_node_to_mark_out(operator, view, now))
+                .or_else(|| self.find_revoked_owner(operator, view, now))
+            {
                 let (health, percent) = (self.summarize_disks(), self.config.max_fill_percent);
                 let outcome = try_edit(&|draft| draft.mark_node_out(id, &health, percent));
                 let node = self.nodes.get_mut(&id).expect("the node was listed");
@@ -201,6 +203,23 @@ impl Monitor {
             let healthy_time = now.saturating_duration_since(node.healthy_since?);
             (healthy_time >= self.config.mark_in_delay).then_some(id)
         })
+    }
+
+    /// Returns a node whose groups could not move at its revocation, if another attempt is due.
+    fn find_revoked_owner(
+        &self,
+        operator: OperatorId,
+        view: &View,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let mut recipients = self.list_nodes_in_state(operator, NodeState::In, view);
+        recipients.find(|(_, node)| node.has_working_disk())?;
+        let (id, _) = self.list_operator_nodes(operator).find(|&(id, node)| {
+            !node.groups.is_empty()
+                && self.is_mark_out_due(node, now)
+                && view.state.map.is_revoked(Identity::Node(id))
+        })?;
+        Some(id)
     }
 
     /// Marks out at most one node per operator and poll, so that each decision sees the last.

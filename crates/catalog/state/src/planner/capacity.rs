@@ -6,7 +6,7 @@ use super::membership::get_node_mut;
 use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
 use coravel_protocol::command::Refusal;
-use coravel_types::{NodeId, NodeRecord, NodeState, OperatorId};
+use coravel_types::{Identity, NodeId, NodeRecord, NodeState, OperatorId};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -53,9 +53,23 @@ impl Draft<'_> {
     pub(super) fn approve_capacity(&mut self, id: NodeId, bytes: u64) -> Result<(), Refusal> {
         ensure_valid!(bytes > 0, "capacity_bytes must be positive");
         get_node_mut(&mut self.map, id)?.approved_bytes = Some(bytes);
-        self.get_placement()
-            .rebalance_operator(&mut self.map, id.operator);
+        self.rebalance_operator(id.operator);
         Ok(())
+    }
+
+    /// Moves the groups of revoked nodes only if they fit.
+    pub(super) fn rebalance_operator(&mut self, operator: OperatorId) {
+        let placement = self.get_placement();
+        let has_revoked_node = (self.map.list_operator_nodes(operator))
+            .any(|(id, _)| self.map.is_revoked(Identity::Node(id)));
+        let original_map = has_revoked_node.then(|| self.map.clone());
+        placement.rebalance_operator(&mut self.map, operator);
+        if let Some(original_map) = original_map
+            && (self.check_data_fits(operator, &ClusterHealth::default(), 100)).is_err()
+        {
+            self.map = original_map;
+            placement.balance_eligible_nodes(&mut self.map, operator);
+        }
     }
 
     /// Fails if a node of `operator` that gains a group cannot hold all its groups, unreleased ones

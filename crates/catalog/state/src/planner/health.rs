@@ -11,6 +11,8 @@ pub struct ClusterHealth {
     pub unavailable_nodes: BTreeSet<NodeId>,
     /// Used plus free bytes, for each node that reports them.
     pub disk_bytes: BTreeMap<NodeId, u64>,
+    /// Limits the moves of a revocation, as it does those of a mark-out. `None` stands for 100.
+    pub max_fill_percent: Option<u8>,
     /// Owners that may lack segments of the group from before their assignment, or unnamed ones.
     pub incomplete_owners: BTreeSet<(GroupId, NodeId)>,
     /// The owners of a group without an entry hold all of its segments.

@@ -39,6 +39,19 @@ impl Draft<'_> {
         self.check_data_fits(new, health, 100)
     }
 
+    /// A revoked node keeps its groups if they do not fit on the other nodes of its operator.
+    pub(super) fn apply_revocation(&mut self, revocation: Revocation, health: &ClusterHealth) {
+        let (original_map, placement) = (self.map.clone(), self.get_placement());
+        revoke_identities(&mut self.map, revocation, Some(placement));
+        let max_fill_percent = health.max_fill_percent.unwrap_or(100);
+        if let Revocation::Identity(Identity::Node(node)) = revocation
+            && (self.check_data_fits(node.operator, health, max_fill_percent)).is_err()
+        {
+            self.map = original_map;
+            revoke_identities(&mut self.map, revocation, None);
+        }
+    }
+
     /// Tries the replacement with an unsigned grant.
     pub(super) fn check_replacement(
         mut self,
@@ -189,18 +202,21 @@ fn grant_slot(map: &mut ClusterMap, grant: &SlotGrant, index: CommitIndex) -> Re
     Ok(())
 }
 
-/// Revoked nodes lose the groups that other nodes can take, and stop being previous owners.
+/// Revoked nodes stop being previous owners. With `placement`, they lose the groups that other nodes
+/// can take.
 pub(crate) fn revoke_identities(
     map: &mut ClusterMap,
     revocation: Revocation,
-    placement: Placement,
+    placement: Option<Placement>,
 ) {
     map.membership.revocations.insert(revocation);
     let is_covered = |node: NodeId| revocation.covers_identity(Identity::Node(node));
     for (_, node) in map.nodes.iter_mut().filter(|(id, _)| is_covered(**id)) {
         Arc::make_mut(node).state = NodeState::Out;
     }
-    if let Revocation::Identity(Identity::Node(node)) = revocation {
+    if let Revocation::Identity(Identity::Node(node)) = revocation
+        && let Some(placement) = placement
+    {
         placement.rebalance_operator(map, node.operator);
     }
     map.previous_owners.retain(|_, nodes| {

@@ -48,7 +48,7 @@ impl StateMachine {
                 }
                 Command::Administer(command) => draft.run_admin_command(command, health),
                 Command::Revoke(signed) => {
-                    draft.add_revocation(signed);
+                    draft.add_revocation(signed, health);
                     Ok(())
                 }
                 _ => Err(build_invalid("the command does not change the cluster map").into()),
@@ -158,20 +158,17 @@ impl<'a> Draft<'a> {
                     consequences::check_revocations(self.view, revocations, health)?;
                 }
                 if let Some(signed) = signed {
-                    self.add_revocation(signed);
+                    self.add_revocation(signed, health);
                 }
             }
-            AdminCommand::Revoke(revocation) => {
-                membership::revoke_identities(&mut self.map, *revocation, placement)
-            }
+            AdminCommand::Revoke(revocation) => self.apply_revocation(*revocation, health),
         }
         Ok(())
     }
 
-    fn add_revocation(&mut self, signed: &SignedRevocation) {
-        let placement = self.get_placement();
+    fn add_revocation(&mut self, signed: &SignedRevocation, health: &ClusterHealth) {
         if (self.map.membership.signed_revocations).insert(signed.clone()) {
-            membership::revoke_identities(&mut self.map, signed.revocation, placement);
+            self.apply_revocation(signed.revocation, health);
         }
     }
 

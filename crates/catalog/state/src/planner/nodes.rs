@@ -60,8 +60,7 @@ impl Draft<'_> {
         self.map.nodes.insert(id, Arc::new(record));
         let has_own_groups = is_new && self.get_placement().assign_stored_groups(&mut self.map, id);
         if changes_weight && !has_own_groups {
-            self.get_placement()
-                .rebalance_operator(&mut self.map, id.operator);
+            self.rebalance_operator(id.operator);
         }
         Ok(())
     }
@@ -124,8 +123,7 @@ impl Draft<'_> {
             "node {id} is revoked"
         );
         get_node_mut(&mut self.map, id)?.state = NodeState::In;
-        self.get_placement()
-            .rebalance_operator(&mut self.map, id.operator);
+        self.rebalance_operator(id.operator);
         Ok(())
     }
 

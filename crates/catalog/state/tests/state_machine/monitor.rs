@@ -2,7 +2,9 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::{InternalCommand, Monitor, MonitorConfig, ReportStreamId};
+use coravel_catalog_state::{
+    ClusterHealth, InternalCommand, Monitor, MonitorConfig, ReportStreamId,
+};
 use coravel_protocol::command::*;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::Verdict;
@@ -602,4 +604,87 @@ fn lost_write_of_a_revoked_gateway_keeps_its_segments() {
     leader.harness.apply_admin(command).unwrap();
     run_gateway(&mut leader, GATEWAY.index + 1);
     assert_eq!(leader.harness.get_verdict(segment), Verdict::Retained);
+}
+
+/// Fills the two groups of each node to `fill_percent` of its capacity, and revokes node 0.0.
+/// Returns that capacity.
+fn revoke_filled_node(leader: &mut Leader, fill_percent: u64) -> u64 {
+    const SEGMENT_SIZE: u32 = 16 << 20;
+    let (harness, groups) = (&mut leader.harness, Vec::from_iter(0..GROUP_COUNT));
+    let map = harness.machine.get_map();
+    let object = harness.writer.build_manifest(&map, &groups, SEGMENT_SIZE);
+    let geometry = object.manifest.segments[0].descriptor.geometry;
+    let capacity_bytes = 2 * geometry.get_projection_size(Slot::ALL[0]) as u64 * 100 / fill_percent;
+    for node in (0..3).map(|index| build_node_id(0, index)) {
+        register_with_capacity(harness, node, capacity_bytes);
+    }
+    (harness.mutate_now(build_put("b", &object, Precondition::None))).unwrap();
+    leader.send_reports_except(&[]);
+    leader.apply_due_commands();
+    let revocation = Revocation::Identity(Identity::Node(build_node_id(0, 0)));
+    let command = Command::Administer(AdminCommand::Revoke(revocation));
+    let health = ClusterHealth {
+        max_fill_percent: Some(MonitorConfig::default().max_fill_percent),
+        ..ClusterHealth::default()
+    };
+    (leader
+        .harness
+        .apply_planned(Identity::Admin, &command, &health))
+    .unwrap();
+    capacity_bytes
+}
+
+fn register_with_capacity(harness: &Harness, node: NodeId, capacity_bytes: u64) {
+    let registration = NodeRegistration {
+        capacity_bytes,
+        ..build_registration(node)
+    };
+    harness.register_node(node, registration);
+}
+
+fn count_groups_of_revoked_nodes(leader: &Leader) -> usize {
+    let map = leader.harness.machine.get_map();
+    let assignments = map.groups.iter().flatten();
+    assignments
+        .filter(|it| map.is_revoked(Identity::Node(it.owner)))
+        .count()
+}
+
+#[test]
+fn revoked_node_keeps_its_groups_until_they_fit() {
+    for (fill_percent, expected_count) in [(50, 0), (63, 2), (80, 2)] {
+        let mut leader = Leader::new();
+        let capacity_bytes = revoke_filled_node(&mut leader, fill_percent);
+        let group_count = count_groups_of_revoked_nodes(&leader);
+        assert_eq!(group_count, expected_count, "fill_percent={fill_percent}");
+        register_with_capacity(&leader.harness, build_node_id(0, 3), capacity_bytes);
+        assert_eq!(count_groups_of_revoked_nodes(&leader), 0);
+    }
+}
+
+#[test]
+fn groups_of_a_revoked_node_move_after_deletions_and_not_to_a_small_node() {
+    let (mut leader, revoked_nodes) = (Leader::new(), [build_node_id(0, 0)]);
+    let capacity_bytes = revoke_filled_node(&mut leader, 80);
+    register_with_capacity(&leader.harness, build_node_id(0, 3), capacity_bytes / 10);
+    for (expected_count, has_problem) in [(2, true), (0, false)] {
+        leader.advance_time(MonitorConfig::default().mark_out_timeout);
+        leader.send_reports_except(&revoked_nodes);
+        leader
+            .harness
+            .apply_client(CALLER, leader.harness.writer.build_renewal())
+            .unwrap();
+        leader.apply_due_commands();
+        assert_eq!(count_groups_of_revoked_nodes(&leader), expected_count);
+        let processes = format!("{:?}", leader.get_status().processes);
+        assert_eq!(
+            processes.contains("does not fit"),
+            has_problem,
+            "{processes}"
+        );
+        (leader
+            .harness
+            .mutate_now(build_delete("b", Precondition::None)))
+        .unwrap();
+    }
 }
