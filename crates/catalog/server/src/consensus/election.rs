@@ -28,6 +28,8 @@ const PROMPT_HANDOVER_COUNT: u32 = 2;
 /// changes when every replica's disk is slow.
 const MAX_HANDOVER_BACKOFF_EXPONENT: u32 = 3;
 const HANDOVER_BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(300);
+/// A replaced host that is elected again leads for this many election timeouts, in case no other can.
+const REPLACEMENT_CHECK_FACTOR: u32 = 4;
 
 /// Returns how long `vote` stands without word from a leader.
 fn sample_timeout(replica: &Replica, vote: &Vote, failure_count: u32) -> Duration {
@@ -150,6 +152,24 @@ pub async fn watch_apply_progress(replica: Arc<Replica>) -> Result<(), ReplicaEr
                 "the state machine is stalled, probably by its disk; transferring leadership"
             );
             let _ = timeout(election_timeout, transfer_leadership(&replica)).await;
+        }
+    }
+}
+
+/// Hands leadership over once the cluster map lacks this host. It votes until its successor does, but
+/// a process that starts meanwhile may not know its address.
+pub async fn watch_host_replacement(replica: &Replica) {
+    let election_timeout = replica.config.replication.election_timeout;
+    let is_listed =
+        |host| (replica.state.get_map().membership.catalog_addresses).contains_key(&host);
+    loop {
+        sleep(election_timeout * REPLACEMENT_CHECK_FACTOR).await;
+        if !is_listed(replica.id.host) {
+            let _ = timeout(
+                election_timeout,
+                transfer_leadership_among(replica, is_listed),
+            )
+            .await;
         }
     }
 }

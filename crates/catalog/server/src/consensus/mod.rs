@@ -16,7 +16,9 @@ mod rejoin;
 mod transfer;
 
 pub use compaction::{run_compaction, write_checkpoint};
-pub use election::{run_election_timer, transfer_leadership, watch_apply_progress};
+pub use election::{
+    run_election_timer, transfer_leadership, watch_apply_progress, watch_host_replacement,
+};
 pub use eligibility::{control_raft_requests, track_eligibility};
 pub use identity::{detect_superseding_restore, probe_for_lost_commits, track_commit_time};
 pub use log_reports::build_log_report;

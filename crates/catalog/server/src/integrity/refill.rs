@@ -69,6 +69,9 @@ async fn probe_other_hosts(
         let call = dialer.call_host::<HostProbe>(host, Priority::Foreground, request);
         let (probe, _) = timeout(PROBE_TIMEOUT, call).await.ok()?.ok()?;
         dialer.add_addresses(&probe.addresses);
+        if let Some(addresses) = &probe.voter_addresses {
+            dialer.add_addresses(addresses);
+        }
         let incarnations =
             incarnation.zip(probe.history.as_ref().map(|history| history.incarnation));
         let is_same_catalog = incarnations.is_none_or(|(own, other)| own == other);

@@ -5,7 +5,7 @@ use super::lost_writes::{PositionReports, add_loss_problems};
 use super::map_changes::MapLocks;
 use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
 use crate::clock::CatalogClock;
-use crate::consensus::{list_hosts, list_replicas, reconcile_membership};
+use crate::consensus::{list_hosts, list_replicas, reconcile_membership, watch_host_replacement};
 use crate::error::{RequestError, build_unavailable};
 use crate::integrity::confirm_rows;
 use crate::replica::{RaftView, Replica, STALL_TIMEOUT, wait_for_flag};
@@ -238,6 +238,7 @@ async fn run_monitor(replica: &Replica) {
     };
     tokio::join!(
         start_branch_after_upgrade,
+        watch_host_replacement(replica),
         publish_hints(replica, &leadership),
         propose_due_commands(replica, &leadership)
     );

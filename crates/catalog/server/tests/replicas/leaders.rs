@@ -484,6 +484,30 @@ async fn successor_of_the_running_leader_joins_without_its_address() {
 }
 
 #[tokio::test]
+async fn replaced_leader_hands_over_before_its_successor_starts() {
+    let mut cluster = Cluster::start().await;
+    let (leader, address) = (cluster.find_leader().await, cluster.add_address(5));
+    replace_host(&cluster, leader, 5, address).await;
+    wait_for_other_leader(&cluster, (leader + 1) % 5, leader).await;
+    cluster.create_bucket("first").await;
+}
+
+#[tokio::test]
+async fn corrupt_replica_counts_a_replaced_voter_whose_address_it_lacks() {
+    let mut cluster = Cluster::start().await;
+    cluster.create_bucket("first").await;
+    let address = cluster.add_address(5);
+    replace_host(&cluster, 0, 5, address).await;
+    cluster.crash_hosts(&[1, 2]).await;
+    std::fs::write(cluster.get_data_dir(1).join("state.redb"), [0; 1 << 16]).unwrap();
+    let replaced_address = cluster.addresses.remove_entry(&CatalogHostId(0));
+    cluster.spawn_host(1);
+    cluster.addresses.extend(replaced_address);
+    cluster.start_hosts(&[]).await;
+    assert_eq!(cluster.get_metric(1, "refills_total"), 1.0);
+}
+
+#[tokio::test]
 async fn follower_that_receives_no_large_message_is_not_ready() {
     let (cluster, proxies) = start_with_proxies().await;
     let follower = list_other_hosts(&[cluster.find_leader().await])[0];
