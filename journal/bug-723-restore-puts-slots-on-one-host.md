@@ -9,3 +9,4 @@
 **Test.** `group_from_before_a_restore_keeps_its_other_slots_off_the_host` fails without the fix. The script passes.
 
 **Limit.** A restored catalog cannot know of a node before it registers again. Until then, an empty node on its host can receive another slot of its groups.
+Expected failure: `holder_that_registers_late_keeps_other_slots_off_its_host`.

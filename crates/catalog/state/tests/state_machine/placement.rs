@@ -407,6 +407,17 @@ fn group_from_before_a_restore_keeps_its_other_slots_off_the_host() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn holder_that_registers_late_keeps_other_slots_off_its_host() {
+    let harness = build_filled_catalog(true);
+    let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
+    register_holder(&harness, other, "shared", &[]);
+    register_holder(&harness, holder, "shared", &Vec::from_iter(0..40));
+    let groups = list_owned_groups(&harness, other, 1);
+    assert!(groups.is_empty(), "known issue: two slots of {groups:?}");
+}
+
+#[test]
 fn stated_groups_at_most_double_a_share_and_only_after_a_restore() {
     for (is_restored, expected) in [(false, 10), (true, 20)] {
         let harness = build_filled_catalog(is_restored);
