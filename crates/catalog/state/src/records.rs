@@ -225,6 +225,9 @@ pub(crate) struct UnnamedSegments {
     pub segments: Vec<SegmentKey>,
     #[n(1)]
     pub is_upload: bool,
+    /// Set if the abort has found that these segments of its upload must be kept for salvage.
+    #[cbor(n(2), default)]
+    pub is_kept: bool,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]

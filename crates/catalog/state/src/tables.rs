@@ -138,7 +138,7 @@ define_tables! {
     20 FINDINGS: ();
     /// Role, party, index.
     21 PROCESSES: ProcessRecord;
-    /// Former key in `NAMES`, chunk index. Empty below feature level 5.
+    /// Former key in `NAMES`, chunk index, `is_kept`. Empty below feature level 5.
     22 SUPERSEDE_QUEUE: UnnamedSegments;
 }
 

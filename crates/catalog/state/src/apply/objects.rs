@@ -444,6 +444,7 @@ impl Batch<'_> {
         let unnamed = UnnamedSegments {
             segments: record.segments.clone(),
             is_upload: false,
+            is_kept: false,
         };
         self.supersede_or_queue_segments(&name_key, &unnamed)
     }

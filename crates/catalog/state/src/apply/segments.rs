@@ -5,7 +5,9 @@ use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::group_summary::GroupSummary;
 use crate::keys::Key;
-use crate::records::{IndexRecord, LiveRecord, SegmentKey, SegmentRecord, UnnamedSegments};
+use crate::records::{
+    IndexRecord, LeaseNumber, LiveRecord, SegmentKey, SegmentRecord, UnnamedSegments,
+};
 use crate::tables::{GRACE_QUEUE, GROUP_INDEX, MARKERS, SEGMENTS, SUPERSEDE_QUEUE};
 use crate::validation::build_denial;
 use coravel_protocol::command::{Acknowledgement, Refusal, StoredManifest};
@@ -174,10 +176,13 @@ impl Batch<'_> {
         }
         let batch_size = self.state.header.limits.cleanup_batch_size;
         for (chunk_index, chunk) in (0u32..).zip(unnamed.segments.chunks(batch_size)) {
-            let key = name_key.clone().add_integer(chunk_index);
+            let key = name_key
+                .clone()
+                .add_integer(chunk_index)
+                .add_integer(unnamed.is_kept);
             let row = UnnamedSegments {
                 segments: chunk.to_vec(),
-                is_upload: unnamed.is_upload,
+                ..*unnamed
             };
             self.tables.insert(SUPERSEDE_QUEUE, &key, &row)?;
         }
@@ -197,10 +202,18 @@ impl Batch<'_> {
 
     fn supersede_unnamed_segments(&mut self, unnamed: &UnnamedSegments) -> StateResult<()> {
         self.superseded_count += unnamed.segments.len();
-        match unnamed.is_upload {
-            true => self.discard_part_segments(&unnamed.segments),
-            false => self.supersede_segments(&unnamed.segments),
+        let suffix = if unnamed.is_upload && self.has_strict_recovery() {
+            PART_SUFFIX
+        } else {
+            &[]
+        };
+        for &segment in &unnamed.segments {
+            match unnamed.is_kept {
+                true => self.make_segment_unknown(segment)?,
+                false => self.start_grace_period(segment, suffix)?,
+            }
         }
+        Ok(())
     }
 
     /// `suffix` ends the key of the entry in `GRACE_QUEUE`.
@@ -217,13 +230,9 @@ impl Batch<'_> {
     /// to an object whose completion was lost, so it becomes unknown instead, and nodes keep it for
     /// salvage (I13).
     pub(super) fn discard_part_segments(&mut self, segments: &[SegmentKey]) -> StateResult<()> {
-        let is_enabled = self.state.map.membership.feature_level >= FeatureLevel::BATCHED_REPAIR;
         for &segment in segments {
-            if (is_enabled && segment.lease.0 < self.state.header.incarnation_started_at.0)
-                || self.tables.precedes_rollback_report(segment.lease)?
-            {
-                self.remove_live_segment(segment)?;
-                self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
+            if self.may_have_lost_completion(segment.lease)? {
+                self.make_segment_unknown(segment)?;
             } else if self.has_strict_recovery() {
                 self.start_grace_period(segment, PART_SUFFIX)?;
             } else {
@@ -231,6 +240,19 @@ impl Batch<'_> {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn may_have_lost_completion(&self, lease: LeaseNumber) -> StateResult<bool> {
+        let is_enabled = self.state.map.membership.feature_level >= FeatureLevel::BATCHED_REPAIR;
+        Ok(
+            (is_enabled && lease.0 < self.state.header.incarnation_started_at.0)
+                || self.tables.precedes_rollback_report(lease)?,
+        )
+    }
+
+    fn make_segment_unknown(&mut self, segment: SegmentKey) -> StateResult<()> {
+        self.remove_live_segment(segment)?;
+        self.tables.remove(SEGMENTS, &Key::for_segment(segment))
     }
 
     /// Removes `segment` from its group's index and from the totals.

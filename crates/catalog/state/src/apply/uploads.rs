@@ -179,11 +179,17 @@ impl Batch<'_> {
     ) -> StateResult<()> {
         let name_key = Key::for_name(hospital, upload.created_at);
         self.tables.remove(NAMES, &name_key)?;
-        let unnamed = UnnamedSegments {
-            segments: self.remove_upload(key, upload)?,
+        let mut lists = [false, true].map(|is_kept| UnnamedSegments {
+            segments: Vec::new(),
             is_upload: true,
-        };
-        self.supersede_or_queue_segments(&name_key, &unnamed)
+            is_kept,
+        });
+        let segments = self.remove_upload(key, upload)?;
+        for run in segments.chunk_by(|left, right| left.lease == right.lease) {
+            let is_kept = self.may_have_lost_completion(run[0].lease)?;
+            lists[usize::from(is_kept)].segments.extend(run);
+        }
+        (lists.iter()).try_for_each(|list| self.supersede_or_queue_segments(&name_key, list))
     }
 
     /// Removes the upload and the parts that it still has, and returns their segments.

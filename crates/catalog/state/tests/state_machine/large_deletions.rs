@@ -129,19 +129,7 @@ fn queued_segments_name_no_object_after_an_overwrite_or_the_deletion_of_their_bu
 fn queued_segments_of_an_aborted_upload_survive_a_later_rollback_report() {
     for (has_report, expected) in [(false, Verdict::Dead), (true, Verdict::Unknown)] {
         let mut leader = create_leader(FeatureLevel::STRICT_RECOVERY);
-        let (harness, upload) = (&mut leader.harness, UploadId([1; 16]));
-        let part = (1, harness.build_object(&[0; MAX_SUPERSEDED_COUNT + 1]));
-        let name = build_name("scan");
-        for operation in [
-            build_create_upload("scan", upload),
-            build_put_part("scan", upload, &part),
-            Operation::AbortUpload { name, upload },
-        ] {
-            harness.mutate_now(operation).unwrap();
-        }
-        let segments = Vec::from_iter(list_segments(&part.1.manifest));
-        assert_eq!(count_verdicts(&leader, &segments, Verdict::Retained), 0);
-
+        let segments = abort_large_upload(&mut leader, |_| {});
         let report = has_report.then_some(InternalCommand::RecordRollback(GATEWAY));
         for command in [InternalCommand::SupersedeQueuedSegments]
             .into_iter()
@@ -150,6 +138,51 @@ fn queued_segments_of_an_aborted_upload_survive_a_later_rollback_report() {
             leader.harness.apply_internal(command).unwrap();
         }
         leader.apply_due_commands();
+        leader.advance_time(MonitorConfig::default().grace_period);
+        (0..2).for_each(|_| leader.apply_due_commands());
+        assert_eq!(count_verdicts(&leader, &segments, expected), segments.len());
+    }
+}
+
+/// Returns the segments, which are queued.
+fn abort_large_upload(leader: &mut Leader, before_abort: fn(&mut Harness)) -> Vec<SegmentId> {
+    let (harness, upload) = (&mut leader.harness, UploadId([1; 16]));
+    let part = (1, harness.build_object(&[0; MAX_SUPERSEDED_COUNT + 1]));
+    for operation in [
+        build_create_upload("scan", upload),
+        build_put_part("scan", upload, &part),
+    ] {
+        harness.mutate_now(operation).unwrap();
+    }
+    before_abort(harness);
+    let name = build_name("scan");
+    (harness.mutate_now(Operation::AbortUpload { name, upload })).unwrap();
+    let segments = Vec::from_iter(list_segments(&part.1.manifest));
+    assert_eq!(count_verdicts(leader, &segments, Verdict::Retained), 0);
+    segments
+}
+
+#[test]
+fn queued_segments_of_an_upload_are_kept_only_if_its_abort_follows_a_restore_or_a_rollback() {
+    let restore_catalog = |harness: &mut Harness| {
+        harness.restore_backup(&harness.export_snapshot(), 7);
+        harness.rotate_lease();
+    };
+    let report_rollback = |harness: &mut Harness| {
+        (harness.apply_internal(InternalCommand::RecordRollback(GATEWAY))).unwrap();
+    };
+    let cases: [(fn(&mut Harness), _); 3] = [
+        (|_| {}, Verdict::Dead),
+        (restore_catalog, Verdict::Unknown),
+        (report_rollback, Verdict::Unknown),
+    ];
+    for (before_abort, expected) in cases {
+        let mut leader = create_leader(FeatureLevel::STRICT_RECOVERY);
+        let segments = abort_large_upload(&mut leader, before_abort);
+        let backup = leader.harness.export_snapshot();
+        leader.harness.restore_backup(&backup, 8);
+        leader.start_new_term();
+        (0..2).for_each(|_| leader.apply_due_commands());
         leader.advance_time(MonitorConfig::default().grace_period);
         (0..2).for_each(|_| leader.apply_due_commands());
         assert_eq!(count_verdicts(&leader, &segments, expected), segments.len());
