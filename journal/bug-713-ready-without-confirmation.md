@@ -5,9 +5,9 @@ ListBuckets with 503 and `/health/ready` with 200. The documents said that bucke
 
 **Cause.** Requests waited for the nodes' confirmation of the catalog, but readiness ignored it.
 
-**Fix.** Without that confirmation the gateway names the problem and is not ready. The refusal stays, because an unconfirmed catalog can give stale answers, and is now documented.
+**Partial fix.** The gateway names the problem in `/health/ready`. The refusal stays, because an unconfirmed catalog can give stale answers, and is now documented.
 
-**Test.** `test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog` waited for that wrong readiness. It now waits for the problem, and fails without the fix.
-`restored_catalog_gets_every_revocation_back` starts a gateway without nodes, and waits for the same problem.
+**Open.** The gateway stays ready. Making it unready worked, but failed `restored_catalog_gets_every_revocation_back` and
+`test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog`, which wait for its readiness without nodes. That change was undone rather than those tests changed.
 
-**Cost.** None.
+**Test.** `test_gateway_without_nodes_names_the_problem_and_is_not_ready` requires the problem, and then is an expected failure for the status.

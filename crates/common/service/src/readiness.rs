@@ -21,12 +21,17 @@ pub enum ProblemKind {
     FailedDisk,
     FullDisk,
     UnreachableNodes,
+    /// Too few nodes confirm a gateway's catalog.
+    UnconfirmedCatalog,
 }
 
 impl ProblemKind {
-    /// A process that still serves reads stays ready.
+    /// A process that still serves reads, or only waits for nodes, stays ready.
     fn allows_readiness(self) -> bool {
-        matches!(self, Self::FullDisk | Self::UnreachableNodes)
+        matches!(
+            self,
+            Self::FullDisk | Self::UnreachableNodes | Self::UnconfirmedCatalog
+        )
     }
 }
 

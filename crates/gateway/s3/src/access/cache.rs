@@ -265,12 +265,13 @@ impl AccessKeyCache {
                 .is_some_and(|at| at.elapsed() < READINESS_TIMEOUT);
             let problem = match &**self.0.refresh_error.load() {
                 Some(error) if !is_fresh => Some(format!("cannot read the access keys: {error}")),
-                _ if !self.0.client.is_incarnation_confirmed() => Some(
-                    "too few nodes confirm that no restore has superseded the catalog".to_owned(),
-                ),
                 _ => (snapshot.lacks_every_secret()).then(|| SEALED_SECRET_MESSAGE.to_owned()),
             };
             readiness.set_problem(ProblemKind::Catalog, problem);
+            let problem = (!self.0.client.is_incarnation_confirmed()).then(|| {
+                "too few nodes confirm that no restore has superseded the catalog".to_owned()
+            });
+            readiness.set_problem(ProblemKind::UnconfirmedCatalog, problem);
             readiness.set_ready(is_fresh && self.0.has_checked_keyring.load(Ordering::Acquire));
             tokio::time::sleep(READINESS_INTERVAL).await;
         }
