@@ -13,7 +13,7 @@ which fails on 0.4.0. The tester's script passes.
 
 **Second fix.** After those 10 minutes the upload still got 503. The short time now runs only while the gateway has an open lease: it is then back,
 and extends what it needs. A silent gateway's segments stay for `grace_period`, like those of a deleted object. The timer restarts when the gateway returns.
-`gateway_that_returns_within_the_grace_period_has_time_to_retain_its_segments` fails without that, and replaces the case `expired_lease`, which passes.
+`gateway_that_returns_within_the_grace_period_has_time_to_retain_its_segments` fails without that. The case `expired_lease` passes.
 
 **Cost.** The unfinished uploads of a gateway that never returns stay for a day, counted from the last election. A restarted gateway's stay for 10 minutes.
 An upload that is interrupted for longer than `grace_period` gets 503, as a read of that duration can fail too.

@@ -18,6 +18,7 @@ CASES = sorted(path.stem for path in DIRECTORY.glob("cases/*.py"))
 FIXED_CASES = {
     "bad_archive_directory",
     "documented_proxy_settings",
+    "expired_lease",
     "full_catalog",
     "full_catalog_with_long_keys",
     "incomplete_list_warning",
