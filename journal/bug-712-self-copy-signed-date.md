@@ -9,5 +9,7 @@ Extending the copy's deadline by its duration would let a queued self-copy repla
 
 **Test.** `date_of_tags_does_not_refuse_a_replacement_that_keeps_them` fails without the fix.
 
-**Cost.** About 12 bytes for an object whose tags were changed. The row keeps one signer's date, so the copy is still refused if
-its client, another client and its client again change the tags during it.
+**Cost.** About 12 bytes for an object whose tags were changed.
+
+**Open** (bug 777, found by a model tester; no fix was tried). The row keeps one signer's date, so the copy is still refused if its client and then another
+change the tags during it. **Expected failure:** `tags_of_two_signers_do_not_refuse_a_replacement`.

@@ -2,7 +2,9 @@
 
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from email.utils import formatdate
 
 import pytest
 
@@ -81,29 +83,21 @@ def test_one_slow_replica_dates_no_version_in_the_past(tmp_path):
             replace_text(clock_file, "+0")
 
 
-def test_date_conditions_do_not_confirm_a_shared_second_that_the_leader_saw_end():
-    with start_cluster("--gateways", 2) as cluster:
-        client, bucket = cluster.create_client(), cluster.create_bucket()
-        name = {"Bucket": bucket, "Key": "key"}
-        # To a fast leader, every commit appears delayed.
-        replicas = cluster.list_processes(role="catalog")
-        for replica in replicas:
-            cluster.stop_process(replica)
-        for replica in replicas:
-            cluster.spawn_process(add_faketime(replica, "FAKETIME=+5"))
-        path = f"/{bucket}/key"
-        wait_until(lambda: create_earlier_client(cluster, 0).send_signed("PUT", path).status == 200, "a write", 90)
+def test_date_conditions_do_not_confirm_a_date_that_overlapping_writes_share(cluster, raw, s3, bucket):
+    name, path = {"Bucket": bucket, "Key": "key"}, f"/{bucket}/key"
+    s3.put_object(**name, Body=b"scan")
 
-        def write_shared_date():
-            previous = client.head_object(**name)["LastModified"]
-            client.put_object(**name, Body=b"scan")
-            return client.head_object(**name)["LastModified"] == previous and previous
+    def write_weak_date():
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda _: create_earlier_client(cluster, 0).send_signed("PUT", path, body=b"scan"), range(4)))
+        date = s3.head_object(**name)["LastModified"]
+        headers = {"if-modified-since": formatdate(date.timestamp(), usegmt=True)}
+        return raw.send_signed("GET", path, headers).status == 200 and date
 
-        date = wait_until(write_shared_date, "two versions of one second", 90)
-        assert client.get_object(**name, IfModifiedSince=date)["Body"].read() == b"scan"
-        with expect_error("PreconditionFailed"):
-            client.get_object(**name, IfUnmodifiedSince=date, Range="bytes=2-")
-        with expect_error("PreconditionFailed"):
-            client.copy_object(Bucket=bucket, Key="copy", CopySource=name, CopySourceIfUnmodifiedSince=date)
-        with expect_error("304"):
-            client.get_object(**name, IfModifiedSince=date + timedelta(seconds=1))
+    date = wait_until(write_weak_date, "a weak date", 60)
+    with expect_error("PreconditionFailed"):
+        s3.get_object(**name, IfUnmodifiedSince=date, Range="bytes=2-")
+    with expect_error("PreconditionFailed"):
+        s3.copy_object(Bucket=bucket, Key="copy", CopySource=name, CopySourceIfUnmodifiedSince=date)
+    with expect_error("304"):
+        s3.get_object(**name, IfModifiedSince=date + timedelta(seconds=1))

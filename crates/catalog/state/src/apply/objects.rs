@@ -16,8 +16,6 @@ use coravel_types::{CommitIndex, FeatureLevel, VersionId};
 const HTTP_DATE_RESOLUTION_MS: u64 = 1000;
 /// The documented limit of a day. A version that is dated further ahead does not date its successors.
 const MAX_CLOCK_SKEW_MS: u64 = 86_400_000;
-/// A commit is timely if the leader's clock is at most this far outside its version's second.
-const MAX_PROPOSAL_OFFSET_MS: u64 = 100;
 /// Covers the backoff of an SDK's first retry.
 const TAGS_LOCK_DURATION_MS: u64 = 2000;
 /// Twice the clock skew that a signature may have. No gateway accepts a date that precedes an
@@ -377,7 +375,7 @@ impl Batch<'_> {
     }
 
     /// Returns whether a version shares its second with the key's last version, which may have been
-    /// read after that second. Only sequential, timely commits of one leader exclude that.
+    /// current for a second or more. Only sequential commits of one leader exclude that.
     fn has_weak_date(
         &self,
         request: &Request,
@@ -388,15 +386,6 @@ impl Batch<'_> {
         if second != last.modified_unix_ms / HTTP_DATE_RESOLUTION_MS {
             return Ok(false);
         }
-        let [min_second, max_second] = [
-            request
-                .proposed_unix_ms
-                .saturating_sub(MAX_PROPOSAL_OFFSET_MS),
-            request
-                .proposed_unix_ms
-                .saturating_add(MAX_PROPOSAL_OFFSET_MS),
-        ]
-        .map(|unix_ms| unix_ms / HTTP_DATE_RESOLUTION_MS);
         let Some(last_index) = last
             .committed_at
             .filter(|&index| index <= request.order_index)
@@ -404,7 +393,6 @@ impl Batch<'_> {
             return Ok(true);
         };
         Ok(last.is_date_weak == Some(true)
-            || !(min_second..=max_second).contains(&second)
             || (self.tables.read_branches()?).has_start_within(last_index..self.get_index()))
     }
 

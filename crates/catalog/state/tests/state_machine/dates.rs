@@ -71,22 +71,12 @@ fn date_is_weak_if_a_new_leaders_slow_clock_hides_the_election() {
 }
 
 #[test]
-fn shared_date_is_weak_only_if_the_leaders_clock_is_outside_its_second() {
-    for (proposed_unix_ms, expected) in [
-        (499_899, true),
-        (499_900, false),
-        (501_099, false),
-        (501_100, true),
-    ] {
+fn constant_clock_offset_makes_no_date_weak() {
+    for proposed_unix_ms in [498_200, 502_200] {
         let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
         put_version(&mut harness, 500_200, proposed_unix_ms).unwrap();
+        put_version(&mut harness, 500_300, proposed_unix_ms + 100).unwrap();
         assert!(!has_weak_date(&harness));
-        put_version(&mut harness, 500_300, proposed_unix_ms).unwrap();
-        assert_eq!(
-            has_weak_date(&harness),
-            expected,
-            "proposed_unix_ms={proposed_unix_ms}"
-        );
     }
 }
 

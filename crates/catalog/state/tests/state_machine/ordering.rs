@@ -626,6 +626,31 @@ fn date_of_tags_does_not_refuse_a_replacement_that_keeps_them() {
 }
 
 #[test]
+#[should_panic = "known issue: SignedTooEarly"]
+fn tags_of_two_signers_do_not_refuse_a_replacement() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
+    let original = harness.put_object("a");
+    for signer in [1, 2] {
+        mutate_signed(
+            &mut harness,
+            signer,
+            120,
+            build_set_tags(&original, "newer"),
+        )
+        .unwrap();
+    }
+    let precondition = Precondition::Unmodified {
+        version: original.manifest.summary.version,
+        tags_revision: harness
+            .run_query(CALLER, build_lookup("a"))
+            .unwrap()
+            .tags_revision,
+    };
+    let copy = build_put("a", &harness.build_object(&[0]), precondition);
+    mutate_signed(&mut harness, 1, 110, copy).expect("known issue");
+}
+
+#[test]
 fn replaced_date_takes_no_space_for_its_key() {
     let key = "k".repeat(1000);
     let [same_signer_size, other_signer_size] = [1, 2].map(|signer| {
