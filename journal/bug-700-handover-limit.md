@@ -2,12 +2,12 @@
 
 **Found by** a model tester, who dropped the gateways' packets to each new leader. Five partitions cost 10 s each. In the sixth no handover came.
 
-**Cause.** The limit of [bug 58](bug-058-gateway-cut-off-from-leader.md) was per replica, so one hospital's gateway could also exhaust it for all others (I17).
+**Cause.** The limit of [bug 58](bug-058-gateway-cut-off-from-leader.md) is per replica, so one hospital's gateway can also exhaust it for all others (I17).
 
-**Fix.** Each hospital has its own limit. `one_hospital_cannot_exhaust_the_handovers_of_another` fails without that.
+**Failed attempt** (6af1bfb, undone). Each hospital had its own limit. That left one hospital's sixth partition, and a model tester showed two new bugs:
 
-**Cost.** Each hospital can cause ten handovers an hour, and each restarts the leader's timers. Two advisory requests gain an optional field.
+- 790: two requesters that reached disjoint replicas sent the leadership back and forth, 17 times in 180 s. Each always had a replica that it had not reported.
+- 791: a leader of release 0.4.0 ignored the request with the hospital's ID. A unit variant of a `flat` enum does not skip new fields.
 
-**Open** (`handover_limit`). One hospital's sixth partition still stops its writes. The catalog cannot tell those reports from a faulty gateway's,
-whose unlimited handovers would prevent every mark-out. Only followers that relay commands would end the outage, and the first 10 s of each
-partition; that was not attempted.
+**Open** (`handover_limit`). The catalog cannot tell true reports from a faulty gateway's, whose unlimited handovers would prevent every mark-out.
+Followers that relay commands would end the outage, and the first 10 s of each partition; that was not attempted.

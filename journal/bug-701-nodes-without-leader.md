@@ -11,4 +11,5 @@ overloaded leader, which some nodes still reach, must not add an election to its
 **Tests.** `leader_that_two_operators_cannot_reach_hands_over` fails without the fix, and
 `handover_needs_recent_reports_of_two_operators_without_a_reporting_node` checks the rule. The tester's script passes.
 
-**Cost.** One advisory request, which older releases refuse. If fewer nodes are cut off from the leader, they still count as down.
+**Cost.** One advisory request, which older releases refuse. These handovers count against the gateways' [limit](bug-700-handover-limit.md), so if no replica suits
+both, the last leader can be one that a gateway does not reach. If fewer nodes are cut off from the leader, they still count as down.

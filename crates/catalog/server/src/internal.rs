@@ -12,9 +12,7 @@ use coravel_protocol::query::Query;
 use coravel_runtime::Priority;
 use coravel_transport::{Endpoint, Stream, StreamOptions};
 use coravel_types::tagged::{self, Tagged};
-use coravel_types::{
-    CatalogHostId, CatalogIncarnation, CommitIndex, HospitalId, Identity, OperatorId,
-};
+use coravel_types::{CatalogHostId, CatalogIncarnation, CommitIndex, Identity, OperatorId};
 use minicbor::{Decode, Encode};
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, TransferLeaderRequest,
@@ -24,10 +22,6 @@ use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
-
-/// Each hospital has its own limit of handovers. Nodes share that of `None`, as do the gateways
-/// that report through release 0.4.0.
-pub type HandoverRequester = Option<HospitalId>;
 
 pub type Addresses = BTreeMap<CatalogHostId, String>;
 
@@ -95,12 +89,12 @@ pub enum PeerRequest {
         #[n(0)]
         padding: minicbor::bytes::ByteVec,
     },
-    /// Leader. A gateway of this hospital cannot reach it. Advisory. Reply: `()`.
+    /// Leader. A gateway cannot reach it. Advisory. Reply: `()`.
     #[n(31)]
-    RequestHandover(#[n(0)] HandoverRequester),
-    /// Reply: `bool`, whether the replica is ready, and has not recently handed over for the requester.
+    RequestHandover,
+    /// Reply: `bool`, whether the replica is ready, and has not recently handed over at such a request.
     #[n(32)]
-    AcceptsHandover(#[n(0)] HandoverRequester),
+    AcceptsHandover,
     /// Leader. A node of this operator cannot reach it. Advisory. Reply: `()`.
     #[n(33)]
     ReportCutOffOperator(#[n(0)] OperatorId),

@@ -5,7 +5,7 @@ use crate::backup::BackupAge;
 use crate::consensus::list_hosts;
 use crate::error::build_unavailable;
 use crate::integrity::{HashComparer, MapConfirmation};
-use crate::internal::{Addresses, Dialer, HandoverRequester, InternalRequest, PeerRequest};
+use crate::internal::{Addresses, Dialer, InternalRequest, PeerRequest};
 use crate::metrics::CatalogMetrics;
 use crate::service::{ClusterFeed, DiskSpace, Leadership, ProposalQueue, ReadQueue};
 use coravel_catalog_raft::ReplicaError;
@@ -20,7 +20,7 @@ use coravel_transport::Endpoint;
 use coravel_types::{CatalogHostId, tagged::Tagged};
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -92,10 +92,10 @@ pub struct Replica {
     pub is_eligible: watch::Sender<bool>,
     /// The pings of other replicas since the last check of reachability.
     pub ping_count: AtomicU64,
-    /// Those who have failed to reach this replica since that check.
-    pub handover_requesters: Mutex<BTreeSet<HandoverRequester>>,
-    /// When this replica last handed over for each, outside the interval of an earlier handover.
-    pub requested_handover_times: Mutex<BTreeMap<HandoverRequester, Instant>>,
+    /// Whether a gateway or two operators have failed to reach this replica since that check.
+    pub is_handover_requested: AtomicBool,
+    /// When this replica last handed over at such a request, outside the interval of an earlier one.
+    pub requested_handover_time: Mutex<Option<Instant>>,
     /// Whether the replica has a leader or a quorum, but receives no ping.
     pub is_unreachable: AtomicBool,
     /// Whether an entry of the log has been uncommitted for `STALL_TIMEOUT`.

@@ -2,13 +2,13 @@
 //! itself, so it would keep its quorum.
 
 use super::election::{transfer_leadership, transfer_leadership_among};
-use crate::internal::{HandoverRequester, PeerRequest};
+use crate::internal::PeerRequest;
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_types::{CatalogHostId, FeatureLevel};
 use futures::future::join_all;
 use std::collections::BTreeSet;
-use std::mem::{replace, take};
+use std::mem::replace;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -19,7 +19,7 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 const PING_SIZE_BYTES: usize = 10_000;
 /// Intervals are counted instead of time, so that a pause of this process is no silence.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 6;
-/// Each handover restarts the monitor's timers, so no requester may cause frequent ones (I17).
+/// Each handover restarts the monitor's timers, so requests must not cause frequent ones (I17).
 const MIN_REQUESTED_HANDOVER_INTERVAL: Duration = Duration::from_hours(1);
 
 /// Exchanges pings between the leader and its followers. A replica that receives none is not ready.
@@ -58,13 +58,13 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
             tracing::error!("no ping of another replica arrives; check the port and the path MTU");
         }
         (replica.is_unreachable).store(lacks_pings || is_cut_off, Relaxed);
-        let requesters = take(&mut *replica.handover_requesters.lock());
+        let is_requested = replica.is_handover_requested.swap(false, Relaxed);
         if view.is_leader && is_unreachable {
             warn_of_handover("the other replicas");
             let _ = timeout(election_timeout, transfer_leadership(&replica)).await;
             silent_count = 0;
-        } else if view.is_leader && !requesters.is_empty() {
-            grant_handover(&replica, &other_hosts, requesters).await;
+        } else if view.is_leader && is_requested {
+            grant_handover(&replica, &other_hosts).await;
         }
         if view.is_leader && pings_followers {
             join_all(other_hosts.iter().map(|&host| send_ping(&replica, host))).await;
@@ -104,43 +104,30 @@ fn warn_of_handover(callers: &str) {
     );
 }
 
-pub fn accepts_handover(replica: &Replica, requester: HandoverRequester) -> bool {
-    replica.is_ready() && !has_recent_handover(replica, requester)
+pub fn accepts_handover(replica: &Replica) -> bool {
+    replica.is_ready() && !has_recent_handover(replica)
 }
 
-fn has_recent_handover(replica: &Replica, requester: HandoverRequester) -> bool {
-    (replica.requested_handover_times.lock().get(&requester))
-        .is_some_and(|time| time.elapsed() < MIN_REQUESTED_HANDOVER_INTERVAL)
+fn has_recent_handover(replica: &Replica) -> bool {
+    let time = *replica.requested_handover_time.lock();
+    time.is_some_and(|time| time.elapsed() < MIN_REQUESTED_HANDOVER_INTERVAL)
 }
 
-/// Hands over to a voter without a recent handover for one of `requesters`. Only this replica's
-/// first handover of the interval may go to another, so each causes at most two for each replica.
-async fn grant_handover(
-    replica: &Replica,
-    other_hosts: &BTreeSet<CatalogHostId>,
-    requesters: BTreeSet<HandoverRequester>,
-) {
-    let list_candidates = async |requester| {
-        let select_host = async |&host| {
-            let reply = replica.poll_host(host, PeerRequest::AcceptsHandover(requester));
-            (reply.await == Some(true)).then_some(host)
-        };
-        let replies = join_all(other_hosts.iter().map(select_host)).await;
-        (
-            requester,
-            BTreeSet::from_iter(replies.into_iter().flatten()),
-        )
+/// Hands over to a voter without a recent handover. Only this replica's first handover of the
+/// interval may go to another, so requests cause at most two for each replica.
+async fn grant_handover(replica: &Replica, other_hosts: &BTreeSet<CatalogHostId>) {
+    let select_host = async |&host| {
+        let reply = replica.poll_host(host, PeerRequest::AcceptsHandover).await;
+        (reply == Some(true)).then_some(host)
     };
-    let candidates = join_all(requesters.into_iter().map(list_candidates)).await;
-    let Some((requester, hosts)) = (candidates.into_iter())
-        .find(|(requester, hosts)| !hosts.is_empty() || !has_recent_handover(replica, *requester))
-    else {
+    let replies = join_all(other_hosts.iter().map(select_host)).await;
+    let hosts = BTreeSet::from_iter(replies.into_iter().flatten());
+    if !has_recent_handover(replica) {
+        *replica.requested_handover_time.lock() = Some(Instant::now());
+    } else if hosts.is_empty() {
         return;
-    };
-    if !has_recent_handover(replica, requester) {
-        (replica.requested_handover_times.lock()).insert(requester, Instant::now());
     }
-    warn_of_handover(&requester.map_or("nodes or gateways".into(), |id| format!("hospital {id}")));
+    warn_of_handover("gateways or nodes");
     let is_candidate = |host| hosts.is_empty() || hosts.contains(&host);
     let election_timeout = replica.config.replication.election_timeout;
     let _ = timeout(

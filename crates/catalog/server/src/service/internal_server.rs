@@ -107,13 +107,11 @@ async fn serve_peer_request(
             replica.ping_count.fetch_add(1, Relaxed);
             send_reply(stream, ()).await
         }
-        PeerRequest::RequestHandover(requester) => {
-            replica.handover_requesters.lock().insert(requester);
+        PeerRequest::RequestHandover => {
+            replica.is_handover_requested.store(true, Relaxed);
             send_reply(stream, ()).await
         }
-        PeerRequest::AcceptsHandover(requester) => {
-            send_reply(stream, accepts_handover(replica, requester)).await
-        }
+        PeerRequest::AcceptsHandover => send_reply(stream, accepts_handover(replica)).await,
         PeerRequest::ReportCutOffOperator(operator) => {
             leadership::record_cut_off_operator(replica, operator).await?;
             send_reply(stream, ()).await

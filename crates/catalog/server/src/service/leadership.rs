@@ -98,7 +98,7 @@ pub async fn record_cut_off_operator(
 ) -> Result<(), CatalogFailure> {
     let leadership = get_leadership(replica)?;
     if (leadership.monitor.lock().await).handle_cut_off_report(operator, Instant::now()) {
-        replica.handover_requesters.lock().insert(None);
+        replica.is_handover_requested.store(true, Relaxed);
     }
     Ok(())
 }

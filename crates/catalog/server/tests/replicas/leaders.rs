@@ -8,11 +8,7 @@ use coravel_catalog::{CatalogAdmin, CatalogConfig};
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal, SettingName};
 use coravel_rpc::{CatalogClient, CatalogError};
-use coravel_transport::Endpoint;
-use coravel_types::{
-    CatalogHostId, GatewayId, HospitalId, Identity, NodeId, OperatorId, Revocation, SegmentId,
-    Software,
-};
+use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Revocation, SegmentId, Software};
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, process, time::Duration};
@@ -523,38 +519,6 @@ async fn follower_that_receives_no_large_message_is_not_ready() {
     }
 }
 
-/// Returns the new leader, if the report of `endpoint` has changed it within a second.
-async fn report_unreachable_leader(
-    cluster: &Cluster,
-    endpoint: &Endpoint,
-    leader: u32,
-) -> Option<u32> {
-    let request = CatalogRequest::ReportUnreachableLeader(CatalogHostId(leader));
-    let call = cluster.call_host::<()>(endpoint, (leader + 1) % 5, &request);
-    call.await.0.unwrap();
-    tokio::time::sleep(Duration::from_secs(1)).await;
-    Some(cluster.find_leader().await).filter(|&host| host != leader)
-}
-
-#[tokio::test]
-async fn one_hospital_cannot_exhaust_the_handovers_of_another() {
-    let cluster = Cluster::start().await;
-    let [first, second] = [1, 2].map(|hospital| {
-        cluster.create_endpoint(Identity::Gateway(GatewayId {
-            hospital: HospitalId(hospital),
-            index: 0,
-        }))
-    });
-    for _ in 0..2 * HOSTS.len() {
-        report_unreachable_leader(&cluster, &first, cluster.find_leader().await).await;
-    }
-    let leader = cluster.find_leader().await;
-    wait_until("the leader hands over", async || {
-        report_unreachable_leader(&cluster, &second, leader).await
-    })
-    .await;
-}
-
 #[tokio::test]
 async fn reported_leader_hands_over_again_until_every_replica_is_reported() {
     let mut cluster = Cluster::start().await;
@@ -563,7 +527,11 @@ async fn reported_leader_hands_over_again_until_every_replica_is_reported() {
         cluster.find_leader().await,
     );
     let report_leader = async |cluster: &Cluster, leader: u32| {
-        report_unreachable_leader(cluster, &endpoint, leader).await
+        let request = CatalogRequest::ReportUnreachableLeader(CatalogHostId(leader));
+        let call = cluster.call_host::<()>(&endpoint, (leader + 1) % 5, &request);
+        call.await.0.unwrap();
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        Some(cluster.find_leader().await).filter(|&host| host != leader)
     };
     let description = "the leader hands over";
     wait_until(description, async || {
