@@ -5,9 +5,7 @@
 **Cause.** The limit of [bug 58](bug-058-gateway-cut-off-from-leader.md) is per replica, so one hospital's gateway can also exhaust it for all others (I17).
 
 **Failed attempt** (6af1bfb, undone). Each hospital had its own limit. That left one hospital's sixth partition, and a model tester showed two new bugs:
-
-- 790: two requesters that reached disjoint replicas sent the leadership back and forth, 17 times in 180 s. Each always had a replica that it had not reported.
-- 791: a leader of release 0.4.0 ignored the request with the hospital's ID. A unit variant of a `flat` enum does not skip new fields.
+[790](bug-790-endless-handovers.md) and [791](bug-791-old-leader-ignores-handover.md).
 
 **Open** (`handover_limit`). The catalog cannot tell true reports from a faulty gateway's, whose unlimited handovers would prevent every mark-out.
 Followers that relay commands would end the outage, and the first 10 s of each partition; that was not attempted.

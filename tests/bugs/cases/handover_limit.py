@@ -1,9 +1,8 @@
 """After five requested handovers within an hour, gateways that cannot reach the leader write nothing."""
 
-import subprocess
 import time
 
-from harness import Cluster, find_tag, log_message, run_case, wait_until
+from harness import find_tag, log_message, run_case, wait_until
 from known_support import (
     IS_CONTROL,
     enter_network_namespace,
@@ -14,21 +13,7 @@ from known_support import (
     require_redundancy,
     set_filter_rules,
 )
-
-GROUP_ID = 61000
-SETTINGS = {"runtime.foreground_thread_count": 2, "runtime.background_thread_count": 2}
-
-
-class GroupCluster(Cluster):
-    def start_process(self, name):
-        """A restarted process has GROUP_ID, by which nft recognizes its sockets."""
-        with open(self.processes[name]["log_file"], "ab") as log:
-            command = self.processes[name]["command"]
-            self.pids[name] = subprocess.Popen(command, stdout=log, stderr=log, group=GROUP_ID).pid
-
-    def drop_packets(self, replica):
-        port = self.processes[replica]["listen_address"].rsplit(":", 1)[1]
-        set_filter_rules([f"meta skgid {GROUP_ID} tcp dport {port} drop"])
+from partition_support import SETTINGS, GroupCluster
 
 
 def check_case():
