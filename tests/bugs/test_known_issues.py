@@ -24,6 +24,7 @@ FIXED_CASES = {
     "incomplete_list_warning",
     "isolated_target_with_wrong_bytes",
     "mark_in_during_scrub",
+    "stale_findings",
     "unnamed_repair_failures",
 }
 EXPECTED_FAILURE = pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)

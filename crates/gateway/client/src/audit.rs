@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep_until};
 pub(crate) const SUSPICION_QUEUE_SIZE: usize = 256;
 pub(crate) const DECODE_FAILURE_QUEUE_SIZE: usize = 4096;
 const RECHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// Rechecks that leave their fault open, after which a round ends.
 const MAX_RECHECKS_PER_INTERVAL: usize = 16;
 /// Rechecks without a usable answer after which a projection is reported as unreadable.
 const MAX_UNANSWERED_COUNT: u32 = 2;
@@ -47,12 +48,19 @@ struct OpenFault {
     unanswered_count: u32,
 }
 
+/// One pass over the open faults. It runs in steps, between which the auditor reads its queues.
+struct RecheckRound {
+    remaining_count: usize,
+    failed_count: usize,
+}
+
 pub(crate) struct Auditor {
     monitor: NodeMonitor,
     metrics: Arc<ClientMetrics>,
     config: ClientConfig,
     /// These are checked again until they verify.
     open_faults: VecDeque<OpenFault>,
+    recheck_round: Option<RecheckRound>,
 }
 
 impl Auditor {
@@ -62,6 +70,7 @@ impl Auditor {
             metrics,
             config,
             open_faults: VecDeque::new(),
+            recheck_round: None,
         }
     }
 
@@ -86,7 +95,9 @@ impl Auditor {
                 }
                 () = sleep_until(recheck_at), if !self.open_faults.is_empty() => {
                     let result = self.recheck_faults().await;
-                    recheck_at = Instant::now() + RECHECK_INTERVAL;
+                    if self.recheck_round.is_none() {
+                        recheck_at = Instant::now() + RECHECK_INTERVAL;
+                    }
                     result
                 }
             };
@@ -210,9 +221,15 @@ impl Auditor {
         Ok(())
     }
 
+    /// Runs one step of `recheck_round`, which is `None` after its last step or an error.
     async fn recheck_faults(&mut self) -> Result<(), CatalogError> {
         let view = self.monitor.get_view().clone();
-        for _ in 0..self.open_faults.len().min(MAX_RECHECKS_PER_INTERVAL) {
+        let mut round = self.recheck_round.take().unwrap_or(RecheckRound {
+            remaining_count: self.open_faults.len(),
+            failed_count: 0,
+        });
+        for _ in 0..(round.remaining_count).min(MAX_RECHECKS_PER_INTERVAL - round.failed_count) {
+            round.remaining_count -= 1;
             let OpenFault {
                 target,
                 descriptor,
@@ -247,10 +264,14 @@ impl Auditor {
                 if finding != Some(Finding::Verified) {
                     self.request_check(target, descriptor).await;
                     self.open_faults.rotate_left(1);
+                    round.failed_count += 1;
                     continue;
                 }
             }
             self.open_faults.pop_front();
+        }
+        if round.remaining_count > 0 && round.failed_count < MAX_RECHECKS_PER_INTERVAL {
+            self.recheck_round = Some(round);
         }
         Ok(())
     }
