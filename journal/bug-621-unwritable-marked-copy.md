@@ -9,6 +9,6 @@ readable, and `status --unrecoverable` listed 35 of them until the operators ret
 A full disk is the open part of [bug 440](bug-440-intact-copies-stay-unrecoverable.md).
 
 **Tests.** `write_error_in_a_rewrite_moves_the_record_and_does_not_fail_the_disk` and `readable_copy_on_an_unwritable_sector_is_not_unrecoverable`
-fail without the fix.
+fail without the fix. `failed_rewrite_and_failed_copy_keep_a_damage_mark_until_a_repair` covers a copy that fails too.
 
 **Cost.** The record on the bad sector keeps its space, as after a repair.

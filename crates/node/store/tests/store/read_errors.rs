@@ -262,6 +262,38 @@ async fn write_error_in_a_rewrite_moves_the_record_and_does_not_fail_the_disk() 
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn failed_rewrite_and_failed_copy_keep_a_damage_mark_until_a_repair() {
+    for is_sync in [false, true] {
+        let (mut node, store, projections, extent) = create_indexed_group().await;
+        let projection = &projections[0];
+        start_read_errors(&node, &[&extent]);
+        projection.read_from(&store).await.unwrap_err();
+        end_read_errors(&node, &[&extent]);
+        match is_sync {
+            true => node.device.inject_sync_failure(),
+            false => node.device.set_unwritable(&extent, 0..512).unwrap(),
+        }
+        // The copy needs a new extent, which the full disk refuses.
+        store.close_extents(GROUP);
+        node.device.set_capacity(0);
+        let reader = store.open_projection(projection.get_id()).await.unwrap();
+        let result = reader.verify_digest(projection.get_descriptor()).await;
+        assert!(matches!(result, Err(StoreError::DiskFull)), "{result:?}");
+        assert!(!node.device.has_pending_fault());
+        assert_ne!(store.get_status().health, DiskHealth::Failed);
+        assert_eq!(projection.get_presence(&store).await, Presence::Damaged);
+        node.device.set_capacity(1 << 40);
+        tokio::time::sleep(Duration::from_mins(1)).await;
+        assert_eq!(store.get_status().health, DiskHealth::Healthy);
+        assert_eq!(projection.get_presence(&store).await, Presence::Damaged);
+        projection.restore_to(&store).await.unwrap();
+        assert_eq!(projection.get_presence(&store).await, Presence::Stored);
+        node.device.lose_power();
+        assert_readable(&node.reopen_store().await, &projections).await;
+    }
+}
+
 #[tokio::test]
 async fn write_error_in_the_scan_of_a_quarantine_does_not_fail_the_disk() {
     let (mut node, _, projections, extent) = create_indexed_group().await;
