@@ -20,4 +20,6 @@ That includes the tester's second trigger, a source that has returned since the 
 The segments stayed listed until their next repair, which `max_bytes_per_second` can delay. It now compares nodes instead of slots.
 `previous_owner_that_returns_beside_an_empty_owner_resets_the_failures` failed before.
 
+**Open.** `returned_previous_owner` still failed in 2 of 10 runs on a saturated machine, so it is expected to fail. The cause is unknown.
+
 **Cost.** An optional field in the node's report and one in the list. Earlier releases skip them.

@@ -11,6 +11,7 @@ and restores it if it can. Beyond 128 segments this needs the fix of [bug 750](b
 
 **Limit.** A source that denies its damage, or runs an earlier release, is still exposed only by the 16 names or by a gateway's read
 ([bug 631](bug-631-isolated-target-with-wrong-bytes.md)). So the command still warns while a node counts more failed repairs than it names, also if the list is complete.
+`unverified_sources` shows this with sources on 0.4.0, and is expected to fail.
 
 **Rejected.** A higher limit only moves the bug, and enlarges every report during an outage. Listing all that such a node lacks
 would name intact objects. A paged request for a node's failed repairs would lack those that it has deferred.
