@@ -20,6 +20,7 @@ That includes the tester's second trigger, a source that has returned since the 
 The segments stayed listed until their next repair, which `max_bytes_per_second` can delay. It now compares nodes instead of slots.
 `previous_owner_that_returns_beside_an_empty_owner_resets_the_failures` failed before.
 
-**Open.** `returned_previous_owner` still failed in 2 of 10 runs on a saturated machine, so it is expected to fail. The cause is unknown.
+**Open.** `returned_previous_owner` still failed in 3 of 30 runs on a saturated machine, so it is expected to fail. The inspected run listed one object.
+An unconfirmed cause: an attempt starts before the return and fails after it, and `park_segment` records the nodes that are usable at its end.
 
 **Cost.** An optional field in the node's report and one in the list. Earlier releases skip them.
