@@ -56,3 +56,6 @@ and all collection while three operators are unreachable; a sweep follows their 
 In history B they are cut off instead, and the administrator restores a backup on their side. No message crosses the partition, so the three replicas and four operators
 receive the same in both. If they ever free a deleted object in A, they do in B. Requiring all replicas and operators stops collection at every fault, and is still not safe:
 a restore needs only a backup file and new hosts, and no old process can see it until a message arrives. The restored catalog serves no read in B, and `grace_period` is the time to notice that.
+
+That argument covers only a total partition. A model tester showed four operators deleting although they reached two that knew of the restore: such replies veto nothing.
+A veto was not tried; it would let one or two operators stop all collection.

@@ -37,3 +37,4 @@ of an intended restore on three hosts, which must succeed. Only the administrato
 Hosts 0 to 2 have the same disks, and hear only each other. Whatever makes them serve in B does so in A. Nodes and gateways cannot decide it either: in both they
 have seen commits that the backup lacks. Only the time of those commits against that of the restore could differ, and not even that if the old quorum ran on during B's restore.
 Waiting for a fourth host would refuse B's reads, and would move the same pair of histories to three emptied hosts.
+An administrator's confirmation of every restore on three hosts would separate the two. That was not tried.

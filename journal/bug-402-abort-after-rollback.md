@@ -21,3 +21,4 @@ and no lease of the reporter, and is now the test below.
 **Still open** (`late_rollback_report_of_a_lost_lease_keeps_the_parts`). If the lost second also holds the opening of the gateway's only lease, the catalog has no trace of that run.
 Every running process is then as in a history in which the gateway never started, and the client aborted an ordinary upload after an ordinary election.
 So the only safe rule would never free a part that spans an election. That leaks every such abort, and leaves its data on the operators' disks.
+A model tester noted that closed leases name every gateway that ran before, so a rule that waits for those would leave only a gateway's first run. That was not tried.

@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep};
 const SWEEP_BATCH_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// As `last_sweep_end`, records across a restart that deletions await a confirmation.
+const DEFERRED_SWEEP_TIME: SystemTime = SystemTime::UNIX_EPOCH;
 const INCARNATION_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Deletions within this time share one confirmation of the incarnation.
 const INCARNATION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -81,11 +83,16 @@ async fn confirm_incarnation(context: &NodeContext) -> bool {
 }
 
 pub async fn sweep_periodically(context: &NodeContext) -> Infallible {
+    if context.checkpointer.state.lock().last_sweep_end == DEFERRED_SWEEP_TIME {
+        context.wakeups.sweep.notify_one();
+    }
     loop {
         let last_end = context.checkpointer.state.lock().last_sweep_end;
         tokio::select! {
             () = wait_until_due(last_end, context.config.sweep_interval) => {}
             () = context.wakeups.sweep.notified() => {
+                context.checkpointer.state.lock().last_sweep_end = DEFERRED_SWEEP_TIME;
+                context.checkpointer.write_checkpoint(context).await;
                 while !confirm_incarnation(context).await {
                     tracing::warn!(
                         "keeping dead projections until nodes of three other operators confirm the \

@@ -9,7 +9,6 @@ use coravel_catalog_state::{InternalCommand, LogCommand, is_planned_command, val
 use coravel_pki::{find_operator_keys, list_public_keys};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
-use coravel_runtime::read_wall_clock_ms;
 use coravel_types::{CertificateChain, FeatureLevel, Identity, OperatorId};
 
 pub async fn run_command(
@@ -44,7 +43,7 @@ pub async fn run_command(
     if let Command::Mutate(mutation) = &mut command {
         let level = replica.state.get_map().membership.feature_level;
         mutation.proposed_unix_ms =
-            (level >= FeatureLevel::STRICT_RECOVERY).then(read_wall_clock_ms);
+            (level >= FeatureLevel::STRICT_RECOVERY).then(|| clock.get_monotonic_wall_clock_ms());
     }
     let command = LogCommand::Client {
         caller,

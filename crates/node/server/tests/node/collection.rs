@@ -355,6 +355,15 @@ async fn rollback_is_detected_after_new_commits_have_reused_its_indexes() {
 
 #[tokio::test]
 async fn dead_projection_stays_until_three_other_operators_confirm_the_incarnation() {
+    check_deferred_deletion(false).await;
+}
+
+#[tokio::test]
+async fn deferred_deletion_survives_a_restart() {
+    check_deferred_deletion(true).await;
+}
+
+async fn check_deferred_deletion(is_restarted: bool) {
     let cluster = Cluster::start();
     cluster.catalog.update_state(|state| {
         let membership = &mut state.map.membership;
@@ -362,7 +371,7 @@ async fn dead_projection_stays_until_three_other_operators_confirm_the_incarnati
         membership.slot_operators =
             std::array::from_fn(|index| Some(coravel_types::OperatorId(index as u32)));
     });
-    let node = cluster.start_node(0, |_| {}).await;
+    let mut node = cluster.start_node(0, |_| {}).await;
     let projection = node.store_segment(1).await;
     let start_peer = |operator| cluster.start_node_with_id(get_node_id(operator, 0), |_| {});
     let peers = [
@@ -376,6 +385,10 @@ async fn dead_projection_stays_until_three_other_operators_confirm_the_incarnati
     });
     assert_eq!(node.run_scrub().await.deleted_count, 0);
     node.assert_stored(&projection).await;
+    if is_restarted {
+        node.stop_process().await;
+        node.start_process();
+    }
     let _peer = start_peer(4).await;
     wait_until("the erasure", || !node.find_stored(&projection).exists()).await;
 }

@@ -1,0 +1,67 @@
+"""A date condition must not confirm an object that was overwritten 3 s after the dated version.
+
+The catalog's clocks are corrected by -10 s between the writes, and the second gateway's clock is 5 s slow.
+In the control, the catalog's clocks stay 10 s fast.
+With --shared-clock, the gateways have the catalog's clock instead, as with one time source.
+"""
+
+import os
+import sys
+import time
+
+from harness import log_message, run_case
+from known_support import IS_CONTROL, create_cluster, require_ready, require_success, run_program, stop_process
+
+KEY_COUNT = 10
+HAS_SHARED_CLOCK = "--shared-clock" in sys.argv
+
+
+def test_date_conditions():
+    with create_cluster("leader-clock-step", "--gateways", "2") as cluster:
+        library = run_program("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD").stdout.strip()
+        clock_file = cluster.directory / "clock"
+
+        def set_clock_offset(offset):
+            clock_file.with_suffix(".new").write_text(offset)
+            os.replace(clock_file.with_suffix(".new"), clock_file)
+
+        def restart_with_clock(name, *variables):
+            stop_process(cluster, name)
+            cluster.processes[name]["command"][:0] = [
+                "env",
+                f"LD_PRELOAD={library}",
+                "DONT_FAKE_MONOTONIC=1",
+                *variables,
+            ]
+            cluster.start_process(name)
+            require_ready(cluster, [name])
+
+        set_clock_offset("+10")
+        for name in cluster.list_names("catalog") + cluster.list_names("gateway") * HAS_SHARED_CLOCK:
+            restart_with_clock(name, f"FAKETIME_TIMESTAMP_FILE={clock_file}", "FAKETIME_NO_CACHE=1")
+        if not HAS_SHARED_CLOCK:
+            restart_with_clock("gateway1", "FAKETIME=-5")
+        client, slow_client = cluster.create_client("gateway0"), cluster.create_client("gateway1")
+        require_success(client, "PUT", "/scans/")
+        require_success(slow_client, "PUT", "/scans/other", b"other")
+        dates = {}
+        for path in (f"/scans/study{index}" for index in range(KEY_COUNT)):
+            require_success(client, "PUT", path, b"first")
+            dates[path] = require_success(client, "GET", path)[2]["last-modified"]
+        set_clock_offset("+10" if IS_CONTROL else "+0")
+        time.sleep(3)
+        for path in dates:
+            require_success(slow_client, "PUT", path, b"SECOND")
+        outcomes = [
+            tuple(
+                client.send_request("GET", path, headers={name: date, "Range": "bytes=2-"})[0]
+                for name in ("If-Unmodified-Since", "If-Modified-Since")
+            )
+            for path, date in dates.items()
+        ]
+        wrong_count = sum(outcome != (412, 206) for outcome in outcomes)
+        log_message(f"{wrong_count=} of {KEY_COUNT}, outcomes={set(outcomes)}, expected (412, 206)")
+        return wrong_count > 0
+
+
+run_case(test_date_conditions)
