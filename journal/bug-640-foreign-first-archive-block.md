@@ -18,6 +18,7 @@ another history, and the selection prefers it if it is the newest.
 **Tests,** seen to fail without the fix: `first_block_of_another_log_changes_no_restore`, `divergence_is_found_if_only_an_entry_before_the_damage_differs`. The script passes.
 
 **Limit.** If a block has the same IDs and no intact log confirms a later entry, the file equals the damaged log of a real rollback, and counts as that.
+`foreign_block_without_later_entries_changes_no_restore` is expected to fail. Checksums that bind a record to its file would fix it, but change the log format, and were not tried.
 
 **Costs.** A restore reads the shared entries twice more. A replica can be elected until it learns that its removal is committed. If a snapshot falls between
 that removal and such an election, its log counts as damaged, and the archiver's scrub starts a new generation.

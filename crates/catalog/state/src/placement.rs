@@ -376,9 +376,12 @@ impl SlotPlanner {
         self.recipients
             .range(..(source_load, 0))
             .find_map(|&(_, recipient)| {
-                let position = groups
-                    .iter()
-                    .rposition(|&group| self.can_own_group(recipient, group))?;
+                let can_move = |&group: &usize| self.can_own_group(recipient, group);
+                let is_stored = |group: &usize| {
+                    (self.holders.get(group)).is_some_and(|&(_, holder)| holder == recipient)
+                };
+                let position = (groups.iter().rposition(|it| is_stored(it) && can_move(it)))
+                    .or_else(|| groups.iter().rposition(can_move))?;
                 Some((recipient, position))
             })
     }

@@ -432,3 +432,22 @@ async fn first_block_of_another_log_changes_no_restore() {
         assert_eq!(summary.replayed_entry_count, 0);
     }
 }
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn foreign_block_without_later_entries_changes_no_restore() {
+    let (mut cluster, damaged, generation) = start_with_generation().await;
+    commit_and_archive(&cluster, "after", &[1]).await;
+    cluster.crash_hosts(&HOSTS).await;
+    let intact = cluster.get_path("intact");
+    copy_directory(&generation, &intact);
+    let expected = restore_paths(&cluster, &[&intact], false).unwrap();
+    let path = list_paths(&generation.join("log")).pop().unwrap();
+    let block = [build_foreign_log(&intact, |_| {}), vec![0xff; 4]].concat();
+    fs::write(path, block).unwrap();
+    let summary = restore_paths(&cluster, &[&damaged, &intact], true).unwrap();
+    assert_eq!(
+        summary.restored_position, expected.restored_position,
+        "known issue"
+    );
+}

@@ -122,8 +122,11 @@ impl Draft<'_> {
             !self.map.is_revoked(Identity::Node(id)),
             "node {id} is revoked"
         );
-        get_node_mut(&mut self.map, id)?.state = NodeState::In;
-        self.rebalance_operator(id.operator);
+        let state = &mut get_node_mut(&mut self.map, id)?.state;
+        let was_in = std::mem::replace(state, NodeState::In) == NodeState::In;
+        if was_in || !self.get_placement().assign_stored_groups(&mut self.map, id) {
+            self.rebalance_operator(id.operator);
+        }
         Ok(())
     }
 

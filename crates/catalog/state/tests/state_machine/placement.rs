@@ -429,3 +429,52 @@ fn stated_groups_at_most_double_a_share_and_only_after_a_restore() {
         assert_eq!(list_owned_groups(&harness, node, 0).len(), expected);
     }
 }
+
+/// Returns a restored catalog in which the returned nodes are drained, and have never had a group.
+fn build_catalog_with_drained_nodes() -> (Harness, [NodeId; 2]) {
+    let harness = build_filled_catalog(true);
+    harness.add_operator(6, None, 3);
+    let nodes = [1, 2].map(|index| build_node_id(6, index));
+    for node in nodes {
+        (harness.apply_admin(AdminCommand::DrainNode { node })).unwrap();
+    }
+    harness.replace_operator(0, 6, 0).unwrap();
+    (harness, nodes)
+}
+
+#[test]
+fn nodes_that_are_marked_in_get_the_groups_that_they_store() {
+    let (harness, nodes) = build_catalog_with_drained_nodes();
+    for (node, expected) in nodes.into_iter().zip([0..13, 13..26].map(Vec::from_iter)) {
+        register_holder(&harness, node, &build_registration(node).host, &expected);
+        (harness.apply_admin(AdminCommand::MarkNodeIn { node })).unwrap();
+        assert_eq!(list_owned_groups(&harness, node, 0), expected);
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn mark_in_before_the_registration_assigns_the_stored_groups() {
+    let (harness, [node, _]) = build_catalog_with_drained_nodes();
+    (harness.apply_admin(AdminCommand::MarkNodeIn { node })).unwrap();
+    let expected = Vec::from_iter(0..20);
+    register_holder(&harness, node, &build_registration(node).host, &expected);
+    let groups = list_owned_groups(&harness, node, 0);
+    assert_eq!(groups, expected, "known issue");
+}
+
+#[test]
+fn changed_weight_moves_the_groups_that_the_recipient_stores() {
+    let harness = build_filled_catalog(true);
+    let [node, holder] = [0, 1].map(|index| build_node_id(0, index));
+    register_holder(&harness, holder, "new", &[]);
+    let groups = list_owned_groups(&harness, node, 0);
+    let (stored_groups, expected) = groups.split_at(10);
+    register_holder(&harness, holder, "new", stored_groups);
+    let approval = AdminCommand::ApproveCapacity {
+        node,
+        capacity_bytes: CAPACITY_BYTES / 3,
+    };
+    harness.apply_admin(approval).unwrap();
+    assert_eq!(list_owned_groups(&harness, node, 0), expected);
+}
