@@ -144,6 +144,28 @@ impl Placement {
         }
     }
 
+    /// Like `rebalance_operator`, but groups whose owners are not eligible move only while no
+    /// recipient exceeds the greatest present load.
+    pub fn fill_eligible_nodes(self, map: &mut ClusterMap, operator: OperatorId) {
+        let Some(slot) = find_held_slot(map, operator) else {
+            return;
+        };
+        let mut planner = self.build_planner(map, slot, &BTreeSet::new());
+        let loads = planner
+            .candidates
+            .iter()
+            .map(Candidate::compute_current_load);
+        let max_load = loads.max().unwrap_or(0);
+        for group in std::mem::take(&mut planner.pending_groups) {
+            let mut recipients = planner.recipients.range(..=(max_load, usize::MAX));
+            if let Some(&(_, index)) = recipients.find(|it| planner.can_own_group(it.1, group)) {
+                planner.edit_groups(index, |groups| groups.push(group));
+            }
+        }
+        planner.balance_nodes();
+        self.store_owners(map, slot, &planner);
+    }
+
     fn build_planner(
         self,
         map: &ClusterMap,

@@ -67,6 +67,11 @@ impl Draft<'_> {
         if let Some(original_map) = original_map
             && (self.check_data_fits(operator, &ClusterHealth::default(), 100)).is_err()
         {
+            self.map = original_map.clone();
+            placement.fill_eligible_nodes(&mut self.map, operator);
+            if (self.check_data_fits(operator, &ClusterHealth::default(), 100)).is_ok() {
+                return;
+            }
             self.map = original_map;
             placement.balance_eligible_nodes(&mut self.map, operator);
         }

@@ -688,3 +688,15 @@ fn groups_of_a_revoked_node_move_after_deletions_and_not_to_a_small_node() {
         .unwrap();
     }
 }
+
+#[test]
+fn each_successor_gets_the_groups_of_one_revoked_node() {
+    let mut leader = Leader::new();
+    let capacity_bytes = revoke_filled_node(&mut leader, 88);
+    let revocation = Revocation::Identity(Identity::Node(build_node_id(0, 1)));
+    (leader.harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap();
+    for (index, expected_count) in [(3, 2), (4, 0)] {
+        register_with_capacity(&leader.harness, build_node_id(0, index), capacity_bytes);
+        assert_eq!(count_groups_of_revoked_nodes(&leader), expected_count);
+    }
+}

@@ -478,3 +478,35 @@ fn changed_weight_moves_the_groups_that_the_recipient_stores() {
     harness.apply_admin(approval).unwrap();
     assert_eq!(list_owned_groups(&harness, node, 0), expected);
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn partly_stored_group_keeps_its_other_slots_off_the_host() {
+    let mut harness = build_filled_catalog(true);
+    harness.rotate_lease();
+    for key in ["b", "c"] {
+        let object = harness.build_object(&Vec::from_iter(0..40));
+        (harness.mutate_now(build_put(key, &object, Precondition::None))).unwrap();
+    }
+    let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
+    register_holder(&harness, holder, "shared", &Vec::from_iter(0..40));
+    register_holder(&harness, other, "shared", &[]);
+    let groups = list_owned_groups(&harness, other, 1);
+    assert!(groups.is_empty(), "known issue: two slots of {groups:?}");
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn revocation_before_the_registration_assigns_the_stored_groups() {
+    let harness = build_filled_catalog(true);
+    let [holder, node] = [1, 2].map(|index| build_node_id(0, index));
+    register_holder(&harness, holder, "new", &[]);
+    register_holder(&harness, node, "new", &[]);
+    let groups = list_owned_groups(&harness, node, 0);
+    let revocation = Revocation::Identity(Identity::Node(node));
+    (harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap();
+    register_holder(&harness, holder, "new", &groups);
+    for group in groups {
+        assert_eq!(harness.get_owner(group, 0), holder, "known issue");
+    }
+}
