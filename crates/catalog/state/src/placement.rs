@@ -135,17 +135,8 @@ impl Placement {
         }
     }
 
-    /// Like `rebalance_operator`, but a group whose owner is not eligible keeps that owner.
-    pub fn balance_eligible_nodes(self, map: &mut ClusterMap, operator: OperatorId) {
-        if let Some(slot) = find_held_slot(map, operator) {
-            let mut planner = self.build_planner(map, slot, &BTreeSet::new());
-            planner.balance_nodes();
-            self.store_owners(map, slot, &planner);
-        }
-    }
-
     /// Like `rebalance_operator`, but groups whose owners are not eligible move only while no
-    /// recipient exceeds the greatest present load.
+    /// recipient exceeds the greatest present load. If no eligible node has a group, all move.
     pub fn fill_eligible_nodes(self, map: &mut ClusterMap, operator: OperatorId) {
         let Some(slot) = find_held_slot(map, operator) else {
             return;
@@ -155,7 +146,7 @@ impl Placement {
             .candidates
             .iter()
             .map(Candidate::compute_current_load);
-        let max_load = loads.max().unwrap_or(0);
+        let max_load = loads.max().filter(|&load| load > 0).unwrap_or(u128::MAX);
         for group in std::mem::take(&mut planner.pending_groups) {
             let mut recipients = planner.recipients.range(..=(max_load, usize::MAX));
             if let Some(&(_, index)) = recipients.find(|it| planner.can_own_group(it.1, group)) {

@@ -57,7 +57,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Moves the groups of revoked nodes only if they fit.
+    /// Moves the groups of revoked nodes only as far as they fit.
     pub(super) fn rebalance_operator(&mut self, operator: OperatorId) {
         let placement = self.get_placement();
         let has_revoked_node = (self.map.list_operator_nodes(operator))
@@ -67,13 +67,8 @@ impl Draft<'_> {
         if let Some(original_map) = original_map
             && (self.check_data_fits(operator, &ClusterHealth::default(), 100)).is_err()
         {
-            self.map = original_map.clone();
-            placement.fill_eligible_nodes(&mut self.map, operator);
-            if (self.check_data_fits(operator, &ClusterHealth::default(), 100)).is_ok() {
-                return;
-            }
             self.map = original_map;
-            placement.balance_eligible_nodes(&mut self.map, operator);
+            placement.fill_eligible_nodes(&mut self.map, operator);
         }
     }
 

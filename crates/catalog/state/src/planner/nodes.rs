@@ -7,7 +7,8 @@ use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
 use coravel_protocol::command::Refusal;
 use coravel_types::{
-    CommitIndex, FeatureLevel, GroupId, Identity, NodeId, NodeRecord, NodeRegistration, NodeState,
+    ClusterMap, CommitIndex, FeatureLevel, GroupId, Identity, NodeId, NodeRecord, NodeRegistration,
+    NodeState,
 };
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -124,8 +125,26 @@ impl Draft<'_> {
         );
         let state = &mut get_node_mut(&mut self.map, id)?.state;
         let was_in = std::mem::replace(state, NodeState::In) == NodeState::In;
-        if was_in || !self.get_placement().assign_stored_groups(&mut self.map, id) {
-            self.rebalance_operator(id.operator);
+        let has_own_groups =
+            !was_in && self.get_placement().assign_stored_groups(&mut self.map, id);
+        let has_absent_sibling =
+            (self.map.list_operator_nodes(id.operator)).any(|(other, node)| {
+                node.state != NodeState::In && !self.map.is_revoked(Identity::Node(other))
+            });
+        let unbalanced_map = (has_own_groups && has_absent_sibling).then(|| self.map.clone());
+        self.rebalance_operator(id.operator);
+        // The other groups may be stored on that sibling, and need not fit on this node.
+        let count_groups = |map: &ClusterMap| {
+            map.groups
+                .iter()
+                .flatten()
+                .filter(|it| it.owner == id)
+                .count()
+        };
+        if let Some(map) =
+            unbalanced_map.filter(|map| 2 * count_groups(map) >= count_groups(&self.map))
+        {
+            self.map = map;
         }
         Ok(())
     }

@@ -700,3 +700,20 @@ fn each_successor_gets_the_groups_of_one_revoked_node() {
         assert_eq!(count_groups_of_revoked_nodes(&leader), expected_count);
     }
 }
+
+#[test]
+fn equal_successors_get_all_groups_although_their_estimate_exceeds_the_capacity() {
+    for revoked_count in [1, 3] {
+        let mut leader = Leader::new();
+        let capacity_bytes = revoke_filled_node(&mut leader, 99);
+        for index in 1..revoked_count {
+            let revocation = Revocation::Identity(Identity::Node(build_node_id(0, index)));
+            (leader.harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap();
+        }
+        for index in 3..3 + revoked_count {
+            register_with_capacity(&leader.harness, build_node_id(0, index), capacity_bytes);
+        }
+        let group_count = count_groups_of_revoked_nodes(&leader);
+        assert_eq!(group_count, 0, "revoked_count={revoked_count}");
+    }
+}

@@ -510,3 +510,21 @@ fn revocation_before_the_registration_assigns_the_stored_groups() {
         assert_eq!(harness.get_owner(group, 0), holder, "known issue");
     }
 }
+
+#[test]
+fn node_with_few_stored_groups_gets_its_share_when_it_is_marked_in() {
+    let (harness, [first, last]) = build_catalog_with_drained_nodes();
+    for (node, stored_groups, expected_count) in [(first, 0..3, 20), (last, 3..13, 13)] {
+        let stored_groups = Vec::from_iter(stored_groups);
+        register_holder(
+            &harness,
+            node,
+            &build_registration(node).host,
+            &stored_groups,
+        );
+        (harness.apply_admin(AdminCommand::MarkNodeIn { node })).unwrap();
+        let groups = list_owned_groups(&harness, node, 0);
+        assert_eq!(groups.len(), expected_count);
+        assert!(stored_groups.iter().all(|group| groups.contains(group)));
+    }
+}
