@@ -11,5 +11,4 @@ Extending the copy's deadline by its duration would let a queued self-copy repla
 
 **Cost.** About 12 bytes for an object whose tags were changed.
 
-**Open** (bug 777, found by a model tester; no fix was tried). The row keeps one signer's date, so the copy is still refused if its client and then another
-change the tags during it. **Expected failure:** `tags_of_two_signers_do_not_refuse_a_replacement`.
+**Open:** [bug 777](bug-777-self-copy-beside-two-signers.md).

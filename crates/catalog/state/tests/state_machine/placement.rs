@@ -528,3 +528,12 @@ fn node_with_few_stored_groups_gets_its_share_when_it_is_marked_in() {
         assert!(stored_groups.iter().all(|group| groups.contains(group)));
     }
 }
+
+#[test]
+#[should_panic = "known issue"]
+fn joining_node_with_few_stored_groups_gets_its_share() {
+    let (harness, node) = (build_filled_catalog(true), build_node_id(0, 1));
+    register_holder(&harness, node, "new", &[0, 1, 2]);
+    let group_count = list_owned_groups(&harness, node, 0).len();
+    assert_eq!(group_count, 20, "known issue");
+}
