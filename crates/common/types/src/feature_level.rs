@@ -22,6 +22,8 @@ impl FeatureLevel {
     pub const STRICT_ORDERING: Self = Self(4);
     /// The level of release 0.5 (docs/protocol.md).
     pub const STRICT_RECOVERY: Self = Self(5);
+    /// The level of release 0.6 (docs/protocol.md).
+    pub const STRICT_RESTORE: Self = Self(6);
 }
 
 impl Default for FeatureLevel {
@@ -50,7 +52,7 @@ impl FeatureRange {
     /// The levels that this release supports.
     pub const SUPPORTED: Self = Self {
         min: FeatureLevel::INITIAL,
-        max: FeatureLevel::STRICT_RECOVERY,
+        max: FeatureLevel::STRICT_RESTORE,
     };
 
     pub fn contains_level(self, level: FeatureLevel) -> bool {

@@ -16,6 +16,7 @@ pub enum Release {
     Previous,
     Version0_3,
     Version0_4,
+    Version0_5,
 }
 
 impl Release {
@@ -37,6 +38,11 @@ impl Release {
             Self::Version0_4 => (
                 "CORAVEL_0_4_BINARY",
                 "tools/release-0.4/coravel",
+                "scripts/build-previous-release",
+            ),
+            Self::Version0_5 => (
+                "CORAVEL_0_5_BINARY",
+                "tools/release-0.5/coravel",
                 "scripts/build-previous-release",
             ),
         };

@@ -77,10 +77,10 @@ async fn cluster_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Resu
     assert!(error.contains("needs feature level 3"), "{error}");
     let summary = cluster.wait_for("a status", |_| true).await?.processes;
     let levels = [summary.feature_level, summary.available_feature_level];
-    assert_eq!(levels, [2, 5].map(FeatureLevel));
+    assert_eq!(levels, [2, 6].map(FeatureLevel));
     let text = cluster.run_command(&["status"]).await?;
     assert!(
-        text.contains("`coravel upgrade finalize` turns on level 5"),
+        text.contains("`coravel upgrade finalize` turns on level 6"),
         "{text}"
     );
 
@@ -101,7 +101,7 @@ async fn cluster_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Resu
     cluster
         .install_release(&rolled_back, Release::Current)
         .await?;
-    for expected in ["from 2 to 5", "level 5 is already on"] {
+    for expected in ["from 2 to 6", "level 6 is already on"] {
         let text = cluster.run_command(&FINALIZE).await?;
         assert!(text.contains(expected), "{text}");
     }
@@ -133,12 +133,17 @@ async fn rebuild_and_check_history(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn release_0_3_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Result<()> {
-    check_upgrade_under_load(Release::Version0_3, "from 3 to 5").await
+    check_upgrade_under_load(Release::Version0_3, "from 3 to 6").await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn release_0_4_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Result<()> {
-    check_upgrade_under_load(Release::Version0_4, "from 4 to 5").await
+    check_upgrade_under_load(Release::Version0_4, "from 4 to 6").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn release_0_5_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Result<()> {
+    check_upgrade_under_load(Release::Version0_5, "from 5 to 6").await
 }
 
 async fn check_upgrade_under_load(old_release: Release, expected_levels: &str) -> Result<()> {
@@ -196,7 +201,7 @@ async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() 
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("from 2 to 5")
+            .contains("from 2 to 6")
     );
     cluster.finish()
 }
@@ -209,7 +214,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("level 5 is already on")
+            .contains("level 6 is already on")
     );
     let names = ["catalog2", "op1-node0", "op2-node0", "gateway0"];
     cluster.stop_processes(&names)?;
@@ -224,7 +229,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         let last_line = log.lines().last().unwrap_or_default();
         let expected = match name {
             "op2-node0" => ["it has format version 2", "expected 1"],
-            _ => ["feature level 5 is required", "1 to 2"],
+            _ => ["feature level 6 is required", "1 to 2"],
         };
         ensure!(
             expected.iter().all(|it| last_line.contains(it)),
@@ -259,7 +264,7 @@ async fn request_of_a_later_release_gets_an_error_reply() -> Result<()> {
             _ => (stream.receive_message::<CatalogReply<()>>().await?).map_err(|it| it.to_string()),
         };
         let message = message.unwrap_err();
-        let expected = ["feature levels 1 to 5", "does not know the request", "999"];
+        let expected = ["feature levels 1 to 6", "does not know the request", "999"];
         assert!(expected.iter().all(|it| message.contains(it)), "{message}");
     }
     cluster.finish()
