@@ -6,6 +6,6 @@
 
 **Fix.** That comparison is gone. Commits that wait together overlap, which marks the date without a clock. Sequential ones share a date only if the leader proposed them under a second apart.
 
-**Test.** `constant_clock_offset_makes_no_date_weak` replaces a test that asserted the opposite.
+**Test.** `constant_clock_offset_makes_no_date_weak` fails without the fix, and replaces a test that asserted the opposite.
 
 **Cost.** After a delayed write, a slow gateway's overwrite within a second can share a date whose second has ended. That belongs to the open part of bug 501.

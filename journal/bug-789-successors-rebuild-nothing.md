@@ -7,4 +7,4 @@ instead, and the survivor's unreleased copies then failed the capacity check for
 
 **Fix.** If not all fit, nodes take the revoked nodes' groups up to the load of the most loaded node, before any balancing.
 
-**Test.** `each_successor_gets_the_groups_of_one_revoked_node`.
+**Test.** `each_successor_gets_the_groups_of_one_revoked_node` fails without the fix.
