@@ -22,5 +22,18 @@ earlier by more than its transfer took. That covers PUT, copy, completion, DELET
 an address and their software count as one client, and the slower one gets 503 for the other's recent keys. Bugs [451](bug-451-corrected-client-clock.md) and
 [452](bug-452-tags-replace-signed-date.md) followed.
 
+**Second fix.** In 0.5.0 only objects and tags had dates. From feature level 6, parts, uploads, buckets and settings have them too.
+
+| Queued request | What it undid |
+|---|---|
+| UploadPart | A confirmed part of that number, so the completion got `InvalidPart` |
+| Abort, completion | Confirmed parts that it did not list |
+| DeleteBucket | Uploads with their parts, CORS rules, or a later CreateBucket. Never an object |
+| CreateBucket; a change of CORS rules | A later deletion; a later change |
+
+`queued_mutation_discards_no_part_that_its_signer_signed_later` and `queued_bucket_operation_undoes_none_that_its_signer_signed_later` show each
+old outcome at level 5. All four cases of `test_request_that_was_signed_before_a_newer_part_is_refused` fail on 0.5.0.
+It costs about 12 bytes per part and upload, and a marker per client and changed bucket or setting. The 503 for a shared or corrected clock now covers these requests.
+
 **Open.** The newer write is from another client, is presigned, or is signed under 2 s later. For another client the earlier argument
-holds: no gateway can tell. Parts, aborts and bucket operations store no date; that was not tried. **Expected failure:** `queued_write_of_another_client`.
+holds: no gateway can tell. **Expected failure:** `queued_write_of_another_client`.

@@ -44,6 +44,25 @@ def test_refusal_outlasts_the_deletion_of_the_bucket(cluster, raw, s3, bucket):
     assert list_keys(s3, bucket) == []
 
 
+@pytest.mark.parametrize("operation", ["part", "abort", "completion", "bucket deletion"])
+def test_request_that_was_signed_before_a_newer_part_is_refused(cluster, raw, s3, bucket, operation):
+    queued, name = create_earlier_client(cluster, 60), {"Bucket": bucket, "Key": "key"}
+    upload_id = s3.create_multipart_upload(**name)["UploadId"]
+    path = f"/{bucket}/key?uploadId={upload_id}"
+    for number in [1, 2]:
+        assert raw.send_signed("PUT", f"{path}&partNumber={number}", body=b"newer").status == 200
+    parts = s3.list_parts(**name, UploadId=upload_id)["Parts"]
+    first_part = f"<Part><PartNumber>1</PartNumber><ETag>{parts[0]['ETag']}</ETag></Part>"
+    method, target, body = {
+        "part": ("PUT", f"{path}&partNumber=2", "older"),
+        "abort": ("DELETE", path, ""),
+        "completion": ("POST", path, f"<CompleteMultipartUpload>{first_part}</CompleteMultipartUpload>"),
+        "bucket deletion": ("DELETE", f"/{bucket}", ""),
+    }[operation]
+    assert queued.send_signed(method, target, body=body.encode()).outcome == (503, "ServiceUnavailable")
+    assert s3.list_parts(**name, UploadId=upload_id)["Parts"] == parts
+
+
 def send_until_acknowledged(send_request, expected_status=200):
     """Repeat a refusal that a stall of the machine has caused. One for a date would persist."""
     assert any(send_request().status == expected_status for _ in range(3))

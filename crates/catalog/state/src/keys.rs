@@ -21,6 +21,10 @@ enum MarkerKind {
     ReplacedDate = 5,
     /// From feature level 5, instead of `DeletedObject`.
     HashedDeletedObject = 9,
+    /// From feature level 6: like `ReplacedDate`, for a part.
+    ReplacedPartDate = 10,
+    /// From feature level 6: a signer's latest date for a bucket's name or for a setting.
+    BucketDate = 11,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,8 +125,21 @@ impl Key {
 
     /// Has a hash instead of `key`, so that a deletion still frees more than it adds.
     pub fn for_date_marker(bucket: BucketNumber, key: &str, signer: u32) -> Self {
-        let hash = blake3::hash(Self::for_object(bucket, key).add_integer(signer).as_bytes());
-        Self::from_integer(MarkerKind::ReplacedDate as u8).add_bytes(&hash.as_bytes()[..16])
+        Self::for_object(bucket, key).hash_with_signer(MarkerKind::ReplacedDate, signer)
+    }
+
+    pub fn for_part_date_marker(part_key: &Self, signer: u32) -> Self {
+        (part_key.clone()).hash_with_signer(MarkerKind::ReplacedPartDate, signer)
+    }
+
+    /// `row_key` is the key of a bucket or a setting.
+    pub fn for_bucket_date_marker(row_key: &Self, signer: u32) -> Self {
+        (row_key.clone()).hash_with_signer(MarkerKind::BucketDate, signer)
+    }
+
+    fn hash_with_signer(self, kind: MarkerKind, signer: u32) -> Self {
+        let hash = blake3::hash(self.add_integer(signer).as_bytes());
+        Self::from_integer(kind as u8).add_bytes(&hash.as_bytes()[..16])
     }
 
     pub fn for_bucket_marker(hospital: HospitalId, bucket: &str) -> Self {

@@ -198,6 +198,9 @@ pub(crate) struct UploadRecord {
     /// Segments of all parts.
     #[n(4)]
     pub segment_count: u32,
+    /// The signed date of its creation. `None` below feature level 6.
+    #[n(5)]
+    pub signature: Option<SignatureDate>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -208,6 +211,9 @@ pub(crate) struct PartRecord {
     pub start: CommitIndex,
     #[n(2)]
     pub segments: Vec<SegmentKey>,
+    /// The latest date from the last signer that wrote the part. `None` below feature level 6.
+    #[n(3)]
+    pub signature: Option<SignatureDate>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]
@@ -282,4 +288,7 @@ pub(crate) struct MarkerRecord {
     /// The marker number of a deleted bucket. `None` below feature level 5.
     #[n(3)]
     pub marker_number: Option<BucketNumber>,
+    /// As in `ObjectRecord`, for the signer of a replaced date. `None` below feature level 6.
+    #[n(4)]
+    pub date_before_tags: Option<SignatureDate>,
 }

@@ -6,7 +6,7 @@ use crate::keys::Key;
 use crate::records::{BucketNumber, BucketRecord, MarkerRecord, WriteOrder};
 use crate::tables::{BUCKETS, MARKERS, OBJECTS, SETTINGS, UPLOADS};
 use bytes::Bytes;
-use coravel_protocol::command::{Refusal, SettingName};
+use coravel_protocol::command::{Refusal, SettingName, SignatureDate};
 use coravel_protocol::query::Setting;
 use coravel_types::CommitIndex;
 use std::collections::btree_map::Entry;
@@ -52,8 +52,10 @@ impl Batch<'_> {
             if self.has_strict_ordering() {
                 self.advance_marker(request, &marker_key)?;
             }
+            self.advance_signed_date(request, &key)?;
             return Err(Refusal::BucketExists.into());
         }
+        request.check_follows_date(self.find_signed_date(request, &key)?)?;
         let marker = self.find_marker(request, &marker_key)?;
         if let Some(deletion) = marker.map(|marker| marker.order) {
             request.check_backdated_index(deletion.start)?;
@@ -80,6 +82,7 @@ impl Batch<'_> {
             inherited_marker_number: marker.and_then(|marker| marker.marker_number),
         };
         Arc::make_mut(&mut self.state.bucket_counts).insert(hospital, bucket_count + 1);
+        self.advance_signed_date(request, &key)?;
         Ok(self.tables.insert(BUCKETS, &key, &record)?)
     }
 
@@ -104,7 +107,9 @@ impl Batch<'_> {
         let marker_key = Key::for_bucket_marker(request.hospital, bucket);
         if self.has_strict_ordering() {
             self.check_follows_marker(request, &marker_key)?;
+            request.check_follows_date(self.find_signed_date(request, &key)?)?;
             for (_, upload) in &uploads {
+                request.check_follows_date(upload.signature)?;
                 request.check_follows_commit(upload.created_at)?;
                 self.check_discarded_parts(request, upload, &[])?;
             }
@@ -116,6 +121,7 @@ impl Batch<'_> {
             self.discard_upload(request.hospital, &key, &upload)?;
         }
         self.tables.remove(BUCKETS, &key)?;
+        self.advance_signed_date(request, &key)?;
         let bucket_counts = Arc::make_mut(&mut self.state.bucket_counts);
         bucket_counts
             .entry(request.hospital)
@@ -149,6 +155,30 @@ impl Batch<'_> {
         self.add_marker(key, order)
     }
 
+    /// Returns the latest date of the request's signer for the bucket or setting at `row_key`.
+    fn find_signed_date(
+        &self,
+        request: &Request,
+        row_key: &Key,
+    ) -> StateResult<Option<SignatureDate>> {
+        let Some(signature) = request.signature else {
+            return Ok(None);
+        };
+        let key = Key::for_bucket_date_marker(row_key, signature.date.signer);
+        let date = (self.tables.get(MARKERS, &key)?).and_then(|marker| marker.order.signature);
+        Ok(date.filter(|date| date.unix_s <= signature.max_unix_s))
+    }
+
+    fn advance_signed_date(&mut self, request: &Request, row_key: &Key) -> StateResult<()> {
+        if let Some(date) = self.get_storable_date(request)
+            && (self.find_signed_date(request, row_key)?).is_none_or(|it| it.unix_s < date.unix_s)
+        {
+            let key = Key::for_bucket_date_marker(row_key, date.signer);
+            self.insert_marker(&key, &self.build_date_marker(date))?;
+        }
+        Ok(())
+    }
+
     fn check_follows_marker(&self, request: &Request, key: &Key) -> RequestResult<()> {
         if let Some(marker) = self.find_marker(request, key)? {
             request.check_follows_mutation(marker.order.start)?;
@@ -171,6 +201,7 @@ impl Batch<'_> {
         if current.map(|setting| setting.revision) != expected_revision {
             return Err(Refusal::PreconditionFailed.into());
         }
+        request.check_follows_date(self.find_signed_date(request, &key)?)?;
         let revision = self.get_index();
         if self.has_strict_ordering() {
             let marker_key = Key::for_setting_marker(request.hospital, name);
@@ -184,6 +215,10 @@ impl Batch<'_> {
         } else {
             // A removed setting leaves no marker, so its removal may be the latest commit.
             request.check_backdated_index(expected_revision.unwrap_or(revision))?;
+        }
+        self.advance_signed_date(request, &key)?;
+        if let Some(bucket) = &name.bucket {
+            self.advance_signed_date(request, &Key::for_bucket(request.hospital, bucket))?;
         }
         match sealed.clone() {
             Some(sealed) => (self.tables).insert(SETTINGS, &key, &Setting { revision, sealed })?,

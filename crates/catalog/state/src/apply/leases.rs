@@ -116,6 +116,7 @@ impl Batch<'_> {
             recorded_at: self.get_index(),
             version_times: None,
             marker_number: None,
+            date_before_tags: None,
         };
         (self.tables).insert(MARKERS, &Key::for_expired_lease_marker(number), &marker)
     }

@@ -68,14 +68,22 @@ pub(super) struct KeyChange {
     dates: KeyDates,
 }
 
-/// The signed dates of a key after a mutation.
-struct KeyDates {
-    /// The date for the key's row.
-    last: Option<SignatureDate>,
-    /// The signer's date before the mutation, with a `unix_s` of 0 if it had none.
+/// The signed dates in the row of a key or a part.
+pub(super) struct StoredDates {
+    pub last: Option<SignatureDate>,
+    pub before_tags: Option<SignatureDate>,
+}
+
+/// The signed dates of a key or a part after a mutation.
+#[derive(Default)]
+pub(super) struct KeyDates {
+    /// The date for its row.
+    pub last: Option<SignatureDate>,
+    /// The signer's date before the mutation and its latest changes of the tags, with a `unix_s` of
+    /// 0 if it had none.
     previous: Option<SignatureDate>,
-    /// The date of another signer that `last` replaces, and the key of its marker.
-    replaced: Option<(Key, SignatureDate)>,
+    /// The marker for the date of another signer that `last` replaces.
+    replaced: Option<(Key, MarkerRecord)>,
 }
 
 impl Request {
@@ -95,6 +103,18 @@ impl Request {
     /// Like `check_follows_mutation`, for a row that stores only the index of its commit.
     pub(super) fn check_follows_commit(&self, commit_index: CommitIndex) -> Result<(), Refusal> {
         self.check_follows_mutation(CommitIndex(commit_index.0.saturating_sub(1)))
+    }
+
+    /// Refuses the mutation if its signer signed `date`, whose effect it discards, after its deadline.
+    pub(super) fn check_follows_date(&self, date: Option<SignatureDate>) -> Result<(), Refusal> {
+        if let (Some(signature), Some(date)) = (self.signature, date)
+            && date.signer == signature.date.signer
+            && date.unix_s > signature.deadline_unix_s
+            && date.unix_s <= signature.max_unix_s
+        {
+            return Err(Refusal::SignedTooEarly);
+        }
+        Ok(())
     }
 
     /// Returns whether the mutation is ordered before the last change of what it writes, which has
@@ -150,6 +170,16 @@ impl Batch<'_> {
 
     pub(super) fn has_strict_recovery(&self) -> bool {
         self.state.map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY
+    }
+
+    pub(super) fn has_strict_restore(&self) -> bool {
+        self.state.map.membership.feature_level >= FeatureLevel::STRICT_RESTORE
+    }
+
+    /// Returns the date that an upload, a part, a bucket or a setting stores for `request`.
+    pub(super) fn get_storable_date(&self, request: &Request) -> Option<SignatureDate> {
+        let signature = request.signature?;
+        self.has_strict_restore().then_some(signature.date)
     }
 
     pub(super) fn put_object(
@@ -225,8 +255,13 @@ impl Batch<'_> {
         }
         // The gateway may have looked up `version` long after the request arrived.
         request.check_backdated_index(record.order.start)?;
-        let dates =
-            self.check_signature_date(request, bucket, &name.key, record.order.signature, None)?;
+        let stored = StoredDates {
+            last: record.order.signature,
+            before_tags: record.date_before_tags,
+        };
+        let build_key =
+            |signer| Key::for_date_marker(bucket.get_marker_number(), &name.key, signer);
+        let dates = self.check_signature_date(request, build_key, stored, false)?;
         if self.are_tags_locked(&record) {
             return Err(Refusal::TagsLocked.into());
         }
@@ -245,61 +280,68 @@ impl Batch<'_> {
         Ok(())
     }
 
-    /// Refuses the mutation if its signer signed a change of `key` after its deadline. `last` is the
-    /// date in the key's row. The clocks of different signers are not comparable.
-    /// A mutation that keeps the tags passes the row's `date_before_tags`.
-    fn check_signature_date(
+    /// Refuses the mutation if its signer signed a change of the row after its deadline. Changes of
+    /// the tags are ignored if it `keeps_tags`. The clocks of different signers are not comparable.
+    /// `build_key` returns the key of a signer's marker for the row.
+    pub(super) fn check_signature_date(
         &self,
         request: &Request,
-        bucket: BucketRecord,
-        key: &str,
-        last: Option<SignatureDate>,
-        date_before_tags: Option<SignatureDate>,
+        build_key: impl Fn(u32) -> Key,
+        stored: StoredDates,
+        keeps_tags: bool,
     ) -> RequestResult<KeyDates> {
         let Some(signature) = request.signature else {
             return Ok(KeyDates {
-                last,
-                previous: None,
-                replaced: None,
+                last: stored.last,
+                ..KeyDates::default()
             });
         };
         let mut date = signature.date;
-        let build_key = |signer| Key::for_date_marker(bucket.get_marker_number(), key, signer);
-        let previous = match last {
+        let (previous, before_tags) = match stored.last {
             Some(last) if last.signer != date.signer => {
                 let marker = self.tables.get(MARKERS, &build_key(date.signer))?;
-                marker.and_then(|marker| marker.order.signature)
+                marker.map_or((None, None), |it| (it.order.signature, it.date_before_tags))
             }
-            last => last,
+            last => (last, stored.before_tags),
         };
-        let previous = previous.filter(|it| it.unix_s <= signature.max_unix_s);
-        if let Some(previous) = previous {
-            let date_before_tags = date_before_tags
-                .filter(|it| it.signer == date.signer && it.unix_s <= previous.unix_s);
-            if date_before_tags.unwrap_or(previous).unix_s > signature.deadline_unix_s {
-                return Err(Refusal::SignedTooEarly.into());
-            }
-            date.unix_s = date.unix_s.max(previous.unix_s);
-        }
+        let previous = previous
+            .filter(|it| it.unix_s <= signature.max_unix_s)
+            .unwrap_or(SignatureDate { unix_s: 0, ..date });
+        let before_tags = before_tags
+            .filter(|it| it.signer == date.signer && it.unix_s <= previous.unix_s)
+            .unwrap_or(previous);
+        request.check_follows_date(Some(if keeps_tags { before_tags } else { previous }))?;
+        date.unix_s = date.unix_s.max(previous.unix_s);
         let min_unix_s = signature.date.unix_s.saturating_sub(MAX_DATE_DIFFERENCE_S);
-        let replaced = last.filter(|last| last.signer != date.signer && last.unix_s >= min_unix_s);
+        let replaced =
+            (stored.last).filter(|last| last.signer != date.signer && last.unix_s >= min_unix_s);
+        let replaced = replaced.map(|replaced| {
+            let marker = MarkerRecord {
+                date_before_tags: stored.before_tags.filter(|_| self.has_strict_restore()),
+                ..self.build_date_marker(replaced)
+            };
+            (build_key(replaced.signer), marker)
+        });
         Ok(KeyDates {
             last: Some(date),
-            previous: previous.or(Some(SignatureDate { unix_s: 0, ..date })),
-            replaced: replaced.map(|replaced| (build_key(replaced.signer), replaced)),
+            previous: Some(before_tags),
+            replaced,
         })
     }
 
-    fn save_replaced_date(&mut self, dates: &KeyDates) -> StateResult<()> {
-        let Some((key, date)) = &dates.replaced else {
-            return Ok(());
-        };
+    pub(super) fn save_replaced_date(&mut self, dates: &KeyDates) -> StateResult<()> {
+        match &dates.replaced {
+            Some((key, marker)) => self.insert_marker(key, marker),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn build_date_marker(&self, date: SignatureDate) -> MarkerRecord {
         // A start of 0 leaves the marker horizon, which concerns deletions, unchanged.
-        let order = WriteOrder {
-            signature: Some(*date),
+        self.build_marker(WriteOrder {
+            signature: Some(date),
             ..WriteOrder::default()
-        };
-        self.add_marker(key, order)
+        })
     }
 
     fn are_tags_locked(&self, record: &ObjectRecord) -> bool {
@@ -336,11 +378,13 @@ impl Batch<'_> {
                     (Some(marker.order), marker.version_times)
                 }),
         };
-        let last_date = last_order.and_then(|last| last.signature);
         let keeps_tags = matches!(precondition, Precondition::Unmodified { .. });
-        let date_before_tags =
-            (current.as_ref().filter(|_| keeps_tags)).and_then(|current| current.date_before_tags);
-        let dates = self.check_signature_date(request, bucket, key, last_date, date_before_tags)?;
+        let stored = StoredDates {
+            last: last_order.and_then(|last| last.signature),
+            before_tags: current.as_ref().and_then(|it| it.date_before_tags),
+        };
+        let build_key = |signer| Key::for_date_marker(bucket.get_marker_number(), key, signer);
+        let dates = self.check_signature_date(request, build_key, stored, keeps_tags)?;
         let order = WriteOrder {
             start: request.order_index,
             // A backdated mutation may be older than those that it would overtake.
@@ -488,6 +532,7 @@ impl Batch<'_> {
             recorded_at: self.get_index(),
             version_times: None,
             marker_number: None,
+            date_before_tags: None,
         }
     }
 

@@ -1,6 +1,6 @@
 //! Multipart uploads.
 
-use super::objects::ObjectWrite;
+use super::objects::{KeyDates, ObjectWrite, StoredDates};
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
@@ -30,6 +30,7 @@ impl Batch<'_> {
             created_unix_ms,
             sealed_attributes: sealed_attributes.clone(),
             segment_count: 0,
+            signature: self.get_storable_date(request),
         };
         self.add_name(request, bucket, &name.key)?;
         let queue_key = build_queue_key(&key, &upload);
@@ -49,6 +50,16 @@ impl Batch<'_> {
         let new_segments = self.check_segments(request, part, 0)?;
         let part_key = Key::for_part(upload.created_at, part_number);
         let current = self.tables.get(PARTS, &part_key)?;
+        let dates = if self.has_strict_restore() {
+            let stored = StoredDates {
+                last: current.as_ref().and_then(|current| current.signature),
+                before_tags: None,
+            };
+            let build_key = |signer| Key::for_part_date_marker(&part_key, signer);
+            self.check_signature_date(request, build_key, stored, false)?
+        } else {
+            KeyDates::default()
+        };
         let is_overtaken = match &current {
             Some(current) => request.check_overtaken(current.start)?,
             None => false,
@@ -73,7 +84,9 @@ impl Batch<'_> {
             summary: part.manifest.summary.clone(),
             start: request.order_index,
             segments,
+            signature: dates.last,
         };
+        self.save_replaced_date(&dates)?;
         Ok(self.tables.insert(PARTS, &part_key, &record)?)
     }
 
@@ -166,6 +179,7 @@ impl Batch<'_> {
         for (_, part) in self.tables.list_rows(PARTS, &prefix, usize::MAX)? {
             if kept_versions.next_if_eq(&part.summary.version).is_none() {
                 request.check_follows_mutation(part.start)?;
+                request.check_follows_date(part.signature)?;
             }
         }
         Ok(())

@@ -184,13 +184,13 @@ define_frozen! {
         created_unix_ms: u64,
         sealed_attributes: Bytes,
         segment_count: u32,
-    }
+    } with { signature: None }
 
     struct PartRecord => live::PartRecord {
         summary: ManifestSummary,
         start: CommitIndex,
         segments: Vec<SegmentKey>,
-    }
+    } with { signature: None }
 
     struct NameRecord => live::NameRecord {
         bucket: BucketNumber,
@@ -213,5 +213,5 @@ define_frozen! {
     struct MarkerRecord => live::MarkerRecord {
         order: WriteOrder,
         recorded_at: CommitIndex,
-    } with { version_times: None, marker_number: None }
+    } with { version_times: None, marker_number: None, date_before_tags: None }
 }

@@ -626,28 +626,127 @@ fn date_of_tags_does_not_refuse_a_replacement_that_keeps_them() {
 }
 
 #[test]
-#[should_panic = "known issue: SignedTooEarly"]
 fn tags_of_two_signers_do_not_refuse_a_replacement() {
-    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
-    let original = harness.put_object("a");
-    for signer in [1, 2] {
-        mutate_signed(
-            &mut harness,
-            signer,
-            120,
-            build_set_tags(&original, "newer"),
-        )
-        .unwrap();
+    for (level, unix_s, expected) in [
+        (FeatureLevel::STRICT_RESTORE, 110, Ok(())),
+        (
+            FeatureLevel::STRICT_RESTORE,
+            90,
+            Err(Refusal::SignedTooEarly),
+        ),
+        (
+            FeatureLevel::STRICT_RECOVERY,
+            110,
+            Err(Refusal::SignedTooEarly),
+        ),
+    ] {
+        for change_count in 2..=4 {
+            let mut harness = Harness::with_level(level);
+            let original = harness.build_object(&[0]);
+            let put = build_put("a", &original, Precondition::None);
+            mutate_signed(&mut harness, 1, 100, put).unwrap();
+            for &signer in &[1, 2, 1, 2][..change_count] {
+                let operation = build_set_tags(&original, "newer");
+                mutate_signed(&mut harness, signer, 120, operation).unwrap();
+            }
+            let response = harness.run_query(CALLER, build_lookup("a")).unwrap();
+            let precondition = Precondition::Unmodified {
+                version: original.manifest.summary.version,
+                tags_revision: response.tags_revision,
+            };
+            let copy = build_put("a", &harness.build_object(&[0]), precondition);
+            assert_eq!(mutate_signed(&mut harness, 1, unix_s, copy), expected);
+            let deletion = build_delete("a", Precondition::None);
+            let outcome = mutate_signed(&mut harness, 1, 115, deletion);
+            assert_eq!(outcome, Err(Refusal::SignedTooEarly));
+        }
     }
-    let precondition = Precondition::Unmodified {
-        version: original.manifest.summary.version,
-        tags_revision: harness
-            .run_query(CALLER, build_lookup("a"))
-            .unwrap()
-            .tags_revision,
+}
+
+/// `prepare` returns a queued operation, and a newer one that it would undo. Level 5 must keep the
+/// outcome that release 0.5 gives it.
+fn check_signed_date_from_level_6(prepare: impl Fn(&mut Harness) -> (Operation, Operation)) {
+    for (level, signer, unix_s, is_refused) in [
+        (FeatureLevel::STRICT_RECOVERY, 1, 4998, false),
+        (FeatureLevel::STRICT_RESTORE, 1, 4998, true),
+        (FeatureLevel::STRICT_RESTORE, 1, 4999, false),
+        (FeatureLevel::STRICT_RESTORE, 2, 4998, false),
+        // The stored date exceeds `max_unix_s`.
+        (FeatureLevel::STRICT_RESTORE, 1, 100, false),
+    ] {
+        let mut harness = Harness::with_level(level);
+        let (queued, newer) = prepare(&mut harness);
+        let outcome = mutate_signed(&mut harness, 1, 5000, newer);
+        assert!(matches!(outcome, Ok(()) | Err(Refusal::BucketExists)));
+        let mut outcome = mutate_signed(&mut harness, signer, unix_s, queued.clone());
+        if is_refused {
+            assert_eq!(outcome, Err(Refusal::SignedTooEarly), "{queued:?}");
+            outcome = mutate_signed(&mut harness, signer, 5000, queued);
+        }
+        assert_eq!(outcome, Ok(()));
+    }
+}
+
+#[test]
+fn queued_mutation_discards_no_part_that_its_signer_signed_later() {
+    for case_index in 0..4 {
+        check_signed_date_from_level_6(|harness| {
+            (harness.mutate_now(build_create_upload("a", UPLOAD))).unwrap();
+            let parts = [1, 2, 2].map(|number| (number, harness.build_object(&[0])));
+            (harness.mutate_now(build_put_part("a", UPLOAD, &parts[0]))).unwrap();
+            let operations = [
+                build_put_part("a", UPLOAD, &parts[1]),
+                Operation::AbortUpload {
+                    name: build_name("a"),
+                    upload: UPLOAD,
+                },
+                build_complete("a", UPLOAD, &parts[..1], &harness.build_object(&[0])),
+                Operation::DeleteBucket {
+                    bucket: BUCKET.into(),
+                },
+            ];
+            let newer = build_put_part("a", UPLOAD, &parts[2]);
+            (operations[case_index].clone(), newer)
+        });
+    }
+}
+
+#[test]
+fn date_of_a_part_outlasts_another_signer_and_refuses_no_completion_that_keeps_it() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
+    (harness.mutate_now(build_create_upload("a", UPLOAD))).unwrap();
+    let parts = [1; 3].map(|number| (number, harness.build_object(&[0])));
+    let outcomes = [(0, 1, 100), (1, 2, 100), (2, 1, 90)].map(|(index, signer, unix_s)| {
+        let operation = build_put_part("a", UPLOAD, &parts[index]);
+        mutate_signed(&mut harness, signer, unix_s, operation)
+    });
+    assert_eq!(outcomes, [Ok(()), Ok(()), Err(Refusal::SignedTooEarly)]);
+    let completion = build_complete("a", UPLOAD, &parts[1..2], &harness.build_object(&[0]));
+    assert_eq!(mutate_signed(&mut harness, 2, 90, completion), Ok(()));
+}
+
+#[test]
+fn queued_bucket_operation_undoes_none_that_its_signer_signed_later() {
+    let creation = Operation::CreateBucket {
+        bucket: BUCKET.into(),
+        created_unix_ms: 0,
     };
-    let copy = build_put("a", &harness.build_object(&[0]), precondition);
-    mutate_signed(&mut harness, 1, 110, copy).expect("known issue");
+    let deletion = Operation::DeleteBucket {
+        bucket: BUCKET.into(),
+    };
+    for operations in [
+        (deletion.clone(), creation.clone()),
+        (deletion.clone(), build_create_upload("a", UPLOAD)),
+        (deletion.clone(), build_set_setting(Some("rules"))),
+        (creation.clone(), deletion.clone()),
+        (build_set_setting(Some("rules")), build_set_setting(None)),
+    ] {
+        check_signed_date_from_level_6(|_| operations.clone());
+    }
+    check_signed_date_from_level_6(|harness| {
+        harness.mutate_now(deletion.clone()).unwrap();
+        (deletion.clone(), creation.clone())
+    });
 }
 
 #[test]
