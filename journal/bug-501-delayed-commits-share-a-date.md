@@ -20,6 +20,20 @@ of one leader. A date condition treats a weak date as changed. A comparison with
 
 **Cost.** About 6 bytes per object and delete marker. Until its next overwrite, an object with a weak date gives 200 and 412 for its own `Last-Modified`.
 
-**Open.** Two sequential writes of one second keep a date that satisfies conditions, also if the second commit stalls after the leader has proposed it.
-Marking every shared date would end that, but then a plain PUT, PUT, HEAD and GET with `If-Unmodified-Since` would get 412 for as long as the version exists.
-**Expected failure:** `sequential_versions_of_one_second_differ_for_date_conditions`.
+**Third fix.** Two sequential writes of one second still gave a stale 304, and let a resumed download join both versions. From feature level 6 the
+catalog marks every shared date. `If-Modified-Since` treats it as changed, and so does `If-Unmodified-Since` with a range or `partNumber`.
+
+**Tests.** `sequential_versions_of_one_second_have_a_shared_date_from_level_6`, and `test_shared_dates.py`, whose four `confirms_no` cases fail on 0.5.0.
+
+**Cost.** Until its next overwrite, such an object is sent again to a cache that revalidates by date, and a download that resumes by date must start over.
+
+**Open.** `If-Unmodified-Since` with the first version's date accepts a read or copy of the whole second one. That returns the latest version, and no mix.
+The holders of both versions send the same request, so an exact answer needs different dates:
+
+| Rejected | Why |
+|---|---|
+| 412 for the whole object too | PUT, PUT, HEAD and a conditional GET would fail for as long as the version exists, as in [bug 775](bug-775-clock-offset-weak-date.md) |
+| Date the second version in the next second | A busy key moves into the future, and `aws s3 sync` [skips changes](bug-023-clock-skew.md) of a key with a future date |
+| Delay its commit until the next second | One write per key and second |
+
+**Expected failure:** `test_sequential_versions_have_different_dates`.

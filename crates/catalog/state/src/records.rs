@@ -157,6 +157,9 @@ pub(crate) struct ObjectRecord {
     /// follows. `None` below feature level 5.
     #[n(12)]
     pub date_before_tags: Option<SignatureDate>,
+    /// As in `LookupResponse`. False is stored as `None`.
+    #[n(13)]
+    pub is_date_shared: Option<bool>,
 }
 
 impl ObjectRecord {

@@ -136,6 +136,10 @@ pub struct LookupResponse {
     /// `None` means false.
     #[n(4)]
     pub is_date_weak: Option<bool>,
+    /// Whether the key's previous version had the same `Last-Modified`. `None` means false, or a
+    /// commit below feature level 6.
+    #[n(5)]
+    pub is_date_shared: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -40,7 +40,7 @@ pub use coravel_segment::{
 pub use error::{ClientError, ErrorKind, Result};
 pub use inspection::{ObjectReport, ProjectionReport, ProjectionState, SegmentReport};
 pub use multipart::{PartList, StoredPart, UploadInfo};
-pub use objects::{ListedObject, ObjectInfo, StoredObject, Tags};
+pub use objects::{DateStrength, ListedObject, ObjectInfo, StoredObject, Tags};
 pub use ordering::ORDERING_TOLERANCE;
 pub use read::{ObjectReader, OpenObject};
 pub use requester::{Requester, SignedHeader, run_for_requester, run_with_signed_header};

@@ -37,6 +37,16 @@ pub struct ListedObject {
     pub is_authentic: bool,
 }
 
+/// How well a version's `Last-Modified` identifies it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DateStrength {
+    Unique,
+    /// An earlier version had the same date, and was replaced within that second.
+    Shared,
+    /// An earlier version with the same date may have been current after that second.
+    Weak,
+}
+
 /// The version of an object that was current at its lookup.
 #[derive(Clone, Debug)]
 pub struct StoredObject {
@@ -44,7 +54,7 @@ pub struct StoredObject {
     /// The error is their key, which the keyring lacks. It may differ from the manifest's.
     tags: std::result::Result<Tags, KeyId>,
     tags_revision: CommitIndex,
-    is_date_weak: bool,
+    date_strength: DateStrength,
 }
 
 #[derive(Debug)]
@@ -113,9 +123,8 @@ impl StoredObject {
             .map_err(|&id| SealError::UnknownKey(id))?)
     }
 
-    /// Whether a client may hold an earlier version with the same `Last-Modified`.
-    pub fn has_weak_date(&self) -> bool {
-        self.is_date_weak
+    pub fn get_date_strength(&self) -> DateStrength {
+        self.date_strength
     }
 
     pub fn get_segments(&self) -> &[ManifestSegment] {
@@ -194,7 +203,11 @@ impl Client {
                 tags => Ok(tags?.unwrap_or_default()),
             },
             tags_revision: response.tags_revision,
-            is_date_weak: response.is_date_weak == Some(true),
+            date_strength: match (response.is_date_weak, response.is_date_shared) {
+                (Some(true), _) => DateStrength::Weak,
+                (_, Some(true)) => DateStrength::Shared,
+                _ => DateStrength::Unique,
+            },
         })
     }
 

@@ -51,6 +51,7 @@ impl ObjectWrite<'_> {
             committed_at: None,
             is_date_weak: None,
             date_before_tags: None,
+            is_date_shared: None,
         }
     }
 }
@@ -418,18 +419,9 @@ impl Batch<'_> {
         })
     }
 
-    /// Returns whether a version shares its second with the key's last version, which may have been
+    /// Returns whether the key's last version, whose second a new version shares, may have been
     /// current for a second or more. Only sequential commits of one leader exclude that.
-    fn has_weak_date(
-        &self,
-        request: &Request,
-        last: VersionTimes,
-        modified_unix_ms: u64,
-    ) -> StateResult<bool> {
-        let second = modified_unix_ms / HTTP_DATE_RESOLUTION_MS;
-        if second != last.modified_unix_ms / HTTP_DATE_RESOLUTION_MS {
-            return Ok(false);
-        }
+    fn has_weak_date(&self, request: &Request, last: VersionTimes) -> StateResult<bool> {
         let Some(last_index) = last
             .committed_at
             .filter(|&index| index <= request.order_index)
@@ -463,9 +455,11 @@ impl Batch<'_> {
         record.committed_at = self.has_strict_recovery().then(|| self.get_index());
         if let Some(last) = change.last_times
             && self.has_strict_recovery()
-            && self.has_weak_date(request, last, record.summary.modified_unix_ms)?
+            && last.modified_unix_ms / HTTP_DATE_RESOLUTION_MS
+                == record.summary.modified_unix_ms / HTTP_DATE_RESOLUTION_MS
         {
-            record.is_date_weak = Some(true);
+            record.is_date_weak = self.has_weak_date(request, last)?.then_some(true);
+            record.is_date_shared = self.has_strict_restore().then_some(true);
         }
         self.tables.insert(OBJECTS, key, &record)
     }

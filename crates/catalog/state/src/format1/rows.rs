@@ -175,7 +175,8 @@ define_frozen! {
         tags_locked_until_unix_ms: None,
         committed_at: None,
         is_date_weak: None,
-        date_before_tags: None
+        date_before_tags: None,
+        is_date_shared: None
     }
 
     struct UploadRecord => live::UploadRecord {

@@ -101,6 +101,7 @@ impl View {
             sealed_tags: record.sealed_tags,
             tags_revision: record.tags_start,
             is_date_weak: record.is_date_weak,
+            is_date_shared: record.is_date_shared,
             map_version: self.state.map.version,
         })
     }

@@ -97,10 +97,20 @@ fn date_of_overlapping_commits_is_weak_for_all_versions_of_their_second() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn sequential_versions_of_one_second_differ_for_date_conditions() {
-    let mut harness = Harness::with_level(FeatureLevel::STRICT_RECOVERY);
-    put_version(&mut harness, 500_200, 500_210).unwrap();
-    let outcome = put_version(&mut harness, 500_300, 500_310);
-    assert!(outcome.is_err() || has_weak_date(&harness), "known issue");
+fn sequential_versions_of_one_second_have_a_shared_date_from_level_6() {
+    for (level, expected) in [
+        (FeatureLevel::STRICT_RECOVERY, None),
+        (FeatureLevel::STRICT_RESTORE, Some(true)),
+    ] {
+        let mut harness = Harness::with_level(level);
+        let flags = [500_200, 500_300, 501_000, 501_100].map(|unix_ms| {
+            if unix_ms > 501_000 {
+                (harness.mutate_now(build_delete("a", Precondition::None))).unwrap();
+            }
+            put_version(&mut harness, unix_ms, unix_ms + 10).unwrap();
+            let response = harness.run_query(CALLER, build_lookup("a")).unwrap();
+            response.is_date_shared
+        });
+        assert_eq!(flags, [None, expected, None, expected]);
+    }
 }

@@ -3,7 +3,9 @@
 use super::attributes::{convert_etag, convert_time};
 use crate::error::{IntoS3Result, convert_client_error, create_conflict_error};
 use crate::http::{get_header_text, parse_http_date};
-use coravel_client::{Client, ClientError, ObjectInfo, ObjectName, Precondition, Refusal};
+use coravel_client::{
+    Client, ClientError, DateStrength, ObjectInfo, ObjectName, Precondition, Refusal,
+};
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
 use s3s::dto::{ETag, ETagCondition, Timestamp};
@@ -43,13 +45,20 @@ fn is_modified_since(
 
 /// Evaluates the conditions whose header names start with `prefix`, in the order of RFC 9110.
 /// Returns whether the caller's copy is still current.
+///
+/// A shared date confirms neither a cached copy nor a range, which could be of the earlier version.
+/// A whole object still satisfies `If-Unmodified-Since` with it, so that a restarted download succeeds.
 pub(super) fn check_read_conditions(
     headers: &HeaderMap,
     prefix: &str,
     info: &ObjectInfo,
-    is_date_weak: bool,
+    strength: DateStrength,
+    part_number: Option<i32>,
 ) -> S3Result<bool> {
     let get_name = |suffix| format!("{prefix}{suffix}");
+    let is_date_shared = strength != DateStrength::Unique;
+    let is_date_weak = strength == DateStrength::Weak
+        || (is_date_shared && (part_number.is_some() || headers.contains_key(get_name("range"))));
     let has_changed = match_etag(headers, &get_name("if-match"), info, false)
         .map(|is_match| !is_match)
         .or_else(|| {
@@ -64,8 +73,13 @@ pub(super) fn check_read_conditions(
         return Err(s3_error!(PreconditionFailed, "the object has changed"));
     }
     let is_current = match_etag(headers, &get_name("if-none-match"), info, true).or_else(|| {
-        is_modified_since(headers, &get_name("if-modified-since"), info, is_date_weak)
-            .map(|modified| !modified)
+        is_modified_since(
+            headers,
+            &get_name("if-modified-since"),
+            info,
+            is_date_shared,
+        )
+        .map(|modified| !modified)
     });
     Ok(is_current == Some(true))
 }

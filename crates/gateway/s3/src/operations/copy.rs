@@ -53,7 +53,8 @@ async fn open_source<T>(
         &request.headers,
         "x-amz-copy-source-",
         object.get_info(),
-        object.has_weak_date(),
+        object.get_date_strength(),
+        None,
     )? {
         return Err(s3_error!(
             PreconditionFailed,

@@ -59,7 +59,7 @@ pub(super) async fn get_object_attributes(
     let name = create_name(&input.bucket, &input.key);
     let object = operations.client.lookup_object(&name).await.into_s3()?;
     let info = object.get_info();
-    enforce_read_conditions(&request, &object)?;
+    enforce_read_conditions(&request, &object, None)?;
     let attributes = &info.attributes;
     let parts = attributes
         .etag

@@ -8,7 +8,7 @@ use super::conditions::{allow_range, check_read_conditions};
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, create_custom_error};
 use crate::http::{RequestState, get_header_text};
-use coravel_client::{ObjectInfo, StoredObject};
+use coravel_client::{DateStrength, ObjectInfo, StoredObject};
 use futures::{StreamExt, stream};
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
@@ -29,8 +29,10 @@ pub(super) async fn get_object(
     let input = &request.input;
     let name = create_name(&input.bucket, &input.key);
     let predict_range = |info: &ObjectInfo| {
-        let is_unmodified = check_read_conditions(&request.headers, "", info, false).ok()?;
-        let selection = select_range(&request.headers, info, input.part_number).ok()?;
+        let (headers, part_number) = (&request.headers, input.part_number);
+        let is_unmodified =
+            check_read_conditions(headers, "", info, DateStrength::Unique, part_number).ok()?;
+        let selection = select_range(headers, info, part_number).ok()?;
         (!is_unmodified).then(|| selection.unwrap_or(0..info.size))
     };
     let opening = operations.client.open_object(&name, predict_range);
@@ -87,9 +89,10 @@ fn split_user_metadata(info: &ObjectInfo, headers: &mut HeaderMap) -> Option<Met
 pub(super) fn enforce_read_conditions<T>(
     request: &S3Request<T>,
     object: &StoredObject,
+    part_number: Option<i32>,
 ) -> S3Result {
-    let info = object.get_info();
-    if check_read_conditions(&request.headers, "", info, object.has_weak_date())? {
+    let (info, strength) = (object.get_info(), object.get_date_strength());
+    if check_read_conditions(&request.headers, "", info, strength, part_number)? {
         let mut error = S3Error::new(S3ErrorCode::NotModified);
         error.set_headers(create_object_headers(request, info)?);
         return Err(error);
@@ -105,7 +108,7 @@ fn plan_response<T>(
 ) -> S3Result<(Range<u64>, HeaderMap)> {
     let info = object.get_info();
     let mut headers = create_object_headers(request, info)?;
-    enforce_read_conditions(request, object)?;
+    enforce_read_conditions(request, object, part_number)?;
     let selection = select_range(&request.headers, info, part_number)?;
     let range = selection.clone().unwrap_or(0..info.size);
     if selection.is_some() && !range.is_empty() {

@@ -1,0 +1,51 @@
+"""Date conditions on a version whose `Last-Modified` equals that of the version before it."""
+
+import pytest
+
+from cluster import expect_error, wait_until
+
+
+@pytest.fixture
+def shared_date(s3, bucket):
+    def write_version(body):
+        s3.put_object(Bucket=bucket, Key="key", Body=body)
+        return s3.head_object(Bucket=bucket, Key="key")["LastModified"]
+
+    def write_versions():
+        date = write_version(b"older")
+        return write_version(b"newer") == date and date
+
+    return wait_until(write_versions, "two versions of one second", 60)
+
+
+def test_shared_date_confirms_no_cached_copy(s3, bucket, shared_date):
+    assert s3.get_object(Bucket=bucket, Key="key", IfModifiedSince=shared_date)["Body"].read() == b"newer"
+
+
+@pytest.mark.parametrize("selection", [{"Range": "bytes=2-"}, {"PartNumber": 1}])
+def test_shared_date_confirms_no_range(s3, bucket, shared_date, selection):
+    with expect_error("PreconditionFailed"):
+        s3.get_object(Bucket=bucket, Key="key", IfUnmodifiedSince=shared_date, **selection)
+
+
+def test_shared_date_confirms_no_range_of_a_copy_source(s3, bucket, shared_date):
+    name = {"Bucket": bucket, "Key": "key"}
+    part = {**name, "UploadId": s3.create_multipart_upload(**name)["UploadId"], "PartNumber": 1}
+    with expect_error("PreconditionFailed"):
+        s3.upload_part_copy(
+            **part, CopySource=name, CopySourceRange="bytes=2-4", CopySourceIfUnmodifiedSince=shared_date
+        )
+
+
+def test_whole_object_is_unmodified_since_its_own_shared_date(s3, bucket, shared_date):
+    assert s3.get_object(Bucket=bucket, Key="key", IfUnmodifiedSince=shared_date)["Body"].read() == b"newer"
+
+
+@pytest.mark.xfail(reason="known issue", raises=AssertionError)
+def test_sequential_versions_have_different_dates(s3, bucket):
+    dates = set()
+    for _ in range(30):
+        s3.put_object(Bucket=bucket, Key="key")
+        date = s3.head_object(Bucket=bucket, Key="key")["LastModified"]
+        assert date not in dates
+        dates.add(date)
