@@ -14,4 +14,4 @@ registered, and by then it has its share. Deleting the offered copies was not tr
 `registration_lists_a_group_from_before_a_restore_until_it_is_assigned` covers the node. The script passes, with drains and with a replacement.
 
 **Costs.** An optional field in the registration and the map, from feature level 5, and one more map change whenever a node's list changes.
-A node that had copied only a part of its share stays below it until the slot is next balanced. In a restored catalog, a node that lies can double its share of its own slot.
+In a restored catalog, a node that lies can double its share of its own slot.

@@ -9,4 +9,4 @@ in and they fit in the capacity. The monitor also retries them as a mark-out, an
 
 **Tests.** `revoked_node_keeps_its_groups_until_they_fit` and `groups_of_a_revoked_node_move_after_deletions_and_not_to_a_small_node` fail without the fix. The tester's script passes.
 
-**Cost.** If not all groups fit, none is rebuilt until there is space. A registration and `revoke --force` judge by `capacity_bytes`, not by the reported free space.
+**Cost.** Groups that do not fit are not rebuilt until there is space. Since the fix of [bug 845](bug-845-balancing-overfills-nodes.md), the others are.

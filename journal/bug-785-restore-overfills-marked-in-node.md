@@ -11,7 +11,5 @@ The map lists such groups only from feature level 5 and after a restore, so no o
 
 **Tests,** seen to fail without the fix: `nodes_that_are_marked_in_get_the_groups_that_they_store`, `changed_weight_moves_the_groups_that_the_recipient_stores`.
 
-**Limit.** A `node mark-in` before the node has listed its groups still assigns others. `mark_in_before_the_registration_assigns_the_stored_groups` is
-expected to fail. Exchanging the groups at the later registration was not tried. The automatic mark-in leaves the node `mark_in_delay` to list them.
-
-**Cost.** A node that had copied only a part of its share stays below it until the slot is next balanced, for example by a second `node mark-in`.
+**A mark-in before the node has listed its groups** assigned others. With the fix of [bug 786](bug-786-restore-after-deletions-shares-host.md), it assigns no data, and the registration then brings the stored
+groups. `mark_in_before_the_registration_assigns_the_stored_groups` fails without it.

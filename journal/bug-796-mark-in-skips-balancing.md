@@ -4,8 +4,6 @@
 
 **Cause.** One stored group from before the restore sufficed to skip the balancing.
 
-**Fix.** It is skipped only while a sibling is still out or draining, and the stored groups are at least half of the node's share.
+**Fix.** That of [bug 786](bug-786-restore-after-deletions-shares-host.md): a restored catalog repeats the balancing.
 
 **Test.** `node_with_few_stored_groups_gets_its_share_when_it_is_marked_in` fails without the fix.
-
-**Cost.** In that case the node stays below its share until the slot is next balanced.

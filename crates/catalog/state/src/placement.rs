@@ -5,6 +5,7 @@
 //! commands shares this code, and has known-answer tests.
 
 use crate::error::ensure_valid;
+use crate::group_summary::GroupSummaries;
 use crate::map_store::find_held_slot;
 use coravel_protocol::command::Refusal;
 use coravel_types::{
@@ -18,17 +19,37 @@ const MAX_STORED_SHARE_MULTIPLE: u128 = 2;
 
 /// The parameters of one command's placement changes.
 #[derive(Clone, Copy)]
-pub(crate) struct Placement {
+pub(crate) struct Placement<'a> {
     pub epoch: CommitIndex,
     pub allow_shared_hosts: bool,
     /// Whether a previous owner's host counts as used. False only for version 1 commands.
     pub avoids_previous_owners: bool,
+    /// `None` for version 1 commands, whose maps have no `unassigned_groups`.
+    pub summaries: Option<&'a GroupSummaries>,
+}
+
+/// Bounds the data that a rebalancing copies to each node.
+pub(crate) struct CopyLimits {
+    /// The estimated size of one slot of each group.
+    pub group_bytes: Vec<u128>,
+    /// A node without an entry receives no group.
+    pub nodes: BTreeMap<NodeId, NodeCopyLimit>,
+}
+
+pub(crate) struct NodeCopyLimit {
+    pub free_bytes: u128,
+    /// The node may own this many groups regardless of `free_bytes`.
+    pub exempt_group_count: usize,
+    /// The part of each group of another owner that is already deducted from `free_bytes`.
+    pub stored_bytes: BTreeMap<usize, u128>,
+    /// Whether the node copies data only to take it off a host that has another slot of it.
+    pub is_deferred: bool,
 }
 
 /// The owners of one group in slot order; `None` during the first placement.
 type GroupOwners = [Option<NodeId>; SLOT_COUNT];
 
-impl Placement {
+impl Placement<'_> {
     pub fn create_groups(self, map: &mut ClusterMap, group_count: usize) -> Result<(), Refusal> {
         let mut slots = Vec::new();
         for slot in Slot::ALL {
@@ -100,32 +121,8 @@ impl Placement {
         self.store_owners(map, slot, &planner);
     }
 
-    /// Gives `node` the groups that it stores from before a restore. Returns whether any has moved.
-    pub fn assign_stored_groups(self, map: &mut ClusterMap, node: NodeId) -> bool {
-        let has_groups = map.nodes[&node].registration.unassigned_groups.is_some();
-        let Some(slot) = find_held_slot(map, node.operator).filter(|_| has_groups) else {
-            return false;
-        };
-        let mut planner = self.build_planner(map, slot, &BTreeSet::new());
-        let mut has_moved = false;
-        for source in 0..planner.candidates.len() {
-            for position in (0..planner.candidates[source].groups.len()).rev() {
-                if let Some(holder) =
-                    planner.find_holder(planner.candidates[source].groups[position])
-                    && planner.candidates[holder].id == node
-                    && holder != source
-                {
-                    let group = planner.edit_groups(source, |groups| groups.swap_remove(position));
-                    planner.edit_groups(holder, |groups| groups.push(group));
-                    has_moved = true;
-                }
-            }
-        }
-        self.store_owners(map, slot, &planner);
-        has_moved
-    }
-
-    /// Balances the operator's slot. A group that no eligible node can take keeps its owner.
+    /// Balances the operator's slot for a version 1 command. A group that no eligible node can take
+    /// keeps its owner.
     pub fn rebalance_operator(self, map: &mut ClusterMap, operator: OperatorId) {
         if let Some(slot) = find_held_slot(map, operator) {
             let mut planner = self.build_planner(map, slot, &BTreeSet::new());
@@ -135,24 +132,19 @@ impl Placement {
         }
     }
 
-    /// Like `rebalance_operator`, but groups whose owners are not eligible move only while no
-    /// recipient exceeds the greatest present load. If no eligible node has a group, all move.
-    pub fn fill_eligible_nodes(self, map: &mut ClusterMap, operator: OperatorId) {
-        let Some(slot) = find_held_slot(map, operator) else {
-            return;
-        };
+    /// Balances `slot` as far as `limits` allow. Before that, nodes get the groups that they store
+    /// from before a restore, and groups leave the hosts that store another of their slots.
+    pub fn rebalance_slot(self, map: &mut ClusterMap, slot: Slot, mut limits: CopyLimits) {
         let mut planner = self.build_planner(map, slot, &BTreeSet::new());
-        let loads = planner
-            .candidates
-            .iter()
-            .map(Candidate::compute_current_load);
-        let max_load = loads.max().filter(|&load| load > 0).unwrap_or(u128::MAX);
-        for group in std::mem::take(&mut planner.pending_groups) {
-            let mut recipients = planner.recipients.range(..=(max_load, usize::MAX));
-            if let Some(&(_, index)) = recipients.find(|it| planner.can_own_group(it.1, group)) {
-                planner.edit_groups(index, |groups| groups.push(group));
-            }
+        planner.group_bytes = limits.group_bytes;
+        for candidate in &mut planner.candidates {
+            candidate.limit = limits.nodes.remove(&candidate.id);
+            candidate.is_available = candidate.limit.is_some();
         }
+        planner.assign_pending_groups_to_holders();
+        planner.move_owned_groups(|planner, _, group| planner.find_holder(group));
+        planner.move_owned_groups(SlotPlanner::find_recipient_on_unused_host);
+        planner.assign_placeable_groups();
         planner.balance_nodes();
         self.store_owners(map, slot, &planner);
     }
@@ -208,6 +200,9 @@ struct Candidate {
     host: usize,
     weight: u64,
     groups: Vec<usize>,
+    is_available: bool,
+    /// `None` if the caller checks afterwards whether the data fits.
+    limit: Option<NodeCopyLimit>,
 }
 
 impl Candidate {
@@ -235,6 +230,10 @@ struct SlotPlanner {
     used_hosts: Vec<Vec<usize>>,
     /// For each group, the greatest segment count in a candidate's `unassigned_groups`, and its index.
     holders: BTreeMap<usize, (u32, usize)>,
+    /// The groups whose holder has at least half as many segments as are live.
+    mostly_stored_groups: BTreeSet<usize>,
+    /// Empty unless a candidate has a `limit`.
+    group_bytes: Vec<u128>,
     total_weight: u128,
     /// Groups whose owner is not a candidate or shares a host.
     pending_groups: Vec<usize>,
@@ -268,6 +267,8 @@ impl SlotPlanner {
             host: hosts[&id],
             weight: map.nodes[&id].get_weight(),
             groups: Vec::new(),
+            is_available: true,
+            limit: None,
         };
         let mut planner = Self {
             slot,
@@ -276,6 +277,8 @@ impl SlotPlanner {
             used_hosts: (0..=u16::MAX).zip(owners).map(list_used_hosts).collect(),
             pending_groups: Vec::new(),
             holders: BTreeMap::new(),
+            mostly_stored_groups: BTreeSet::new(),
+            group_bytes: Vec::new(),
             total_weight: (nodes
                 .iter()
                 .map(|id| u128::from(map.nodes[id].get_weight())))
@@ -290,7 +293,7 @@ impl SlotPlanner {
         }
         let next_loads = planner.candidates.iter().map(Candidate::compute_next_load);
         planner.recipients = next_loads.zip(0..).collect();
-        // After the present owners, so that a node's statement displaces none of them.
+        // After the present owners, so that a node's statement makes no evacuation fail.
         for (&id, node) in &map.nodes {
             let Some(groups) = &node.registration.unassigned_groups else {
                 continue;
@@ -304,6 +307,10 @@ impl SlotPlanner {
                 if let Ok(index) = nodes.binary_search(&id) {
                     let holder = planner.holders.entry(group.into()).or_default();
                     *holder = (segment_count, index).max(*holder);
+                    let summary = placement.summaries.map(|it| it.get(GroupId(group)));
+                    if summary.unwrap_or_default().live_count <= 2 * u64::from(segment_count) {
+                        planner.mostly_stored_groups.insert(group.into());
+                    }
                 } else if uses_host {
                     planner.used_hosts[usize::from(group)].push(hosts[&id]);
                 }
@@ -312,13 +319,72 @@ impl SlotPlanner {
         planner
     }
 
-    /// Returns the candidate that stores `group` from before a restore, if it may receive it.
+    /// Returns the candidate that stores most of `group` from before a restore, if it may receive it.
     fn find_holder(&self, group: usize) -> Option<usize> {
         let &(_, index) = self.holders.get(&group)?;
         let (holder, group_count) = (&self.candidates[index], self.used_hosts.len() as u128);
         let is_below_limit = holder.groups.len() as u128 * self.total_weight
             < MAX_STORED_SHARE_MULTIPLE * group_count * u128::from(holder.weight);
-        (is_below_limit && self.can_own_group(index, group)).then_some(index)
+        let can_receive = is_below_limit && holder.is_available && self.can_own_group(index, group);
+        (can_receive && self.mostly_stored_groups.contains(&group)).then_some(index)
+    }
+
+    fn is_holder(&self, candidate: usize, group: usize) -> bool {
+        (self.holders.get(&group)).is_some_and(|&(_, holder)| holder == candidate)
+    }
+
+    /// If the host of `owner` stores another slot of `group`, returns the candidate that has to copy
+    /// the least of it, and of those the least loaded.
+    fn find_recipient_on_unused_host(&self, owner: usize, group: usize) -> Option<usize> {
+        if self.can_own_group(owner, group) {
+            return None;
+        }
+        (self.recipients.iter().map(|&(_, index)| index))
+            .filter(|&index| self.can_store_group(index, group))
+            .min_by_key(|&index| self.compute_copy_bytes(index, group))
+    }
+
+    fn compute_copy_bytes(&self, candidate: usize, group: usize) -> u128 {
+        (self.candidates[candidate].limit.as_ref()).map_or(0, |limit| {
+            self.group_bytes[group] - limit.stored_bytes.get(&group).unwrap_or(&0)
+        })
+    }
+
+    fn can_store_group(&self, index: usize, group: usize) -> bool {
+        let candidate = &self.candidates[index];
+        candidate.is_available
+            && self.can_own_group(index, group)
+            && candidate.limit.as_ref().is_none_or(|limit| {
+                candidate.groups.len() < limit.exempt_group_count
+                    || self.compute_copy_bytes(index, group) <= limit.free_bytes
+            })
+    }
+
+    fn can_receive_group(&self, candidate: usize, group: usize) -> bool {
+        let limit = self.candidates[candidate].limit.as_ref();
+        limit.is_none_or(|limit| !limit.is_deferred || self.group_bytes[group] == 0)
+            && self.can_store_group(candidate, group)
+    }
+
+    fn assign_group(&mut self, candidate: usize, group: usize) {
+        let copy_bytes = self.compute_copy_bytes(candidate, group);
+        if let Some(limit) = &mut self.candidates[candidate].limit {
+            limit.free_bytes = limit.free_bytes.saturating_sub(copy_bytes);
+        }
+        self.edit_groups(candidate, |groups| groups.push(group));
+    }
+
+    /// Moves each group for which `find_recipient(self, owner, group)` returns another candidate.
+    fn move_owned_groups(&mut self, find_recipient: impl Fn(&Self, usize, usize) -> Option<usize>) {
+        for owner in 0..self.candidates.len() {
+            for position in (0..self.candidates[owner].groups.len()).rev() {
+                let group = self.candidates[owner].groups[position];
+                if let Some(index) = find_recipient(self, owner, group).filter(|&it| it != owner) {
+                    self.edit_groups(owner, |groups| groups.swap_remove(position));
+                    self.assign_group(index, group);
+                }
+            }
+        }
     }
 
     fn can_own_group(&self, candidate: usize, group: usize) -> bool {
@@ -335,18 +401,22 @@ impl SlotPlanner {
         result
     }
 
-    /// Gives each pending group to its holder, or else to the least loaded candidate that can own it.
-    fn assign_placeable_groups(&mut self) {
+    fn assign_pending_groups_to_holders(&mut self) {
         for group in std::mem::take(&mut self.pending_groups) {
             match self.find_holder(group) {
-                Some(index) => self.edit_groups(index, |groups| groups.push(group)),
+                Some(index) => self.assign_group(index, group),
                 None => self.pending_groups.push(group),
             }
         }
+    }
+
+    /// Gives each pending group to its holder, or else to the least loaded candidate that can receive it.
+    fn assign_placeable_groups(&mut self) {
+        self.assign_pending_groups_to_holders();
         for group in std::mem::take(&mut self.pending_groups) {
             let mut recipients = self.recipients.iter().map(|&(_, index)| index);
-            match recipients.find(|&index| self.can_own_group(index, group)) {
-                Some(index) => self.edit_groups(index, |groups| groups.push(group)),
+            match recipients.find(|&index| self.can_receive_group(index, group)) {
+                Some(index) => self.assign_group(index, group),
                 None => self.pending_groups.push(group),
             }
         }
@@ -376,7 +446,7 @@ impl SlotPlanner {
             };
             sources.remove(&(self.candidates[recipient].compute_current_load(), recipient));
             let group = self.edit_groups(source, |groups| groups.swap_remove(position));
-            self.edit_groups(recipient, |groups| groups.push(group));
+            self.assign_group(recipient, group);
             for index in [source, recipient] {
                 sources.insert((self.candidates[index].compute_current_load(), index));
             }
@@ -389,10 +459,11 @@ impl SlotPlanner {
         self.recipients
             .range(..(source_load, 0))
             .find_map(|&(_, recipient)| {
-                let can_move = |&group: &usize| self.can_own_group(recipient, group);
-                let is_stored = |group: &usize| {
-                    (self.holders.get(group)).is_some_and(|&(_, holder)| holder == recipient)
+                // A holder deletes a released group only if it has seen itself as its owner.
+                let can_move = |&group: &usize| {
+                    self.can_receive_group(recipient, group) && !self.is_holder(source, group)
                 };
+                let is_stored = |&group: &usize| self.is_holder(recipient, group);
                 let position = (groups.iter().rposition(|it| is_stored(it) && can_move(it)))
                     .or_else(|| groups.iter().rposition(can_move))?;
                 Some((recipient, position))

@@ -28,17 +28,18 @@ pub async fn compute_health(
     leadership: &Leadership,
     scope: HealthScope,
 ) -> Result<ClusterHealth, CatalogFailure> {
-    let (mut health, map) = (ClusterHealth::default(), replica.state.get_map());
-    if scope.has_nodes {
-        let observation = leadership.run_on_monitor(replica, |monitor, state| {
-            Ok(monitor.compute_health(state, Instant::now()))
-        });
-        health = (observation.await?)
-            .ok_or_else(|| build_unavailable("the leader awaits the nodes' reports"))?;
-        for (&id, node) in &map.nodes {
-            if has_revoked_key(&map, &node.registration.certificate_chain) {
-                health.unavailable_nodes.insert(id);
-            }
+    let map = replica.state.get_map();
+    let observation = leadership.run_on_monitor(replica, move |monitor, state| {
+        Ok(match scope.has_nodes {
+            true => monitor.compute_health(state, Instant::now()),
+            false => Some(monitor.summarize_nodes(state, Instant::now())),
+        })
+    });
+    let mut health = (observation.await?)
+        .ok_or_else(|| build_unavailable("the leader awaits the nodes' reports"))?;
+    for (&id, node) in map.nodes.iter().filter(|_| scope.has_nodes) {
+        if has_revoked_key(&map, &node.registration.certificate_chain) {
+            health.unavailable_nodes.insert(id);
         }
     }
     if scope.has_hosts {

@@ -78,11 +78,12 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    fn get_placement(&self) -> Placement {
+    fn get_placement(&self) -> Placement<'static> {
         Placement {
             epoch: self.header.index,
             allow_shared_hosts: self.header.allow_shared_hosts,
             avoids_previous_owners: false,
+            summaries: None,
         }
     }
 

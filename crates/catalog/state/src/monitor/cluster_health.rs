@@ -6,7 +6,7 @@ use crate::planner::ClusterHealth;
 use std::time::Instant;
 
 impl Monitor {
-    /// Sets only `unavailable_nodes` and `disk_bytes`.
+    /// Sets only `unavailable_nodes`, `disk_bytes` and `used_bytes`.
     pub(super) fn summarize_disks(&self) -> ClusterHealth {
         let mut health = ClusterHealth::default();
         for (&id, node) in &self.nodes {
@@ -15,6 +15,30 @@ impl Monitor {
             } else if let Some(report) = &node.report {
                 let disk_bytes = report.used_bytes.saturating_add(report.free_bytes);
                 health.disk_bytes.insert(id, disk_bytes);
+                health.used_bytes.insert(id, report.used_bytes);
+            }
+        }
+        health
+    }
+
+    /// Returns what a rebalancing needs. A node counts as available while it may be silent only
+    /// because it or this leader is new.
+    pub fn summarize_nodes(&mut self, machine: &StateMachine, now: Instant) -> ClusterHealth {
+        self.refresh_observations(machine, now);
+        self.summarize_observations(now)
+    }
+
+    pub(super) fn summarize_observations(&self, now: Instant) -> ClusterHealth {
+        let mut health = self.summarize_disks();
+        health.max_fill_percent = Some(self.config.max_fill_percent);
+        for (&id, node) in &self.nodes {
+            if node.is_healthy_for(self.config.mark_in_delay, now) {
+                health.stable_nodes.insert(id);
+            } else if !node.is_up()
+                && !node.is_disconnected
+                && node.get_silence(now) < self.config.report_timeout
+            {
+                health.unavailable_nodes.remove(&id);
             }
         }
         health
@@ -28,7 +52,10 @@ impl Monitor {
     ) -> Option<ClusterHealth> {
         let view = self.refresh_observations(machine, now);
         let is_new = now.saturating_duration_since(self.started_at) < self.config.report_timeout;
-        let mut health = self.summarize_disks();
+        let mut health = ClusterHealth {
+            unavailable_nodes: self.summarize_disks().unavailable_nodes,
+            ..self.summarize_observations(now)
+        };
         for (&id, node) in &self.nodes {
             if is_new && !node.is_up() && !node.is_disconnected {
                 return None;

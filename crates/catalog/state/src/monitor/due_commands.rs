@@ -8,7 +8,7 @@ use crate::limits::Limits;
 use crate::log_command::{InternalCommand, Release};
 use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
-use crate::planner::Draft;
+use crate::planner::{Draft, tracks_unassigned_groups};
 use crate::tables::{
     DEAD_QUEUE, GRACE_QUEUE, MARKER_QUEUE, OPEN_LEASES, SUPERSEDE_QUEUE, UPLOAD_QUEUE,
 };
@@ -25,6 +25,7 @@ const MAX_CLEANUP_COMMAND_COUNT: usize = 8;
 /// `lease_timeout` once its gateway is revoked, or has an open lease and so can extend that time.
 const LEASE_RETENTION_FACTOR: u32 = 4;
 const MARK_OUT_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+const REBALANCE_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Monitor {
     /// Returns the commands that the leader should propose. `unix_ms` is the catalog's time.
@@ -158,7 +159,7 @@ impl Monitor {
         })
     }
 
-    /// Marks nodes in and out. A step that placement refuses is left out.
+    /// Marks nodes in and out, and rebalances a restored catalog. A step that placement refuses is left out.
     fn plan_node_states(&mut self, view: &View, now: Instant) -> Option<InternalCommand> {
         let mut draft: Option<Draft> = None;
         let mut try_edit = |edit: &dyn Fn(&mut Draft) -> Result<(), Refusal>| {
@@ -167,7 +168,8 @@ impl Monitor {
         };
         for &operator in view.state.map.membership.slot_operators.iter().flatten() {
             if let Some(id) = self.find_node_to_mark_in(operator, view, now) {
-                drop(try_edit(&|draft| draft.mark_node_in(id)));
+                let health = self.summarize_observations(now);
+                drop(try_edit(&|draft| draft.mark_node_in(id, &health)));
             }
             if let Some(id) = (self.find_node_to_mark_out(operator, view, now))
                 .or_else(|| self.find_revoked_owner(operator, view, now))
@@ -178,7 +180,22 @@ impl Monitor {
                 (node.mark_out_proposed_at, node.mark_out_refusal) = (Some(now), outcome.err());
             }
         }
+        if let Some(operator) = self.find_operator_to_rebalance(view, now) {
+            self.rebalance_times.insert(operator, now);
+            let draft = draft.get_or_insert_with(|| Draft::new(view));
+            draft.rebalance_operator(operator, &self.summarize_observations(now));
+        }
         draft?.into_command()
+    }
+
+    /// A restored catalog defers moves, so it repeats the rebalancing, of one operator per poll.
+    fn find_operator_to_rebalance(&self, view: &View, now: Instant) -> Option<OperatorId> {
+        let operators = view.state.map.membership.slot_operators.into_iter();
+        let due_operator = operators.flatten().find(|operator| {
+            let time = (self.rebalance_times.get(operator)).unwrap_or(&self.started_at);
+            now.saturating_duration_since(*time) >= REBALANCE_INTERVAL
+        });
+        due_operator.filter(|_| tracks_unassigned_groups(view))
     }
 
     fn list_nodes_in_state(
@@ -199,10 +216,9 @@ impl Monitor {
         now: Instant,
     ) -> Option<NodeId> {
         let mut nodes = self.list_nodes_in_state(operator, NodeState::Out, view);
-        nodes.find_map(|(id, node)| {
-            let healthy_time = now.saturating_duration_since(node.healthy_since?);
-            (healthy_time >= self.config.mark_in_delay).then_some(id)
-        })
+        let (id, _) =
+            nodes.find(|(_, node)| node.is_healthy_for(self.config.mark_in_delay, now))?;
+        Some(id)
     }
 
     /// Returns a node whose groups could not move at its revocation, if another attempt is due.
@@ -214,9 +230,10 @@ impl Monitor {
     ) -> Option<NodeId> {
         let mut recipients = self.list_nodes_in_state(operator, NodeState::In, view);
         recipients.find(|(_, node)| node.has_working_disk())?;
+        let timeout = self.config.mark_in_delay.min(self.config.mark_out_timeout);
         let (id, _) = self.list_operator_nodes(operator).find(|&(id, node)| {
             !node.groups.is_empty()
-                && self.is_mark_out_due(node, now)
+                && self.is_mark_out_due(node, timeout, now)
                 && view.state.map.is_revoked(Identity::Node(id))
         })?;
         Some(id)
@@ -242,18 +259,19 @@ impl Monitor {
             return None;
         }
         let &(id, _) = unavailable.iter().find(|&&(id, node)| {
-            self.is_mark_out_due(node, now) && self.has_space_for_node(id, node, &working, view)
+            self.is_mark_out_due(node, self.config.mark_out_timeout, now)
+                && self.has_space_for_node(id, node, &working, view)
         })?;
         Some(id)
     }
 
-    fn is_mark_out_due(&self, node: &NodeObservation, now: Instant) -> bool {
+    fn is_mark_out_due(&self, node: &NodeObservation, timeout: Duration, now: Instant) -> bool {
         let retry_interval = MARK_OUT_RETRY_INTERVAL.min(self.config.mark_out_timeout);
         let can_retry = (node.mark_out_proposed_at)
             .is_none_or(|time| now.saturating_duration_since(time) >= retry_interval);
         can_retry
             && (node.get_disk_health() == Some(DiskHealth::Failed)
-                || node.get_silence(now) >= self.config.mark_out_timeout)
+                || node.get_silence(now) >= timeout)
     }
 
     /// Counts data that `recipients` own and have yet to restore, such as an earlier node's.

@@ -56,6 +56,8 @@ pub struct Monitor {
     audit_failure_counts: BTreeMap<OperatorId, u64>,
     cut_off_report_times: BTreeMap<OperatorId, Instant>,
     commit_times: CommitTimes,
+    /// When each operator of a restored catalog was last rebalanced.
+    rebalance_times: BTreeMap<OperatorId, Instant>,
 }
 
 impl Monitor {
@@ -75,6 +77,7 @@ impl Monitor {
             audit_failure_counts: BTreeMap::new(),
             cut_off_report_times: BTreeMap::new(),
             commit_times: CommitTimes::default(),
+            rebalance_times: BTreeMap::new(),
         };
         (monitor.commit_times).record_index(machine.get_position().index, now);
         monitor.load_findings(machine)?;

@@ -92,6 +92,10 @@ impl NodeObservation {
         (self.get_disk_health()).is_some_and(|health| health != DiskHealth::Failed)
     }
 
+    pub fn is_healthy_for(&self, duration: Duration, now: Instant) -> bool {
+        (self.healthy_since).is_some_and(|time| now.saturating_duration_since(time) >= duration)
+    }
+
     pub fn record_boot_id(&mut self, boot_id: u64, now: Instant) {
         let [current, previous] = self.boot_ids;
         if previous == Some(boot_id) {

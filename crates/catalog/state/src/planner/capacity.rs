@@ -1,13 +1,14 @@
 //! Approved capacities, which bound each node's share of its slot (I17), and whether data fits.
 
-use super::Draft;
 use super::health::ClusterHealth;
 use super::membership::get_node_mut;
+use super::{Draft, tracks_unassigned_groups};
 use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
+use crate::placement::{CopyLimits, NodeCopyLimit};
 use coravel_protocol::command::Refusal;
-use coravel_types::{Identity, NodeId, NodeRecord, NodeState, OperatorId};
-use std::collections::BTreeMap;
+use coravel_types::{GroupId, NodeId, NodeRecord, NodeState, OperatorId, Slot};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 /// Without an administrator, a node is approved for at most this multiple of its operator's median.
@@ -16,6 +17,22 @@ const MAX_MEDIAN_MULTIPLE: u64 = 2;
 const PROJECTION_OVERHEAD_BYTES: u128 = 4096;
 /// `live_bytes` is that of the shortest slot. The longest has about 1% more.
 const LONGEST_SLOT_PERCENT: u128 = 102;
+
+/// The estimated space that one node needs.
+#[derive(Default)]
+struct NodeUsage {
+    owned_bytes: u128,
+    /// The size of each unreleased or unassigned group.
+    stored_bytes: BTreeMap<usize, u128>,
+    /// The part of `stored_bytes` that no release frees.
+    unassigned_bytes: u128,
+}
+
+impl NodeUsage {
+    fn sum_bytes(&self) -> u128 {
+        self.owned_bytes + self.stored_bytes.values().sum::<u128>()
+    }
+}
 
 impl Draft<'_> {
     pub(super) fn list_nodes_in(
@@ -50,26 +67,128 @@ impl Draft<'_> {
         }
     }
 
-    pub(super) fn approve_capacity(&mut self, id: NodeId, bytes: u64) -> Result<(), Refusal> {
+    pub(super) fn approve_capacity(
+        &mut self,
+        id: NodeId,
+        bytes: u64,
+        health: &ClusterHealth,
+    ) -> Result<(), Refusal> {
         ensure_valid!(bytes > 0, "capacity_bytes must be positive");
         get_node_mut(&mut self.map, id)?.approved_bytes = Some(bytes);
-        self.rebalance_operator(id.operator);
+        self.rebalance_operator(id.operator, health);
         Ok(())
     }
 
-    /// Moves the groups of revoked nodes only as far as they fit.
-    pub(super) fn rebalance_operator(&mut self, operator: OperatorId) {
-        let placement = self.get_placement();
-        let has_revoked_node = (self.map.list_operator_nodes(operator))
-            .any(|(id, _)| self.map.is_revoked(Identity::Node(id)));
-        let original_map = has_revoked_node.then(|| self.map.clone());
-        placement.rebalance_operator(&mut self.map, operator);
-        if let Some(original_map) = original_map
-            && (self.check_data_fits(operator, &ClusterHealth::default(), 100)).is_err()
-        {
-            self.map = original_map;
-            placement.fill_eligible_nodes(&mut self.map, operator);
+    pub fn rebalance_operator(&mut self, operator: OperatorId, health: &ClusterHealth) {
+        // Only in a restored catalog does the monitor give a node its share once it is up.
+        let unavailable_nodes = match tracks_unassigned_groups(self.view) {
+            true => &health.unavailable_nodes,
+            false => &BTreeSet::new(),
+        };
+        self.rebalance_available_nodes(operator, health, unavailable_nodes);
+    }
+
+    /// Moves groups only as far as they fit, and none to `unavailable_nodes`.
+    pub(super) fn rebalance_available_nodes(
+        &mut self,
+        operator: OperatorId,
+        health: &ClusterHealth,
+        unavailable_nodes: &BTreeSet<NodeId>,
+    ) {
+        let Some(slot) = find_held_slot(&self.map, operator) else {
+            return;
+        };
+        let mut usages = self.estimate_usages(operator, slot);
+        let max_load = self.find_max_load(slot);
+        let max_fill_percent = u128::from(health.max_fill_percent.unwrap_or(100));
+        let build_limit = |id| {
+            let usage = usages.remove(&id).unwrap_or_default();
+            let capacity_bytes = self.get_capacity(id, health);
+            let used_bytes = u128::from(health.used_bytes.get(&id).copied().unwrap_or(0));
+            // The estimate is too high for small objects, so a node may always reach the load that
+            // one already has.
+            let usable_bytes = capacity_bytes.saturating_sub(usage.unassigned_bytes);
+            let exempt_group_count = max_load.map_or(0, |(numerator, denominator)| {
+                (numerator * usable_bytes / denominator).div_ceil(2)
+            });
+            let limit = NodeCopyLimit {
+                free_bytes: (capacity_bytes * max_fill_percent / 100)
+                    .saturating_sub(usage.sum_bytes().max(used_bytes)),
+                exempt_group_count: exempt_group_count.try_into().unwrap_or(usize::MAX),
+                stored_bytes: usage.stored_bytes,
+                is_deferred: tracks_unassigned_groups(self.view)
+                    && !health.stable_nodes.contains(&id),
+            };
+            (id, limit)
+        };
+        let nodes = (self.list_nodes_in(operator).map(|(id, _)| id))
+            .filter(|id| !unavailable_nodes.contains(id));
+        let limits = CopyLimits {
+            nodes: nodes.map(build_limit).collect(),
+            group_bytes: (self.map.list_groups())
+                .map(|(group, _)| self.estimate_group_bytes(group))
+                .collect(),
+        };
+        (self.get_placement()).rebalance_slot(&mut self.map, slot, limits);
+    }
+
+    /// Returns the greatest `(2 * group_count - 1) / capacity_bytes` of the slot's owners before this
+    /// change, as a numerator and a denominator. Ignores owners whose `live_bytes` exceed their capacity.
+    fn find_max_load(&self, slot: Slot) -> Option<(u128, u128)> {
+        let state = &self.view.state;
+        let mut totals = BTreeMap::<NodeId, (u128, u128)>::new();
+        for (group, assignments) in state.map.list_groups() {
+            let owner = assignments[slot.to_index()].owner;
+            let (group_count, live_bytes) = totals.entry(owner).or_default();
+            *group_count += 1;
+            *live_bytes += u128::from(state.groups.get(group).live_bytes);
         }
+        let loads = totals
+            .iter()
+            .filter_map(|(id, &(group_count, live_bytes))| {
+                let capacity_bytes = u128::from(state.map.nodes[id].registration.capacity_bytes);
+                (live_bytes <= capacity_bytes).then_some((2 * group_count - 1, capacity_bytes))
+            });
+        loads.max_by(|left, right| (left.0 * right.1).cmp(&(right.0 * left.1)))
+    }
+
+    fn get_capacity(&self, id: NodeId, health: &ClusterHealth) -> u128 {
+        let disk_bytes = health.disk_bytes.get(&id).copied().unwrap_or(u64::MAX);
+        u128::from(disk_bytes.min(self.map.nodes[&id].registration.capacity_bytes))
+    }
+
+    fn estimate_group_bytes(&self, group: GroupId) -> u128 {
+        let summary = self.view.state.groups.get(group);
+        u128::from(summary.live_bytes) * LONGEST_SLOT_PERCENT / 100
+            + u128::from(summary.live_count) * PROJECTION_OVERHEAD_BYTES
+    }
+
+    fn estimate_usages(&self, operator: OperatorId, slot: Slot) -> BTreeMap<NodeId, NodeUsage> {
+        let mut usages = BTreeMap::<NodeId, NodeUsage>::new();
+        for (group, assignments) in self.map.list_groups() {
+            let group_bytes = self.estimate_group_bytes(group);
+            let owner = assignments[slot.to_index()].owner;
+            usages.entry(owner).or_default().owned_bytes += group_bytes;
+            // Otherwise two full nodes could each wait for the other to copy its unreleased groups.
+            for &id in self.map.get_previous_owners(group, slot) {
+                let usage = usages.entry(id).or_default();
+                usage.stored_bytes.insert(group.0.into(), group_bytes);
+            }
+        }
+        for (id, node) in self.map.list_operator_nodes(operator) {
+            for (&group, &segment_count) in node.registration.unassigned_groups.iter().flatten() {
+                if self.map.list_sources(group, slot).all(|node| node != id) {
+                    let live_count = u128::from(self.view.state.groups.get(group).live_count);
+                    let stored_bytes = self.estimate_group_bytes(group)
+                        * live_count.min(segment_count.into())
+                        / live_count.max(1);
+                    let usage = usages.entry(id).or_default();
+                    usage.stored_bytes.insert(group.0.into(), stored_bytes);
+                    usage.unassigned_bytes += stored_bytes;
+                }
+            }
+        }
+        usages
     }
 
     /// Fails if a node of `operator` that gains a group cannot hold all its groups, unreleased ones
@@ -83,39 +202,15 @@ impl Draft<'_> {
         let Some(slot) = find_held_slot(&self.map, operator) else {
             return Ok(());
         };
-        let base = &self.view.state;
-        let get_group_bytes = |group| {
-            let summary = base.groups.get(group);
-            u128::from(summary.live_bytes) * LONGEST_SLOT_PERCENT / 100
-                + u128::from(summary.live_count) * PROJECTION_OVERHEAD_BYTES
-        };
+        let usages = self.estimate_usages(operator, slot);
         let mut loads = BTreeMap::<NodeId, (u128, bool)>::new();
         for (group, assignments) in self.map.list_groups() {
             let owner = assignments[slot.to_index()].owner;
-            let (required_bytes, gains_group) = loads.entry(owner).or_default();
-            *required_bytes += get_group_bytes(group);
-            *gains_group |= base.map.get_owner(group, slot) != Some(owner);
+            let (_, gains_group) =
+                (loads.entry(owner)).or_insert_with(|| (usages[&owner].sum_bytes(), false));
+            *gains_group |= self.view.state.map.get_owner(group, slot) != Some(owner);
         }
-        // Otherwise two full nodes could each wait for the other to copy its unreleased groups.
-        for (&(group, _), previous_owners) in &self.map.previous_owners {
-            for id in previous_owners {
-                if let Some((required_bytes, _)) = loads.get_mut(id) {
-                    *required_bytes += get_group_bytes(group);
-                }
-            }
-        }
-        for (id, (required_bytes, _)) in &mut loads {
-            let unassigned_groups = &self.map.nodes[id].registration.unassigned_groups;
-            for (&group, _) in unassigned_groups.iter().flatten() {
-                if self.map.list_sources(group, slot).all(|node| node != *id) {
-                    *required_bytes += get_group_bytes(group);
-                }
-            }
-        }
-        let get_capacity = |id: &NodeId| {
-            let disk_bytes = health.disk_bytes.get(id).copied().unwrap_or(u64::MAX);
-            u128::from(disk_bytes.min(self.map.nodes[id].registration.capacity_bytes))
-        };
+        let get_capacity = |id: &NodeId| self.get_capacity(*id, health);
         for (id, &(required_bytes, gains_group)) in &loads {
             ensure_valid!(
                 !gains_group

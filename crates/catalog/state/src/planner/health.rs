@@ -11,7 +11,11 @@ pub struct ClusterHealth {
     pub unavailable_nodes: BTreeSet<NodeId>,
     /// Used plus free bytes, for each node that reports them.
     pub disk_bytes: BTreeMap<NodeId, u64>,
-    /// Limits the moves of a revocation, as it does those of a mark-out. `None` stands for 100.
+    pub used_bytes: BTreeMap<NodeId, u64>,
+    /// Nodes that have been healthy for `mark_in_delay`, in which they and the other nodes of their
+    /// hosts could list their `unassigned_groups`.
+    pub stable_nodes: BTreeSet<NodeId>,
+    /// Limits the moves of a rebalancing, as it does those of a mark-out. `None` stands for 100.
     pub max_fill_percent: Option<u8>,
     /// Owners that may lack segments of the group from before their assignment, or unnamed ones.
     pub incomplete_owners: BTreeSet<(GroupId, NodeId)>,

@@ -39,16 +39,11 @@ impl Draft<'_> {
         self.check_data_fits(new, health, 100)
     }
 
-    /// A revoked node keeps its groups if they do not fit on the other nodes of its operator.
+    /// A revoked node keeps the groups that do not fit on the available nodes of its operator.
     pub(super) fn apply_revocation(&mut self, revocation: Revocation, health: &ClusterHealth) {
-        let (original_map, placement) = (self.map.clone(), self.get_placement());
-        revoke_identities(&mut self.map, revocation, Some(placement));
-        let max_fill_percent = health.max_fill_percent.unwrap_or(100);
-        if let Revocation::Identity(Identity::Node(node)) = revocation
-            && (self.check_data_fits(node.operator, health, max_fill_percent)).is_err()
-        {
-            self.map = original_map;
-            revoke_identities(&mut self.map, revocation, None);
+        revoke_identities(&mut self.map, revocation, None);
+        if let Revocation::Identity(Identity::Node(node)) = revocation {
+            self.rebalance_available_nodes(node.operator, health, &health.unavailable_nodes);
         }
     }
 

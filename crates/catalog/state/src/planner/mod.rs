@@ -18,7 +18,9 @@ use crate::placement::Placement;
 use crate::records::Header;
 use crate::validation::{require_node, validate_command};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
-use coravel_types::{CatalogHostId, ClusterMap, CommitIndex, Identity, SignedRevocation};
+use coravel_types::{
+    CatalogHostId, ClusterMap, CommitIndex, FeatureLevel, Identity, SignedRevocation,
+};
 
 /// The command to log, or `None` if the map already is as requested.
 pub type PlanOutcome = Result<Option<InternalCommand>, Refusal>;
@@ -44,7 +46,7 @@ impl StateMachine {
             validate_command(&draft.map, caller, command)?;
             match command {
                 Command::RegisterNode(registration) => {
-                    Ok(draft.register_node(require_node(caller)?, registration)?)
+                    Ok(draft.register_node(require_node(caller)?, registration, health)?)
                 }
                 Command::Administer(command) => draft.run_admin_command(command, health),
                 Command::Revoke(signed) => {
@@ -75,6 +77,12 @@ impl StateMachine {
         let mut draft = Draft::new(&view);
         extract_outcome(edit(&mut draft).map(|()| draft.into_command()))
     }
+}
+
+/// Returns whether nodes may store groups from before a restore, and list them in the map.
+pub(crate) fn tracks_unassigned_groups(view: &View) -> bool {
+    view.state.map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY
+        && view.state.header.incarnation_started_at > CommitIndex(1)
 }
 
 /// A copy of the map under edit. After a refusal it may be half edited, and must be discarded.
@@ -109,11 +117,12 @@ impl<'a> Draft<'a> {
     }
 
     /// The epoch is provisional: apply replaces it by the index of the logged command.
-    fn get_placement(&self) -> Placement {
+    fn get_placement(&self) -> Placement<'a> {
         Placement {
             epoch: CommitIndex(self.header.index.0 + 1),
             allow_shared_hosts: self.header.allow_shared_hosts,
             avoids_previous_owners: true,
+            summaries: Some(&self.view.state.groups),
         }
     }
 
@@ -143,11 +152,11 @@ impl<'a> Draft<'a> {
                 self.clone().check_replacement(*old, *new, health)?
             }
             AdminCommand::DrainNode { node } => self.drain_node(*node, health)?,
-            AdminCommand::MarkNodeIn { node } => self.mark_node_in(*node)?,
+            AdminCommand::MarkNodeIn { node } => self.mark_node_in(*node, health)?,
             AdminCommand::ApproveCapacity {
                 node,
                 capacity_bytes,
-            } => self.approve_capacity(*node, *capacity_bytes)?,
+            } => self.approve_capacity(*node, *capacity_bytes, health)?,
             AdminCommand::CheckRevocation {
                 revocations,
                 signed,

@@ -1,27 +1,27 @@
 //! Registers nodes and changes their states.
 
-use super::Draft;
 use super::health::ClusterHealth;
 use super::membership::get_node_mut;
+use super::{Draft, tracks_unassigned_groups};
 use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
 use coravel_protocol::command::Refusal;
 use coravel_types::{
-    ClusterMap, CommitIndex, FeatureLevel, GroupId, Identity, NodeId, NodeRecord, NodeRegistration,
-    NodeState,
+    FeatureLevel, GroupId, Identity, NodeId, NodeRecord, NodeRegistration, NodeState, OperatorId,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 const MAX_NODES_PER_OPERATOR: usize = 4096;
 /// Bounds one operator's `unassigned_groups`, as a multiple of the group count (I17).
-const MAX_UNASSIGNED_COPY_COUNT: usize = 2;
+const MAX_UNASSIGNED_COPY_COUNT: usize = 4;
 
 impl Draft<'_> {
     pub(super) fn register_node(
         &mut self,
         id: NodeId,
         registration: &NodeRegistration,
+        health: &ClusterHealth,
     ) -> Result<(), Refusal> {
         let mut registration = registration.clone();
         if self.map.membership.feature_level < FeatureLevel::STRICT_RECOVERY {
@@ -59,24 +59,44 @@ impl Draft<'_> {
         };
         let changes_weight = current.is_none_or(|node| node.get_weight() != record.get_weight());
         self.map.nodes.insert(id, Arc::new(record));
-        let has_own_groups = is_new && self.get_placement().assign_stored_groups(&mut self.map, id);
-        if changes_weight && !has_own_groups {
-            self.rebalance_operator(id.operator);
+        let mut health = health.clone();
+        let mut operators = self.list_affected_operators(id);
+        if !operators.is_empty() {
+            // A node that starts can register before its first report.
+            health.unavailable_nodes.remove(&id);
+        } else if is_new && self.header.allow_shared_hosts {
+            // No later registration restricts the groups of this node.
+            health.stable_nodes.insert(id);
+        }
+        operators.extend(changes_weight.then_some(id.operator));
+        for operator in operators {
+            self.rebalance_operator(operator, &health);
         }
         Ok(())
     }
 
-    /// Returns the stated groups of which the node has at least half as many segments as are live, if
-    /// the catalog has been restored.
+    /// If node `id` has `unassigned_groups`, returns its operator and those that own one on its host.
+    fn list_affected_operators(&self, id: NodeId) -> BTreeSet<OperatorId> {
+        let registration = &self.map.nodes[&id].registration;
+        let Some(groups) = &registration.unassigned_groups else {
+            return BTreeSet::new();
+        };
+        (groups.keys())
+            .flat_map(|group| self.map.groups[usize::from(group.0)])
+            .filter(|it| self.map.nodes[&it.owner].registration.host == registration.host)
+            .map(|it| it.owner.operator)
+            .chain([id.operator])
+            .collect()
+    }
+
+    /// Returns the stated groups of which the node is no source, if the catalog has been restored.
     fn select_unassigned_groups(
         &self,
         id: NodeId,
         registration: &NodeRegistration,
     ) -> Option<BTreeMap<GroupId, u32>> {
         let (map, groups) = (&self.map, registration.unassigned_groups.clone()?);
-        if map.membership.feature_level < FeatureLevel::STRICT_RECOVERY
-            || self.header.incarnation_started_at <= CommitIndex(1)
-        {
+        if !tracks_unassigned_groups(self.view) {
             return None;
         }
         let other_count: usize = (map.list_operator_nodes(id.operator))
@@ -85,10 +105,8 @@ impl Draft<'_> {
             .sum();
         let max_count = (MAX_UNASSIGNED_COPY_COUNT * map.groups.len()).saturating_sub(other_count);
         let slot = map.get_grant(id.operator).map(|grant| grant.slot);
-        let selected = groups.into_iter().filter(|&(group, segment_count)| {
+        let selected = groups.into_iter().filter(|&(group, _)| {
             usize::from(group.0) < map.groups.len()
-                && (1..=2 * u64::from(segment_count))
-                    .contains(&self.view.state.groups.get(group).live_count)
                 && slot.is_none_or(|slot| map.list_sources(group, slot).all(|node| node != id))
         });
         Some(BTreeMap::from_iter(selected.take(max_count))).filter(|groups| !groups.is_empty())
@@ -118,34 +136,13 @@ impl Draft<'_> {
         self.evacuate_node(id, NodeState::Draining, health, 100)
     }
 
-    pub fn mark_node_in(&mut self, id: NodeId) -> Result<(), Refusal> {
+    pub fn mark_node_in(&mut self, id: NodeId, health: &ClusterHealth) -> Result<(), Refusal> {
         ensure_valid!(
             !self.map.is_revoked(Identity::Node(id)),
             "node {id} is revoked"
         );
-        let state = &mut get_node_mut(&mut self.map, id)?.state;
-        let was_in = std::mem::replace(state, NodeState::In) == NodeState::In;
-        let has_own_groups =
-            !was_in && self.get_placement().assign_stored_groups(&mut self.map, id);
-        let has_absent_sibling =
-            (self.map.list_operator_nodes(id.operator)).any(|(other, node)| {
-                node.state != NodeState::In && !self.map.is_revoked(Identity::Node(other))
-            });
-        let unbalanced_map = (has_own_groups && has_absent_sibling).then(|| self.map.clone());
-        self.rebalance_operator(id.operator);
-        // The other groups may be stored on that sibling, and need not fit on this node.
-        let count_groups = |map: &ClusterMap| {
-            map.groups
-                .iter()
-                .flatten()
-                .filter(|it| it.owner == id)
-                .count()
-        };
-        if let Some(map) =
-            unbalanced_map.filter(|map| 2 * count_groups(map) >= count_groups(&self.map))
-        {
-            self.map = map;
-        }
+        get_node_mut(&mut self.map, id)?.state = NodeState::In;
+        self.rebalance_operator(id.operator, health);
         Ok(())
     }
 

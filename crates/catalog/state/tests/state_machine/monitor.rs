@@ -606,9 +606,8 @@ fn lost_write_of_a_revoked_gateway_keeps_its_segments() {
     assert_eq!(leader.harness.get_verdict(segment), Verdict::Retained);
 }
 
-/// Fills the two groups of each node to `fill_percent` of its capacity, and revokes node 0.0.
-/// Returns that capacity.
-fn revoke_filled_node(leader: &mut Leader, fill_percent: u64) -> u64 {
+/// Fills the two groups of each node to `fill_percent` of its capacity, and returns that capacity.
+fn fill_nodes(leader: &mut Leader, fill_percent: u64) -> u64 {
     const SEGMENT_SIZE: u32 = 16 << 20;
     let (harness, groups) = (&mut leader.harness, Vec::from_iter(0..GROUP_COUNT));
     let map = harness.machine.get_map();
@@ -621,6 +620,12 @@ fn revoke_filled_node(leader: &mut Leader, fill_percent: u64) -> u64 {
     (harness.mutate_now(build_put("b", &object, Precondition::None))).unwrap();
     leader.send_reports_except(&[]);
     leader.apply_due_commands();
+    capacity_bytes
+}
+
+/// Revokes node 0.0 after `fill_nodes`.
+fn revoke_filled_node(leader: &mut Leader, fill_percent: u64) -> u64 {
+    let capacity_bytes = fill_nodes(leader, fill_percent);
     let revocation = Revocation::Identity(Identity::Node(build_node_id(0, 0)));
     let command = Command::Administer(AdminCommand::Revoke(revocation));
     let health = ClusterHealth {
@@ -686,6 +691,35 @@ fn groups_of_a_revoked_node_move_after_deletions_and_not_to_a_small_node() {
             .harness
             .mutate_now(build_delete("b", Precondition::None)))
         .unwrap();
+    }
+}
+
+#[test]
+fn small_successor_gets_only_the_groups_that_fit() {
+    let mut leader = Leader::new();
+    let capacity_bytes = revoke_filled_node(&mut leader, 80);
+    for index in 1..3 {
+        let revocation = Revocation::Identity(Identity::Node(build_node_id(0, index)));
+        (leader.harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap();
+    }
+    register_with_capacity(&leader.harness, build_node_id(0, 3), capacity_bytes);
+    assert_eq!(count_groups_of_revoked_nodes(&leader), 4);
+}
+
+#[test]
+fn reduced_weight_moves_only_the_groups_that_fit() {
+    for (fill_percent, expected_count) in [(50, 0), (80, 2)] {
+        let (mut leader, node) = (Leader::new(), build_node_id(0, 0));
+        let capacity_bytes = fill_nodes(&mut leader, fill_percent) / 100;
+        let approval = AdminCommand::ApproveCapacity {
+            node,
+            capacity_bytes,
+        };
+        leader.harness.apply_admin(approval.clone()).unwrap();
+        register_with_capacity(&leader.harness, node, capacity_bytes);
+        leader.harness.apply_admin(approval).unwrap();
+        let groups = (0..GROUP_COUNT).filter(|&group| leader.harness.get_owner(group, 0) == node);
+        assert_eq!(groups.count(), expected_count);
     }
 }
 

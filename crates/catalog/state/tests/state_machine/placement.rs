@@ -2,12 +2,13 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::{ClusterHealth, InternalCommand};
+use coravel_catalog_state::{ClusterHealth, InternalCommand, Monitor, MonitorConfig};
 use coravel_protocol::command::{AdminCommand, Command, Precondition};
 use coravel_types::*;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 fn count_groups(map: &ClusterMap, slot: usize) -> BTreeMap<NodeId, usize> {
     let mut counts = BTreeMap::new();
@@ -370,6 +371,34 @@ fn register_holder(harness: &Harness, node: NodeId, host: &str, groups: &[u16]) 
     harness.register_node(node, registration);
 }
 
+/// Runs a new leader's monitor for twice `mark_in_delay`.
+fn run_monitor(harness: &Harness, down_nodes: &[NodeId]) {
+    let (machine, config, start) = (&harness.machine, MonitorConfig::default(), Instant::now());
+    let mut monitor = Monitor::new(config.clone(), machine, start).unwrap();
+    let (mut now, mut streams) = (start, BTreeMap::new());
+    while now < start + 2 * config.mark_in_delay {
+        let map = machine.get_map();
+        for &node in map.nodes.keys().filter(|node| !down_nodes.contains(node)) {
+            let stream =
+                *(streams.entry(node)).or_insert_with(|| monitor.handle_stream_opened(node, now));
+            let report = build_report(&map, node, machine.get_position().index);
+            monitor.handle_report(machine, node, stream, report, now);
+        }
+        for command in monitor
+            .poll_commands(machine, now, harness.unix_ms)
+            .unwrap()
+        {
+            harness.apply_internal(command).unwrap();
+        }
+        now += Duration::from_millis(250);
+    }
+}
+
+fn add_empty_node(harness: &Harness, node: NodeId, host: &str) {
+    register_holder(harness, node, host, &[]);
+    run_monitor(harness, &[]);
+}
+
 fn list_owned_groups(harness: &Harness, node: NodeId, slot: usize) -> Vec<u16> {
     Vec::from_iter((0..40).filter(|&group| harness.get_owner(group, slot) == node))
 }
@@ -400,21 +429,21 @@ fn group_from_before_a_restore_keeps_its_other_slots_off_the_host() {
     let harness = build_filled_catalog(true);
     let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
     register_holder(&harness, holder, "shared", &[]);
+    (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
     register_holder(&harness, holder, "shared", &Vec::from_iter(0..100));
-    assert_eq!(list_owned_groups(&harness, holder, 0).len(), 20);
-    register_holder(&harness, other, "shared", &[]);
+    add_empty_node(&harness, other, "shared");
     assert!(list_owned_groups(&harness, other, 1).is_empty());
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn holder_that_registers_late_keeps_other_slots_off_its_host() {
     let harness = build_filled_catalog(true);
     let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
-    register_holder(&harness, other, "shared", &[]);
+    add_empty_node(&harness, other, "shared");
+    assert_eq!(list_owned_groups(&harness, other, 1).len(), 20);
     register_holder(&harness, holder, "shared", &Vec::from_iter(0..40));
     let groups = list_owned_groups(&harness, other, 1);
-    assert!(groups.is_empty(), "known issue: two slots of {groups:?}");
+    assert!(groups.is_empty(), "two slots of {groups:?}");
 }
 
 #[test]
@@ -422,7 +451,7 @@ fn stated_groups_at_most_double_a_share_and_only_after_a_restore() {
     for (is_restored, expected) in [(false, 10), (true, 20)] {
         let harness = build_filled_catalog(is_restored);
         for index in 1..3 {
-            register_holder(&harness, build_node_id(0, index), "new", &[]);
+            add_empty_node(&harness, build_node_id(0, index), "new");
         }
         let node = build_node_id(0, 3);
         register_holder(&harness, node, "new", &Vec::from_iter(0..40));
@@ -453,21 +482,20 @@ fn nodes_that_are_marked_in_get_the_groups_that_they_store() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn mark_in_before_the_registration_assigns_the_stored_groups() {
     let (harness, [node, _]) = build_catalog_with_drained_nodes();
     (harness.apply_admin(AdminCommand::MarkNodeIn { node })).unwrap();
     let expected = Vec::from_iter(0..20);
     register_holder(&harness, node, &build_registration(node).host, &expected);
     let groups = list_owned_groups(&harness, node, 0);
-    assert_eq!(groups, expected, "known issue");
+    assert_eq!(groups, expected);
 }
 
 #[test]
 fn changed_weight_moves_the_groups_that_the_recipient_stores() {
     let harness = build_filled_catalog(true);
     let [node, holder] = [0, 1].map(|index| build_node_id(0, index));
-    register_holder(&harness, holder, "new", &[]);
+    add_empty_node(&harness, holder, "new");
     let groups = list_owned_groups(&harness, node, 0);
     let (stored_groups, expected) = groups.split_at(10);
     register_holder(&harness, holder, "new", stored_groups);
@@ -480,7 +508,6 @@ fn changed_weight_moves_the_groups_that_the_recipient_stores() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn partly_stored_group_keeps_its_other_slots_off_the_host() {
     let mut harness = build_filled_catalog(true);
     harness.rotate_lease();
@@ -490,24 +517,23 @@ fn partly_stored_group_keeps_its_other_slots_off_the_host() {
     }
     let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
     register_holder(&harness, holder, "shared", &Vec::from_iter(0..40));
-    register_holder(&harness, other, "shared", &[]);
+    add_empty_node(&harness, other, "shared");
     let groups = list_owned_groups(&harness, other, 1);
-    assert!(groups.is_empty(), "known issue: two slots of {groups:?}");
+    assert!(groups.is_empty(), "two slots of {groups:?}");
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn revocation_before_the_registration_assigns_the_stored_groups() {
     let harness = build_filled_catalog(true);
     let [holder, node] = [1, 2].map(|index| build_node_id(0, index));
-    register_holder(&harness, holder, "new", &[]);
-    register_holder(&harness, node, "new", &[]);
+    add_empty_node(&harness, holder, "new");
+    add_empty_node(&harness, node, "new");
     let groups = list_owned_groups(&harness, node, 0);
     let revocation = Revocation::Identity(Identity::Node(node));
     (harness.apply_admin(AdminCommand::Revoke(revocation))).unwrap();
     register_holder(&harness, holder, "new", &groups);
     for group in groups {
-        assert_eq!(harness.get_owner(group, 0), holder, "known issue");
+        assert_eq!(harness.get_owner(group, 0), holder);
     }
 }
 
@@ -523,6 +549,7 @@ fn node_with_few_stored_groups_gets_its_share_when_it_is_marked_in() {
             &stored_groups,
         );
         (harness.apply_admin(AdminCommand::MarkNodeIn { node })).unwrap();
+        run_monitor(&harness, &[]);
         let groups = list_owned_groups(&harness, node, 0);
         assert_eq!(groups.len(), expected_count);
         assert!(stored_groups.iter().all(|group| groups.contains(group)));
@@ -530,10 +557,86 @@ fn node_with_few_stored_groups_gets_its_share_when_it_is_marked_in() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn joining_node_with_few_stored_groups_gets_its_share() {
     let (harness, node) = (build_filled_catalog(true), build_node_id(0, 1));
     register_holder(&harness, node, "new", &[0, 1, 2]);
+    run_monitor(&harness, &[]);
     let group_count = list_owned_groups(&harness, node, 0).len();
-    assert_eq!(group_count, 20, "known issue");
+    assert_eq!(group_count, 20);
+}
+
+#[test]
+fn restored_catalog_copies_data_only_to_a_node_that_stays_healthy() {
+    let (harness, node) = (build_filled_catalog(true), build_node_id(0, 1));
+    register_holder(&harness, node, "shared", &[]);
+    for (down_nodes, expected_count) in [(&[node][..], 0), (&[], 20)] {
+        run_monitor(&harness, down_nodes);
+        assert_eq!(list_owned_groups(&harness, node, 0).len(), expected_count);
+    }
+    let map = harness.machine.get_map();
+    run_monitor(&harness, &[]);
+    assert_eq!(harness.machine.get_map(), map);
+}
+
+#[test]
+fn joining_holder_gets_empty_groups_without_a_delay() {
+    let (mut harness, node) = (build_filled_catalog(true), build_node_id(0, 1));
+    harness.rotate_lease();
+    (harness.mutate_now(build_delete("a", Precondition::None))).unwrap();
+    harness.put_object("b");
+    register_holder(&harness, node, "new", &[0]);
+    assert_eq!(list_owned_groups(&harness, node, 0).len(), 20);
+}
+
+#[test]
+fn owner_in_the_backup_leaves_the_host_of_a_holder_once_a_sibling_is_up() {
+    let harness = build_filled_catalog(false);
+    let [holder, owner] = [0, 1].map(|operator| build_node_id(operator, 1));
+    register_holder(&harness, owner, "shared", &[]);
+    harness.restore_backup(&harness.export_snapshot(), 7);
+    let (group, sibling) = (
+        list_owned_groups(&harness, owner, 1)[0],
+        build_node_id(1, 0),
+    );
+    let command = Command::RegisterNode(Box::new(NodeRegistration {
+        host: "shared".into(),
+        unassigned_groups: Some([(GroupId(group), 1)].into()),
+        ..build_registration(holder)
+    }));
+    let health = ClusterHealth {
+        unavailable_nodes: [sibling].into(),
+        ..ClusterHealth::default()
+    };
+    (harness.apply_planned(Identity::Node(holder), &command, &health)).unwrap();
+    assert_eq!(harness.get_owner(group, 1), owner);
+    run_monitor(&harness, &[]);
+    assert_eq!(harness.get_owner(group, 1), sibling);
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn host_of_an_absent_holder_receives_no_other_slot() {
+    let harness = build_filled_catalog(true);
+    let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
+    add_empty_node(&harness, other, "shared");
+    register_holder(&harness, holder, "shared", &Vec::from_iter(0..40));
+    let map = harness.machine.get_map();
+    let mut previous_owners = map.previous_owners.values().flatten();
+    assert!(previous_owners.all(|&node| node != other), "known issue");
+}
+
+#[test]
+fn revocation_moves_no_group_to_a_node_that_is_down() {
+    let harness = Harness::with_size(3, 60);
+    let [revoked, down, available] = [0, 1, 2].map(|index| build_node_id(0, index));
+    let (machine, now) = (&harness.machine, Instant::now());
+    let mut monitor = Monitor::new(MonitorConfig::default(), machine, now).unwrap();
+    let stream = monitor.handle_stream_opened(down, now);
+    monitor.handle_stream_closed(down, stream, now);
+    let health = monitor.summarize_nodes(machine, now);
+    let revocation = Revocation::Identity(Identity::Node(revoked));
+    let command = Command::Administer(AdminCommand::Revoke(revocation));
+    (harness.apply_planned(Identity::Admin, &command, &health)).unwrap();
+    let expected = [(down, 20), (available, 40)].into();
+    assert_eq!(count_groups(&machine.get_map(), 0), expected);
 }
