@@ -18,7 +18,11 @@ follows the part's lease, and it has not run since. A stopped gateway therefore 
 They stay for good if it never returns. `rollback_report_after_the_grace_period_keeps_the_parts` fails without the rule. Its earlier form had no election
 and no lease of the reporter, and is now the test below.
 
-**Still open** (`late_rollback_report_of_a_lost_lease_keeps_the_parts`). If the lost second also holds the opening of the gateway's only lease, the catalog has no trace of that run.
-Every running process is then as in a history in which the gateway never started, and the client aborted an ordinary upload after an ordinary election.
-So the only safe rule would never free a part that spans an election. That leaks every such abort, and leaves its data on the operators' disks.
-A model tester noted that closed leases name every gateway that ran before, so a rule that waits for those would leave only a gateway's first run. That was not tried.
+**A lost lease.** If the lost second also held the opening of the gateway's only lease, no lease showed that it might report. From level 6 the leader waits for every unrevoked gateway
+that has a process record, until that has sent it the positions of its durable record. Closed leases would name the same gateways, but one that only reads opens no lease, and would never end the wait.
+`late_rollback_report_of_a_lost_lease_keeps_the_parts` fails without the rule. It costs one report a second from gateways that have not written, and a retired gateway
+keeps the discarded parts that precede an election until it is revoked (`stopped_gateway_keeps_only_parts_from_before_an_election_until_its_revocation`).
+
+**Still open** (`late_rollback_report_of_a_first_run_keeps_the_parts`). If the lost second also holds the gateway's first registration ever, the catalog has no trace of it: a hospital issues its certificate offline.
+The catalog and every other gateway are then as in a history in which it never existed, and a client aborted an ordinary upload after an ordinary election.
+So the only safe rule for the catalog would never free a part that spans an election. That leaks every such abort, and leaves its data on the operators' disks.

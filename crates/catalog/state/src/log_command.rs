@@ -6,7 +6,7 @@ use coravel_protocol::command::Command;
 use coravel_protocol::history::Branch;
 use coravel_types::{
     CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GatewayId,
-    GroupId, Identity, LeaseId, MapDelta, NodeId, OperatorId, SegmentId,
+    GroupId, HospitalId, Identity, LeaseId, MapDelta, NodeId, OperatorId, SegmentId,
 };
 use minicbor::{Decode, Encode};
 use std::collections::BTreeMap;
@@ -110,6 +110,15 @@ pub enum InternalCommand {
     /// has no record.
     #[n(42)]
     RecordRollback(#[n(0)] GatewayId),
+    /// From `FeatureLevel::STRICT_RESTORE`. `EndGracePeriods`, while a gateway of each of
+    /// `unconfirmed_hospitals` may yet report that the last election has lost commits.
+    #[n(43)]
+    EndConfirmedGracePeriods {
+        #[n(0)]
+        through_unix_ms: u64,
+        #[n(1)]
+        unconfirmed_hospitals: Vec<HospitalId>,
+    },
     /// From `FeatureLevel::STRICT_RECOVERY`. Supersedes some of the segments that deletions,
     /// overwrites and aborts have queued.
     #[n(50)]

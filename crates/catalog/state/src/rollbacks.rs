@@ -50,9 +50,11 @@ impl<T: RawTable> Tables<T> {
     }
 
     /// Returns each hospital's last election whose rollback one of its gateways may yet report: one
-    /// during an expired lease, or since the last renewal of an open one.
+    /// during an expired lease, or since the last renewal of an open one. For `unconfirmed_hospitals`
+    /// that is the last of all, because a rollback can also lose the opening of a lease.
     pub(crate) fn find_unconfirmed_elections(
         &self,
+        unconfirmed_hospitals: &[HospitalId],
     ) -> StateResult<BTreeMap<HospitalId, CommitIndex>> {
         let open_leases = (self.list_all_rows(OPEN_LEASES)?.into_iter())
             .map(|(_, open)| (open.lease, open.renewed_at..CommitIndex(u64::MAX)));
@@ -62,6 +64,9 @@ impl<T: RawTable> Tables<T> {
                 let last_index = elections.entry(lease.gateway.hospital).or_insert(index);
                 *last_index = index.max(*last_index);
             }
+        }
+        if let Some(index) = branches.find_last_start(CommitIndex(0)..CommitIndex(u64::MAX)) {
+            elections.extend(unconfirmed_hospitals.iter().map(|&it| (it, index)));
         }
         Ok(elections)
     }

@@ -61,9 +61,10 @@ pub enum CatalogRequest {
     ReportUnreachableLeader(#[n(0)] CatalogHostId),
     /// Leader; gateways only; from `FeatureLevel::STRICT_ORDERING`. The caller's last acknowledged
     /// mutations. One without a branch is a lower bound, and is sent only once its incarnation is
-    /// superseded. Reply: `IncludedPositions`.
+    /// superseded. From `FeatureLevel::STRICT_RESTORE`, the flag is true if they include those of the
+    /// gateway's earlier runs. Reply: `IncludedPositions`.
     #[n(23)]
-    ReportPositions(#[n(0)] Vec<BranchPosition>),
+    ReportPositions(#[n(0)] Vec<BranchPosition>, #[n(1)] Option<bool>),
 }
 
 impl CatalogRequest {

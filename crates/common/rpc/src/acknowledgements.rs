@@ -10,6 +10,7 @@ use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -33,6 +34,7 @@ pub struct Acknowledgements {
     written_version: watch::Sender<Option<u64>>,
     /// The `version` that is durable. `None` if there is no record, or its fsync is stalled.
     synced_version: watch::Sender<Option<u64>>,
+    has_record: AtomicBool,
 }
 
 /// Returns whether `progress` has reached `version`. After `limit` it marks `progress` as stalled.
@@ -50,6 +52,11 @@ async fn wait_for_version(
 }
 
 impl Acknowledgements {
+    /// Returns whether `open_record` has added the positions of earlier runs.
+    pub(crate) fn has_record(&self) -> bool {
+        self.has_record.load(Ordering::Acquire)
+    }
+
     pub(crate) fn list_positions(&self) -> Vec<BranchPosition> {
         self.list.borrow().positions.clone()
     }
@@ -117,6 +124,7 @@ impl Acknowledgements {
         for position in positions {
             self.add_position(position);
         }
+        self.has_record.store(true, Ordering::Release);
         let version = Some(self.list.borrow().version);
         self.written_version.send_replace(version);
         self.synced_version.send_replace(version);

@@ -136,7 +136,7 @@ impl CatalogClient {
         let has_branch =
             || (self.acknowledgements.list_positions().iter()).any(|it| it.branch.is_some());
         if matches!(command, Command::CloseLease { .. }) && has_branch() {
-            Box::pin(self.report_positions()).await?;
+            Box::pin(self.report_positions(false)).await?;
         }
         let min_position = self.compute_min_position(&command);
         let is_mutation = min_position.is_some();
@@ -182,13 +182,14 @@ impl CatalogClient {
         })
     }
 
-    /// Lets the leader check that it has this client's last acknowledged mutations.
-    pub(crate) async fn report_positions(&self) -> Result<(), CatalogError> {
+    /// Lets the leader check that it has this client's last acknowledged mutations. `is_complete`
+    /// asserts that they include those of the gateway's earlier runs.
+    pub(crate) async fn report_positions(&self, is_complete: bool) -> Result<(), CatalogError> {
         let superseded = self.endpoint.get_superseded_incarnations();
         let mut positions = self.acknowledgements.list_positions();
         positions.retain(|it| it.branch.is_some() || superseded.contains(&it.incarnation));
-        if !positions.is_empty() {
-            let request = CatalogRequest::ReportPositions(positions);
+        if is_complete || !positions.is_empty() {
+            let request = CatalogRequest::ReportPositions(positions, is_complete.then_some(true));
             let (IncludedPositions(included), _) =
                 self.send_idempotent(Route::Leader, &request).await?;
             (self.acknowledgements).remove_implied_positions(&included.unwrap_or_default());

@@ -236,8 +236,12 @@ impl ClusterView {
 async fn report_positions(catalog: CatalogClient, maps: watch::Receiver<Arc<ClusterMap>>) {
     loop {
         sleep(POSITION_REPORT_INTERVAL).await;
-        if maps.borrow().membership.feature_level >= FeatureLevel::STRICT_ORDERING
-            && let Err(error) = catalog.report_positions().await
+        let level = maps.borrow().membership.feature_level;
+        // A command-line tool has a gateway's identity, but not its record.
+        let is_complete =
+            level >= FeatureLevel::STRICT_RESTORE && catalog.get_acknowledgements().has_record();
+        if level >= FeatureLevel::STRICT_ORDERING
+            && let Err(error) = catalog.report_positions(is_complete).await
         {
             tracing::debug!(%error, "cannot report the last acknowledged mutations");
         }

@@ -209,10 +209,16 @@ impl DiskSpace {
 
     /// Charges a cleanup command, or refuses it. Other internal commands pass.
     pub fn admit_cleanup(&self, command: &InternalCommand) -> Result<(), Refusal> {
-        use InternalCommand::{AbortUploads, EndGracePeriods, SupersedeQueuedSegments, Trim};
+        use InternalCommand::{
+            AbortUploads, EndConfirmedGracePeriods, EndGracePeriods, SupersedeQueuedSegments, Trim,
+        };
         if !matches!(
             command,
-            EndGracePeriods { .. } | Trim { .. } | AbortUploads { .. } | SupersedeQueuedSegments
+            EndGracePeriods { .. }
+                | EndConfirmedGracePeriods { .. }
+                | Trim { .. }
+                | AbortUploads { .. }
+                | SupersedeQueuedSegments
         ) {
             return Ok(());
         }

@@ -65,6 +65,7 @@ pub async fn check_positions(
     replica: &Replica,
     gateway: GatewayId,
     mut positions: Vec<BranchPosition>,
+    is_complete: bool,
 ) -> Result<IncludedPositions, CatalogFailure> {
     let leadership = get_leadership(replica)?;
     let reports = &leadership.position_reports;
@@ -86,6 +87,12 @@ pub async fn check_positions(
         let commands = vec![InternalCommand::RecordRollback(gateway)];
         (run_internal_commands(replica, leadership.clock, commands).await).map(drop)?;
         reports.recorded_gateways.lock().insert(gateway);
+    }
+    if is_complete {
+        let update = leadership.run_on_monitor(replica, move |monitor, state| {
+            monitor.handle_position_check(state, gateway)
+        });
+        update.await?;
     }
     let mut reported = reports.positions.lock();
     if reported.len() < MAX_REPORTING_GATEWAY_COUNT {

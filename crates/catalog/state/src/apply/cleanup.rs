@@ -5,7 +5,7 @@ use crate::error::StateResult;
 use crate::keys::Key;
 use crate::records::{IndexRecord, SegmentKey, SegmentRecord};
 use crate::tables::*;
-use coravel_types::CommitIndex;
+use coravel_types::{CommitIndex, FeatureLevel, HospitalId};
 
 /// From feature level 5, ends the key in `GRACE_QUEUE` of a discarded part's segment. The report of
 /// a rollback that has lost the upload's completion may follow the discard.
@@ -76,9 +76,18 @@ impl<T: RawTable> Tables<T> {
 }
 
 impl Batch<'_> {
-    pub(super) fn end_grace_periods(&mut self, through_unix_ms: u64) -> StateResult<()> {
+    pub(super) fn end_grace_periods(
+        &mut self,
+        through_unix_ms: u64,
+        unconfirmed_hospitals: &[HospitalId],
+    ) -> StateResult<()> {
         let batch_size = self.state.header.limits.cleanup_batch_size;
-        let elections = self.tables.find_unconfirmed_elections()?;
+        let elections = self
+            .tables
+            .find_unconfirmed_elections(unconfirmed_hospitals)?;
+        // A restore removes the rollback reports, and the leases that show which may follow.
+        let restored_at = (self.state.map.membership.feature_level >= FeatureLevel::STRICT_RESTORE)
+            .then_some(self.state.header.incarnation_started_at);
         for entry in (self.tables).list_due_entries(GRACE_QUEUE, through_unix_ms, batch_size)? {
             let key = &entry.target_key;
             self.tables.remove(GRACE_QUEUE, &entry.queue_key)?;
@@ -90,7 +99,10 @@ impl Batch<'_> {
                 let election = elections.get(&lease.gateway.hospital);
                 Ok(election.is_some_and(|index| segment.lease.0 < index.0))
             };
-            if is_part && self.tables.precedes_rollback_report(segment.lease)? {
+            let precedes_restore = restored_at.is_some_and(|index| segment.lease.0 < index.0);
+            if is_part
+                && (precedes_restore || self.tables.precedes_rollback_report(segment.lease)?)
+            {
                 self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
             } else if is_part && awaits_report()? {
                 let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());

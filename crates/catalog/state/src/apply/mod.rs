@@ -27,7 +27,7 @@ use crate::tables::{FINDINGS, GROUP_SUMMARIES, WriteTables};
 use crate::validation::{build_denial, check_not_revoked, require_gateway};
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_protocol::command::{Command, MutationSignature, Operation};
-use coravel_types::{CommitIndex, GroupId, HospitalId, Identity, LeaseId};
+use coravel_types::{CommitIndex, FeatureLevel, GroupId, HospitalId, Identity, LeaseId};
 use objects::ObjectWrite;
 use std::collections::BTreeSet;
 
@@ -250,7 +250,14 @@ impl<'a> Batch<'a> {
             InternalCommand::ExpireLeases(leases) => Ok(self.expire_leases(leases)?),
             InternalCommand::SupersedeQueuedSegments => Ok(self.supersede_queued_segments()?),
             InternalCommand::EndGracePeriods { through_unix_ms } => {
-                Ok(self.end_grace_periods(*through_unix_ms)?)
+                Ok(self.end_grace_periods(*through_unix_ms, &[])?)
+            }
+            InternalCommand::EndConfirmedGracePeriods {
+                through_unix_ms,
+                unconfirmed_hospitals,
+            } => {
+                self.require_feature_level(FeatureLevel::STRICT_RESTORE)?;
+                Ok(self.end_grace_periods(*through_unix_ms, unconfirmed_hospitals)?)
             }
             InternalCommand::Trim { through_unix_ms } => Ok(self.trim_tables(*through_unix_ms)?),
             InternalCommand::AbortUploads { through_unix_ms } => {

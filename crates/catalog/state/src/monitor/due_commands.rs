@@ -9,11 +9,12 @@ use crate::log_command::{InternalCommand, Release};
 use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
 use crate::planner::{Draft, tracks_unassigned_groups};
+use crate::query::processes::build_process_key;
 use crate::tables::{
-    DEAD_QUEUE, GRACE_QUEUE, MARKER_QUEUE, OPEN_LEASES, SUPERSEDE_QUEUE, UPLOAD_QUEUE,
+    DEAD_QUEUE, GRACE_QUEUE, MARKER_QUEUE, OPEN_LEASES, PROCESSES, SUPERSEDE_QUEUE, UPLOAD_QUEUE,
 };
 use coravel_protocol::command::Refusal;
-use coravel_types::{DiskHealth, Identity, NodeId, NodeState, OperatorId};
+use coravel_types::{DiskHealth, FeatureLevel, GatewayId, Identity, NodeId, NodeState, OperatorId};
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -332,6 +333,39 @@ impl Monitor {
         totals
     }
 
+    /// Records that `gateway` has no rollback left to report: the catalog has each of its
+    /// acknowledged mutations, or its `InternalCommand::RecordRollback`.
+    pub fn handle_position_check(
+        &mut self,
+        machine: &StateMachine,
+        gateway: GatewayId,
+    ) -> Result<(), StateError> {
+        // The processes' records bound the set.
+        let key = build_process_key(Identity::Gateway(gateway));
+        if machine.get_view().tables.get(PROCESSES, &key)?.is_some() {
+            self.checked_gateways.insert(gateway);
+        }
+        Ok(())
+    }
+
+    fn build_grace_command(
+        &self,
+        view: &View,
+        through_unix_ms: u64,
+    ) -> StateResult<InternalCommand> {
+        let map = &view.state.map;
+        let mut gateways = view.tables.list_gateways(map)?;
+        gateways.retain(|gateway| !self.checked_gateways.contains(gateway));
+        if gateways.is_empty() || map.membership.feature_level < FeatureLevel::STRICT_RESTORE {
+            return Ok(InternalCommand::EndGracePeriods { through_unix_ms });
+        }
+        gateways.dedup_by_key(|gateway| gateway.hospital);
+        Ok(InternalCommand::EndConfirmedGracePeriods {
+            through_unix_ms,
+            unconfirmed_hospitals: gateways.iter().map(|gateway| gateway.hospital).collect(),
+        })
+    }
+
     fn find_cleanup(&self, view: &View, unix_ms: u64) -> StateResult<Vec<InternalCommand>> {
         let subtract_age = |age: Duration| unix_ms.checked_sub(age.as_millis().try_into().ok()?);
         let batch_size = view.state.header.limits.cleanup_batch_size;
@@ -354,10 +388,10 @@ impl Monitor {
         );
         if let Some(through_unix_ms) = subtract_age(self.config.grace_period) {
             let entries = tables.list_due_entries(GRACE_QUEUE, through_unix_ms, max_count)?;
-            add_commands(
-                InternalCommand::EndGracePeriods { through_unix_ms },
-                entries.len(),
-            );
+            if !entries.is_empty() {
+                let command = self.build_grace_command(view, through_unix_ms)?;
+                add_commands(command, entries.len());
+            }
         }
         if let Some(through_unix_ms) = subtract_age(self.config.upload_timeout) {
             let entries = tables.list_due_entries(UPLOAD_QUEUE, through_unix_ms, 1)?;

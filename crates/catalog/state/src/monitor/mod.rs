@@ -27,7 +27,7 @@ use coravel_types::{
 };
 use lag::CommitTimes;
 use node_state::{NodeObservation, OwnedGroup};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -53,6 +53,8 @@ pub struct Monitor {
     stream_count: u64,
     /// For each timed lease, its last renewal, its timeout, and when the monitor first saw both.
     lease_renewals: BTreeMap<LeaseId, (CommitIndex, Duration, Instant)>,
+    /// The gateways whose recorded acknowledgements this leader has compared with its history.
+    checked_gateways: BTreeSet<GatewayId>,
     audit_failure_counts: BTreeMap<OperatorId, u64>,
     cut_off_report_times: BTreeMap<OperatorId, Instant>,
     commit_times: CommitTimes,
@@ -74,6 +76,7 @@ impl Monitor {
             nodes: BTreeMap::new(),
             stream_count: 0,
             lease_renewals: BTreeMap::new(),
+            checked_gateways: BTreeSet::new(),
             audit_failure_counts: BTreeMap::new(),
             cut_off_report_times: BTreeMap::new(),
             commit_times: CommitTimes::default(),

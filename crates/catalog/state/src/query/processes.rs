@@ -5,18 +5,19 @@ use crate::keys::Key;
 use crate::machine::{StateMachine, View};
 use crate::tables::{LEASES, PROCESSES, RawTable, Tables};
 use coravel_protocol::{catalog::CommandOutcome, command::Refusal, process::*};
-use coravel_types::{ClusterMap, FeatureLevel, FeatureRange, Identity};
+use coravel_types::{ClusterMap, FeatureLevel, FeatureRange, GatewayId, Identity};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A gateway without a record is known by this many of the last leases.
 const RECENT_LEASE_COUNT: usize = 4096;
+const GATEWAY_ROLE: u32 = 2;
 
 /// Returns the role, the party and the index.
 fn split_identity(identity: Identity) -> [u32; 3] {
     match identity {
         Identity::Admin => [0, 0, 0],
         Identity::Catalog(host) => [1, 0, host.0],
-        Identity::Gateway(gateway) => [2, gateway.hospital.0.into(), gateway.index],
+        Identity::Gateway(gateway) => [GATEWAY_ROLE, gateway.hospital.0.into(), gateway.index],
         Identity::Node(node) => [3, node.operator.0, node.index],
     }
 }
@@ -31,6 +32,16 @@ pub(crate) fn build_process_key(identity: Identity) -> Key {
 }
 
 impl<T: RawTable> Tables<T> {
+    /// Returns every gateway that has started and is not revoked, in the order of their hospitals.
+    pub fn list_gateways(&self, map: &ClusterMap) -> StateResult<Vec<GatewayId>> {
+        let rows = self.list_rows(PROCESSES, &Key::from_integer(GATEWAY_ROLE), usize::MAX)?;
+        let gateways = rows.into_iter().filter_map(|(_, it)| match it.identity {
+            Identity::Gateway(gateway) if !map.is_revoked(it.identity) => Some(gateway),
+            _ => None,
+        });
+        Ok(gateways.collect())
+    }
+
     /// Returns the processes that an upgrade waits for, whether they are up or down: the map's
     /// replicas and nodes, and every gateway that has started, unless they are revoked.
     pub fn list_processes(

@@ -2,11 +2,12 @@
 
 use crate::fixture::*;
 use crate::harness::*;
-use coravel_catalog_state::InternalCommand;
+use coravel_catalog_state::{InternalCommand, Monitor, MonitorConfig};
 use coravel_protocol::command::*;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::*;
 use coravel_types::*;
+use std::time::{Duration, Instant};
 
 const UPLOAD: UploadId = UploadId([1; 16]);
 
@@ -228,10 +229,100 @@ fn rollback_report_keeps_the_parts_that_are_in_their_grace_period() {
     assert_eq!(get_verdict_after_early_abort(true), Verdict::Unknown);
 }
 
-/// The catalog has no lease of the reporting gateway that spans an election.
+#[test]
+fn restore_after_a_rollback_report_keeps_the_parts_that_are_in_their_grace_period() {
+    let (mut harness, parts) = create_upload();
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RESTORE);
+    harness.apply_internal(command).unwrap();
+    let overwritten = get_first_segment(&harness.put_object("b"));
+    harness.put_object("b");
+    harness.mutate_now(build_abort()).unwrap();
+    (harness.apply_internal(InternalCommand::RecordRollback(GATEWAY))).unwrap();
+    harness.restore_backup(&harness.export_snapshot(), 7);
+    harness.end_grace_periods(u64::MAX);
+    let verdicts = [overwritten, get_first_segment(&parts[0].1)].map(|it| harness.get_verdict(it));
+    assert_eq!(verdicts, [Verdict::Dead, Verdict::Unknown]);
+}
+
+const STOPPED_GATEWAY: GatewayId = GatewayId {
+    index: GATEWAY.index + 1,
+    ..GATEWAY
+};
+
+/// Aborts an upload that spans an election, before which `STOPPED_GATEWAY` has run and left no
+/// lease. Returns the new leader's monitor and a segment of the upload.
+fn abort_upload_beside_stopped_gateway() -> (Harness, Monitor, SegmentId) {
+    let (mut harness, parts) = create_upload();
+    let registration = Command::RegisterSoftware(Software::get_own());
+    (harness.apply_client(Identity::Gateway(STOPPED_GATEWAY), registration)).unwrap();
+    let branch = Branch {
+        id: BranchId(1),
+        started_unix_ms: 0,
+    };
+    for command in [
+        InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RESTORE),
+        InternalCommand::StartBranch(branch),
+    ] {
+        harness.apply_internal(command).unwrap();
+    }
+    harness.rotate_lease();
+    harness.mutate_now(build_abort()).unwrap();
+    let config = MonitorConfig {
+        grace_period: Duration::ZERO,
+        ..MonitorConfig::default()
+    };
+    let monitor = Monitor::new(config, &harness.machine, Instant::now()).unwrap();
+    (harness, monitor, get_first_segment(&parts[0].1))
+}
+
+fn apply_due_commands(harness: &Harness, monitor: &mut Monitor) {
+    let commands = monitor.poll_commands(&harness.machine, Instant::now(), harness.unix_ms);
+    for command in commands.unwrap() {
+        harness.apply_internal(command).unwrap();
+    }
+}
+
+#[test]
+fn late_rollback_report_of_a_lost_lease_keeps_the_parts() {
+    for (has_report, expected) in [(true, Verdict::Unknown), (false, Verdict::Dead)] {
+        let (harness, mut monitor, segment) = abort_upload_beside_stopped_gateway();
+        apply_due_commands(&harness, &mut monitor);
+        assert_eq!(harness.get_verdict(segment), Verdict::Retained);
+        if has_report {
+            (harness.apply_internal(InternalCommand::RecordRollback(STOPPED_GATEWAY))).unwrap();
+        }
+        (monitor.handle_position_check(&harness.machine, STOPPED_GATEWAY)).unwrap();
+        apply_due_commands(&harness, &mut monitor);
+        assert_eq!(harness.get_verdict(segment), expected);
+    }
+}
+
+#[test]
+fn stopped_gateway_keeps_only_parts_from_before_an_election_until_its_revocation() {
+    let (mut harness, mut monitor, segment) = abort_upload_beside_stopped_gateway();
+    let part = (1, harness.build_object(&[0]));
+    for operation in [
+        build_create_upload("a", UPLOAD),
+        build_put_part("a", UPLOAD, &part),
+        build_abort(),
+    ] {
+        harness.mutate_now(operation).unwrap();
+    }
+    apply_due_commands(&harness, &mut monitor);
+    let verdicts = [segment, get_first_segment(&part.1)].map(|it| harness.get_verdict(it));
+    assert_eq!(verdicts, [Verdict::Retained, Verdict::Dead]);
+    let revocation = Revocation::Identity(Identity::Gateway(STOPPED_GATEWAY));
+    harness
+        .apply_admin(AdminCommand::Revoke(revocation))
+        .unwrap();
+    apply_due_commands(&harness, &mut monitor);
+    assert_eq!(harness.get_verdict(segment), Verdict::Dead);
+}
+
+/// The catalog has lost the reporting gateway's only registration too.
 #[test]
 #[should_panic = "known issue"]
-fn late_rollback_report_of_a_lost_lease_keeps_the_parts() {
+fn late_rollback_report_of_a_first_run_keeps_the_parts() {
     let verdict = get_verdict_after_early_abort(false);
     assert_eq!(verdict, Verdict::Unknown, "known issue: nodes delete them");
 }
