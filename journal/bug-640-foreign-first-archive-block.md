@@ -17,8 +17,12 @@ another history, and the selection prefers it if it is the newest.
 
 **Tests,** seen to fail without the fix: `first_block_of_another_log_changes_no_restore`, `divergence_is_found_if_only_an_entry_before_the_damage_differs`. The script passes.
 
-**Limit.** If a block has the same IDs and no intact log confirms a later entry, the file equals the damaged log of a real rollback, and counts as that.
-`foreign_block_without_later_entries_changes_no_restore` is expected to fail. Checksums that bind a record to its file would fix it, but change the log format, and were not tried.
+**Second fix.** If a block had the same IDs and no intact log confirmed a later entry, it still counted as another history. From level 6, a checksum covers the record's offset and a random salt
+from the file's name. A salt in a header would be replaced with the block, and one in the snapshot or the end marker would tie the log to their damage. Each process starts a new file, because a disk image repeats the last one's salt.
+`foreign_block_without_later_entries_changes_no_restore` and `copies_of_a_salted_log_refuse_each_others_later_records` fail without the salt. It changes the format, and costs one file per restart.
+
+**Still open** (`foreign_block_in_a_log_without_salts_changes_no_restore`), for files that were written before level 6. Such a file equals, byte for byte, the damaged log of a real rollback, so no reader can tell them apart.
+New generations replace those files.
 
 **Costs.** A restore reads the shared entries twice more. A replica can be elected until it learns that its removal is committed. If a snapshot falls between
 that removal and such an election, its log counts as damaged, and the archiver's scrub starts a new generation.

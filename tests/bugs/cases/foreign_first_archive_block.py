@@ -1,6 +1,6 @@
 """The first block of an earlier incarnation's log in one archive must not change a restore from all five.
 
-A lost or misdirected write leaves such a block. Each earlier log file with the same name is tried.
+A lost or misdirected write leaves such a block. Each earlier log file with the same index is tried.
 --control writes zeros instead.
 """
 
@@ -33,7 +33,7 @@ def find_bug():
 
         earlier_logs = []
         for round_index in range(RESTORE_COUNT):
-            earlier_logs += [(path.name, path.read_bytes()) for path in (list_last_logs() if round_index else [])]
+            earlier_logs += [(path.name[:20], path.read_bytes()) for path in (list_last_logs() if round_index else [])]
             time.sleep(0 if round_index else 3)
             cluster.restore_catalog(archives)
             cluster.put_objects([f"study-{round_index}-{index}" for index in range(100)], 100)
@@ -44,12 +44,12 @@ def find_bug():
         results = collections.Counter()
         for path in list_last_logs():
             original = path.read_bytes()
-            for earlier in {content for name, content in earlier_logs if name == path.name}:
+            for earlier in {content for index, content in earlier_logs if path.name.startswith(index)}:
                 for size in DAMAGE_SIZES:
                     path.write_bytes((bytes(size) if IS_CONTROL else earlier[:size]) + original[size:])
                     results[restore_archives(), restore_archives("--accept-loss")] += 1
             path.write_bytes(original)
-        check_precondition(bool(results), "no earlier log file has the name of a current one")
+        check_precondition(bool(results), "no earlier log file has the index of a current one")
         log_message(f"{expected=} results without and with --accept-loss: {dict(results)}")
         return set(results) != {(expected, expected)}
 

@@ -4,8 +4,8 @@ use super::bad_sector::is_media_error;
 use super::log_end::has_current_marker;
 use super::log_scan::check_log_version;
 use super::record::{
-    append_record, check_magic_version, create_directory, decode_record, evict_cached_pages,
-    replace_file, strip_magic, sync_directory,
+    RecordPosition, append_record, check_magic_version, create_directory, decode_record,
+    evict_cached_pages, replace_file, strip_magic, sync_directory,
 };
 use super::state_store::AppliedState;
 use crate::error::{PathContext, ReplicaError};
@@ -276,7 +276,7 @@ impl DataDir {
         }
         let bytes = fs::read(&path).with_path(&path)?;
         let bytes = strip_magic(&bytes, RECORD_MAGIC, &path)?;
-        let (record, _) = decode_record::<ReplicaRecord>(bytes, &path)?;
+        let (record, _) = decode_record::<ReplicaRecord>(bytes, RecordPosition::default(), &path)?;
         if record.id.host != host {
             return Err(ReplicaError::WrongHost {
                 path: self.0.clone(),
@@ -295,7 +295,7 @@ impl DataDir {
     pub fn save_record(&self, record: &ReplicaRecord) -> Result<(), ReplicaError> {
         let path = self.0.join(RECORD_NAME);
         let mut bytes = RECORD_MAGIC.to_vec();
-        append_record(&mut bytes, record);
+        append_record(&mut bytes, RecordPosition::default(), record);
         replace_file(&path, &bytes)
     }
 

@@ -4,9 +4,9 @@
 //! Every file but the last is complete and durable, and the end marker says how much of the last is.
 
 use super::log_end::{MarkerWriter, sync_marker};
-use super::log_scan::{LogDamage, LogFile, MAGIC, scan_log};
+use super::log_scan::{LogDamage, LogFile, scan_log};
 use super::record::{
-    append_record, decode_record, evict_cached_pages, replace_file, sync_directory,
+    RecordPosition, append_record, decode_record, evict_cached_pages, replace_file, sync_directory,
 };
 use crate::error::{PathContext, ReplicaError};
 use crate::types::{Entry, decode_value};
@@ -30,20 +30,22 @@ pub struct LogExtent {
     file: File,
     path: PathBuf,
     first_index: u64,
-    bytes: Range<u64>,
+    start: RecordPosition,
+    end_offset: u64,
 }
 
 impl LogExtent {
     pub fn read_entries(&self) -> Result<Vec<Entry>, ReplicaError> {
-        let mut bytes = vec![0; (self.bytes.end - self.bytes.start) as usize];
+        let mut bytes = vec![0; (self.end_offset - self.start.offset) as usize];
         self.file
-            .read_exact_at(&mut bytes, self.bytes.start)
+            .read_exact_at(&mut bytes, self.start.offset)
             .with_path(&self.path)?;
         let mut remainder = &bytes[..];
         let mut entries = Vec::new();
         while !remainder.is_empty() {
             let entry: Entry;
-            (entry, remainder) = decode_record(remainder, &self.path)?;
+            let position = self.start.add_offset(bytes.len() - remainder.len());
+            (entry, remainder) = decode_record(remainder, position, &self.path)?;
             let (actual, expected) = (entry.log_id.index, self.first_index + entries.len() as u64);
             if actual != expected {
                 let reason = format!("found entry {actual}, expected entry {expected}");
@@ -63,6 +65,9 @@ pub struct LogFiles {
     writer: Option<File>,
     /// Created by the first write.
     marker: Option<MarkerWriter>,
+    is_salted: bool,
+    /// Whether an earlier process has written the last file, if `is_salted` is set.
+    is_last_file_inherited: bool,
 }
 
 impl LogFiles {
@@ -102,7 +107,16 @@ impl LogFiles {
             max_file_size_bytes: FILE_SIZE_BYTES,
             writer: None,
             marker: None,
+            is_salted: false,
+            is_last_file_inherited: false,
         }
+    }
+
+    /// Binds the checksums of later entries to their file and offset. They start a new file, because
+    /// a copy of the last one may have continued with another history.
+    pub fn enable_salts(&mut self) {
+        self.is_last_file_inherited |= !self.is_salted;
+        self.is_salted = true;
     }
 
     pub fn limit_file_size(&mut self, file_system_size_bytes: u64) {
@@ -180,7 +194,8 @@ impl LogFiles {
             file: File::open(&file.path).with_path(&file.path)?,
             path: file.path.clone(),
             first_index: indexes.start,
-            bytes: offsets[0]..offsets[boundary_count.max(2) - 1],
+            start: file.get_position(offsets[0]),
+            end_offset: offsets[boundary_count.max(2) - 1],
         }))
     }
 
@@ -238,19 +253,22 @@ impl LogFiles {
         if self.marker.is_none() {
             self.sync_entries()?;
         }
-        if self
-            .files
-            .back()
-            .is_none_or(|file| file.is_version_1 || file.get_size() >= self.max_file_size_bytes)
-        {
+        let is_closed = |file: &LogFile| {
+            let has_unused_salt = file.salt.is_some() && file.first_index == first_index;
+            file.is_version_1
+                || file.get_size() >= self.max_file_size_bytes
+                || (self.is_last_file_inherited && !has_unused_salt)
+        };
+        if self.files.back().is_none_or(is_closed) {
             self.start_file(first_index)?;
         }
+        self.is_last_file_inherited = false;
         let writer = self.take_writer()?;
         let file = self.files.back_mut().expect("the log has a file");
         let mut bytes = Vec::new();
         let mut offsets = Vec::with_capacity(entries.len());
         for entry in entries {
-            append_record(&mut bytes, entry);
+            append_record(&mut bytes, file.get_end_position(), entry);
             offsets.push(file.get_size() + bytes.len() as u64);
         }
         writer
@@ -298,11 +316,12 @@ impl LogFiles {
 
     fn start_file(&mut self, first_index: u64) -> Result<(), ReplicaError> {
         self.writer = None;
-        let path = self.directory.join(format!("{first_index:020}.log"));
-        replace_file(&path, MAGIC)?;
+        let salt = self.is_salted.then(rand::random);
+        let file = LogFile::from_directory(&self.directory, first_index, salt);
+        replace_file(&file.path, file.get_magic())?;
         // The new file has replaced an empty one of format version 1.
-        self.files.pop_back_if(|file| file.path == path);
-        self.files.push_back(LogFile::new(path, first_index));
+        self.files.pop_back_if(|last| last.path == file.path);
+        self.files.push_back(file);
         Ok(())
     }
 
@@ -350,5 +369,62 @@ impl LogFiles {
     fn remove_file(&self, file: &LogFile) -> Result<(), ReplicaError> {
         fs::remove_file(&file.path).with_path(&file.path)?;
         sync_directory(&self.directory)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::types::{LeaderId, LogId};
+
+    /// Appends as a new process, and returns the path of the last file.
+    fn append_blanks(directory: &Path, is_salted: bool, term: u64, indexes: Range<u64>) -> PathBuf {
+        let entries = Vec::from_iter(indexes.map(|index| {
+            let node_id = Default::default();
+            let log_id = LogId::new(LeaderId { term, node_id }, index);
+            let payload = openraft::EntryPayload::Blank;
+            Entry { log_id, payload }
+        }));
+        let mut log = LogFiles::open(directory).unwrap();
+        for chunk in entries.chunks(2) {
+            if is_salted {
+                log.enable_salts();
+            }
+            log.append_entries(chunk).unwrap();
+        }
+        log.files.pop_back().unwrap().path
+    }
+
+    #[test]
+    fn salted_files_continue_a_log_also_after_a_crash_at_the_start_of_a_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        append_blanks(path, false, 1, 0..3);
+        LogFiles::open(path).unwrap().start_file(3).unwrap();
+        append_blanks(path, true, 1, 3..6);
+        let mut log = LogFiles::open(path).unwrap();
+        log.enable_salts();
+        log.start_file(6).unwrap();
+        append_blanks(path, true, 1, 6..9);
+        let log = LogFiles::open(path).unwrap();
+        assert_eq!((log.get_indexes(), log.files.len()), (0..9, 4));
+        assert!((0..9).all(|index| log.read_entry(index).unwrap().is_some()));
+    }
+
+    #[test]
+    fn copies_of_a_salted_log_refuse_each_others_later_records() {
+        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [first, second] = directories.each_ref().map(|it| it.path());
+        append_blanks(first, true, 1, 0..3);
+        for entry in fs::read_dir(first).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), second.join(entry.file_name())).unwrap();
+        }
+        let foreign_path = append_blanks(second, true, 2, 3..6);
+        fs::copy(foreign_path, append_blanks(first, true, 1, 3..6)).unwrap();
+        let error = LogFiles::open(first).map(drop).unwrap_err().to_string();
+        assert!(
+            error.contains("checksum; lost: log entries 3 to 5"),
+            "{error}"
+        );
     }
 }

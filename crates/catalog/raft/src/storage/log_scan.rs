@@ -1,7 +1,7 @@
 //! Indexes the files of a log directory, and distinguishes an interrupted append from damage.
 
 use super::log_end::{StoredEnd, get_marker_path, is_media_error, read_marker};
-use super::record::{HEADER_SIZE, check_magic_version, split_record};
+use super::record::{HEADER_SIZE, RecordPosition, check_magic_version, split_record};
 use crate::error::{PathContext, ReplicaError};
 use crate::types::{Entry, decode_value};
 use rustix::io::Errno;
@@ -12,7 +12,9 @@ use std::path::{Path, PathBuf};
 use std::{fmt, fs};
 
 pub const MAGIC: &[u8] = b"CVRLOG02";
-/// The same records, in a log that may lack an end marker.
+/// A file with a salt in its name. Only archives have those.
+const SALTED_MAGIC: &[u8] = b"CVRLOG03";
+/// The records of `MAGIC`, in a log that may lack an end marker.
 const VERSION_1_MAGIC: &[u8] = b"CVRLOG01";
 const READ_ERROR_REASON: &str = "a read fails with an I/O error";
 const FOREIGN_RECORD_REASON: &str = "a record belongs to another log";
@@ -29,16 +31,58 @@ pub struct LogFile {
     /// The offset of each intact record, then the end of the last one.
     pub offsets: Vec<u64>,
     pub is_version_1: bool,
+    /// See `RecordPosition`. It is in the name, because a foreign block would replace it in a header.
+    pub salt: Option<u64>,
 }
 
 impl LogFile {
-    pub fn new(path: PathBuf, first_index: u64) -> Self {
+    pub fn new(path: PathBuf, first_index: u64, salt: Option<u64>) -> Self {
         Self {
             path,
             first_index,
             offsets: vec![MAGIC.len() as u64],
             is_version_1: false,
+            salt,
         }
+    }
+
+    /// Returns the file `INDEX.log` or `INDEX-SALT.log` of `directory`.
+    pub fn from_directory(directory: &Path, first_index: u64, salt: Option<u64>) -> Self {
+        let suffix = salt.map(|salt| format!("-{salt:016x}")).unwrap_or_default();
+        Self::new(
+            directory.join(format!("{first_index:020}{suffix}.log")),
+            first_index,
+            salt,
+        )
+    }
+
+    fn parse_path(path: &Path) -> Option<Self> {
+        let stem = path.file_name()?.to_str()?.strip_suffix(".log")?;
+        let (index, salt) = match stem.split_once('-') {
+            Some((index, salt)) => (
+                index,
+                Some(
+                    u64::from_str_radix(salt, 16)
+                        .ok()
+                        .filter(|_| salt.len() == 16)?,
+                ),
+            ),
+            None => (stem, None),
+        };
+        Some(Self::new(path.to_owned(), index.parse().ok()?, salt))
+    }
+
+    pub fn get_magic(&self) -> &'static [u8] {
+        self.salt.map_or(MAGIC, |_| SALTED_MAGIC)
+    }
+
+    pub fn get_position(&self, offset: u64) -> RecordPosition {
+        let salt = self.salt;
+        RecordPosition { salt, offset }
+    }
+
+    pub fn get_end_position(&self) -> RecordPosition {
+        self.get_position(self.get_size())
     }
 
     pub fn get_size(&self) -> u64 {
@@ -109,22 +153,24 @@ impl LogScan {
 
 /// Returns the consecutive records that end both at the end of `file` and at that of its `damage`.
 ///
-/// A checksum does not bind a record to its file. So any other run may be a part of another log
-/// that a lost or misdirected write has left.
+/// Without a salt, a checksum does not bind a record to its file. So any other run may be a part of
+/// another log that a lost or misdirected write has left.
 fn find_last_run(file: &LogFile, damage: &LogDamage) -> Option<LogFile> {
     let end_index = damage.lost_entries.end_index?;
     let (range_offset, bytes) = read_readable_suffix(&file.path, file.get_size())?;
     let get_offset = |remainder: &[u8]| range_offset + (bytes.len() - remainder.len()) as u64;
+    let get_position = |remainder: &[u8]| file.get_position(get_offset(remainder));
     let (mut run, mut remainder) = (None::<LogFile>, &bytes[..]);
     while damage.reason == FOREIGN_RECORD_REASON
-        && let Some((_, following)) = split_record(remainder)
+        && let Some((_, following)) = split_record(remainder, get_position(remainder))
     {
         remainder = following;
     }
     while !remainder.is_empty() {
-        let record = split_record(remainder).and_then(|(payload, following)| {
-            Some((decode_value::<Entry>(payload).ok()?.log_id.index, following))
-        });
+        let record =
+            split_record(remainder, get_position(remainder)).and_then(|(payload, following)| {
+                Some((decode_value::<Entry>(payload).ok()?.log_id.index, following))
+            });
         let Some((index, following)) = record.filter(|it| it.0 > file.get_next_index()) else {
             (run, remainder) = (None, &remainder[1..]);
             continue;
@@ -132,7 +178,7 @@ fn find_last_run(file: &LogFile, damage: &LogDamage) -> Option<LogFile> {
         run.take_if(|it| it.get_next_index() != index);
         let run = run.get_or_insert_with(|| LogFile {
             offsets: vec![get_offset(remainder)],
-            ..LogFile::new(file.path.clone(), index)
+            ..LogFile::new(file.path.clone(), index, file.salt)
         });
         run.offsets.push(get_offset(following));
         remainder = following;
@@ -170,7 +216,7 @@ enum FileTail {
 }
 
 impl FileTail {
-    fn from_bytes(bytes: &[u8]) -> Self {
+    fn from_bytes(bytes: &[u8], position: RecordPosition) -> Self {
         let Some((size_bytes, after_size)) = bytes.split_first_chunk::<4>() else {
             return if bytes.is_empty() {
                 Self::Empty
@@ -183,8 +229,11 @@ impl FileTail {
         }
         // A damaged size field also points beyond the end, but its record is whole, or has successors.
         let actual_size = bytes.len().saturating_sub(HEADER_SIZE) as u32;
-        let is_whole = split_record(&[&actual_size.to_le_bytes(), after_size].concat()).is_some();
-        if is_whole || (1..bytes.len()).any(|offset| split_record(&bytes[offset..]).is_some()) {
+        let is_whole =
+            split_record(&[&actual_size.to_le_bytes(), after_size].concat(), position).is_some();
+        let has_record =
+            |offset| split_record(&bytes[offset..], position.add_offset(offset)).is_some();
+        if is_whole || (1..bytes.len()).any(has_record) {
             return Self::BadChecksum;
         }
         Self::Truncated
@@ -207,12 +256,11 @@ fn list_log_files(directory: &Path) -> Result<Vec<LogFile>, ReplicaError> {
     if directory.try_exists().with_path(directory)? {
         for entry in fs::read_dir(directory).with_path(directory)? {
             let path = entry.with_path(directory)?.path();
-            let name = path.file_name().and_then(|name| name.to_str());
-            let index = name.and_then(|name| name.strip_suffix(".log")?.parse().ok());
-            files.extend(index.map(|index| LogFile::new(path, index)));
+            files.extend(LogFile::parse_path(&path));
         }
     }
-    files.sort_by_key(|file| file.first_index);
+    // An empty file without a salt has the index of its successor.
+    files.sort_by_key(|file| (file.first_index, file.salt));
     Ok(files)
 }
 
@@ -232,19 +280,19 @@ fn index_records(file: &mut LogFile, is_own_record: RecordCheck) -> Result<FileT
         Err(error) if is_media_error(&error) => Some(FileTail::Unreadable),
         result => result.map(|_| None).with_path(&file.path)?,
     };
-    file.is_version_1 = bytes.starts_with(VERSION_1_MAGIC);
-    if !file.is_version_1 && !bytes.starts_with(MAGIC) {
+    file.is_version_1 = file.salt.is_none() && bytes.starts_with(VERSION_1_MAGIC);
+    if !file.is_version_1 && !bytes.starts_with(file.get_magic()) {
         return Ok(read_failure.unwrap_or(FileTail::BadMagic));
     }
     let mut remainder = &bytes[MAGIC.len()..];
-    while let Some((payload, following)) = split_record(remainder) {
+    while let Some((payload, following)) = split_record(remainder, file.get_end_position()) {
         if !is_own_record(file.get_next_index(), payload) {
             return Ok(FileTail::ForeignRecord);
         }
         remainder = following;
         file.offsets.push((bytes.len() - remainder.len()) as u64);
     }
-    Ok(read_failure.unwrap_or_else(|| FileTail::from_bytes(remainder)))
+    Ok(read_failure.unwrap_or_else(|| FileTail::from_bytes(remainder, file.get_end_position())))
 }
 
 /// Reads `directory` and changes nothing. Only a log of format version 1 may lack its end marker.

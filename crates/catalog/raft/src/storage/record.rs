@@ -11,36 +11,58 @@ use tempfile::NamedTempFile;
 /// The payload's size and the CRC-32C of that size and the payload, both little-endian `u32`.
 pub const HEADER_SIZE: usize = 8;
 
-fn compute_checksum(size_bytes: &[u8], payload: &[u8]) -> [u8; 4] {
+/// What a record's checksum covers besides the record. The default covers nothing.
+#[derive(Clone, Copy, Default)]
+pub struct RecordPosition {
+    /// The random number in the name of the file. Without one, `offset` is not covered either.
+    pub salt: Option<u64>,
+    pub offset: u64,
+}
+
+impl RecordPosition {
+    pub fn add_offset(self, byte_count: usize) -> Self {
+        let offset = self.offset + byte_count as u64;
+        Self { offset, ..self }
+    }
+}
+
+fn compute_checksum(position: RecordPosition, size_bytes: &[u8], payload: &[u8]) -> [u8; 4] {
     let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc32Iscsi);
+    if let Some(salt) = position.salt {
+        digest.update([salt, position.offset].map(u64::to_le_bytes).as_flattened());
+    }
     digest.update(size_bytes);
     digest.update(payload);
     (digest.finalize() as u32).to_le_bytes()
 }
 
-pub fn append_record(output: &mut Vec<u8>, value: &impl StoredValue) {
-    let payload = encode_value(value);
+/// `start` is the position of the first byte of `output`.
+pub fn append_record(output: &mut Vec<u8>, start: RecordPosition, value: &impl StoredValue) {
+    let (payload, position) = (encode_value(value), start.add_offset(output.len()));
     let size = u32::try_from(payload.len()).expect("a record is smaller than a message");
     output.extend(size.to_le_bytes());
-    output.extend(compute_checksum(&size.to_le_bytes(), &payload));
+    output.extend(compute_checksum(position, &size.to_le_bytes(), &payload));
     output.extend(payload);
 }
 
 /// Returns the first record's payload and the remainder, unless it is incomplete or damaged.
-pub fn split_record(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+pub fn split_record(bytes: &[u8], position: RecordPosition) -> Option<(&[u8], &[u8])> {
     let (header, remainder) = bytes.split_first_chunk::<HEADER_SIZE>()?;
     let (size_bytes, checksum) = header.split_first_chunk::<4>()?;
     let size = u32::from_le_bytes(*size_bytes) as usize;
     let (payload, remainder) = remainder.split_at_checked(size)?;
-    (compute_checksum(size_bytes, payload) == checksum).then_some((payload, remainder))
+    // No payload is empty, and zeros would match the checksum of one at some position.
+    (size > 0 && compute_checksum(position, size_bytes, payload) == checksum)
+        .then_some((payload, remainder))
 }
 
 /// Decodes the first record of `bytes`, which were read from `path`, and returns the remainder.
 pub fn decode_record<'a, T: StoredValue>(
     bytes: &'a [u8],
+    position: RecordPosition,
     path: &Path,
 ) -> Result<(T, &'a [u8]), ReplicaError> {
-    let (payload, remainder) = split_record(bytes)
+    let (payload, remainder) = split_record(bytes, position)
         .ok_or_else(|| ReplicaError::from_corruption(path, "a record fails its checksum"))?;
     // The checksum is valid, so these are the bytes that were written.
     let value =

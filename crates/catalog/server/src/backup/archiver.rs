@@ -10,7 +10,7 @@ use coravel_catalog_raft::storage::{LogFiles, create_directory, run_blocking};
 use coravel_catalog_raft::types::LogId;
 use coravel_catalog_raft::{PathContext, ReplicaError};
 use coravel_runtime::{find_backup_defect, read_wall_clock_ms};
-use coravel_types::CatalogIncarnation;
+use coravel_types::{CatalogIncarnation, FeatureLevel};
 use openraft::LogIdOptionExt;
 use std::path::PathBuf;
 use std::sync::{Arc, atomic::Ordering};
@@ -313,6 +313,9 @@ async fn append_applied_entries(
     // After a snapshot is installed, the log may briefly hold entries that never committed.
     if !has_log_entry(replica, applied).await? {
         return Ok(None);
+    }
+    if replica.state.get_map().membership.feature_level >= FeatureLevel::STRICT_RESTORE {
+        open.log.enable_salts();
     }
     while open.get_next_index() <= applied.index {
         let entries = replica

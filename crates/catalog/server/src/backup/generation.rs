@@ -41,7 +41,7 @@ pub struct Generation {
 }
 
 /// The replicas that can have led the log entry `next_index`. A restore gives every replica a random
-/// ID, so the leader binds an entry to its incarnation, which its checksum does not.
+/// ID, so the leader binds an entry to its incarnation, which a checksum without a salt does not.
 struct KnownReplicas {
     ids: BTreeSet<ReplicaId>,
     next_index: u64,

@@ -381,7 +381,7 @@ async fn archives_with_damage_at_different_entries_of_one_log_file_are_combined(
 
 /// Returns a log file whose only entry starts another branch. Its log ID is that of the first entry
 /// of `generation`, after `edit_log_id`.
-fn build_foreign_log(generation: &Path, edit_log_id: fn(&mut LogId)) -> Vec<u8> {
+fn build_foreign_log(generation: &Path, is_salted: bool, edit_log_id: fn(&mut LogId)) -> Vec<u8> {
     let log = LogFiles::open(&generation.join("log")).unwrap();
     let mut entry = log.read_entry(log.get_indexes().start).unwrap().unwrap();
     edit_log_id(&mut entry.log_id);
@@ -396,8 +396,22 @@ fn build_foreign_log(generation: &Path, edit_log_id: fn(&mut LogId)) -> Vec<u8> 
     entry.payload = EntryPayload::Normal(CommandBatch::encode_commands(&commands));
     let directory = tempfile::tempdir().unwrap();
     let mut foreign_log = LogFiles::open(directory.path()).unwrap();
+    if is_salted {
+        foreign_log.enable_salts();
+    }
     foreign_log.append_entries(&[entry]).unwrap();
     fs::read(list_paths(directory.path()).pop().unwrap()).unwrap()
+}
+
+/// Rewrites the log of `generation` in the format of feature level 5.
+fn remove_salts(generation: &Path) {
+    let path = generation.join("log");
+    let log = LogFiles::open(&path).unwrap();
+    let read_entry = |index| log.read_entry(index).unwrap().unwrap();
+    let entries = Vec::from_iter(log.get_indexes().map(read_entry));
+    fs::remove_dir_all(&path).unwrap();
+    let mut log = LogFiles::open(&path).unwrap();
+    log.append_entries(&entries).unwrap();
 }
 
 #[tokio::test]
@@ -405,13 +419,18 @@ async fn first_block_of_another_log_changes_no_restore() {
     let (mut cluster, damaged, generation) = start_with_generation().await;
     commit_and_archive(&cluster, "after", &[1]).await;
     cluster.crash_hosts(&HOSTS).await;
+    remove_salts(&generation);
     let intact = cluster.get_path("intact");
     copy_directory(&generation, &intact);
     let expected = restore_paths(&cluster, &[&intact], false).unwrap();
     let path = list_paths(&generation.join("log")).pop().unwrap();
     let own_bytes = fs::read(&path).unwrap();
     let check_restore = |edit_log_id| {
-        let block = [build_foreign_log(&intact, edit_log_id), vec![0xff; 4]].concat();
+        let block = [
+            build_foreign_log(&intact, false, edit_log_id),
+            vec![0xff; 4],
+        ]
+        .concat();
         fs::write(&path, [&block, &own_bytes[block.len()..]].concat()).unwrap();
         for accepts_loss in [false, true] {
             let summary = restore_paths(&cluster, &[&damaged, &intact], accepts_loss).unwrap();
@@ -434,20 +453,34 @@ async fn first_block_of_another_log_changes_no_restore() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn foreign_block_without_later_entries_changes_no_restore() {
+    check_foreign_block_without_later_entries(|_| {}).await;
+}
+
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn foreign_block_in_a_log_without_salts_changes_no_restore() {
+    check_foreign_block_without_later_entries(remove_salts).await;
+}
+
+async fn check_foreign_block_without_later_entries(edit_generation: fn(&Path)) {
     let (mut cluster, damaged, generation) = start_with_generation().await;
     commit_and_archive(&cluster, "after", &[1]).await;
     cluster.crash_hosts(&HOSTS).await;
+    edit_generation(&generation);
     let intact = cluster.get_path("intact");
     copy_directory(&generation, &intact);
     let expected = restore_paths(&cluster, &[&intact], false).unwrap();
     let path = list_paths(&generation.join("log")).pop().unwrap();
-    let block = [build_foreign_log(&intact, |_| {}), vec![0xff; 4]].concat();
-    fs::write(path, block).unwrap();
-    let summary = restore_paths(&cluster, &[&damaged, &intact], true).unwrap();
-    assert_eq!(
-        summary.restored_position, expected.restored_position,
-        "known issue"
-    );
+    for is_salted in [false, true] {
+        let block = [build_foreign_log(&intact, is_salted, |_| {}), vec![0xff; 4]].concat();
+        fs::write(&path, block).unwrap();
+        for accepts_loss in [true, false] {
+            let summary = restore_paths(&cluster, &[&damaged, &intact], accepts_loss).unwrap();
+            assert_eq!(
+                summary.restored_position, expected.restored_position,
+                "known issue without salts"
+            );
+        }
+    }
 }
