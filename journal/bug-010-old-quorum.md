@@ -57,5 +57,8 @@ In history B they are cut off instead, and the administrator restores a backup o
 receive the same in both. If they ever free a deleted object in A, they do in B. Requiring all replicas and operators stops collection at every fault, and is still not safe:
 a restore needs only a backup file and new hosts, and no old process can see it until a message arrives. The restored catalog serves no read in B, and `grace_period` is the time to notice that.
 
-That argument covers only a total partition. A model tester showed four operators deleting although they reached two that knew of the restore: such replies veto nothing.
-A veto was not tried; it would let one or two operators stop all collection.
+**Sixth fix.** That argument covers only a total partition. A model tester showed four operators deleting although they reached two that knew of the restore. Such a reply is now a veto, which the node remembers.
+It has no proof: a restore runs on a catalog host, without the administrator's key. So `status` names the witness, its revocation ends the veto, and one operator alone has 7 days. Two have no limit.
+`dead_projection_stays_while_one_operator_reports_a_restore` and `two_slow_witnesses_veto_deletions_until_they_deny_the_restore` fail without the veto.
+While an operator is silent, the check delays reconciliation by 1 s in 10, and by 10 s once in 2 minutes.
+A node does not hear a witness if another node of that operator denies the restore first, and forgets it at a restart. Asking all of 1,000 nodes would connect every pair.

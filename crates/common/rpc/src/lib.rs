@@ -11,4 +11,5 @@ mod revocations;
 pub use acknowledgements::Acknowledgements;
 pub use catalog_client::{CatalogClient, CatalogError};
 pub use cluster_view::{CertificationError, CertifiedNode, ClusterView, StaleMap};
+pub use incarnation_check::RestoreReports;
 pub use node_client::{NodeClient, NodeError, receive_reply};

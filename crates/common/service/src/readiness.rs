@@ -21,7 +21,7 @@ pub enum ProblemKind {
     FailedDisk,
     FullDisk,
     UnreachableNodes,
-    /// Too few nodes confirm a gateway's catalog.
+    /// Too few nodes confirm a gateway's catalog, or other nodes report a node's as superseded.
     UnconfirmedCatalog,
 }
 

@@ -6,8 +6,9 @@ use crate::error::MaintenanceError;
 use crate::reconciler::handle_rollback;
 use coravel_protocol::query::{GetVerdicts, Verdict};
 use coravel_rpc::NodeClient;
+use coravel_service::{ProblemKind, Readiness};
 use coravel_store::StoreError;
-use coravel_types::{FeatureLevel, GroupId, SegmentId};
+use coravel_types::{FeatureLevel, GroupId, Identity, SegmentId};
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
 use tokio::time::{Instant, sleep};
@@ -72,7 +73,9 @@ async fn confirm_incarnation(context: &NodeContext) -> bool {
         return false;
     }
     let nodes = NodeClient::new(context.view.clone());
-    let is_confirmed = (nodes.confirm_incarnation(context.id, INCARNATION_CHECK_TIMEOUT)).await;
+    let reports = &mut *context.restore_reports.lock().await;
+    let is_confirmed =
+        (nodes.confirm_incarnation(context.id, INCARNATION_CHECK_TIMEOUT, reports)).await;
     let validity = match is_confirmed {
         true => INCARNATION_CHECK_INTERVAL,
         // Timeouts then delay reconciliation for at most half of the time.
@@ -82,7 +85,29 @@ async fn confirm_incarnation(context: &NodeContext) -> bool {
     is_confirmed
 }
 
-pub async fn sweep_periodically(context: &NodeContext) -> Infallible {
+async fn wait_for_confirmed_incarnation(context: &NodeContext, readiness: &Readiness) {
+    while !confirm_incarnation(context).await {
+        let reports = context.restore_reports.lock().await;
+        let names = reports
+            .list_witnesses()
+            .map(|it| Identity::Node(it).to_string());
+        let witnesses = Vec::from_iter(names).join(", ");
+        drop(reports);
+        let problem = (!witnesses.is_empty()).then(|| {
+            format!("it deletes nothing: according to {witnesses}, a restore has superseded this catalog")
+        });
+        tracing::warn!(
+            problem,
+            "keeping dead projections until nodes of three other operators confirm the \
+             catalog's incarnation, and none disputes it"
+        );
+        readiness.set_problem(ProblemKind::UnconfirmedCatalog, problem);
+        sleep(RETRY_DELAY).await;
+    }
+    readiness.set_problem(ProblemKind::UnconfirmedCatalog, None);
+}
+
+pub async fn sweep_periodically(context: &NodeContext, readiness: &Readiness) -> Infallible {
     if context.checkpointer.state.lock().last_sweep_end == DEFERRED_SWEEP_TIME {
         context.wakeups.sweep.notify_one();
     }
@@ -93,13 +118,7 @@ pub async fn sweep_periodically(context: &NodeContext) -> Infallible {
             () = context.wakeups.sweep.notified() => {
                 context.checkpointer.state.lock().last_sweep_end = DEFERRED_SWEEP_TIME;
                 context.checkpointer.write_checkpoint(context).await;
-                while !confirm_incarnation(context).await {
-                    tracing::warn!(
-                        "keeping dead projections until nodes of three other operators confirm the \
-                         catalog's incarnation"
-                    );
-                    sleep(RETRY_DELAY).await;
-                }
+                wait_for_confirmed_incarnation(context, readiness).await;
             }
         }
         match sweep_orphans(context, SWEEP_BATCH_DELAY).await {

@@ -45,6 +45,7 @@ pub struct NodeContext {
     pub safety_record: SafetyRecord,
     /// The expiry time and the result of the last `NodeClient::confirm_incarnation`.
     pub last_incarnation_check: tokio::sync::Mutex<Option<(tokio::time::Instant, bool)>>,
+    pub restore_reports: tokio::sync::Mutex<coravel_rpc::RestoreReports>,
     pub release_fence: ReleaseFence,
     pub offered_group_count: AtomicU32,
     pub offered_bytes: Mutex<Vec<(GroupId, u64)>>,

@@ -254,6 +254,11 @@ impl Node<'_> {
         self.process = Some((service, receiver));
     }
 
+    pub fn list_problems(&self) -> Vec<String> {
+        let (service, _) = self.process.as_ref().unwrap();
+        service.readiness.list_problems()
+    }
+
     pub fn add_superseded_incarnation(&self, incarnation: CatalogIncarnation) {
         let (service, _) = self.process.as_ref().unwrap();
         (service.endpoint).add_permanent_revocations(&PermanentRevocations {

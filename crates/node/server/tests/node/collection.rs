@@ -363,7 +363,7 @@ async fn deferred_deletion_survives_a_restart() {
     check_deferred_deletion(true).await;
 }
 
-async fn check_deferred_deletion(is_restarted: bool) {
+fn start_cluster_with_six_operators() -> Cluster {
     let cluster = Cluster::start();
     cluster.catalog.update_state(|state| {
         let membership = &mut state.map.membership;
@@ -371,15 +371,38 @@ async fn check_deferred_deletion(is_restarted: bool) {
         membership.slot_operators =
             std::array::from_fn(|index| Some(coravel_types::OperatorId(index as u32)));
     });
+    cluster
+}
+
+#[tokio::test]
+async fn dead_projection_stays_while_one_operator_reports_a_restore() {
+    let cluster = start_cluster_with_six_operators();
+    let node = cluster.start_node(0, |_| {}).await;
+    let projection = node.store_segment(1).await;
+    let mut peers = Vec::new();
+    for operator in [0, 2, 3, 4] {
+        peers.push(
+            cluster
+                .start_node_with_id(get_node_id(operator, 0), |_| {})
+                .await,
+        );
+    }
+    peers[0].add_superseded_incarnation(CatalogIncarnation(1));
+    cluster.catalog.update_state(|state| {
+        state.verdicts.insert(projection.get_id(), Verdict::Dead);
+    });
+    assert_eq!(node.run_scrub().await.deleted_count, 0);
+    node.assert_stored(&projection).await;
+    let has_problem = || node.list_problems().concat().contains("according to node");
+    wait_until("the problem", has_problem).await;
+}
+
+async fn check_deferred_deletion(is_restarted: bool) {
+    let cluster = start_cluster_with_six_operators();
     let mut node = cluster.start_node(0, |_| {}).await;
     let projection = node.store_segment(1).await;
     let start_peer = |operator| cluster.start_node_with_id(get_node_id(operator, 0), |_| {});
-    let peers = [
-        start_peer(0).await,
-        start_peer(2).await,
-        start_peer(3).await,
-    ];
-    peers[0].add_superseded_incarnation(CatalogIncarnation(1));
+    let _peers = [start_peer(2).await, start_peer(3).await];
     cluster.catalog.update_state(|state| {
         state.verdicts.insert(projection.get_id(), Verdict::Dead);
     });
