@@ -28,7 +28,7 @@ it last applied an entry while active, keeps that in `last-commit-ID`, and repor
 `abandoned_restore_gains_no_replica_of_its_ancestor` failed before, and `restarted_replica_of_the_ancestor_blocks_a_restore_until_it_stops` covers a restart.
 A resumed process applies old entries, so it notes nothing for 2 s. An intended restore now waits for such a replica to stop, and the log names it.
 
-**Still open** (`abandoned_restore_gains_no_replica_while_two_hosts_are_down`). If no replica of the real catalog answers, every disk and message equals that
+**Fifth attempt.** If no replica of the real catalog answers, every disk and message equals that
 of an intended restore on three hosts, which must succeed. Only the administrator's intent differs:
 
 - A: the catalog runs on hosts 1 to 4 after a restore on the stopped host 0. Hosts 1 and 2 are emptied, 3 and 4 go down, and 0 starts.
@@ -36,5 +36,8 @@ of an intended restore on three hosts, which must succeed. Only the administrato
 
 Hosts 0 to 2 have the same disks, and hear only each other. Whatever makes them serve in B does so in A. Nodes and gateways cannot decide it either: in both they
 have seen commits that the backup lacks. Only the time of those commits against that of the restore could differ, and not even that if the old quorum ran on during B's restore.
-Waiting for a fourth host would refuse B's reads, and would move the same pair of histories to three emptied hosts.
-An administrator's confirmation of every restore on three hosts would separate the two. That was not tried.
+So the restored replica now admits nobody while two hosts are down or have other data, unless an administrator has run `catalog confirm-disk` for its process.
+`abandoned_restore_gains_no_replica_while_two_hosts_are_down` fails without the rule. No message changes, and it applies once the restored host runs 0.6.0.
+
+**Cost.** B's reads need that command; its writes needed a fourth host before too. With three emptied hosts an abandoned restore still serves. The real catalog has then lost four of its five disks,
+which takes a restore in any case, and `status` reports the commits that this one lacks.

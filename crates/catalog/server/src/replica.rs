@@ -75,6 +75,8 @@ pub struct Replica {
     /// The host of a voter that has joined a restored catalog or revoked this replica, which then
     /// answers nothing.
     pub superseding_host: Mutex<Option<CatalogHostId>>,
+    /// Whether an administrator has confirmed to this process that its restore is intended.
+    pub is_restore_confirmed: AtomicBool,
     /// The highest log index that a read waits for.
     pub awaited_index: watch::Sender<u64>,
     /// The time of the last message from a leader or, on the leader, from a quorum.

@@ -56,8 +56,8 @@ enum CatalogCommand {
         #[command(flatten)]
         admin: AdminArguments,
     },
-    /// Assert that a restarted replica's disk is not an old copy, when only three replicas remain.
-    /// A false assertion can lose acknowledged writes
+    /// Assert that a replica's disk is neither an old copy nor an abandoned restore, when only three
+    /// replicas remain. A false assertion can lose acknowledged writes
     ConfirmDisk {
         /// The host's number
         host: u32,

@@ -1,7 +1,7 @@
 //! Keeps a replica out of another catalog's Raft group, and its own out of service once superseded.
 
 use super::list_hosts;
-use crate::error::RequestError;
+use crate::error::{RequestError, build_unavailable};
 use crate::internal::{HostProbe, InternalRequest, PeerRequest, RaftMessage};
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
@@ -12,13 +12,14 @@ use coravel_catalog_raft::restart::groups::{
 use coravel_catalog_raft::types::{LogId, RaftGroupId, ReplicaId};
 use coravel_catalog_state::{InternalCommand, LogCommand};
 use coravel_pki::Credentials;
+use coravel_protocol::catalog::CatalogFailure;
 use coravel_runtime::{Priority, read_wall_clock_ms};
 use coravel_types::{CatalogHostId, CatalogIncarnation};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::{EntryPayload, LogIdOptionExt};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, atomic::Ordering::Relaxed};
 use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -63,6 +64,7 @@ pub async fn detect_superseding_restore(replica: Arc<Replica>) -> Result<(), Rep
                  and move data_dir away, or start every other host with an empty one"
             );
             *replica.superseding_host.lock() = Some(host);
+            replica.is_restore_confirmed.store(false, Relaxed);
             while !has_empty_majority(&replica).await {
                 sleep(PROBE_INTERVAL).await;
             }
@@ -94,10 +96,32 @@ async fn probe_other_hosts(replica: &Replica) -> Vec<Result<HostProbe, RequestEr
 /// Returns whether a majority of the map's hosts, not counting this one, answers without another
 /// Raft group's data. The other group can then have no quorum on these hosts.
 async fn has_empty_majority(replica: &Replica) -> bool {
-    let (hosts, own_group) = (list_hosts(replica), replica.log.get_record().group);
+    count_joinable_hosts(replica).await > list_hosts(replica).len() / 2
+}
+
+/// Counts the other hosts of the map that answer without another Raft group's data.
+async fn count_joinable_hosts(replica: &Replica) -> usize {
+    let own_group = replica.log.get_record().group;
     let probes = probe_other_hosts(replica).await.into_iter().flatten();
     let probes = probes.filter(|probe| probe.group.is_none() || probe.group == own_group);
-    probes.count() > hosts.len() / 2
+    probes.count()
+}
+
+/// Fails for a new restore while two hosts may have another catalog's disks. Only an administrator
+/// knows whether that catalog has run since the restore.
+pub async fn check_restore_is_intended(replica: &Replica) -> Result<(), CatalogFailure> {
+    if replica.check_host_majority().is_ok()
+        || replica.is_restore_confirmed.load(Relaxed)
+        || count_joinable_hosts(replica).await + 2 >= list_hosts(replica).len()
+    {
+        return Ok(());
+    }
+    let host = replica.id.host;
+    Err(build_unavailable(format!(
+        "the restore on host {host} may be abandoned, because at least two hosts are down or have \
+         other data; if it is intended, start them with an empty data_dir, or run \
+         `coravel catalog confirm-disk {host}`"
+    )))
 }
 
 /// If a majority of the map's hosts is active in other Raft groups, returns one of those hosts.

@@ -1,5 +1,6 @@
 //! The leader's membership changes: one voter for each catalog host of the cluster map.
 
+use super::identity::check_restore_is_intended;
 use crate::error::build_unavailable;
 use crate::replica::Replica;
 use coravel_catalog_raft::types::{LogId, ReplicaId};
@@ -83,6 +84,9 @@ pub async fn admit_replica(replica: &Replica, id: ReplicaId) -> Result<LogId, Ca
             "host {} is not a catalog host of the cluster map",
             id.host
         )));
+    }
+    if !is_voter {
+        check_restore_is_intended(replica).await?;
     }
     let list_changes = || {
         let membership = replica.get_view().membership;

@@ -177,6 +177,7 @@ fn confirm_disk(replica: &Replica) -> CommandOutcome {
     tracing::warn!("an administrator confirmed that the disk has not been rolled back");
     replica.restart.send_modify(|rule| rule.confirm_disk());
     replica.hash_comparer.confirm_disk();
+    replica.is_restore_confirmed.store(true, Relaxed);
     Ok(())
 }
 

@@ -1,6 +1,6 @@
 //! A restored directory that no majority has joined, beside hosts that were emptied.
 
-use crate::backups::restore_host;
+use crate::backups::{confirm_restore, restore_host};
 use crate::cluster::{Cluster, HOSTS, wait_until};
 use crate::identity::start_single_voter;
 use crate::restarts::wait_for_voters;
@@ -28,14 +28,24 @@ async fn commit_on_last_host(cluster: &Cluster) {
     wait_until("host 4 answers", list_buckets).await;
 }
 
-/// Empties hosts 1 and 2 and stops host 3. Returns whether host 0 then answers within `limit`.
-async fn start_beside_empty_hosts(cluster: &mut Cluster, limit: Duration) -> bool {
+/// Empties hosts 1 and 2, stops host 3 and starts host 0.
+async fn start_on_three_hosts(cluster: &mut Cluster) {
     cluster.crash_hosts(&[1, 2, 3]).await;
     for host in [1, 2] {
         cluster.wipe_disk(host);
         cluster.spawn_host(host);
     }
     start_single_voter(cluster, 0).await;
+}
+
+/// Returns whether a confirmed restore on three hosts answers within `limit`.
+async fn start_beside_empty_hosts(cluster: &mut Cluster, limit: Duration) -> bool {
+    start_on_three_hosts(cluster).await;
+    confirm_restore(cluster, 0).await;
+    is_restore_serving(cluster, limit).await
+}
+
+async fn is_restore_serving(cluster: &Cluster, limit: Duration) -> bool {
     let list_buckets = async || cluster.list_buckets_on_host(0).await.ok();
     (timeout(limit, wait_until("host 0 answers", list_buckets)).await).is_ok()
 }
@@ -80,17 +90,16 @@ async fn restarted_replica_of_the_ancestor_blocks_a_restore_until_it_stops() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn abandoned_restore_gains_no_replica_while_two_hosts_are_down() {
     let mut cluster = Cluster::start().await;
     restore_first_host(&mut cluster).await;
     commit_on_last_host(&cluster).await;
     cluster.crash_hosts(&[4]).await;
-    let is_serving = start_beside_empty_hosts(&mut cluster, 5 * JOIN_TIMEOUT).await;
-    assert!(
-        !is_serving,
-        "known issue: the abandoned restore answers reads"
-    );
+    start_on_three_hosts(&mut cluster).await;
+    assert!(!is_restore_serving(&cluster, 2 * JOIN_TIMEOUT).await);
+    confirm_restore(&cluster, 0).await;
+    let list_buckets = async || cluster.list_buckets_on_host(0).await.ok();
+    wait_until("host 0 answers", list_buckets).await;
 }
 
 /// Returns once host 0 counts its restore as abandoned, and the others are stopped and empty.

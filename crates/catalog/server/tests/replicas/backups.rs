@@ -69,6 +69,17 @@ pub async fn wait_for_archive(cluster: &Cluster, host: u32) -> RestoreSummary {
     .await
 }
 
+/// Lets the running restore of `host` admit replicas while two hosts are down.
+pub async fn confirm_restore(cluster: &Cluster, host: u32) {
+    wait_until("the restored replica is active", async || {
+        (cluster.describe_host(host).await.phase == "active").then_some(())
+    })
+    .await;
+    let admin = cluster.create_admin();
+    let confirm_disk = async || admin.confirm_disk(CatalogHostId(host)).await.ok();
+    wait_until("the restore is confirmed", confirm_disk).await;
+}
+
 #[tokio::test]
 async fn backup_restores_into_a_new_incarnation() {
     let mut cluster = Cluster::start().await;
@@ -90,6 +101,7 @@ async fn backup_restores_into_a_new_incarnation() {
     assert_ne!(summary.new_incarnation, position.incarnation);
     start_single_voter(&mut cluster, 2).await;
     assert!(cluster.list_buckets_on_host(2).await.is_err());
+    confirm_restore(&cluster, 2).await;
     cluster.start_hosts(&[0, 1]).await;
     cluster.assert_buckets(&["first"]).await;
     let request = CatalogRequest::Command(

@@ -1,6 +1,6 @@
 //! Answers between a replica's start and the end of its first scrub (I16).
 
-use crate::backups::{destroy_catalog, restore_host};
+use crate::backups::{confirm_restore, destroy_catalog, restore_host};
 use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use bytes::Bytes;
 use coravel_catalog_state::tampering::{StoredHash, add_filler_rows, edit_map, remove_all_rows};
@@ -181,6 +181,7 @@ async fn restored_catalog_gains_its_voters_before_the_first_scrub_ends() {
     // An export would find the filler rows, so the learners copy the state first. One is not promoted.
     for host in [1, 2] {
         [0, host].into_iter().for_each(|it| cluster.spawn_host(it));
+        confirm_restore(&cluster, 0).await;
         wait_until("the learner has caught up", async || {
             (cluster.describe_host(host).await.phase == "active").then_some(())
         })
