@@ -76,6 +76,14 @@ impl StateMachine {
         self.get_view().state.header.restored_unix_ms
     }
 
+    /// Returns the leader's wall clock at the last command. Until a leader starts at feature level 6 it
+    /// is the catalog's time, which lags by all the time without a leader.
+    pub fn get_last_commit_unix_ms(&self) -> Option<u64> {
+        let view = self.get_view();
+        let offset_ms = view.state.header.wall_clock_offset_ms.unwrap_or(0);
+        Some(view.state.unix_ms?.saturating_add_signed(offset_ms))
+    }
+
     /// Returns whether the incarnation has a command beyond those of the restore that started it.
     pub fn has_commands_after_restore(&self) -> bool {
         let view = self.get_view();

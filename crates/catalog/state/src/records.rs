@@ -58,6 +58,9 @@ pub(crate) struct Header {
     /// The wall clock of the restore that started the incarnation. `None` below feature level 5.
     #[n(11)]
     pub restored_unix_ms: Option<u64>,
+    /// The last leader's wall clock minus the catalog's time. `None` below feature level 6.
+    #[n(12)]
+    pub wall_clock_offset_ms: Option<i64>,
 }
 
 impl Header {

@@ -270,7 +270,7 @@ async fn restore_replica(
     let commit_time = UNIX_EPOCH + Duration::from_millis(summary.last_commit_unix_ms.unwrap_or(0));
     Ok(format!(
         "{warnings}Restored {} and {} log entries, through commit index {}.\n\
-         The last commit is from {} by the catalog's clock. If the catalog ran after that, \
+         The last commit is from {}. If the catalog ran after that, \
          restore again with every host's archive.\n\
          Start this replica, and every other one with an empty data directory.",
         summary.snapshot_path.display(),

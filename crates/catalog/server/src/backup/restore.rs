@@ -105,7 +105,7 @@ pub fn restore_data_dir(
                 omissions,
             });
         }
-        let last_commit_unix_ms = state.get_unix_ms();
+        let last_commit_unix_ms = state.get_last_commit_unix_ms();
         let new_incarnation = start_incarnation(&state, catalog_addresses)?;
         let id = ReplicaId::generate(host);
         // The long flush precedes the rename.

@@ -26,8 +26,8 @@ use coravel_types::{
     SegmentId,
 };
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{sleep, timeout};
@@ -161,7 +161,10 @@ async fn maintain_membership(replica: &Replica) {
 
 /// Applies every earlier commit, and starts the first incarnation of a new catalog. Returns the
 /// result of `start_branch`.
-async fn prepare_leadership(replica: &Replica, branch: Branch) -> Result<bool, RequestError> {
+async fn prepare_leadership(
+    replica: &Replica,
+    branch: &LazyLock<Branch>,
+) -> Result<bool, RequestError> {
     wait_for_commits(replica).await?;
     // Report streams end while this is false, which it briefly is after a long election.
     wait_for_flag(&replica.is_connected, true).await;
@@ -193,21 +196,23 @@ async fn prepare_leadership(replica: &Replica, branch: Branch) -> Result<bool, R
 async fn start_branch(
     replica: &Replica,
     clock: CatalogClock,
-    branch: Branch,
+    branch: &LazyLock<Branch>,
 ) -> Result<bool, RequestError> {
     if replica.state.get_map().membership.feature_level < FeatureLevel::STRICT_RECOVERY {
         return Ok(false);
     }
-    let command = InternalCommand::StartBranch(branch);
+    let command = InternalCommand::StartBranch(**branch);
     run_internal_commands(replica, clock, vec![command]).await??;
     Ok(true)
 }
 
 async fn run_monitor(replica: &Replica) {
-    let branch = Branch {
+    // Dated at its first proposal, because the catalog's time stops until the leader has a quorum.
+    let branch: LazyLock<Branch> = LazyLock::new(|| Branch {
         id: BranchId(rand::random_range(1..=u64::MAX)),
         started_unix_ms: read_wall_clock_ms(),
-    };
+    });
+    let branch = &branch;
     let mut has_branch = loop {
         match prepare_leadership(replica, branch).await {
             Ok(has_branch) => break has_branch,

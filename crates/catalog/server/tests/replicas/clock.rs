@@ -4,10 +4,11 @@ use crate::cluster::{Cluster, GATEWAY, HOSTS, Writer, wait_until};
 use coravel_catalog::restore_data_dir;
 use coravel_catalog_raft::storage::{AppliedState, DataDir};
 use coravel_catalog_raft::types::{RaftGroupId, ReplicaId, encode_value};
-use coravel_catalog_state::{Durability, LogCommand, StateMachine};
+use coravel_catalog_state::{Durability, InternalCommand, LogCommand, StateMachine};
 use coravel_protocol::command::*;
+use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::{ListRange, ListUploads};
-use coravel_types::{CatalogHostId, CommitIndex, LeaseId, UploadId};
+use coravel_types::{CatalogHostId, CommitIndex, FeatureLevel, LeaseId, UploadId};
 use std::{fs::File, time::Duration};
 
 const BUCKET: &str = "scans";
@@ -120,4 +121,31 @@ fn restore_continues_from_the_time_of_the_last_command() {
         (UPLOAD_TIMEOUT..2 * UPLOAD_TIMEOUT).contains(&time),
         "time={time:?}"
     );
+}
+
+#[test]
+fn restore_reports_the_wall_clock_of_a_commit_that_follows_a_downtime() {
+    let cluster = Cluster::create();
+    let (backup, data_dir) = (cluster.get_path("backup"), cluster.get_path("restored"));
+    let machine = StateMachine::open(&cluster.get_path("state"), 1 << 20).unwrap();
+    let branch = Branch {
+        id: BranchId(1),
+        started_unix_ms: 90_000,
+    };
+    let commands = [
+        (
+            InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RESTORE),
+            1000,
+        ),
+        (InternalCommand::StartBranch(branch), 1000),
+        (InternalCommand::StartBranch(branch), 1500),
+    ];
+    let commands = commands.map(|(command, unix_ms)| LogCommand::Internal { command, unix_ms });
+    let metadata = encode_value(&AppliedState::default());
+    (machine.apply_batch(&commands, &metadata, Durability::Deferred)).unwrap();
+    let snapshot = machine.open_snapshot().unwrap();
+    (snapshot.export_to_writer(File::create(&backup).unwrap())).unwrap();
+    let options = coravel_catalog::RestoreOptions::from_path(&backup);
+    let summary = restore_data_dir(&data_dir, CatalogHostId(0), &cluster.addresses, &options);
+    assert_eq!(summary.unwrap().last_commit_unix_ms, Some(90_500));
 }

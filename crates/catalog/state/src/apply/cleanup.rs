@@ -5,7 +5,7 @@ use crate::error::StateResult;
 use crate::keys::Key;
 use crate::records::{IndexRecord, SegmentKey, SegmentRecord};
 use crate::tables::*;
-use coravel_types::{CommitIndex, FeatureLevel, HospitalId};
+use coravel_types::{CommitIndex, HospitalId};
 
 /// From feature level 5, ends the key in `GRACE_QUEUE` of a discarded part's segment. The report of
 /// a rollback that has lost the upload's completion may follow the discard.
@@ -86,7 +86,8 @@ impl Batch<'_> {
             .tables
             .find_unconfirmed_elections(unconfirmed_hospitals)?;
         // A restore removes the rollback reports, and the leases that show which may follow.
-        let restored_at = (self.state.map.membership.feature_level >= FeatureLevel::STRICT_RESTORE)
+        let restored_at = self
+            .has_strict_restore()
             .then_some(self.state.header.incarnation_started_at);
         for entry in (self.tables).list_due_entries(GRACE_QUEUE, through_unix_ms, batch_size)? {
             let key = &entry.target_key;

@@ -101,6 +101,11 @@ impl Batch<'_> {
         self.require_feature_level(FeatureLevel::STRICT_RECOVERY)?;
         let mut branches = self.tables.read_branches()?;
         branches.add_branch(self.get_index(), branch);
+        // A leader's retry repeats the branch at a later time.
+        if self.has_strict_restore() && self.state.branch != branch.id {
+            self.state.header.wall_clock_offset_ms =
+                branch.started_unix_ms.checked_signed_diff(self.unix_ms);
+        }
         self.state.branch = branch.id;
         Ok((self.tables).insert(
             BRANCHES_ROW.0,
