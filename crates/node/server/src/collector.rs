@@ -187,8 +187,10 @@ pub async fn delete_confirmed_dead(
             let verdicts = responses.each_ref().map(|verdicts| verdicts.get(index));
             if verdicts == [Some(&Verdict::Dead); 2] {
                 dead.push(segment);
-            } else {
+            } else if verdicts.into_iter().any(contradicts_dead_verdict) {
                 tracing::error!(%segment, ?verdicts, "the catalog contradicts itself about a dead segment");
+            } else {
+                tracing::info!(%segment, ?verdicts, "keeping a dead segment that has become unknown");
             }
         }
         deleted_count += context.delete_projections(dead, reason).await?;
@@ -202,4 +204,15 @@ pub fn select_dead(verdicts: &[(SegmentId, Verdict)]) -> Vec<SegmentId> {
         .iter()
         .filter(|(_, verdict)| *verdict == Verdict::Dead);
     dead.map(|(segment, _)| *segment).collect()
+}
+
+/// A dead segment from before a restore or a rollback becomes unknown when its row is trimmed.
+fn contradicts_dead_verdict(later_verdict: Option<&Verdict>) -> bool {
+    !matches!(later_verdict, Some(Verdict::Dead | Verdict::Unknown))
+}
+
+#[test]
+fn trimmed_dead_segment_is_no_contradiction() {
+    assert!(!contradicts_dead_verdict(Some(&Verdict::Unknown)));
+    assert!(contradicts_dead_verdict(Some(&Verdict::Retained)));
 }
