@@ -1,6 +1,6 @@
-# Bug 840: a restore frees the parts that a rollback report kept
+# Bug 831: a restore frees the parts that a rollback report kept
 
-**Found by** a model tester, as a lead from reading the code; a state machine test confirmed it. An upload whose completion a rollback had lost was aborted, the gateway
+**Found by** a model tester (`restore-ends-rollback-retention`). An upload whose completion a rollback had lost was aborted, the gateway
 reported the rollback, and the catalog was restored within the grace period, as `status` advises. The parts then became dead.
 
 **Cause.** The end of a part's grace period looked only for a rollback report or a lease that might yield one. A restore removes the reports and closes the leases.
