@@ -91,10 +91,11 @@ def test_date_conditions_do_not_confirm_a_date_that_overlapping_writes_share(clu
         with ThreadPoolExecutor(4) as pool:
             list(pool.map(lambda _: create_earlier_client(cluster, 0).send_signed("PUT", path, body=b"scan"), range(4)))
         date = s3.head_object(**name)["LastModified"]
-        headers = {"if-modified-since": formatdate(date.timestamp(), usegmt=True)}
-        return raw.send_signed("GET", path, headers).status == 200 and date
+        headers = {"if-unmodified-since": formatdate(date.timestamp(), usegmt=True)}
+        return raw.send_signed("GET", path, headers).status == 412 and date
 
     date = wait_until(write_weak_date, "a weak date", 60)
+    assert s3.get_object(**name, IfModifiedSince=date)["Body"].read() == b"scan"
     with expect_error("PreconditionFailed"):
         s3.get_object(**name, IfUnmodifiedSince=date, Range="bytes=2-")
     with expect_error("PreconditionFailed"):
