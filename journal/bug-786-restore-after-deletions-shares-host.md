@@ -14,3 +14,4 @@ nodes that have been healthy for `mark_in_delay`. Only the leader's plan changes
 
 **Costs.** In a catalog that has ever been restored, a joining node waits `mark_in_delay` for its data, and so does balancing after an election.
 A node that lies about its host and groups can move another operator's groups between that operator's nodes, as far as they fit, until it is revoked.
+With 996 nodes and 16,384 groups, the repetition takes about 20 ms per operator in a test build, under the monitor's lock.
