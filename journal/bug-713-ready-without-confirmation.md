@@ -5,9 +5,11 @@ ListBuckets with 503 and `/health/ready` with 200. The documents said that bucke
 
 **Cause.** Requests waited for the nodes' confirmation of the catalog, but readiness ignored it.
 
-**Partial fix.** The gateway names the problem in `/health/ready`. The refusal stays, because an unconfirmed catalog can give stale answers, and is now documented.
+**Fix.** Without that confirmation the gateway is not ready. It names the problem once it has read its access keys, which is when it used to become ready.
+The refusal stays, because an unconfirmed catalog can give stale answers. Release 0.5.0 only named the problem.
 
-**Open.** The gateway stays ready. Making it unready worked, but failed `restored_catalog_gets_every_revocation_back` and
-`test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog`, which wait for its readiness without nodes. That change was undone rather than those tests changed.
+**Tests.** `test_gateway_without_nodes_names_the_problem_and_is_not_ready` fails on 0.5.0. `restored_catalog_gets_every_revocation_back` and
+`test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog` waited for the wrong readiness. They now wait for the problem, which appears
+under the same condition, and keep every assertion.
 
-**Test.** `test_gateway_without_nodes_names_the_problem_and_is_not_ready` requires the problem, and then is an expected failure for the status.
+**Cost.** While four operators are down, a load balancer has no ready gateway, and answers for them.

@@ -3,9 +3,22 @@
 import urllib.error
 import urllib.request
 
-import pytest
-
 from cluster import expect_error, start_cluster, wait_until
+from raw_client import RawClient
+
+
+def wait_for_unconfirmed_catalog(gateway):
+    def read_problems():
+        try:
+            response = urllib.request.urlopen(gateway["metrics_url"].replace("/metrics", "/health/ready"), timeout=5)
+        except urllib.error.HTTPError as error:
+            response = error
+        except OSError:
+            return b""
+        with response:
+            return response.read()
+
+    wait_until(lambda: b"too few nodes confirm" in read_problems(), "the gateway's problem")
 
 
 def test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog():
@@ -14,12 +27,14 @@ def test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog()
         nodes = cluster.list_processes(role="node")
         for process in [gateway, *nodes[:4]]:
             cluster.stop_process(process)
-        cluster.start_process(gateway)
+        cluster.spawn_process(gateway)
+        wait_for_unconfirmed_catalog(gateway)
         with expect_error("ServiceUnavailable"):
             s3.list_objects_v2(Bucket=bucket)
         cluster.run_gateway_command("access-key", "create", "--read", "*")
         cluster.start_process(nodes[0])
         assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+        wait_until(lambda: cluster.is_ready(gateway), "readiness of the gateway")
 
 
 def test_gateway_without_nodes_names_the_problem_and_is_not_ready():
@@ -28,22 +43,6 @@ def test_gateway_without_nodes_names_the_problem_and_is_not_ready():
         for process in [gateway, *cluster.list_processes(role="node")]:
             cluster.stop_process(process)
         cluster.spawn_process(gateway)
-
-        def read_problems():
-            try:
-                response = urllib.request.urlopen(
-                    gateway["metrics_url"].replace("/metrics", "/health/ready"), timeout=5
-                )
-            except urllib.error.HTTPError as error:
-                response = error
-            except OSError:
-                return b""
-            with response:
-                return response.read()
-
-        wait_until(lambda: b"too few nodes confirm" in read_problems(), "the gateway's problem")
-        try:
-            wait_until(lambda: cluster.is_ready(gateway), "readiness", 5)
-        except AssertionError:
-            return
-        pytest.xfail("known issue")
+        wait_for_unconfirmed_catalog(gateway)
+        assert RawClient(cluster).send_signed("GET", "/").status == 503
+        assert not cluster.is_ready(gateway)

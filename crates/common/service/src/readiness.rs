@@ -26,12 +26,9 @@ pub enum ProblemKind {
 }
 
 impl ProblemKind {
-    /// A process that still serves reads, or only waits for nodes, stays ready.
+    /// A process that still serves reads stays ready.
     fn allows_readiness(self) -> bool {
-        matches!(
-            self,
-            Self::FullDisk | Self::UnreachableNodes | Self::UnconfirmedCatalog
-        )
+        matches!(self, Self::FullDisk | Self::UnreachableNodes)
     }
 }
 

@@ -81,7 +81,18 @@ async fn restored_catalog_gets_every_revocation_back() -> Result<()> {
     let restore = "catalog restore --from DIR/backup --config DIR/catalog0/config.toml";
     run_words(&cluster, restore).await?;
     cluster.start_processes(&replicas)?;
-    cluster.start_and_wait(&["gateway1"]).await?;
+    cluster.start_processes(&["gateway1"])?;
+    retry_until_ok(
+        "gateway1 to lack only the nodes' confirmation",
+        async || {
+            let response = cluster
+                .request_monitoring("gateway1", "/health/ready")
+                .await?;
+            ensure!(response.contains("too few nodes confirm"), "{response}");
+            Ok(())
+        },
+    )
+    .await?;
     assert_eq!(get_read_status(&client).await, Some(403));
     for directory in ["disclosed", "gateway2/credentials", "op5-node0/credentials"] {
         wait_for_refusal(&cluster, &load_credentials(&cluster, directory)?).await?;

@@ -268,11 +268,13 @@ impl AccessKeyCache {
                 _ => (snapshot.lacks_every_secret()).then(|| SEALED_SECRET_MESSAGE.to_owned()),
             };
             readiness.set_problem(ProblemKind::Catalog, problem);
-            let problem = (!self.0.client.is_incarnation_confirmed()).then(|| {
-                "too few nodes confirm that no restore has superseded the catalog".to_owned()
-            });
+            let has_access_keys = is_fresh && self.0.has_checked_keyring.load(Ordering::Acquire);
+            let problem =
+                (has_access_keys && !self.0.client.is_incarnation_confirmed()).then(|| {
+                    "too few nodes confirm that no restore has superseded the catalog".to_owned()
+                });
             readiness.set_problem(ProblemKind::UnconfirmedCatalog, problem);
-            readiness.set_ready(is_fresh && self.0.has_checked_keyring.load(Ordering::Acquire));
+            readiness.set_ready(has_access_keys);
             tokio::time::sleep(READINESS_INTERVAL).await;
         }
     }
