@@ -159,3 +159,25 @@ def test_copy_accepts_the_tag_count_that_s3cmd_sends_back(s3, raw, bucket):
     headers = {"x-amz-copy-source": f"/{bucket}/k", "x-amz-metadata-directive": "REPLACE", "x-amz-tagging-count": "1"}
     assert raw.send_signed("PUT", f"/{bucket}/k", headers).status == 200
     assert s3.get_object_tagging(Bucket=bucket, Key="k")["TagSet"] == [{"Key": "a", "Value": "b"}]
+
+
+def test_encryption_header_is_accepted_in_every_request_of_an_upload(s3, raw, bucket):
+    etag = s3.put_object(Bucket=bucket, Key="source", Body=b"scan")["ETag"]
+    path = f"/{bucket}/key?uploadId=" + s3.create_multipart_upload(Bucket=bucket, Key="key")["UploadId"]
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
+    for method, suffix, headers, body in [
+        ("PUT", "&partNumber=1", {}, "scan"),
+        ("PUT", "&partNumber=1", {"x-amz-copy-source": f"{bucket}/source"}, ""),
+        ("POST", "", {}, f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>"),
+    ]:
+        for algorithm, expected_status in [("aws:kms", 501), ("AES256", 200)]:
+            headers["x-amz-server-side-encryption"] = algorithm
+            assert raw.send_signed(method, path + suffix, headers, body.encode()).status == expected_status
+
+
+def test_self_copy_may_request_only_encryption(s3, bucket):
+    name = {"Bucket": bucket, "Key": "key"}
+    s3.put_object(**name, Body=b"scan", Metadata={"modality": "CT"})
+    s3.copy_object(**name, CopySource=name, ServerSideEncryption="AES256")
+    response = s3.get_object(**name)
+    assert (response["Body"].read(), response["Metadata"]) == (b"scan", {"modality": "CT"})

@@ -79,6 +79,8 @@ const CREATE_HEADERS: &[&str] = &[
     // `s3cmd modify` sends the response headers of HeadObject back. This one requests nothing.
     "x-amz-tagging-count",
 ];
+/// mc repeats this header of CreateMultipartUpload in the later requests of the upload.
+const ENCRYPTION_HEADERS: &[&str] = &["x-amz-server-side-encryption"];
 const COPY_HEADERS: &[&str] = &[
     "x-amz-copy-source",
     "x-amz-copy-source-if-match",
@@ -156,11 +158,12 @@ const RULES: &[OperationRule] = &[
     define_rule("CreateMultipartUpload", WRITE, &["uploads"],
         &[CREATE_HEADERS, &["x-amz-checksum-algorithm", "x-amz-checksum-type"]]),
     define_rule("UploadPart", WRITE, &["partNumber", "uploadId"],
-        &[CHECKSUM_HEADERS, STREAM_HEADERS]),
+        &[CHECKSUM_HEADERS, STREAM_HEADERS, ENCRYPTION_HEADERS]),
     define_rule("UploadPartCopy", WRITE, &["partNumber", "uploadId"],
-        &[COPY_HEADERS, &["x-amz-copy-source-range"]]),
+        &[COPY_HEADERS, ENCRYPTION_HEADERS, &["x-amz-copy-source-range"]]),
     define_rule("CompleteMultipartUpload", WRITE, &["uploadId"],
-        &[CHECKSUM_HEADERS, WRITE_CONDITIONS, &["x-amz-checksum-type", "x-amz-mp-object-size"]]),
+        &[CHECKSUM_HEADERS, WRITE_CONDITIONS, ENCRYPTION_HEADERS,
+          &["x-amz-checksum-type", "x-amz-mp-object-size"]]),
     define_rule("AbortMultipartUpload", WRITE, &["uploadId"], &[]),
     define_rule("ListParts", None, &["max-parts", "part-number-marker", "uploadId"], &[]),
     define_rule("ListMultipartUploads", READ,

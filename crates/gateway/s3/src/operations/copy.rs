@@ -100,6 +100,7 @@ pub(super) async fn copy_object(
         && !replaces_metadata
         && input.storage_class.is_none()
         && input.checksum_algorithm.is_none()
+        && input.server_side_encryption.is_none()
     {
         return Err(s3_error!(
             InvalidRequest,
