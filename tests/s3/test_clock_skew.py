@@ -38,6 +38,18 @@ def test_fast_gateway_dates_no_version_in_the_future():
             assert started_at - 2 < modified_at < started_at + 300
 
 
+def test_slow_gateway_dates_no_version_in_the_past():
+    with start_cluster() as cluster:
+        gateway, bucket = cluster.get_gateway(), cluster.create_bucket()
+        cluster.stop_process(gateway)
+        cluster.start_process(add_faketime(gateway, "FAKETIME=-600"))
+        client, started_at = cluster.create_client(), time.time()
+        client.put_object(Bucket=bucket, Key="report", Body=b"scan")
+        modified_at = client.head_object(Bucket=bucket, Key="report")["LastModified"].timestamp()
+        # The error is at most the duration of the clock query, whose longest timeout is 8 s.
+        assert started_at - 10 < modified_at <= time.time()
+
+
 @pytest.mark.xfail(reason="known issue", raises=AssertionError)
 def test_client_overwrites_after_a_clock_correction_beside_a_wrong_gateway_clock():
     with start_cluster("--gateways", 2) as cluster:
