@@ -54,6 +54,8 @@ pub enum ReplicaError {
         index: u64,
         host: CatalogHostId,
     },
+    #[error("{path} is a file: pass a backup file as the only --from path, or only directories")]
+    BackupFileAmongPaths { path: PathBuf },
     #[error("{path} contains no catalog backup")]
     NoBackup { path: PathBuf },
     #[error("no snapshot is intact:{}", format_lines(damage))]

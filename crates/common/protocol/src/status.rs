@@ -3,8 +3,8 @@
 use crate::process::ProcessSummary;
 use crate::query::IndexCursor;
 use coravel_types::{
-    CatalogHostId, CatalogIncarnation, CommitIndex, DiskHealth, DiskIncarnation, GroupId,
-    HospitalId, MapVersion, NodeId, NodeState, SLOT_COUNT, SegmentId, Slot, SlotSet,
+    CatalogHostId, CatalogIncarnation, CommitIndex, DiskHealth, DiskIncarnation, FeatureLevel,
+    GroupId, HospitalId, MapVersion, NodeId, NodeState, SLOT_COUNT, SegmentId, Slot, SlotSet,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -57,6 +57,9 @@ pub struct NodeReport {
     /// The size of the live projections that the node stores of each group that it offers.
     #[cbor(n(14), default)]
     pub offered_bytes: Vec<(GroupId, u64)>,
+    /// The highest feature level that the node has seen in a map.
+    #[cbor(n(15), default)]
+    pub max_feature_level: FeatureLevel,
 }
 
 /// What a source of a slot that has previous owners holds of the live segments that it may have

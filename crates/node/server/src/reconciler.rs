@@ -64,7 +64,10 @@ async fn follow_map(context: &NodeContext) -> StoreError {
         apply_map(context, &map, slot);
         let revocations = context.view.get_endpoint().get_permanent_revocations();
         let is_new_incarnation = context.safety_record.record_map_version(map.version);
-        if context.safety_record.add_revocations(&revocations) || is_new_incarnation {
+        let is_new_level =
+            (context.safety_record).record_feature_level(map.membership.feature_level);
+        if context.safety_record.add_revocations(&revocations) || is_new_incarnation || is_new_level
+        {
             context.wakeups.checkpoint.notify_one();
         }
         drop(map);

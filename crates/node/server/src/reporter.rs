@@ -87,6 +87,7 @@ fn build_report(context: &NodeContext, boot_id: u64, rate: &mut RateEstimator) -
         offered_group_count: (context.offered_group_count)
             .load(std::sync::atomic::Ordering::Relaxed),
         offered_bytes: context.offered_bytes.lock().clone(),
+        max_feature_level: context.safety_record.get_max_feature_level(),
         seen_indexes: context.checkpointer.state.lock().seen_indexes.clone(),
         map_version: planner.get_map_version(),
         disk_incarnation: context.store.get_disk_incarnation(),

@@ -145,6 +145,9 @@ fn open_sources(
             Vec::new(),
         ));
     }
+    if let Some(path) = paths.iter().find(|path| path.is_file()) {
+        return Err(ReplicaError::BackupFileAmongPaths { path: path.clone() });
+    }
     let mut incarnations = list_incarnations(paths)?;
     let selected = incarnations.pop().ok_or(ReplicaError::NoBackup {
         path: PathBuf::new(),
@@ -233,4 +236,18 @@ fn start_incarnation(
         .collect::<Result<(), _>>()
         .map_err(ReplicaError::from_cause)?;
     Ok(incarnation)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn file_beside_another_path_is_refused_with_the_cause() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = directory.path().join("backup");
+        File::create(&file).unwrap();
+        let result = open_sources(&[file.clone(), directory.path().into()]);
+        assert!(matches!(result, Err(ReplicaError::BackupFileAmongPaths { path }) if path == file));
+    }
 }

@@ -27,6 +27,8 @@ const MAX_CLEANUP_COMMAND_COUNT: usize = 8;
 const LEASE_RETENTION_FACTOR: u32 = 4;
 const MARK_OUT_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 const REBALANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// Up to three operators may collude, and raising the feature level is irreversible.
+const MIN_LEVEL_REPORTER_COUNT: usize = 4;
 
 impl Monitor {
     /// Returns the commands that the leader should propose. `unix_ms` is the catalog's time.
@@ -48,7 +50,29 @@ impl Monitor {
         commands.extend(self.find_releases(&view));
         commands.extend(self.find_finished_rebuilds(&view));
         commands.extend(self.find_cleanup(&view, unix_ms)?);
+        let lost_level = self.find_lost_feature_level(&view)?;
+        commands.extend(lost_level.map(InternalCommand::RaiseFeatureLevel));
         Ok(commands)
+    }
+
+    /// Returns the level of a finalization that the catalog has lost, once every process supports it.
+    fn find_lost_feature_level(&self, view: &View) -> StateResult<Option<FeatureLevel>> {
+        let mut operator_levels = BTreeMap::<_, FeatureLevel>::new();
+        for (id, node) in &self.nodes {
+            if let Some(report) = &node.report {
+                let level = operator_levels.entry(id.operator).or_default();
+                *level = report.max_feature_level.max(*level);
+            }
+        }
+        let mut levels = Vec::from_iter(operator_levels.into_values());
+        levels.sort_unstable();
+        match levels.into_iter().nth_back(MIN_LEVEL_REPORTER_COUNT - 1) {
+            Some(level) if level > view.state.map.membership.feature_level => {
+                let available_level = view.summarize_processes(0)?.available_feature_level;
+                Ok((level <= available_level).then_some(level))
+            }
+            _ => Ok(None),
+        }
     }
 
     /// A finding ends when its segment is superseded or its node loses the group.

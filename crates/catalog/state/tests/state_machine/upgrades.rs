@@ -82,6 +82,25 @@ fn replicas_set_the_target_of_an_outdated_command_and_nodes_do_not() {
 }
 
 #[test]
+fn lost_level_returns_once_four_operators_report_it_and_every_process_supports_it() {
+    let mut leader = Leader::new();
+    register_nodes(&leader.harness, 6);
+    for (operator_count, gateway_level, expected) in [(3, 6, 1), (4, 4, 1), (4, 6, 5)] {
+        register_software(&leader.harness, CALLER, gateway_level).unwrap();
+        for &node in leader.harness.machine.get_map().nodes.keys() {
+            let level = match node.operator.0 {
+                0..3 => 6,
+                operator if operator < operator_count => 5,
+                _ => 1,
+            };
+            leader.send_report(node, |it| it.max_feature_level = FeatureLevel(level));
+        }
+        leader.apply_due_commands();
+        assert_eq!(get_level(&leader.harness), expected);
+    }
+}
+
+#[test]
 fn replica_stops_before_a_level_that_it_does_not_support() {
     let harness = Harness::with_size(1, 6);
     let level = FeatureRange::SUPPORTED.max.0 + 1;
