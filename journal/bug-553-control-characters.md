@@ -11,4 +11,14 @@
 **Open.** A listing must name the key, which `encoding-type=url` allows. Without that parameter it still has a character reference, which
 strict parsers refuse. Encoding it unasked, or omitting it, would give other parsers a wrong key or an incomplete listing without an error.
 Amazon S3 sends the same references, according to responses quoted in aws-sdk-php's issue 169 and riak_cs's pull request 1255. Refusing such keys would break clients that store them today.
+
+Three alternatives were tried, with a proxy that rewrote the gateway's responses to `rclone lsf`. Today rclone lists the key `a\x01b` correctly, because it
+repeats a listing that it cannot parse with `encoding-type=url`.
+
+| Response | rclone |
+|---|---|
+| Encoded unasked, with `<EncodingType>url</EncodingType>` | Lists the wrong key `a%01b`, and exits 0 |
+| 400 `InvalidArgument` | Fails |
+| XML 1.1 | Fails |
+
 **Expected failure:** `test_listing_of_a_control_character_is_well_formed_without_encoding_type`.
