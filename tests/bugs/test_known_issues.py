@@ -22,6 +22,7 @@ FIXED_CASES = {
     "foreign_first_archive_block",
     "full_catalog",
     "full_catalog_with_long_keys",
+    "handover_limit",
     "incomplete_list_warning",
     "isolated_target_with_wrong_bytes",
     "leader_clock_step",

@@ -1,4 +1,4 @@
-"""After five requested handovers within an hour, gateways that cannot reach the leader write nothing."""
+"""Gateways that cannot reach the leader must write in each of six partitions, one more than handovers could end."""
 
 import time
 

@@ -65,6 +65,10 @@ pub enum CatalogRequest {
     /// gateway's earlier runs. Reply: `IncludedPositions`.
     #[n(23)]
     ReportPositions(#[n(0)] Vec<BranchPosition>, #[n(1)] Option<bool>),
+    /// A follower of this leader, which the caller cannot reach. Reply: `()`. The messages that
+    /// follow are the bytes of a connection to the leader. Releases before 0.6.0 refuse it.
+    #[n(24)]
+    OpenTunnel(#[n(0)] CatalogHostId),
 }
 
 impl CatalogRequest {

@@ -1,7 +1,7 @@
 //! Catalog requests with failover, hedging and bounded retries.
 
 use crate::Acknowledgements;
-use crate::replica_router::{ReplicaRouter, Route};
+use crate::replica_router::{Relay, ReplicaRouter, Route};
 use coravel_protocol::catalog::{
     Acknowledgement, CatalogFailure, CatalogReply, CatalogRequest, ClusterUpdate, IncarnationFence,
     IncludedPositions, QueryOutcome,
@@ -13,16 +13,18 @@ use coravel_protocol::status::{
     AffectedObjectCursor, AffectedObjectPage, ClusterStatus, FaultReport,
 };
 use coravel_runtime::Priority;
-use coravel_transport::{Endpoint, Stream, StreamOptions, TransportError};
+use coravel_transport::{Endpoint, Stream, StreamOptions, TransportError, TunnelOpener};
 use coravel_types::tagged::Tagged;
 use coravel_types::{CatalogHostId, CommitIndex, Identity, MapVersion, NodeId, SegmentId};
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Bounds one request, over all its attempts. It covers several elections.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -34,6 +36,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_NODE_RETRY_DELAY: Duration = Duration::from_millis(300);
 /// Long, because hedging covers a silent replica and a short timeout costs keepalive frames.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection to the leader that takes longer is also attempted through a follower.
+const RELAY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CatalogError {
@@ -60,6 +64,13 @@ fn decode_outcome<Q: TypedQuery>(outcome: QueryOutcome) -> Result<Q::Response, C
     Q::decode_response(&outcome?).map_err(|error| CatalogError::Unavailable {
         reason: format!("cannot decode the query's response: {error}"),
     })
+}
+
+fn build_stream_options() -> StreamOptions {
+    StreamOptions {
+        silence_timeout: SILENCE_TIMEOUT,
+        ..Default::default()
+    }
 }
 
 /// A client of the five catalog replicas.
@@ -333,6 +344,9 @@ impl CatalogClient {
             if matches!(error, AttemptError::Failure(_)) && !answered_hosts.contains(&host) {
                 answered_hosts.push(host);
             }
+            if matches!(error, AttemptError::Transport(_)) {
+                self.router.lock().release_relay(host);
+            }
             failure_count += 1;
             let mut retry_delay = self.compute_retry_delay(failure_count);
             if let AttemptError::Failure(CatalogFailure::NotLeader {
@@ -340,6 +354,11 @@ impl CatalogClient {
             }) = error
             {
                 last_redirect = Some((host, leader));
+                self.router.lock().record_relay(Relay {
+                    leader,
+                    follower: host,
+                    is_in_use: false,
+                });
                 if hosts_in_flight.contains(&leader) {
                     // The leader is slow or about to be replaced. If it is overloaded, frequent
                     // attempts by every waiting request would keep it so.
@@ -447,17 +466,60 @@ impl CatalogClient {
         Ok(())
     }
 
+    /// Prefers a direct connection. While a relay is in use, each call also dials `host` in the
+    /// background, so that streams return to the direct route once it works.
     async fn open_stream(
         &self,
         host: CatalogHostId,
         address: &str,
     ) -> Result<Stream, TransportError> {
-        let options = StreamOptions {
-            silence_timeout: SILENCE_TIMEOUT,
-            ..Default::default()
+        let direct = async {
+            let (peer, options) = (Identity::Catalog(host), build_stream_options());
+            let result = self.endpoint.open_stream(peer, address, options).await;
+            result.inspect(|_| self.router.lock().release_relay(host))
         };
-        self.endpoint
-            .open_stream(Identity::Catalog(host), address, options)
-            .await
+        let open_relayed_stream = || Box::pin(self.open_relayed_stream(host));
+        let relayed = async {
+            if !(self.router.lock().find_relay(host)).is_some_and(|relay| relay.is_in_use) {
+                sleep(RELAY_DELAY).await;
+            }
+            open_relayed_stream().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = direct => result,
+            Some(stream) = relayed => Ok(stream),
+        };
+        match result {
+            Err(error @ TransportError::Connect { .. }) => open_relayed_stream().await.ok_or(error),
+            result => result,
+        }
+    }
+
+    /// Returns `None` unless a follower has named `host` as its leader, and relays to it.
+    async fn open_relayed_stream(&self, host: CatalogHostId) -> Option<Stream> {
+        let relay = self.router.lock().find_relay(host)?;
+        let address = self.router.lock().get_address(relay.follower)?;
+        let [leader, follower] = [host, relay.follower].map(Identity::Catalog);
+        let (endpoint, options) = (self.endpoint.clone(), build_stream_options());
+        let tunnel: TunnelOpener = Arc::new(move || {
+            let (endpoint, address) = (endpoint.clone(), address.clone());
+            let opening = async move {
+                let mut stream = endpoint.open_stream(follower, &address, options).await?;
+                stream
+                    .send_message(&CatalogRequest::OpenTunnel(host))
+                    .await?;
+                stream.receive_message::<CatalogReply<()>>().await??;
+                Ok::<_, AttemptError>(stream)
+            };
+            Box::pin(opening.map(|result| result.map_err(io::Error::other)))
+        });
+        let opening = (self.endpoint).open_relayed_stream(leader, follower, &tunnel, options);
+        let stream = opening.await.ok()?;
+        self.router.lock().record_relay(Relay {
+            is_in_use: true,
+            ..relay
+        });
+        Some(stream)
     }
 }

@@ -26,10 +26,20 @@ impl Route {
     }
 }
 
+/// A follower that has named `leader`, and so can relay a connection to it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Relay {
+    pub leader: CatalogHostId,
+    pub follower: CatalogHostId,
+    /// Whether the last stream to `leader` went through `follower`, and none has failed since.
+    pub is_in_use: bool,
+}
+
 pub(crate) struct ReplicaRouter {
     addresses: BTreeMap<CatalogHostId, String>,
     configured_addresses: BTreeMap<CatalogHostId, String>,
     leader: Option<CatalogHostId>,
+    relay: Option<Relay>,
     random_value: usize,
     /// The replica that `random_value` assigns to this process.
     home: CatalogHostId,
@@ -55,6 +65,7 @@ impl ReplicaRouter {
             configured_addresses: addresses.clone(),
             addresses,
             leader: None,
+            relay: None,
         }
     }
 
@@ -103,12 +114,32 @@ impl ReplicaRouter {
     }
 
     pub fn record_answer(&mut self, route: Route, host: CatalogHostId) {
+        self.relay
+            .take_if(|relay| route == Route::Leader && relay.leader != host);
         match route {
             Route::Leader => self.leader = Some(host),
             Route::PreferLeader if self.leader == Some(host) => {}
             Route::PreferLeader => (self.leader, self.preferred) = (None, host),
             Route::Any | Route::Home => self.preferred = host,
             Route::Except(_) => {}
+        }
+    }
+
+    pub fn find_relay(&self, host: CatalogHostId) -> Option<Relay> {
+        self.relay.filter(|relay| relay.leader == host)
+    }
+
+    /// Keeps a relay to the same leader that is in use.
+    pub fn record_relay(&mut self, relay: Relay) {
+        if !self.find_relay(relay.leader).is_some_and(|it| it.is_in_use) {
+            self.relay = Some(relay);
+        }
+    }
+
+    /// Lets the next redirect replace the relay to `host`.
+    pub fn release_relay(&mut self, host: CatalogHostId) {
+        if let Some(relay) = self.relay.as_mut().filter(|relay| relay.leader == host) {
+            relay.is_in_use = false;
         }
     }
 

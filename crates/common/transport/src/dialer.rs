@@ -7,6 +7,7 @@ use crate::admission::get_descriptor_limit;
 use crate::connection::{Connection, ConnectionOwner, MAX_TIMER_DELAY};
 use crate::endpoint::{EndpointContext, HANDSHAKE_TIMEOUT};
 use crate::socket::connect_socket;
+use crate::tunnel::{TunnelOpener, create_tunnel_socket};
 use crate::{ConnectionError, Stream, StreamOptions, TransportError, tls};
 use coravel_runtime::Priority;
 use coravel_types::Identity;
@@ -70,17 +71,18 @@ impl Dialer {
         &self,
         peer: Identity,
         address: &str,
+        tunnel: Option<&TunnelOpener>,
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
         let pool = self.get_pool(peer, address, options.class.into());
-        if let Some(stream) = pool.try_open_stream(&self.context, options) {
+        if let Some(stream) = pool.try_open_stream(&self.context, tunnel, options) {
             return Ok(stream);
         }
         if self.context.registry.is_revoked(peer, &[]) {
             return Err(TransportError::Revoked { peer });
         }
         // Boxed, because this rare path would otherwise enlarge every caller's future.
-        let mut stream = Box::pin(pool.wait_for_stream(&self.context, options));
+        let mut stream = Box::pin(pool.wait_for_stream(&self.context, tunnel, options));
         let timeout = options.silence_timeout;
         loop {
             let started_at = Instant::now();
@@ -146,6 +148,7 @@ impl Pool {
     fn try_open_stream(
         self: &Arc<Self>,
         context: &Arc<EndpointContext>,
+        tunnel: Option<&TunnelOpener>,
         options: StreamOptions,
     ) -> Option<Stream> {
         let now = Instant::now();
@@ -168,6 +171,7 @@ impl Pool {
             ))
         })?;
         let should_grow = load > 0
+            && tunnel.is_none()
             && state.transferred_size >= BUSY_TRANSFER_SIZE
             && state.connections.len() < MAX_POOL_SIZE;
         let dial_count = state.finished_dial_count;
@@ -179,7 +183,7 @@ impl Pool {
             && context.registry.get_connection_count()
                 < MAX_CONNECTION_COUNT_FOR_GROWTH.min(get_descriptor_limit() / 2)
         {
-            self.start_dial(context, dial_count);
+            self.start_dial(context, None, dial_count);
         }
         Some(stream)
     }
@@ -188,13 +192,14 @@ impl Pool {
     async fn wait_for_stream(
         self: &Arc<Self>,
         context: &Arc<EndpointContext>,
+        tunnel: Option<&TunnelOpener>,
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
         let initial_dial_count = self.state.lock().finished_dial_count;
         loop {
             let change = self.changes.notified();
             let dial_count = self.state.lock().finished_dial_count;
-            if let Some(stream) = self.try_open_stream(context, options) {
+            if let Some(stream) = self.try_open_stream(context, tunnel, options) {
                 return Ok(stream);
             }
             let dial_error = {
@@ -215,23 +220,29 @@ impl Pool {
                     });
                 }
             }
-            self.start_dial(context, dial_count);
+            self.start_dial(context, tunnel, dial_count);
             change.await;
         }
     }
 
     /// Dials in a task of its own, which outlives cancelled callers. Does nothing if a dial is
     /// running, or has finished since the caller saw `dial_count` and decided to dial.
-    fn start_dial(self: &Arc<Self>, context: &Arc<EndpointContext>, dial_count: u64) {
+    fn start_dial(
+        self: &Arc<Self>,
+        context: &Arc<EndpointContext>,
+        tunnel: Option<&TunnelOpener>,
+        dial_count: u64,
+    ) {
         let mut state = self.state.lock();
         if state.is_dialing || state.finished_dial_count != dial_count {
             return;
         }
         state.is_dialing = true;
         drop(state);
-        let (pool, task_context) = (self.clone(), context.clone());
+        let (pool, task_context, tunnel) = (self.clone(), context.clone(), tunnel.cloned());
         context.executors.spawn(self.priority, async move {
-            let dial = tokio::time::timeout(HANDSHAKE_TIMEOUT, pool.dial_peer(&task_context));
+            let dial =
+                tokio::time::timeout(HANDSHAKE_TIMEOUT, pool.dial_peer(&task_context, tunnel));
             let timeout_error = ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT);
             let result = dial.await.unwrap_or(Err(timeout_error));
             pool.state.lock().finish_dial(result);
@@ -242,12 +253,16 @@ impl Pool {
     async fn dial_peer(
         self: &Arc<Self>,
         context: &EndpointContext,
+        tunnel: Option<TunnelOpener>,
     ) -> Result<Arc<Connection>, ConnectionError> {
         let refused_at = self.state.lock().refused_at;
         if refused_at.is_some_and(|time| time.elapsed() < REVOKED_REDIAL_DELAY) {
             return Err(REVOKED_ALERT.into());
         }
-        let socket = connect_socket(&self.address).await?;
+        let socket = match &tunnel {
+            Some(open_tunnel) => create_tunnel_socket(open_tunnel().await?),
+            None => connect_socket(&self.address).await?,
+        };
         let config = context.get_tls_config();
         let session = tls::connect_session(socket, &config, self.priority).await?;
         if session.peer != self.peer {
@@ -258,6 +273,10 @@ impl Pool {
         let owner = ConnectionOwner::Pool(self.changes.clone());
         let (connection, driver) = Connection::new(session, owner, context.link.clone());
         let registration = context.registry.register_connection(&connection)?;
+        if tunnel.is_some() {
+            // Its stream to the relay is never idle, so it must close soon after its last use.
+            connection.state.lock().mark_as_spare(Instant::now());
+        }
         let keepalives = connection.start_keepalives(&context.executors);
         let pool = Arc::downgrade(self);
         tokio::spawn(async move {

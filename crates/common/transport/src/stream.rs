@@ -115,6 +115,11 @@ impl Stream {
     /// Waits for credit and sends one message. If the future is dropped between two chunks of a
     /// large message, the stream is aborted; the peer never sees part of a message.
     pub async fn send_bytes(&mut self, message: &[u8]) -> Result<(), TransportError> {
+        self.send_buffer(message).await
+    }
+
+    /// One call may run beside one of `receive_buffer`.
+    pub(crate) async fn send_buffer(&self, message: &[u8]) -> Result<(), TransportError> {
         let size = message.len();
         if size > MAX_MESSAGE_SIZE {
             return Err(TransportError::MessageTooLarge { size });
@@ -179,7 +184,7 @@ impl Stream {
         }
     }
 
-    async fn receive_buffer(&mut self) -> Result<Buffer, TransportError> {
+    pub(crate) async fn receive_buffer(&self) -> Result<Buffer, TransportError> {
         let message = poll_fn(|context| self.connection.poll_message(self.id, context));
         tokio::task::coop::cooperative(message).await
     }

@@ -3,7 +3,7 @@
 use crate::error::build_unavailable;
 use coravel_protocol::catalog::{CatalogFailure, CatalogRequest, QueryOutcome};
 use coravel_runtime::Buffer;
-use coravel_transport::{FairQuota, MAX_MESSAGE_SIZE, Party, QuotaPermit};
+use coravel_transport::{FairQuota, MAX_MESSAGE_SIZE, Party, QuotaPermit, get_max_tunnel_count};
 use coravel_types::tagged::{DecodeError, decode_value};
 use coravel_types::{Identity, MAX_SEGMENTS_PER_OBJECT, Software};
 use minicbor::{Decoder, data::Type};
@@ -42,6 +42,7 @@ pub struct RequestQuotas {
     command_bytes: FairQuota,
     watch_streams: FairQuota,
     report_streams: FairQuota,
+    tunnels: FairQuota,
 }
 
 /// What one request holds until it ends.
@@ -57,6 +58,7 @@ impl Default for RequestQuotas {
             command_bytes: FairQuota::new(MAX_COMMAND_BYTES),
             watch_streams: FairQuota::new(MAX_LONG_STREAM_COUNT),
             report_streams: FairQuota::new(MAX_LONG_STREAM_COUNT),
+            tunnels: FairQuota::new(get_max_tunnel_count()),
         }
     }
 }
@@ -83,6 +85,7 @@ impl RequestQuotas {
             }
             CatalogRequest::WatchCluster { .. } => Some((&self.watch_streams, 1, "watch streams")),
             CatalogRequest::ReportNode => Some((&self.report_streams, 1, "report streams")),
+            CatalogRequest::OpenTunnel(_) => Some((&self.tunnels, 1, "tunnels")),
             _ => None,
         };
         if let CatalogRequest::WatchCluster { .. } | CatalogRequest::ReportNode = request {

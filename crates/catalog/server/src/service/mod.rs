@@ -13,6 +13,7 @@ mod map_changes;
 mod proposals;
 mod reads;
 mod status_metrics;
+mod tunnels;
 
 pub use disk_space::{DiskSpace, watch_disk_space};
 pub use dispatch::{send_reply, serve_listener};

@@ -78,9 +78,22 @@ async fn block_leader_address(cluster: &Cluster) -> BTreeMap<CatalogHostId, Stri
     addresses
 }
 
+/// Starts replicas that keep their connections to the leader but get no new one, as a tunnel needs.
+async fn start_without_tunnels() -> Cluster {
+    let (cluster, proxies) = start_with_proxies().await;
+    cluster.assert_buckets(&[]).await;
+    let leader = cluster.find_leader().await;
+    for host in list_other_hosts(&[leader]) {
+        proxies[&(host, leader)]
+            .refuses_connections
+            .store(true, Relaxed);
+    }
+    cluster
+}
+
 #[tokio::test]
 async fn leader_that_two_operators_cannot_reach_hands_over() {
-    let cluster = Cluster::start().await;
+    let cluster = start_without_tunnels().await;
     let addresses = block_leader_address(&cluster).await;
     let [first, second] = [1, 2].map(|operator| {
         let node = Identity::Node(NodeId {
@@ -98,13 +111,55 @@ async fn leader_that_two_operators_cannot_reach_hands_over() {
 
 #[tokio::test]
 async fn leader_that_a_gateway_cannot_reach_hands_over() {
-    let cluster = Cluster::start().await;
+    let cluster = start_without_tunnels().await;
     let addresses = block_leader_address(&cluster).await;
     let client = CatalogClient::new(cluster.create_endpoint(GATEWAY), addresses);
     wait_until("a leader answers", async || {
         client.list_findings().await.ok()
     })
     .await;
+}
+
+#[tokio::test]
+async fn first_command_reaches_a_blocked_or_refusing_leader_through_a_follower() {
+    let cluster = Cluster::start().await;
+    let mut refusing = cluster.addresses.clone();
+    let address = refusing
+        .get_mut(&CatalogHostId(cluster.find_leader().await))
+        .unwrap();
+    let proxy = Proxy::start(address.clone(), Duration::ZERO).await;
+    proxy.refuses_connections.store(true, Relaxed);
+    *address = proxy.address;
+    let blocked = block_leader_address(&cluster).await;
+    for (addresses, bucket) in [(blocked, "first"), (refusing, "second")] {
+        let client = CatalogClient::new(cluster.create_endpoint(GATEWAY), addresses);
+        let writer = Writer::open(client).await;
+        writer.create_bucket(bucket).await.unwrap();
+    }
+    cluster.assert_buckets(&["first", "second"]).await;
+}
+
+#[tokio::test]
+async fn single_node_reports_to_a_blocked_leader_through_a_follower() {
+    let cluster = Cluster::start().await;
+    let endpoint = cluster.create_endpoint(Identity::Node(NodeId {
+        operator: OperatorId(1),
+        index: 0,
+    }));
+    let client = CatalogClient::new(endpoint, block_leader_address(&cluster).await);
+    client.open_report_stream().await.unwrap();
+}
+
+#[tokio::test]
+async fn replica_opens_a_tunnel_only_to_its_leader() {
+    let cluster = Cluster::start().await;
+    let endpoint = cluster.create_endpoint(GATEWAY);
+    let followers = list_other_hosts(&[cluster.find_leader().await]);
+    let _pause = cluster.pause_host(followers[0]).await;
+    let request = CatalogRequest::OpenTunnel(CatalogHostId(followers[0]));
+    let call = cluster.call_host::<()>(&endpoint, followers[1], &request);
+    let failure = call.await.0.unwrap_err().to_string();
+    assert!(failure.contains("is not its leader"), "{failure}");
 }
 
 #[tokio::test]

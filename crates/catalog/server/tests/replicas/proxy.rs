@@ -11,6 +11,8 @@ use tokio::net::{TcpListener, TcpStream};
 pub struct Proxy {
     pub address: String,
     pub is_blocked: Arc<AtomicBool>,
+    /// Established connections continue.
+    pub refuses_connections: Arc<AtomicBool>,
     /// A larger read ends its connection's traffic, as on a path that drops full packets.
     pub max_size_bytes: Arc<AtomicUsize>,
     delay: Duration,
@@ -22,6 +24,7 @@ impl Proxy {
         let proxy = Self {
             address: listener.local_addr().unwrap().to_string(),
             is_blocked: Arc::default(),
+            refuses_connections: Arc::default(),
             max_size_bytes: Arc::new(usize::MAX.into()),
             delay,
         };
@@ -31,7 +34,9 @@ impl Proxy {
 
     async fn accept_connections(self, listener: TcpListener, target_address: String) {
         while let Ok((client, _)) = listener.accept().await {
-            if let Ok(target) = TcpStream::connect(&target_address).await {
+            if !self.refuses_connections.load(Relaxed)
+                && let Ok(target) = TcpStream::connect(&target_address).await
+            {
                 let [client, target] = [client, target].map(|stream| {
                     drop(stream.set_nodelay(true));
                     stream.into_split()

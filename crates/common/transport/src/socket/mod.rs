@@ -1,7 +1,9 @@
 //! TCP connections and their options.
 
+mod memory;
 mod tcp;
 
+pub(crate) use memory::create_socket_pair;
 pub(crate) use tcp::MAX_LOCAL_ROUND_TRIP;
 pub use tcp::{
     configure_socket, read_peer_window, read_unread_data_age, select_congestion_control,
@@ -50,6 +52,7 @@ pub(crate) async fn connect_socket(address: &str) -> io::Result<Socket> {
 /// A non-blocking socket that is not registered with any runtime.
 pub(crate) enum Socket {
     Tcp(std::net::TcpStream),
+    /// In a simulation, or the dialer's end of a tunnel.
     Simulated(Box<dyn SimulatedSocket>),
 }
 
@@ -175,14 +178,22 @@ impl RegisteredSocket {
         .map_ok(ReadyGuard)
     }
 
-    pub async fn read_exact(&self, mut buffer: &mut [u8]) -> io::Result<()> {
-        while !buffer.is_empty() {
+    /// Waits for at least one byte. Returns 0 at the end of the input.
+    pub async fn read_available_bytes(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        loop {
             let mut guard = poll_fn(|context| self.poll_read_ready(context)).await?;
             match self.socket.read_bytes(buffer) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Ok(size) => buffer = &mut buffer[size..],
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => guard.clear_ready(),
-                Err(error) => return Err(error),
+                result => return result,
+            }
+        }
+    }
+
+    pub async fn read_exact(&self, mut buffer: &mut [u8]) -> io::Result<()> {
+        while !buffer.is_empty() {
+            match self.read_available_bytes(buffer).await? {
+                0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                size => buffer = &mut buffer[size..],
             }
         }
         Ok(())

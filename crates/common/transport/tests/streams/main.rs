@@ -6,3 +6,4 @@ mod fixture;
 mod identity;
 mod messages;
 mod proxy;
+mod tunnels;
