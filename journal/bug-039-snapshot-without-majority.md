@@ -23,8 +23,12 @@ Both scripts pass. Seeds 9100880 and 7001034 pass, but a seed's run depends on t
 **A fix that was undone.** A restarted replica waits for a fresh entry from an active quorum, which cannot commit while two of it await a
 snapshot. It was made to start an epoch after 5 s. That lost commits ([bug 337](bug-337-epoch-beside-active-quorum.md)).
 
-**Open.** Beyond those limits the log is purged. Two replicas that need a snapshot, or one beside two lost hosts, can then leave only
-two current states, or a restarted third that cannot catch up. The catalog then waits for `confirm-disk`. Copying a state that two of five confirm was rejected: the copy gets a
-vote, so two equally wrong replicas would become a majority (I18).
+**Third fix.** Beyond those limits the log is purged. A restarted third replica still had the entries, but its state was back at its checkpoint, and it applied
+nothing before a fresh entry. When its request for one fails, it now applies its own log up to the leader's last applied entry, if it has that entry. Its hash then confirms the
+snapshot. It acknowledges nothing, and votes no earlier than before. `replica_restarts_beside_two_that_await_a_snapshot` fails without that, and
+`simulation_with_unacknowledged_appends_applies_one_sequence` checks its safety. It needs a leader of release 0.6.0, and a checkpoint that is not beyond that leader's state.
 
-**Expected failures:** `two_replicas_beyond_max_log_bytes_recover_beside_a_wiped_one` and `replica_restarts_beside_two_that_await_a_snapshot`.
+**Open.** If the third is wiped or rolled back, only two of five replicas have the commits, and the catalog waits for `confirm-disk`. No safe fix exists: the replicas
+cannot tell that from two equally wrong states, whose copies would get votes and become a majority (I18).
+
+**Expected failure:** `two_replicas_beyond_max_log_bytes_recover_beside_a_wiped_one`.

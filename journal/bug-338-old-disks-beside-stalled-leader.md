@@ -25,8 +25,13 @@ new epoch. A follower now reports only its synced entries: it has acknowledged n
 `four_replicas_restart_beside_a_follower_that_stalls_on_an_uncommitted_entry` and
 `simulation_recovers_beside_a_follower_that_stalls_on_an_uncommitted_entry` fail without that, and the tester's script passes.
 
-**Open.** If the follower syncs the uncommitted entry and stalls afterwards, the epoch still waits for its disk or the end of its process.
+**A second outage.** If the follower synced the uncommitted entry and stalled afterwards, the epoch still waited for its disk.
 The four others then have exactly the state that two old disks leave after that entry's commit, so no rule can tell the two apart.
-Only a copy of the entry from the follower's memory would serve both.
+A copy serves both: a probing replica whose log ends in the follower's cache takes the following entries from it, as a delayed append of their leader.
+It truncates nothing and acknowledges nothing, so its promise holds. It is then a witness with the required entry, and the rule is otherwise unchanged.
+`four_replicas_copy_the_uncommitted_entry_of_a_stalled_follower`, `two_old_disks_copy_the_commit_of_a_stalled_follower` and
+`simulation_copies_the_synced_entry_of_a_stalled_follower` fail without it, and the tester's script passes.
+`simulation_with_unacknowledged_appends_applies_one_sequence` sends such appends at random among all other faults.
 
-**Expected failure:** `stalled_follower_blocks_epoch`, which now has that order.
+**Limits.** It costs one request, which releases before 0.6.0 refuse. The epoch still waits, for the disk or the end of its process, if all four
+are over 16 MiB behind the follower, have another last entry, or have voted since. No test shows that remainder.

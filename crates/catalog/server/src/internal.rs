@@ -101,6 +101,15 @@ pub enum PeerRequest {
     /// Reply: `HostLogReport`. Releases before 0.5.0 refuse it.
     #[n(40)]
     GetLogReport,
+    /// From a probing replica, whose log ends at `last_log_id`. Reply:
+    /// `Named<Option<AppendEntriesRequest>>`. Releases before 0.6.0 refuse it.
+    #[n(45)]
+    GetUnacknowledgedAppend {
+        #[n(0)]
+        incarnation: CatalogIncarnation,
+        #[cbor(n(1), with = "tagged::named")]
+        last_log_id: LogId,
+    },
     /// Reply: `HashReply`.
     #[n(11)]
     GetStateHash {

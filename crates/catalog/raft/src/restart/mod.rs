@@ -12,6 +12,8 @@
 //!    epoch before those promises are durable, so a new epoch is beyond every forgotten vote.
 //!    They wait while a `LogReport` names an entry that all their logs lack.
 //!
+//! During either wait a replica may extend its log and apply commits, but acknowledges nothing.
+//!
 //! `docs/catalog.md` has the argument and the tolerated faults.
 
 pub mod groups;
@@ -195,6 +197,13 @@ impl RestartState {
                 Phase::Electing { min_log_id, .. } => last_log_id >= min_log_id.max(self.committed),
                 Phase::Active => true,
             }
+    }
+
+    /// Returns whether this replica may store an append of `leader` that truncates nothing, without
+    /// acknowledging it. No commit then depends on this disk, so that breaks no promise. An append
+    /// of its own earlier process would make it the leader again.
+    pub fn permits_unacknowledged_append(&self, leader: &LeaderId) -> bool {
+        self.phase == Phase::Probing && leader.node_id != self.id
     }
 
     /// Ignores epochs before `epoch` from now on. The caller makes that durable before it replies.

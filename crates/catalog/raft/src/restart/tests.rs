@@ -312,3 +312,33 @@ fn entry_is_committable_once_a_majority_less_the_leader_has_it() {
         assert_eq!(entry.map(|log_id| log_id.index), expected);
     }
 }
+
+#[test]
+fn simulation_with_unacknowledged_appends_applies_one_sequence() {
+    let mut append_count = 0;
+    for seed in 0..get_seed_count() {
+        let result = Simulation::run_with_unacknowledged_appends(seed);
+        let coverage = result.unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
+        append_count += coverage.unacknowledged_append_count as u64;
+    }
+    assert!(
+        append_count > get_seed_count(),
+        "append_count={append_count}"
+    );
+}
+
+#[test]
+fn simulation_copies_the_synced_entry_of_a_stalled_follower() {
+    for is_committed in [false, true] {
+        for seed in 0..get_seed_count().div_ceil(100) {
+            let violations = [true, false].map(|has_appends| {
+                Simulation::run_with_synced_entry(seed, is_committed, has_appends).err()
+            });
+            let expected = [None, Some(Violation::NoRecovery)];
+            assert_eq!(
+                violations, expected,
+                "is_committed={is_committed}, seed {seed}"
+            );
+        }
+    }
+}

@@ -4,7 +4,7 @@ use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
 use coravel_catalog_raft::restart::{LogReport, find_committable_entry, has_active_quorum};
 use coravel_catalog_raft::types::{LogId, ReplicaId};
-use coravel_types::CatalogIncarnation;
+use coravel_types::{CatalogHostId, CatalogIncarnation};
 use futures::future::{Either, join_all, select};
 use minicbor::{Decode, Encode};
 use openraft::async_runtime::watch::WatchReceiver;
@@ -44,17 +44,24 @@ fn find_undecided_entry(replica: &Replica) -> Option<LogId> {
     voter_sets.map(find_entry).min().flatten()
 }
 
-/// Returns the result of `probe_round`, and gives the rule the reports that it collects meanwhile.
+/// Gives the rule the reports that it collects during `probe_round`. Returns the result of that
+/// round, and the hosts that have reported.
 pub async fn collect_log_reports(
     replica: &Replica,
     probe_round: impl Future<Output = BTreeMap<ReplicaId, HostProbe>>,
-) -> BTreeMap<ReplicaId, HostProbe> {
+) -> (BTreeMap<ReplicaId, HostProbe>, Vec<CatalogHostId>) {
     if replica.restart.borrow().is_active() {
-        return probe_round.await;
+        return (probe_round.await, Vec::new());
     }
     let hosts = replica.dialer.list_hosts().into_iter();
-    let calls = (hosts.filter(|&host| host != replica.id.host))
-        .map(|host| replica.poll_host::<HostLogReport>(host, PeerRequest::GetLogReport));
+    let calls = (hosts.filter(|&host| host != replica.id.host)).map(|host| async move {
+        Some((
+            host,
+            replica
+                .poll_host::<HostLogReport>(host, PeerRequest::GetLogReport)
+                .await?,
+        ))
+    });
     let has_quorum = |probes: &BTreeMap<ReplicaId, HostProbe>| {
         let round = super::rejoin::build_round(probes);
         (round.get(&replica.id)).is_some_and(|own| has_active_quorum(&round, own.promised_epoch))
@@ -66,11 +73,12 @@ pub async fn collect_log_reports(
         Either::Right((replies, probes)) => (probes.await, replies),
     };
     // The probes are from this catalog, whose incarnation the replica's own disk may predate.
-    let is_same_catalog = |reply: &HostLogReport| {
+    let is_same_catalog = |(_, reply): &(CatalogHostId, HostLogReport)| {
         let mut histories = probes.values().filter_map(|probe| probe.history.as_ref());
         histories.any(|history| history.incarnation == reply.incarnation)
     };
     let replies = replies.into_iter().flatten().filter(is_same_catalog);
-    (replica.restart).send_modify(|rule| rule.handle_log_reports(replies.map(|it| it.report)));
-    probes
+    let (hosts, reports): (Vec<_>, Vec<_>) = replies.map(|(host, it)| (host, it.report)).unzip();
+    (replica.restart).send_modify(|rule| rule.handle_log_reports(reports));
+    (probes, hosts)
 }

@@ -14,6 +14,7 @@ mod reachability;
 mod read_index;
 mod rejoin;
 mod transfer;
+mod unacknowledged_appends;
 
 pub use compaction::{run_compaction, write_checkpoint};
 pub use election::{
@@ -30,3 +31,4 @@ pub use reachability::{accepts_handover, check_leader_reachability};
 pub use read_index::ReadIndexSource;
 pub use rejoin::{answer_probe, run_activation, run_rejoin};
 pub use transfer::{forward_export, receive_export, send_export};
+pub use unacknowledged_appends::build_unacknowledged_append;

@@ -5,6 +5,7 @@ use super::identity::{
     retain_selected_group,
 };
 use super::log_reports::collect_log_reports;
+use super::unacknowledged_appends::{copy_required_entries, fetch_unacknowledged_append};
 use crate::error::{RequestError, build_unavailable};
 use crate::internal::{HostProbe, PeerRequest};
 use crate::replica::Replica;
@@ -140,7 +141,7 @@ async fn probe_until_settled(replica: &Replica) -> Result<(), ReplicaError> {
     let mut promise = Epoch::default();
     while !is_settled(replica) {
         let probe_round = probe_hosts(replica, std::mem::take(&mut promise));
-        let probes = collect_log_reports(replica, probe_round).await;
+        let (probes, reporters) = collect_log_reports(replica, probe_round).await;
         check_own_commits(replica, &probes)?;
         let current = build_round(&probes);
         let mut step = Step::Wait;
@@ -152,9 +153,13 @@ async fn probe_until_settled(replica: &Replica) -> Result<(), ReplicaError> {
             Step::RequestPromises(epoch) => promise = epoch,
             Step::EnterEpoch(epoch) => enter_epoch(replica, epoch).await,
             Step::RequestFreshEntry(leader) => {
-                join_error = join_group(replica, leader).await?.err()
+                join_error = join_group(replica, leader).await?.err();
+                if join_error.is_some() {
+                    fetch_unacknowledged_append(replica, leader.host).await;
+                }
             }
             Step::Wait => {
+                copy_required_entries(replica, &current, &reporters).await;
                 let leader = find_leader(&current, Epoch::default());
                 if let Some(leader) =
                     leader.filter(|leader| !probes[leader].members.contains(&replica.id))

@@ -3,8 +3,8 @@
 use super::dispatch::{build_role_failure, send_reply};
 use super::{feed, leadership, map_changes, reads};
 use crate::consensus::{
-    accepts_handover, admit_replica, answer_probe, build_log_report, send_export,
-    serve_raft_message,
+    accepts_handover, admit_replica, answer_probe, build_log_report, build_unacknowledged_append,
+    send_export, serve_raft_message,
 };
 use crate::error::{RequestError, build_unavailable};
 use crate::integrity::{
@@ -89,6 +89,13 @@ async fn serve_peer_request(
             send_reply(stream, answer_probe(replica, promise).await?).await
         }
         PeerRequest::GetLogReport => send_reply(stream, build_log_report(replica)).await,
+        PeerRequest::GetUnacknowledgedAppend {
+            incarnation,
+            last_log_id,
+        } => {
+            let append = build_unacknowledged_append(replica, incarnation, last_log_id);
+            send_reply(stream, Named(append)).await
+        }
         PeerRequest::Join { id } if id.host == host => {
             let group = replica
                 .log

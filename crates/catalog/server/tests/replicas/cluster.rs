@@ -405,23 +405,26 @@ impl Writer {
     }
 
     pub async fn run_operation(&self, operation: Operation) -> Result<(), CatalogError> {
+        let command = self.build_mutation(operation).await?;
+        self.client.run_command(command).await
+    }
+
+    pub async fn build_mutation(&self, operation: Operation) -> Result<Command, CatalogError> {
         let start = self.client.run_query(GetPosition {}).await?.position;
         let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
         let request_id = RequestId {
             lease: self.lease,
             sequence,
         };
-        self.client
-            .run_command(Command::Mutate(Box::new(Mutation {
-                order: MutationOrder::Start,
-                tags_index: None,
-                signature: None,
-                proposed_unix_ms: None,
-                request_id,
-                start,
-                operation,
-            })))
-            .await
+        Ok(Command::Mutate(Box::new(Mutation {
+            order: MutationOrder::Start,
+            tags_index: None,
+            signature: None,
+            proposed_unix_ms: None,
+            request_id,
+            start,
+            operation,
+        })))
     }
 
     pub async fn create_bucket(&self, bucket: &str) -> Result<(), CatalogError> {

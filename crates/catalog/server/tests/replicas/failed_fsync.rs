@@ -11,6 +11,7 @@ use std::{fs, path::PathBuf, thread, time::Duration};
 
 static FAILING_PATHS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 static STALLED_PATHS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+static STALLED_SINGLE_PATHS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
 static SYNCED_CONTENTS: Mutex<BTreeMap<PathBuf, Vec<u8>>> = Mutex::new(BTreeMap::new());
 
 /// Until it is dropped, every fsync of a file under its path fails.
@@ -34,6 +35,13 @@ impl Drop for FsyncFault {
 pub struct FsyncStall(PathBuf);
 
 impl FsyncStall {
+    /// Blocks only the fsync of `path` itself.
+    pub fn for_single_path(path: PathBuf) -> Self {
+        let path = path.canonicalize().unwrap();
+        STALLED_SINGLE_PATHS.lock().insert(path.clone());
+        Self(path)
+    }
+
     pub fn new(path: PathBuf) -> Self {
         let path = path.canonicalize().unwrap();
         STALLED_PATHS.lock().insert(path.clone());
@@ -44,6 +52,7 @@ impl FsyncStall {
 impl Drop for FsyncStall {
     fn drop(&mut self) {
         STALLED_PATHS.lock().remove(&self.0);
+        STALLED_SINGLE_PATHS.lock().remove(&self.0);
     }
 }
 
@@ -69,7 +78,7 @@ fn sync_descriptor(system_call: c_long, descriptor: c_int) -> c_int {
     let file = fs::read_link(format!("/proc/self/fd/{descriptor}")).unwrap_or_default();
     let is_selected =
         |paths: &Mutex<BTreeSet<PathBuf>>| paths.lock().iter().any(|path| file.starts_with(path));
-    while is_selected(&STALLED_PATHS) {
+    while is_selected(&STALLED_PATHS) || STALLED_SINGLE_PATHS.lock().contains(&file) {
         thread::sleep(Duration::from_millis(10));
     }
     if is_selected(&FAILING_PATHS) {

@@ -6,7 +6,7 @@ use crate::proxy::Proxy;
 use crate::restarts::{assert_unavailable, list_other_hosts, wait_for_voters};
 use coravel_catalog::{CatalogAdmin, CatalogConfig};
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest, CommandOutcome};
-use coravel_protocol::command::{AdminCommand, Command, Refusal, SettingName};
+use coravel_protocol::command::{AdminCommand, Command, Operation, Refusal, SettingName};
 use coravel_rpc::{CatalogClient, CatalogError};
 use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Revocation, SegmentId, Software};
 use std::collections::BTreeMap;
@@ -268,6 +268,69 @@ async fn four_replicas_restart_beside_a_follower_that_stalls_on_an_uncommitted_e
     cluster.create_bucket("second").await;
     drop(stall);
     cluster.assert_buckets(&["first", "second"]).await;
+}
+
+/// One follower syncs the creation of a bucket, and stalls at its next write. If that entry
+/// `is_committed`, a second follower has it too, and is rolled back with the leader.
+async fn check_entry_of_stalled_follower_is_copied(is_committed: bool) {
+    let mut cluster = Cluster::create();
+    // The leader must outlast the copy of its disk.
+    cluster.adjust_config =
+        Box::new(|config| config.replication.election_timeout = Duration::from_secs(3));
+    cluster.start_hosts(&HOSTS).await;
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    writer.create_bucket("first").await.unwrap();
+    cluster.assert_buckets(&["first"]).await;
+    let command = writer.build_mutation(Operation::CreateBucket {
+        bucket: "second".into(),
+        created_unix_ms: 0,
+    });
+    let command = command.await.unwrap();
+    let leader = cluster.find_leader().await;
+    let followers = list_other_hosts(&[leader]);
+    let old_hosts = &[leader, followers[1]][..1 + usize::from(is_committed)];
+    for &host in old_hosts {
+        let _pause = cluster.pause_host(host).await;
+        cluster.save_disk(host, &format!("image{host}"));
+    }
+    let last_index = cluster.describe_host(followers[0]).await.last_log_index;
+    cluster.crash_hosts(&followers[old_hosts.len()..]).await;
+    let command = tokio::spawn(async move { writer.client.run_command(command).await });
+    wait_until("the follower has received an entry", async || {
+        (cluster.describe_host(followers[0]).await.last_log_index > last_index).then_some(())
+    })
+    .await;
+    if is_committed {
+        command.await.unwrap().unwrap();
+    } else {
+        command.abort();
+    }
+    cluster.crash_hosts(old_hosts).await;
+    // The follower's promise of an epoch syncs its directory. Its log is not affected.
+    let stall = FsyncStall::for_single_path(cluster.get_data_dir(followers[0]));
+    for &host in old_hosts {
+        cluster.roll_back_disk(host, &format!("image{host}"));
+    }
+    let hosts = list_other_hosts(&followers[..1]);
+    hosts.iter().for_each(|&host| cluster.spawn_host(host));
+    for host in hosts {
+        let list_buckets = async || cluster.list_buckets_on_host(host).await.ok();
+        cluster.describe_host(host).await;
+        let buckets = wait_until("the replica answers", list_buckets).await;
+        assert_eq!(Vec::from_iter(buckets), ["first", "second"]);
+    }
+    drop(stall);
+    cluster.assert_buckets(&["first", "second"]).await;
+}
+
+#[tokio::test]
+async fn four_replicas_copy_the_uncommitted_entry_of_a_stalled_follower() {
+    check_entry_of_stalled_follower_is_copied(false).await;
+}
+
+#[tokio::test]
+async fn two_old_disks_copy_the_commit_of_a_stalled_follower() {
+    check_entry_of_stalled_follower_is_copied(true).await;
 }
 
 /// Commits the bucket `first` on the leader and two followers, then stops those two and rolls them

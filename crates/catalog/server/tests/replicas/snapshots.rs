@@ -85,7 +85,6 @@ async fn two_replicas_beyond_max_log_bytes_recover_beside_a_wiped_one() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn replica_restarts_beside_two_that_await_a_snapshot() {
     let mut cluster = Cluster::create();
     cluster.adjust_config = Box::new(|config| {
@@ -113,10 +112,7 @@ async fn replica_restarts_beside_two_that_await_a_snapshot() {
     })
     .await;
     let result = timeout(Duration::from_secs(15), cluster.start_hosts(&[0])).await;
-    assert!(
-        result.is_ok(),
-        "known issue: the active quorum commits no fresh entry"
-    );
+    assert!(result.is_ok(), "the active quorum commits no fresh entry");
     cluster.assert_buckets(&["first"]).await;
 }
 
@@ -144,7 +140,7 @@ async fn two_replicas_restart_beside_one_beyond_max_log_bytes() {
     drop(pause);
     cluster.describe_host(followers[0]).await;
     for &host in &followers[1..3] {
-        // As after a real crash, which returns the state to its checkpoint, it has no recent hash.
+        // Its log is old too, so only two replicas can compute the snapshot's hash.
         cluster.roll_back_disk(host, &format!("image{host}"));
         cluster.spawn_host(host);
     }

@@ -68,6 +68,7 @@ pub struct Coverage {
     pub rollback_count: usize,
     pub fresh_entry_count: usize,
     pub epoch_count: usize,
+    pub unacknowledged_append_count: usize,
 }
 
 /// A log ID and a value that is unique in the run, which exposes a reused ID.
@@ -131,6 +132,8 @@ enum Body {
     Probe(u64, Epoch),
     AnswerProbe(u64, ProbeReply),
     ReportLog(u64, LogReport),
+    /// The sender's log, and the number of its entries that it has applied.
+    UnacknowledgedAppend(LeaderId, Vec<Entry>, usize),
     AnnounceCommit(LeaderId, Option<LogId>),
     Join,
     Admit(LogId),
@@ -157,6 +160,9 @@ pub struct Simulation {
     former_voter: Option<usize>,
     /// The host that handles no message, except that it answers a probe with its `LogReport`.
     stalled_host: Option<usize>,
+    /// Whether active replicas answer some probes with an `UnacknowledgedAppend`. Those update old
+    /// disks, which can hide an error of the rule, so most runs lose them all.
+    has_unacknowledged_appends: bool,
 }
 
 fn get_id(host: usize) -> ReplicaId {
@@ -188,11 +194,18 @@ impl Simulation {
             coverage: Coverage::default(),
             former_voter: None,
             stalled_host: None,
+            has_unacknowledged_appends: false,
         }
     }
 
     pub fn run_seed(seed: u64, weakening: Option<Weakening>) -> Result<Coverage, Violation> {
         Self::run_faults(seed, weakening, FAULT_STEP_COUNT)
+    }
+
+    pub fn run_with_unacknowledged_appends(seed: u64) -> Result<Coverage, Violation> {
+        let mut simulation = Self::new(seed, None);
+        simulation.has_unacknowledged_appends = true;
+        simulation.run_steps(FAULT_STEP_COUNT)
     }
 
     /// From `former_voter_step` on, once no disk is old, one host gets an image with a former Raft ID.
@@ -277,6 +290,39 @@ impl Simulation {
         simulation.replicate_log(1);
         while simulation.deliver_message() {}
         simulation.roll_back_disk(1);
+        let initial_count = simulation.committed.len();
+        simulation.recover_hosts(&[1, 2, 3, 4]);
+        let has_committed = simulation.committed.len() > initial_count;
+        simulation.stalled_host = None;
+        let has_recovered = simulation.recover_hosts(&[0, 1, 2, 3, 4]);
+        simulation.build_result(has_committed && has_recovered)
+    }
+
+    /// Host 0 syncs an entry and then stalls. The other four restart, the leader on an old disk. If
+    /// the entry `is_committed`, host 2 has acknowledged it, and gets an old disk too.
+    pub fn run_with_synced_entry(
+        seed: u64,
+        is_committed: bool,
+        has_unacknowledged_appends: bool,
+    ) -> Result<Coverage, Violation> {
+        let mut simulation = Self::new(seed, None);
+        assert!(simulation.recover_hosts(&[0, 1, 2, 3, 4]));
+        while simulation.deliver_message() {}
+        simulation.start_election(1);
+        while simulation.deliver_message() {}
+        for host in &mut simulation.hosts {
+            host.images = vec![host.disk.clone()];
+        }
+        let running_count = 2 + usize::from(is_committed);
+        (running_count..REPLICA_COUNT).for_each(|host| simulation.hosts[host].process = None);
+        simulation.replicate_log(1);
+        while simulation.deliver_message() {}
+        simulation.stalled_host = Some(0);
+        simulation.has_unacknowledged_appends = has_unacknowledged_appends;
+        for host in 1..running_count {
+            simulation.roll_back_disk(host);
+            simulation.hosts[host].has_old_disk = false;
+        }
         let initial_count = simulation.committed.len();
         simulation.recover_hosts(&[1, 2, 3, 4]);
         let has_committed = simulation.committed.len() > initial_count;

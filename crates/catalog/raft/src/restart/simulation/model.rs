@@ -140,10 +140,25 @@ impl Simulation {
                 self.send_message(index, leader.host.0 as usize, None, Body::Join)
             }
         }
+        // An entry that it has applied while probing may end its new phase.
+        self.apply_entries(index, 0);
         let process = self.hosts[index].process.as_mut().expect("the prober runs");
         let probe = Body::Probe(process.round_id, std::mem::take(&mut process.next_promise));
         self.send_message(index, index, None, probe.clone());
         self.broadcast_message(index, probe);
+    }
+
+    /// A real follower sends one only while it is stalled, and a real leader sends no entries.
+    fn send_unacknowledged_append(&mut self, index: usize, receiver: Address) {
+        let Host { disk, process, .. } = &self.hosts[index];
+        if let Some(process) = process.as_ref().filter(|it| it.rule.is_active()) {
+            let (vote, commit_count) = match process.role {
+                Role::Leader { .. } => (disk.vote, process.commit_count),
+                _ => (disk.log[disk.log.len() - 1].0.leader_id, 0),
+            };
+            let body = Body::UnacknowledgedAppend(vote, disk.log.clone(), commit_count);
+            self.send_message(index, receiver.0, Some(receiver.1), body);
+        }
     }
 
     /// Returns the reply.
@@ -162,6 +177,9 @@ impl Simulation {
             }
             let report = Body::ReportLog(round_id, report);
             self.send_message(index, sender.0, Some(sender.1), report);
+            if self.has_unacknowledged_appends && self.random.random_bool(0.2) {
+                self.send_unacknowledged_append(index, sender);
+            }
         }
         if self.stalled_host == Some(index) {
             if let Body::Append(_, log, _) = body {
@@ -219,6 +237,20 @@ impl Simulation {
                 self.apply_entries(index, commit_count);
                 return Some(Body::Acknowledge(vote, log.len()));
             }
+            Body::UnacknowledgedAppend(vote, log, commit_count)
+                if vote >= disk.vote && process.rule.permits_unacknowledged_append(&vote) =>
+            {
+                disk.vote = vote;
+                let get_log_id =
+                    |log: &[super::Entry], count: usize| Some(log.get(count.checked_sub(1)?)?.0);
+                if get_log_id(&log, disk.log.len()) == disk.get_last_log_id() {
+                    disk.log.extend_from_slice(&log[disk.log.len()..]);
+                }
+                if get_log_id(&log, commit_count) == get_log_id(&disk.log, commit_count) {
+                    self.apply_entries(index, commit_count);
+                }
+                self.coverage.unacknowledged_append_count += 1;
+            }
             Body::Acknowledge(vote, count)
                 if vote == disk.vote && process.rule.permits_replication(&vote) =>
             {
@@ -265,6 +297,7 @@ impl Simulation {
             Body::Admit(fresh_entry) => {
                 process.rule.handle_fresh_entry(fresh_entry);
                 self.coverage.fresh_entry_count += 1;
+                self.apply_entries(index, 0);
             }
             _ => {}
         }
