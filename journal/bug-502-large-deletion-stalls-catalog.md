@@ -22,4 +22,4 @@ The tester's script was not kept. A new one deleted 1,000 objects of 320 segment
 | Leader afterwards | Another | The same |
 
 **Cost.** A table and a logged command. Until a segment leaves the queue, nodes repair it and `status` counts it, as unreadable too.
-The deletion still copies about 10 bytes per segment. `CompleteUpload` still reads, or discards, all of its upload's segments in one command.
+The deletion still copies about 10 bytes per segment. `CompleteUpload` is [bug 855](bug-855-completion-stalls-catalog.md).

@@ -163,7 +163,7 @@ impl Batch<'_> {
         (segments.iter()).try_for_each(|&segment| self.start_grace_period(segment, &[]))
     }
 
-    /// `name_key` is the former key in `NAMES` of the object or upload that had the segments.
+    /// `name_key` starts with the key in `NAMES` of the object or upload that had the segments.
     pub(super) fn supersede_or_queue_segments(
         &mut self,
         name_key: &Key,

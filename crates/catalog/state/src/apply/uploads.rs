@@ -11,6 +11,10 @@ use bytes::Bytes;
 use coravel_protocol::command::{ObjectName, Refusal, StoredManifest};
 use coravel_types::{HospitalId, UploadId, VersionId};
 
+/// Follows the name in the keys of `SUPERSEDE_QUEUE` for the parts that a completion omits. It exceeds
+/// every chunk index, because a deletion of the object queues its chunks under the same name.
+const OMITTED_PARTS_INDEX: u32 = u32::MAX;
+
 impl Batch<'_> {
     pub(super) fn create_upload(
         &mut self,
@@ -119,7 +123,13 @@ impl Batch<'_> {
             (self.tables).remove(PARTS, &Key::for_part(upload.created_at, part_number))?;
         }
         let unused_segments = self.remove_upload(&upload_key, &upload)?;
-        self.discard_part_segments(&unused_segments)?;
+        if self.has_strict_restore() {
+            let name_key = Key::for_name(request.hospital, upload.created_at);
+            let prefix = name_key.add_integer(OMITTED_PARTS_INDEX);
+            self.discard_or_queue_part_segments(&prefix, &unused_segments)?;
+        } else {
+            self.discard_part_segments(&unused_segments)?;
+        }
         segments.extend(self.add_segments(new_segments, upload.created_at)?);
         let record = ObjectRecord {
             completion,
@@ -193,17 +203,25 @@ impl Batch<'_> {
     ) -> StateResult<()> {
         let name_key = Key::for_name(hospital, upload.created_at);
         self.tables.remove(NAMES, &name_key)?;
+        let segments = self.remove_upload(key, upload)?;
+        self.discard_or_queue_part_segments(&name_key, &segments)
+    }
+
+    fn discard_or_queue_part_segments(
+        &mut self,
+        prefix: &Key,
+        segments: &[SegmentKey],
+    ) -> StateResult<()> {
         let mut lists = [false, true].map(|is_kept| UnnamedSegments {
             segments: Vec::new(),
             is_upload: true,
             is_kept,
         });
-        let segments = self.remove_upload(key, upload)?;
         for run in segments.chunk_by(|left, right| left.lease == right.lease) {
             let is_kept = self.may_have_lost_completion(run[0].lease)?;
             lists[usize::from(is_kept)].segments.extend(run);
         }
-        (lists.iter()).try_for_each(|list| self.supersede_or_queue_segments(&name_key, list))
+        (lists.iter()).try_for_each(|list| self.supersede_or_queue_segments(prefix, list))
     }
 
     /// Removes the upload and the parts that it still has, and returns their segments.

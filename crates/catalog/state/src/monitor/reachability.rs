@@ -318,11 +318,11 @@ impl<'a> Search<'a> {
             let sibling = sibling?;
             self.row_count += 1;
             if sibling.descriptor.id == id {
-                break;
+                return view.find_object_name(id);
             } else if self.is_unrecoverable(&sibling) {
-                return Ok(None);
+                break;
             }
         }
-        view.find_object_name(id)
+        Ok(None)
     }
 }

@@ -5,7 +5,7 @@ use crate::error::{StateResult, extract_outcome};
 use crate::keys::Key;
 use crate::machine::View;
 use crate::records::ObjectRecord;
-use crate::tables::{OBJECTS, PARTS};
+use crate::tables::{OBJECTS, PARTS, SUPERSEDE_QUEUE};
 use coravel_protocol::query::{IndexCursor, IndexEntry, LiveSegment};
 use coravel_types::{CommitIndex, GroupId, SegmentId};
 
@@ -85,6 +85,16 @@ impl View {
         };
         let object = (self.tables).get(OBJECTS, &Key::for_object(name.bucket, &name.key))?;
         let object = object.filter(|object| object.named_at == named_at);
+        // The queued segment of a part that the completion omitted has the object's name.
+        if let Some(object) = &object
+            && !(self.tables)
+                .list_rows(SUPERSEDE_QUEUE, &Key::for_name(id.hospital, named_at), 1)?
+                .is_empty()
+            && !(self.tables.find_segment_key(id)?)
+                .is_some_and(|key| object.segments.contains(&key))
+        {
+            return Ok(None);
+        }
         Ok(Some(
             object
                 .map(Box::new)

@@ -188,3 +188,65 @@ fn queued_segments_of_an_upload_are_kept_only_if_its_abort_follows_a_restore_or_
         assert_eq!(count_verdicts(&leader, &segments, expected), segments.len());
     }
 }
+
+/// Completes the upload `scan` with its first part. Returns the segments of the object, which are
+/// in group 1, and those of the omitted part, which are in group 0.
+fn complete_without_large_part(leader: &mut Leader) -> [Vec<SegmentId>; 2] {
+    let (harness, upload) = (&mut leader.harness, UploadId([1; 16]));
+    let kept = (1, harness.build_object(&[1; MAX_SUPERSEDED_COUNT + 1]));
+    let omitted = (2, harness.build_object(&[0; MAX_SUPERSEDED_COUNT + 1]));
+    let tail = harness.build_object(&[1]);
+    for operation in [
+        build_delete("a", Precondition::None),
+        build_create_upload("scan", upload),
+        build_put_part("scan", upload, &kept),
+        build_put_part("scan", upload, &omitted),
+        build_complete("scan", upload, std::slice::from_ref(&kept), &tail),
+    ] {
+        harness.mutate_now(operation).unwrap();
+    }
+    [kept, omitted].map(|(_, part)| Vec::from_iter(list_segments(&part.manifest)))
+}
+
+#[test]
+fn completion_queues_its_omitted_parts_from_feature_level_6() {
+    for (level, expected) in [
+        (FeatureLevel::STRICT_RECOVERY, MAX_SUPERSEDED_COUNT + 1),
+        (FeatureLevel::STRICT_RESTORE, 0),
+    ] {
+        let mut leader = create_leader(level);
+        let [kept, omitted] = complete_without_large_part(&mut leader);
+        assert_eq!(
+            count_verdicts(&leader, &omitted, Verdict::Retained),
+            expected
+        );
+        (0..2).for_each(|_| leader.apply_due_commands());
+        assert_eq!(
+            count_verdicts(&leader, &omitted, Verdict::Retained),
+            omitted.len()
+        );
+        assert_eq!(leader.get_status().segment_count as usize, kept.len() + 1);
+        leader.harness.lookup_object("scan").unwrap();
+    }
+}
+
+#[test]
+fn queued_parts_neither_name_the_completed_object_nor_collide_with_its_deletion() {
+    let mut leader = create_leader(FeatureLevel::STRICT_RESTORE);
+    let segments = complete_without_large_part(&mut leader).concat();
+    leader.start_new_term();
+    leader.stop_nodes(&leader.list_owners(0, &[0, 1, 2]));
+    assert_eq!(leader.list_affected_keys().0, [""; 0]);
+
+    let deletion = build_delete("scan", Precondition::None);
+    leader.harness.mutate_now(deletion).unwrap();
+    for _ in 0..3 {
+        assert_eq!(leader.list_affected_keys().0, [""; 0]);
+        leader.apply_due_commands();
+    }
+    assert_eq!(
+        count_verdicts(&leader, &segments, Verdict::Retained),
+        segments.len()
+    );
+    assert_eq!(leader.get_status().segment_count, 0);
+}
