@@ -483,12 +483,19 @@ impl CatalogClient {
             if !(self.router.lock().find_relay(host)).is_some_and(|relay| relay.is_in_use) {
                 sleep(RELAY_DELAY).await;
             }
-            open_relayed_stream().await
+            loop {
+                if let Some(stream) = open_relayed_stream().await {
+                    return stream;
+                }
+                // The request's hedged attempts bring a redirect from another follower.
+                self.router.lock().release_relay(host);
+                sleep(HEDGE_DELAY).await;
+            }
         };
         let result = tokio::select! {
             biased;
             result = direct => result,
-            Some(stream) = relayed => Ok(stream),
+            stream = relayed => Ok(stream),
         };
         match result {
             Err(error @ TransportError::Connect { .. }) => open_relayed_stream().await.ok_or(error),
