@@ -136,11 +136,18 @@ impl Batch<'_> {
 
     fn trim_dead_segments(&mut self, through_unix_ms: u64) -> StateResult<()> {
         let batch_size = self.state.header.limits.cleanup_batch_size;
-        let tables = &mut self.tables;
-        for entry in tables.list_trimmable_entries(DEAD_QUEUE, through_unix_ms, batch_size)? {
+        for entry in
+            (self.tables).list_trimmable_entries(DEAD_QUEUE, through_unix_ms, batch_size)?
+        {
             let segment = DEAD_QUEUE.decode_key(&entry.target_key, |key| key.read_segment())?;
+            // Without its row such a segment is unknown, so a node that returns later would keep it.
+            let is_row_kept =
+                self.has_strict_restore() && self.may_have_lost_completion(segment.lease)?;
+            let tables = &mut self.tables;
             tables.remove(DEAD_QUEUE, &entry.queue_key)?;
-            tables.remove(SEGMENTS, &entry.target_key)?;
+            if !is_row_kept {
+                tables.remove(SEGMENTS, &entry.target_key)?;
+            }
             tables.remove(GROUP_INDEX, &Key::for_index_entry(entry.value, segment))?;
         }
         Ok(())

@@ -60,6 +60,39 @@ fn uncommitted_segment_is_dead_only_after_its_lease_closes() {
 }
 
 #[test]
+fn deleted_segment_from_before_a_restore_or_rollback_stays_dead() {
+    for is_restored in [true, false] {
+        let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
+        let segment = get_first_segment(&harness.put_object("a"));
+        match is_restored {
+            true => harness.restore_backup(&harness.export_snapshot(), 7),
+            false => (harness.apply_internal(InternalCommand::RecordRollback(GATEWAY))).unwrap(),
+        }
+        delete_and_trim_object(&mut harness, "a");
+        assert_eq!(harness.get_verdict(segment), Verdict::Dead);
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn segment_that_was_trimmed_before_a_restore_stays_dead() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
+    let segment = get_first_segment(&harness.put_object("a"));
+    delete_and_trim_object(&mut harness, "a");
+    harness.restore_backup(&harness.export_snapshot(), 7);
+    assert_eq!(harness.get_verdict(segment), Verdict::Dead, "known issue");
+}
+
+fn delete_and_trim_object(harness: &mut Harness, key: &str) {
+    harness.rotate_lease();
+    (harness.mutate_now(build_delete(key, Precondition::None))).unwrap();
+    harness.end_grace_periods(u64::MAX);
+    harness.rotate_lease();
+    harness.trim_tables();
+    assert_eq!(harness.list_index(10), []);
+}
+
+#[test]
 fn restore_keeps_the_segments_of_the_lost_history() {
     let mut harness = Harness::new();
     let saved = harness.put_object("saved");
