@@ -33,5 +33,9 @@ It truncates nothing and acknowledges nothing, so its promise holds. It is then 
 `simulation_copies_the_synced_entry_of_a_stalled_follower` fail without it, and the tester's script passes.
 `simulation_with_unacknowledged_appends_applies_one_sequence` sends such appends at random among all other faults.
 
-**Limits.** It costs one request, which releases before 0.6.0 refuse. The epoch still waits, for the disk or the end of its process, if all four
-are over 16 MiB behind the follower, have another last entry, or have voted since. No test shows that remainder.
+It costs one request, which releases before 0.6.0 refuse.
+
+**Open.** The epoch still waits, for the disk or the end of its process, if all four
+are over 16 MiB behind the follower, have another last entry, or have voted since. A copy would then need the stalled disk, a truncation, or an append that Raft refuses.
+
+**Expected failure:** `replicas_with_later_votes_recover_beside_a_stalled_follower`.

@@ -15,6 +15,6 @@ of two of them, three replicas needed a snapshot, which only two could confirm.
 **A second trigger,** from another tester, a model: one follower is paused beyond `retained_log_bytes`, and two others restart. That
 script showed the outage before the fix, and passes with it.
 
-Beyond those limits, the third fix of bug 39 covers two replicas that restart with their logs.
+Beyond those limits, the third fix of bug 39 covers two replicas that restart with their logs. As separate processes they recovered in 5.5 s, and with release 0.5.0 not within 40 s.
 
 **Open** if both are rolled back, as in bug 39. Expected failure: `two_replicas_restart_beside_one_beyond_max_log_bytes`.

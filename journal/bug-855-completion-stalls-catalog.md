@@ -16,6 +16,6 @@ Both succeeded without an election, but a leader hands over after 1 s without an
 and `status` does not attribute them to the object.
 
 **Tests.** `completion_queues_its_omitted_parts_from_feature_level_6` fails without the fix. `queued_parts_neither_name_the_completed_object_nor_collide_with_its_deletion`
-covers the shared name.
+covers the shared name. The second row became 0.4 s and 0.11 s, with a development build.
 
 **Cost.** That of bug 502. A completion still reads all segments that it keeps in one command.

@@ -332,7 +332,7 @@ fn simulation_copies_the_synced_entry_of_a_stalled_follower() {
     for is_committed in [false, true] {
         for seed in 0..get_seed_count().div_ceil(100) {
             let violations = [true, false].map(|has_appends| {
-                Simulation::run_with_synced_entry(seed, is_committed, has_appends).err()
+                Simulation::run_with_synced_entry(seed, is_committed, has_appends, false).err()
             });
             let expected = [None, Some(Violation::NoRecovery)];
             assert_eq!(
@@ -341,4 +341,15 @@ fn simulation_copies_the_synced_entry_of_a_stalled_follower() {
             );
         }
     }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn replicas_with_later_votes_recover_beside_a_stalled_follower() {
+    let violation = Simulation::run_with_synced_entry(0, false, true, true).err();
+    assert_ne!(
+        violation,
+        Some(Violation::NoRecovery),
+        "known issue: they refuse the append"
+    );
 }

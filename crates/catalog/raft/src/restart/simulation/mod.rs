@@ -304,6 +304,7 @@ impl Simulation {
         seed: u64,
         is_committed: bool,
         has_unacknowledged_appends: bool,
+        has_later_votes: bool,
     ) -> Result<Coverage, Violation> {
         let mut simulation = Self::new(seed, None);
         assert!(simulation.recover_hosts(&[0, 1, 2, 3, 4]));
@@ -322,6 +323,12 @@ impl Simulation {
         for host in 1..running_count {
             simulation.roll_back_disk(host);
             simulation.hosts[host].has_old_disk = false;
+        }
+        for host in &mut simulation.hosts[running_count..] {
+            if has_later_votes {
+                host.disk.vote.term += 1;
+                host.disk.vote.node_id = get_id(REPLICA_COUNT - 1);
+            }
         }
         let initial_count = simulation.committed.len();
         simulation.recover_hosts(&[1, 2, 3, 4]);
