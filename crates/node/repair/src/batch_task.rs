@@ -12,13 +12,14 @@ use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use tokio_util::sync::CancellationToken;
 
 /// What the driver shares with a batch's task.
 #[derive(Default)]
 pub(crate) struct BatchControl {
     received_bytes: AtomicU64,
+    is_throttled: AtomicBool,
     rate_limit_lifted: CancellationToken,
 }
 
@@ -28,6 +29,7 @@ impl BatchControl {
         RepairEvent::BatchProgressed {
             batch,
             received_bytes,
+            is_throttled: self.is_throttled.load(Ordering::Relaxed),
         }
     }
 
@@ -233,9 +235,11 @@ impl BatchTask {
             Box::pin(async move {
                 if let Some(limiter) = &task.context.rate_limiter {
                     let lifted = &task.control.rate_limit_lifted;
+                    task.control.is_throttled.store(true, Ordering::Relaxed);
                     lifted
                         .run_until_cancelled(limiter.acquire_bytes(size))
                         .await;
+                    task.control.is_throttled.store(false, Ordering::Relaxed);
                 }
             })
         })

@@ -22,6 +22,8 @@ pub(super) struct Batch {
     /// The memory that the batch may use.
     pub size: u64,
     pub is_rate_limited: bool,
+    /// As in the last `BatchProgressed`.
+    pub is_throttled: bool,
     /// False if a rate limit has applied, or the batch has no single source.
     pub measures_speed: bool,
     pub started_at: Instant,
@@ -87,6 +89,10 @@ impl BatchTable {
         self.batches
             .values()
             .any(|it| !it.is_retry && !it.is_rate_limited)
+    }
+
+    pub fn are_all_batches_throttled(&self) -> bool {
+        (self.batches.values()).all(|it| it.is_rate_limited && it.is_throttled)
     }
 
     pub fn get_usage(&self, class: WorkClass) -> ClassUsage {

@@ -38,10 +38,17 @@ const MIN_RESTART_AGE: Duration = Duration::from_millis(450);
 const STARVATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Scheduler {
-    pub(super) fn record_progress(&mut self, id: BatchId, received_bytes: u64, now: Instant) {
+    pub(super) fn record_progress(
+        &mut self,
+        id: BatchId,
+        received_bytes: u64,
+        is_throttled: bool,
+        now: Instant,
+    ) {
         let Some(batch) = self.batches.get_batch_mut(id) else {
             return;
         };
+        batch.is_throttled = is_throttled;
         let (sampled_at, sampled_bytes) =
             std::mem::replace(&mut batch.last_sample, (now, received_bytes));
         let sample = TransferSample {
@@ -76,6 +83,11 @@ impl Scheduler {
     pub(super) fn apply_samples(&mut self, now: Instant) {
         for (node, sample) in std::mem::take(&mut self.new_samples) {
             self.peers.record_transfer(node, sample, now);
+        }
+        // No batch waits for a helper, and a throttled batch can take any time to end.
+        if !self.sampled_batches.is_empty() && self.batches.are_all_batches_throttled() {
+            let batch_count = self.batches.get_usage(WorkClass::Repair).batch_count;
+            self.demoted_batch_limit = self.demoted_batch_limit.max(2 * batch_count);
         }
         // The newest batches are preempted first: they are the last in their helpers' queues.
         for batch in std::mem::take(&mut self.sampled_batches).into_iter().rev() {

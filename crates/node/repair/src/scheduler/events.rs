@@ -43,6 +43,8 @@ pub enum RepairEvent {
     BatchProgressed {
         batch: BatchId,
         received_bytes: u64,
+        /// Whether the batch is waiting for `max_bytes_per_second`, and not for its source.
+        is_throttled: bool,
     },
     ItemFinished {
         batch: BatchId,

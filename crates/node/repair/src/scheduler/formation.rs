@@ -73,6 +73,7 @@ impl Scheduler {
             class,
             size,
             is_rate_limited,
+            is_throttled: false,
             measures_speed: source.is_some() && !is_rate_limited,
             started_at: now,
             last_sample: (now, 0),

@@ -151,7 +151,8 @@ impl Scheduler {
             RepairEvent::BatchProgressed {
                 batch,
                 received_bytes,
-            } => self.record_progress(batch, received_bytes, now),
+                is_throttled,
+            } => self.record_progress(batch, received_bytes, is_throttled, now),
             RepairEvent::ItemFinished {
                 batch,
                 segment,

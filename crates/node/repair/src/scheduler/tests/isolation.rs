@@ -203,3 +203,21 @@ fn segments_that_a_refilling_helper_lacks_are_urgent() {
     );
     assert_eq!(model.pending.len(), 100 - urgent.len());
 }
+
+#[test]
+fn stalled_groups_regain_all_batches_under_a_rate_limit() {
+    const SEGMENT_COUNT: u32 = 200;
+    let config = RepairConfig {
+        max_in_flight: SEGMENT_COUNT.try_into().unwrap(),
+        max_bytes_per_second: 1,
+        ..RepairConfig::default()
+    };
+    let mut model = Model::new(config, 0);
+    (model.is_saturated, model.delivers_first_block) = (true, true);
+    model.add_segments(SEGMENT_COUNT, SMALL_SIZE, GROUP_COUNT);
+    model.run_for(12.0);
+    assert_eq!(model.count_running_segments(), 1);
+    model.is_saturated = false;
+    model.run_for(5.0);
+    assert_eq!(model.count_running_segments(), SEGMENT_COUNT as usize);
+}

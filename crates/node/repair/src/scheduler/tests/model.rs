@@ -22,6 +22,7 @@ pub const GROUP_COUNT: u32 = 32;
 /// Bytes per second. Other targets take the rest of each helper's link.
 pub const TARGET_SPEED: f64 = 125e6;
 pub const HELPER_SPEED: f64 = TARGET_SPEED / NODES_PER_OPERATOR as f64;
+const FIRST_BLOCK_SIZE: f64 = 1024.0;
 const STEP: Duration = Duration::from_millis(10);
 const SETUP_DELAY: Duration = Duration::from_millis(30);
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -75,6 +76,8 @@ pub struct Model {
     pub is_saturated: bool,
     /// The wait for a batch's first byte, per running batch.
     pub queue_delay: Duration,
+    /// Whether a rate-limited batch receives its first bytes.
+    pub delivers_first_block: bool,
     pub urgent_groups: BTreeSet<GroupId>,
     pub reset_groups: BTreeSet<GroupId>,
     pub plans: Vec<BatchPlan>,
@@ -120,6 +123,7 @@ impl Model {
             pending: BTreeMap::new(),
             is_saturated: false,
             queue_delay: Duration::ZERO,
+            delivers_first_block: false,
             urgent_groups: BTreeSet::new(),
             reset_groups: BTreeSet::new(),
             plans: Vec::new(),
@@ -370,7 +374,7 @@ impl Model {
         );
     }
 
-    /// A rate-limited batch receives nothing.
+    /// A rate-limited batch receives nothing, except with `delivers_first_block`.
     fn transfer_bytes(&mut self) {
         let mut capacities = BTreeMap::new();
         let mut flows = Vec::new();
@@ -392,7 +396,8 @@ impl Model {
             let delay = SETUP_DELAY + self.queue_delay * self.running.len() as u32;
             if (batch.received_bytes > 0.0 || self.now >= batch.started_at + delay)
                 && !is_starved
-                && !batch.plan.is_rate_limited
+                && (!batch.plan.is_rate_limited
+                    || (self.delivers_first_block && batch.received_bytes == 0.0))
             {
                 flows.push((id, nodes));
             }
@@ -413,7 +418,11 @@ impl Model {
                     .iter()
                     .for_each(|node| *capacities.get_mut(node).unwrap() -= speed);
                 let batch = self.running.get_mut(&id).unwrap();
-                let size = (speed * STEP.as_secs_f64()).min(batch.size - batch.received_bytes);
+                let max_size = match batch.plan.is_rate_limited {
+                    true => FIRST_BLOCK_SIZE,
+                    false => batch.size - batch.received_bytes,
+                };
+                let size = (speed * STEP.as_secs_f64()).min(max_size);
                 batch.received_bytes += size;
                 self.received_bytes += size;
             }
@@ -466,6 +475,7 @@ impl Model {
         let progress = RepairEvent::BatchProgressed {
             batch: id,
             received_bytes,
+            is_throttled: batch.plan.is_rate_limited && received_bytes > 0,
         };
         if batch.received_bytes + 0.5 < batch.size {
             self.running.insert(id, batch);
