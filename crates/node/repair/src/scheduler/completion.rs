@@ -359,8 +359,14 @@ impl Scheduler {
             }
             (AttemptFailure::DigestMismatch, Some(source)) => entry.history.record_mismatch(source),
             (AttemptFailure::Local, _) => return self.park_segment(id, RepairOutcome::Failed, now),
-            // A repair by stripes is the last resort.
-            _ => return self.park_unrecoverable_segment(id, now),
+            // A repair by stripes is the last resort, unless a helper has returned during it.
+            _ => {
+                let old_nodes = std::mem::take(&mut entry.history.stripe_nodes);
+                let nodes = self.list_group_sources(id.group, now).list_usable_nodes();
+                if nodes.is_subset(&old_nodes) {
+                    return self.park_unrecoverable_segment(id, now);
+                }
+            }
         }
         self.retry_segment(id, now);
     }

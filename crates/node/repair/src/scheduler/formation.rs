@@ -61,6 +61,12 @@ impl Scheduler {
         if is_copy && class == WorkClass::Repair && !self.has_capacity(2, max_size.max(size)) {
             return;
         }
+        if source.is_none() {
+            let nodes = self.list_group_sources(group, now).list_usable_nodes();
+            if let Some(entry) = self.queue.get_segment_mut(first_id) {
+                entry.history.stripe_nodes = nodes;
+            }
+        }
         let is_rate_limited = !is_urgent && self.config.max_bytes_per_second > 0;
         let segment_ids = segments.iter().map(|segment| segment.descriptor.id);
         let id = self.batches.add_batch(Batch {

@@ -3,6 +3,7 @@
 use coravel_chain::{AttributedFault, Source};
 use coravel_protocol::node::HelperFault;
 use coravel_types::NodeId;
+use std::collections::BTreeSet;
 
 #[derive(Default)]
 pub(super) struct AttemptHistory {
@@ -13,6 +14,8 @@ pub(super) struct AttemptHistory {
     pub has_timed_out: bool,
     /// Nodes that lacked a block, by their own or another helper's report. They may have the others.
     pub incomplete_nodes: Vec<NodeId>,
+    /// The nodes that were usable when the last repair by stripes listed its sources.
+    pub stripe_nodes: BTreeSet<NodeId>,
     /// Nodes that cannot serve this segment.
     excluded_nodes: Vec<NodeId>,
     /// Sources whose result had the wrong digest.

@@ -268,3 +268,25 @@ fn repair_finds_its_sources_behind_over_16_empty_owners() {
         assert!(model.run_to_completion() < 2.0, "seed={seed}");
     }
 }
+
+#[test]
+fn segment_is_not_unrecoverable_if_a_helper_returns_during_its_repair_by_stripes() {
+    let mut model = build_model(0);
+    let segment = model.add_segments(1, SMALL_SIZE, 1)[0];
+    let [empty_node, dead_node] = [0, 1].map(|index| model.get_helper(segment, index));
+    model.damage.insert((segment, empty_node), [0].into());
+    model.set_behavior(&[dead_node], Behavior::Dead);
+    model.suspends_stripe_repairs = true;
+    model.run_for(1.0);
+    let plan = model.plans.pop().unwrap();
+    assert!(matches!(plan.method, RepairMethod::Stripes(_)));
+    model.behaviors.clear();
+    model.run_for(0.1);
+    model.send_event(RepairEvent::BatchFinished {
+        batch: plan.id,
+        failure: Some(AttemptFailure::MissingStripe),
+    });
+    model.run_for(0.01);
+    assert_eq!(model.pending[&segment], None);
+    assert!(model.run_to_completion() < 0.1);
+}

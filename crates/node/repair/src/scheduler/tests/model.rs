@@ -78,6 +78,8 @@ pub struct Model {
     pub queue_delay: Duration,
     /// Whether a rate-limited batch receives its first bytes.
     pub delivers_first_block: bool,
+    /// Whether a repair by stripes runs until the test sends its result.
+    pub suspends_stripe_repairs: bool,
     pub urgent_groups: BTreeSet<GroupId>,
     pub reset_groups: BTreeSet<GroupId>,
     pub plans: Vec<BatchPlan>,
@@ -124,6 +126,7 @@ impl Model {
             is_saturated: false,
             queue_delay: Duration::ZERO,
             delivers_first_block: false,
+            suspends_stripe_repairs: false,
             urgent_groups: BTreeSet::new(),
             reset_groups: BTreeSet::new(),
             plans: Vec::new(),
@@ -321,6 +324,7 @@ impl Model {
                 };
                 self.running.insert(batch.plan.id, batch);
             }
+            _ if self.suspends_stripe_repairs => {}
             RepairMethod::Stripes(sources) => {
                 let has_stripe = |node: &NodeId, stripe| {
                     let damage = self.damage.get(&(first.id, *node));
