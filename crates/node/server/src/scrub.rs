@@ -352,9 +352,10 @@ impl<'a> Scrub<'a> {
         let context = self.context;
         let untracked_count =
             self.summary.damaged_count - self.summary.unrepaired_count - self.damaged.len() as u64;
+        let ids = self.damaged.iter().map(|segment| segment.descriptor.id);
+        (context.planner.lock()).expect_outcomes(ids.clone().collect());
         // A parked repair's backoff can be as long as `REPAIR_STALL_TIMEOUT`.
-        for id in self.damaged.iter().map(|segment| segment.descriptor.id) {
-            context.planner.lock().expect_outcome(id);
+        for id in ids {
             context.repairer.request_retry(id);
         }
         let mut progress = (context.repairer.get_restored_bytes(), Instant::now());

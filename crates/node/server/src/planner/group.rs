@@ -31,6 +31,8 @@ pub struct GroupState {
     pub is_retrying: bool,
     /// Whether a helper has returned since the last such pass started.
     has_returned_helper: bool,
+    /// The next pass waits for the active segments up to this index, and not for later commits.
+    pass_end: Option<CommitIndex>,
     pub deferred: Backlog,
     pub deferred_digest: SegmentSetDigest,
     pub deferred_unrecoverable_count: u64,
@@ -66,6 +68,7 @@ impl GroupState {
             deferred_floor: None,
             is_retrying: false,
             has_returned_helper: false,
+            pass_end: None,
             deferred: Backlog::default(),
             deferred_digest: SegmentSetDigest::default(),
             deferred_unrecoverable_count: 0,
@@ -140,10 +143,22 @@ impl GroupState {
         }
     }
 
+    /// Returns whether the next pass may start. Repairs run in commit order, so its segments would
+    /// precede the active ones of this pass, and could starve them.
+    pub fn check_pass_end(&mut self, is_active: impl Fn(SegmentId) -> bool) -> bool {
+        if self.is_behind {
+            return false;
+        }
+        let end = *self.pass_end.get_or_insert(self.cursor.complete_through);
+        let mut segments = self.pending.iter().take_while(|(index, _)| *index <= end);
+        self.has_returned_helper || !segments.any(|&(_, id)| is_active(id))
+    }
+
     /// Starts another pass over the deferred segments.
     pub fn rewind_to_deferred(&mut self) {
         if let Some(floor) = self.deferred_floor.take() {
             self.rewind_cursor(floor);
+            self.pass_end = None;
             self.is_retrying = !std::mem::take(&mut self.has_returned_helper);
             self.unlisted = std::mem::take(&mut self.deferred);
             self.deferred_digest = SegmentSetDigest::default();

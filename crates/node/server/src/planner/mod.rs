@@ -89,8 +89,6 @@ struct PendingRepair<Handle> {
     size: u64,
     /// `Some` if the segment is parked.
     failure: Option<RepairFailure>,
-    /// Whether no repair has failed since the admission or the last `expect_outcome`.
-    awaits_outcome: bool,
     /// Whether any repair has lacked helpers after one of them failed to serve this segment.
     has_source_failure: bool,
     /// The verdict round in which the segment was admitted.
@@ -114,6 +112,8 @@ pub struct Planner<Handle> {
     unrecoverable: BTreeSet<SegmentId>,
     /// Segments that were parked after the last verdict round.
     newly_parked: BTreeSet<SegmentId>,
+    /// The segments of the last `expect_outcomes` of which no repair has failed since.
+    awaited_segments: BTreeSet<SegmentId>,
     has_deferred_since_listing: bool,
     last_listed_group: GroupId,
     last_checked_segment: Option<SegmentId>,
@@ -135,6 +135,7 @@ impl<Handle> Planner<Handle> {
             parked_count: 0,
             unrecoverable: BTreeSet::new(),
             newly_parked: BTreeSet::new(),
+            awaited_segments: BTreeSet::new(),
             has_deferred_since_listing: false,
             last_listed_group: GroupId(0),
             last_checked_segment: None,
@@ -355,7 +356,7 @@ impl<Handle> Planner<Handle> {
         let Some(repair) = self.pending.get_mut(&segment) else {
             return;
         };
-        repair.awaits_outcome = false;
+        self.awaited_segments.remove(&segment);
         if repair.failure.is_none() && self.parked_count >= self.limits.parked_count {
             let (floor, size) = (get_index_before(repair.committed_at), repair.size);
             return self.defer_segment(segment, floor, size, failure);
@@ -384,15 +385,14 @@ impl<Handle> Planner<Handle> {
         self.signals.needs_listing = true;
     }
 
-    /// Makes `awaits_outcome` true for a pending `segment` until its next success or failure.
-    pub fn expect_outcome(&mut self, segment: SegmentId) {
-        if let Some(repair) = self.pending.get_mut(&segment) {
-            repair.awaits_outcome = true;
-        }
+    /// Makes `awaits_outcome` true for each of `segments` while it is pending, until its next
+    /// failure. Replaces the previous call's segments.
+    pub fn expect_outcomes(&mut self, segments: BTreeSet<SegmentId>) {
+        self.awaited_segments = segments;
     }
 
     pub fn awaits_outcome(&self, segment: SegmentId) -> bool {
-        (self.pending.get(&segment)).is_some_and(|repair| repair.awaits_outcome)
+        self.awaited_segments.contains(&segment) && self.pending.contains_key(&segment)
     }
 
     fn defer_segment(
@@ -415,8 +415,8 @@ impl<Handle> Planner<Handle> {
         self.signals.has_deferred = true;
     }
 
-    /// Starts another pass over the deferred segments of each group that has reached the end of
-    /// its index. Returns whether any group had deferred segments.
+    /// Starts another pass over the deferred segments of each group whose last pass has ended.
+    /// Returns whether any group had deferred segments.
     pub fn retry_deferred(&mut self) -> bool {
         let mut has_deferred = false;
         for group in self
@@ -425,7 +425,7 @@ impl<Handle> Planner<Handle> {
             .filter(|group| group.deferred_floor.is_some())
         {
             has_deferred = true;
-            if !group.is_behind {
+            if group.check_pass_end(|id| self.pending[&id].failure.is_none()) {
                 group.rewind_to_deferred();
                 self.generation += 1;
                 self.signals.needs_listing = true;
@@ -479,7 +479,6 @@ impl<Handle> Planner<Handle> {
             committed_at: segment.committed_at,
             size: segment.descriptor.geometry.get_projection_size(slot) as u64,
             failure: None,
-            awaits_outcome: true,
             has_source_failure: false,
             admitted_in_round: self.verdict_round,
             _handle: start(segment),

@@ -508,3 +508,71 @@ fn report_has_the_last_acknowledged_segment_that_is_missing() {
     }
     assert!((simulation.planner.groups.values()).all(|it| it.last_lost_at.is_none()));
 }
+
+#[test]
+fn deferred_segment_awaits_one_outcome_per_scrub() {
+    let mut simulation = Simulation::new(2);
+    let segments = BTreeSet::from_iter(simulation.commit_segments(100));
+    simulation.irreparable = segments.clone();
+    let count_awaited_in_pass = |simulation: &mut Simulation| {
+        let mut awaited = BTreeSet::<SegmentId>::new();
+        for _ in 0..1000 {
+            simulation.advance_listing();
+            let planner = &simulation.planner;
+            awaited.extend(segments.iter().filter(|&&id| planner.awaits_outcome(id)));
+            simulation.finish_repair();
+        }
+        awaited.len()
+    };
+    for _ in 0..2 {
+        simulation.planner.expect_outcomes(segments.clone());
+        for expected_count in [100, 0] {
+            assert_eq!(count_awaited_in_pass(&mut simulation), expected_count);
+            (0..GROUP_COUNT).for_each(|group| simulation.planner.reset_failures(GroupId(group)));
+            assert!(simulation.planner.retry_deferred());
+        }
+    }
+}
+
+#[test]
+fn passes_over_deferred_segments_do_not_starve_a_later_segment() {
+    let mut simulation = Simulation::new(2);
+    simulation.planner.limits.active_count = 100;
+    let commit_segment = |simulation: &mut Simulation| simulation.commit_segments(1)[0];
+    let irreparable: Vec<_> = (0..60).map(|_| commit_segment(&mut simulation)).collect();
+    simulation.irreparable.extend(&irreparable);
+    let repairable = commit_segment(&mut simulation);
+    // Between two passes, only the first active segment of each group gets an attempt.
+    let run_pass = |simulation: &mut Simulation| {
+        (0..100).for_each(|_| simulation.advance_listing());
+        let planner = &mut simulation.planner;
+        for group in (0..GROUP_COUNT).map(GroupId) {
+            let mut segments = planner.groups[&group].pending.iter().map(|it| it.1);
+            match segments.find(|id| planner.pending[id].failure.is_none()) {
+                Some(id) if simulation.irreparable.contains(&id) => {
+                    planner.record_failure(id, RepairFailure::Unrecoverable)
+                }
+                Some(id) => {
+                    simulation.stored.insert(id);
+                    planner.remove_pending(id);
+                }
+                None => {}
+            }
+        }
+        planner.retry_deferred();
+    };
+    (0..100).for_each(|_| run_pass(&mut simulation));
+    assert!(simulation.stored.contains(&repairable));
+
+    // New segments keep every group active, and must not prevent the next pass.
+    simulation.irreparable.clear();
+    simulation.planner.limits.active_count = 1000;
+    for _ in 0..100 {
+        simulation.commit_segments(6);
+        run_pass(&mut simulation);
+    }
+    let missing = irreparable
+        .iter()
+        .filter(|id| !simulation.stored.contains(id));
+    assert_eq!(missing.count(), LIMITS.parked_count);
+}
