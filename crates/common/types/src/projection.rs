@@ -69,7 +69,16 @@ impl ProjectionHasher {
 
     /// Adds exactly one block. Blocks must be added in stripe order.
     pub fn add_block(&mut self, block: &[u8]) {
-        self.0.update(blake3::hash(block).as_bytes());
+        self.add_block_hash(Self::hash_block(block));
+    }
+
+    pub fn hash_block(block: &[u8]) -> Digest {
+        Digest(blake3::hash(block).into())
+    }
+
+    /// Like `add_block`, with the result of `hash_block`.
+    pub fn add_block_hash(&mut self, hash: Digest) {
+        self.0.update(&hash.0);
     }
 
     pub fn compute_digest(&self) -> Digest {

@@ -92,6 +92,16 @@ pub struct ReceivedRange {
     pub(crate) digests: Box<ProjectionDigests>,
 }
 
+impl ReceivedRange {
+    pub fn get_blocks(&self) -> &[u8] {
+        &self.blocks
+    }
+
+    pub fn get_digests(&self) -> &ProjectionDigests {
+        &self.digests
+    }
+}
+
 impl std::fmt::Debug for ReceivedRange {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(formatter, "ReceivedRange({:?})", self.stripes)

@@ -3,6 +3,7 @@
 use crate::repairer::{RepairContext, RepairHost};
 use crate::scheduler::{AttemptFailure, BatchId, BatchPlan, RepairEvent, RepairMethod};
 use crate::stripe_repair::restore_by_stripes;
+use crate::stripe_search::restore_by_search;
 use coravel_chain::{BatchError, BatchEvent, GaugeGuard, ItemOutcome, ReceiveCallback, Source};
 use coravel_protocol::node::HelperFault;
 use coravel_protocol::query::LiveSegment;
@@ -158,6 +159,17 @@ impl BatchTask {
                 );
                 self.record_outcome(first, repair.await?);
             }
+            RepairMethod::StripeSearch(sources) => {
+                let repair = restore_by_search(
+                    &self.context,
+                    first.descriptor,
+                    *slot,
+                    sources,
+                    *class,
+                    || self.build_callback(),
+                );
+                self.record_outcome(first, Some(repair.await?));
+            }
         }
         Ok(())
     }
@@ -180,7 +192,7 @@ impl BatchTask {
                 tracing::warn!(segment = %id, ?method, "discarded a repair with the wrong digest");
                 let sources = match method {
                     RepairMethod::WholeProjections(source) => std::slice::from_ref(source),
-                    RepairMethod::Stripes(sources) => sources,
+                    RepairMethod::Stripes(sources) | RepairMethod::StripeSearch(sources) => sources,
                 };
                 for &node in sources.iter().flat_map(Source::list_nodes) {
                     self.context.verifications.add_request(node, id);

@@ -8,6 +8,7 @@ mod metrics;
 mod repairer;
 pub mod scheduler;
 mod stripe_repair;
+mod stripe_search;
 mod verification;
 
 pub use config::RepairConfig;

@@ -7,7 +7,7 @@ use crate::scheduler::{
     BatchId, ClusterState, PROGRESS_INTERVAL, RepairAction, RepairEvent, RepairOutcome, Scheduler,
 };
 use crate::verification::VerificationQueue;
-use coravel_chain::{Chain, RateLimiter};
+use coravel_chain::{Chain, RateLimiter, Source};
 use coravel_peers::Reachability;
 use coravel_protocol::node::NodeRequest;
 use coravel_protocol::query::LiveSegment;
@@ -16,7 +16,7 @@ use coravel_runtime::Priority;
 use coravel_service::MetricsRegistry;
 use coravel_store::StoreError;
 use coravel_transport::StreamOptions;
-use coravel_types::{DiskIncarnation, GroupId, NodeId, SegmentId, Slot};
+use coravel_types::{DiskIncarnation, GroupId, NodeId, SegmentId, Slot, SlotSet};
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::num::NonZeroU64;
@@ -67,7 +67,13 @@ impl RepairContext {
             .expect("the context owns the receiver");
     }
 
-    fn spawn_task(
+    pub fn list_source_slots(&self, source: Source) -> SlotSet {
+        let view = self.nodes.get_view();
+        let nodes = source.list_nodes().iter();
+        (nodes.filter_map(|node| view.get_certified_slot(node.operator).ok())).collect()
+    }
+
+    pub fn spawn_task(
         &self,
         priority: Priority,
         task: impl Future<Output = ()> + Send + 'static,

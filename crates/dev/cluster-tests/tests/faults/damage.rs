@@ -165,6 +165,43 @@ async fn three_projections_with_pairwise_damaged_stripes_are_restored() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wrong_bytes_in_different_stripes_of_two_operators_are_restored_beside_an_empty_third()
+-> Result<()> {
+    /// Adding the generator polynomial of CRC64-NVME leaves a block's checksum unchanged.
+    const POLYNOMIAL: u128 = 0x9A6C_9329_AC4B_C9B5 << 1 | 1;
+    let mut cluster =
+        TestCluster::start(&TestOptions::default().with_settings(&[NO_AUDIT])).await?;
+    let objects = cluster.put_objects("object", [SEGMENT_SIZE; 3]).await?;
+    cluster.wait_until_repaired().await?;
+    cluster.wipe_processes(&["op0-node0"])?;
+    let mut originals = Vec::new();
+    for (name, stripes) in [("op1-node0", [3, 9]), ("op2-node0", [7, 11])] {
+        for projection in list_projections(&cluster.get_process(name)?.data_dir) {
+            let original = projection.read_contents()?;
+            projection.change_contents(|contents| {
+                let block_size = contents.len() / (SEGMENT_SIZE / STRIPE_SIZE);
+                for stripe in stripes {
+                    let bytes = contents[block_size * stripe + block_size / 2..].iter_mut();
+                    (bytes.zip(POLYNOMIAL.to_le_bytes())).for_each(|(byte, mask)| *byte ^= mask);
+                }
+            })?;
+            originals.push((projection, original));
+        }
+    }
+    cluster.start_and_wait(&["op0-node0"]).await?;
+    wait_until("the repairs", async || {
+        let mut originals = originals.iter();
+        Ok(
+            count_projections(&cluster, &["op0-node0"])? == objects.len()
+                && originals
+                    .all(|(it, original)| it.read_contents().is_ok_and(|it| it == *original)),
+        )
+    })
+    .await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn irreparable_object_is_named_stops_no_other_and_ends_with_its_deletion() -> Result<()> {
     let mut cluster =
         TestCluster::start(&TestOptions::default().with_settings(&[NO_AUDIT])).await?;

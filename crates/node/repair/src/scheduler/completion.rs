@@ -359,6 +359,10 @@ impl Scheduler {
             }
             (AttemptFailure::DigestMismatch, Some(source)) => entry.history.record_mismatch(source),
             (AttemptFailure::Local, _) => return self.park_segment(id, RepairOutcome::Failed, now),
+            (AttemptFailure::DigestMismatch, None) if !entry.history.needs_stripe_search() => {
+                entry.history.has_stripe_mismatch = true;
+                return self.make_ready(id, now);
+            }
             // A repair by stripes is the last resort, unless a helper has returned during it.
             _ => {
                 let old_nodes = std::mem::take(&mut entry.history.stripe_nodes);

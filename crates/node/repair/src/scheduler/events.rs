@@ -105,6 +105,8 @@ pub enum RepairMethod {
     WholeProjections(Source),
     /// For one segment: each stripe comes from the first of these sources that has it intact.
     Stripes(Vec<Source>),
+    /// For one segment: each stripe comes from all of these sources, and the digest selects the blocks.
+    StripeSearch(Vec<Source>),
 }
 
 /// After a failure the scheduler retries the segment until it is stored or cancelled.

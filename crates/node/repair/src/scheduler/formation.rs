@@ -54,7 +54,7 @@ impl Scheduler {
         } = contents;
         let source = match method {
             RepairMethod::WholeProjections(source) => Some(source),
-            RepairMethod::Stripes(_) => None,
+            RepairMethod::Stripes(_) | RepairMethod::StripeSearch(_) => None,
         };
         // Copies leave capacity for one chain, which shows whether the previous owner is slow.
         let is_copy = matches!(source, Some(Source::PreviousOwner(_)));
@@ -207,14 +207,20 @@ impl Scheduler {
         let Some(choice) =
             sources.select_source(segment, history, self.build_preferences(now), rng)
         else {
-            return (!history.incomplete_nodes.is_empty() && self.has_batches()).then(|| {
-                BatchContents {
-                    method: RepairMethod::Stripes(sources.list_stripe_sources(rng)),
-                    omitted_slot: None,
-                    segments,
-                    // The stripes are copied into the record.
-                    size: 2 * size,
-                }
+            let needs_search = history.needs_stripe_search();
+            if !self.has_batches() || (!needs_search && history.incomplete_nodes.is_empty()) {
+                return None;
+            }
+            let sources = sources.list_stripe_sources(rng);
+            return Some(BatchContents {
+                method: match needs_search {
+                    true => RepairMethod::StripeSearch(sources),
+                    false => RepairMethod::Stripes(sources),
+                },
+                omitted_slot: None,
+                segments,
+                // The stripes are copied into the record. A search holds its alternatives before.
+                size: 2 * size,
             });
         };
         for entry in ready.take(MAX_BATCH_ITEM_COUNT - 1) {

@@ -16,6 +16,8 @@ pub(super) struct AttemptHistory {
     pub incomplete_nodes: Vec<NodeId>,
     /// The nodes that were usable when the last repair by stripes listed its sources.
     pub stripe_nodes: BTreeSet<NodeId>,
+    /// Whether a repair by stripes has had the wrong digest.
+    pub has_stripe_mismatch: bool,
     /// Nodes that cannot serve this segment.
     excluded_nodes: Vec<NodeId>,
     /// Sources whose result had the wrong digest.
@@ -44,6 +46,12 @@ impl AttemptHistory {
 
     pub fn record_mismatch(&mut self, source: Source) {
         self.mismatches.push(source);
+    }
+
+    /// Returns whether only `RepairMethod::StripeSearch` remains once no whole source does.
+    pub fn needs_stripe_search(&self) -> bool {
+        self.has_stripe_mismatch
+            || (self.incomplete_nodes.is_empty() && !self.mismatches.is_empty())
     }
 
     /// Returns whether a source has failed for another reason than being busy or unreachable.

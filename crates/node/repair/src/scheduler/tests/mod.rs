@@ -31,7 +31,7 @@ fn add_previous_owner(model: &mut Model) {
 fn list_source_nodes(plan: &BatchPlan) -> &[coravel_types::NodeId] {
     match &plan.method {
         RepairMethod::WholeProjections(source) => source.list_nodes(),
-        RepairMethod::Stripes(_) => &[],
+        RepairMethod::Stripes(_) | RepairMethod::StripeSearch(_) => &[],
     }
 }
 

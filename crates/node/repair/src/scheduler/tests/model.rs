@@ -325,6 +325,10 @@ impl Model {
                 self.running.insert(batch.plan.id, batch);
             }
             _ if self.suspends_stripe_repairs => {}
+            RepairMethod::StripeSearch(_) => self.send_event(RepairEvent::BatchFinished {
+                batch: plan.id,
+                failure: Some(AttemptFailure::DigestMismatch),
+            }),
             RepairMethod::Stripes(sources) => {
                 let has_stripe = |node: &NodeId, stripe| {
                     let damage = self.damage.get(&(first.id, *node));
