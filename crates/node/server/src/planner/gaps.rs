@@ -16,7 +16,8 @@ impl<Handle> Planner<Handle> {
             let segments = state.pending.iter().filter(|_| is_known);
             let missing_segments: Vec<_> = segments.map(|&(_, segment)| segment).collect();
             remaining_count -= missing_segments.len();
-            let gap_summary = (!is_known && !state.is_behind).then(|| GapSummary {
+            let is_counted = !state.is_behind && !state.has_uncounted_damage;
+            let gap_summary = (!is_known && is_counted).then(|| GapSummary {
                 listed_through: state.cursor.complete_through,
                 missing: (state.pending.iter())
                     .fold(state.deferred_digest, |sum, &(_, id)| sum.add_segment(id)),

@@ -35,6 +35,8 @@ pub struct GroupState {
     pass_end: Option<CommitIndex>,
     pub deferred: Backlog,
     pub deferred_digest: SegmentSetDigest,
+    /// Whether damage was left to the next pass, so that `deferred_digest` may lack a segment.
+    pub has_uncounted_damage: bool,
     pub deferred_unrecoverable_count: u64,
     /// The same count at the end of the previous pass, while the next pass is in progress.
     previous_unrecoverable_count: u64,
@@ -71,6 +73,7 @@ impl GroupState {
             pass_end: None,
             deferred: Backlog::default(),
             deferred_digest: SegmentSetDigest::default(),
+            has_uncounted_damage: false,
             deferred_unrecoverable_count: 0,
             previous_unrecoverable_count: 0,
             unlisted: Backlog::default(),
@@ -158,7 +161,7 @@ impl GroupState {
     pub fn rewind_to_deferred(&mut self) {
         if let Some(floor) = self.deferred_floor.take() {
             self.rewind_cursor(floor);
-            self.pass_end = None;
+            (self.pass_end, self.has_uncounted_damage) = (None, false);
             self.is_retrying = !std::mem::take(&mut self.has_returned_helper);
             self.unlisted = std::mem::take(&mut self.deferred);
             self.deferred_digest = SegmentSetDigest::default();

@@ -291,10 +291,21 @@ impl<Handle> Planner<Handle> {
         start_repair: impl FnOnce(LiveSegment) -> Handle,
     ) {
         let id = segment.descriptor.id;
+        if self.pending.contains_key(&id) {
+            return;
+        }
+        // Each read of a damaged copy reports it, also in its own repair. Admitting a deferred
+        // segment here would retry it without a backoff, and count it again.
+        if let Some(group) = self.groups.get_mut(&id.group)
+            && (group.deferred_floor).is_some_and(|floor| floor < segment.committed_at)
+        {
+            group.has_uncounted_damage = true;
+            return self.record_loss(&segment);
+        }
         // The capacity above `active_count` belongs to the listing in flight.
         if self.count_active() < self.limits.active_count {
             self.add_pending(segment, start_repair);
-        } else if !self.pending.contains_key(&id) {
+        } else {
             self.rewind_group(id.group, get_index_before(segment.committed_at));
             self.record_loss(&segment);
         }

@@ -576,3 +576,30 @@ fn passes_over_deferred_segments_do_not_starve_a_later_segment() {
         .filter(|id| !simulation.stored.contains(id));
     assert_eq!(missing.count(), LIMITS.parked_count);
 }
+
+#[test]
+fn damage_report_does_not_readmit_a_deferred_segment() {
+    let mut simulation = Simulation::new(2);
+    simulation.irreparable = simulation.commit_segments(100).into_iter().collect();
+    let repairable = simulation.commit_segments(1)[0];
+    simulation.stored.insert(repairable);
+    let run_pass = |simulation: &mut Simulation| {
+        for _ in 0..1000 {
+            simulation.advance_listing();
+            simulation.finish_repair();
+        }
+    };
+    run_pass(&mut simulation);
+    simulation.stored.clear();
+    for &segment in simulation.live.values() {
+        simulation.planner.add_damaged_segment(segment, |_| ());
+    }
+    run_pass(&mut simulation);
+    assert_eq!(
+        simulation.planner.summarize_backlog().unrecoverable_count,
+        100
+    );
+    simulation.planner.retry_deferred();
+    run_pass(&mut simulation);
+    assert_eq!(simulation.stored, [repairable].into());
+}
