@@ -85,7 +85,7 @@ pub enum RepairAction {
     ReportOutcome(SegmentId, RepairOutcome),
     /// The target's groups that have exactly four reachable slots, not counting refilling ones, and have not stalled.
     ReportUrgentGroups(BTreeSet<GroupId>),
-    /// The group has a usable node that it lacked when a segment was `Unrecoverable`.
+    /// The group has a usable or refilled node that it lacked when a segment was `Unrecoverable`.
     ReportReturnedHelper(GroupId),
 }
 

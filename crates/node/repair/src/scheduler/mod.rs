@@ -20,7 +20,7 @@ use crate::RepairConfig;
 use batches::BatchTable;
 use coravel_peers::{PeerTable, TransferSample};
 use coravel_protocol::query::LiveSegment;
-use coravel_types::{GroupId, NodeId, SLOT_COUNT, SegmentId, Slot};
+use coravel_types::{ClusterMap, GroupId, Identity, NodeId, SLOT_COUNT, SegmentId, Slot};
 use queue::{Demotion, QueuedSegment, ReadyQueue, SegmentQueue, SegmentState};
 use rand::{SeedableRng, rngs::SmallRng};
 use selection::{GroupSources, Preferences};
@@ -121,6 +121,7 @@ impl Scheduler {
             RepairEvent::ClusterChanged(cluster) => {
                 if !Arc::ptr_eq(&cluster.map, &self.cluster.map) {
                     self.queue.shorten_waits();
+                    self.report_refilled_owners(&cluster.map);
                 }
                 self.cluster = cluster;
                 self.is_urgency_stale = true;
@@ -312,6 +313,23 @@ impl Scheduler {
                 (self.actions).push_back(RepairAction::ReportReturnedHelper(group));
             }
         }
+    }
+
+    /// The release of a previous owner shows that the owner has received its projections, even if
+    /// the target never saw the previous owner return.
+    fn report_refilled_owners(&mut self, new_map: &ClusterMap) {
+        let has_released_source = |&group: &GroupId, _: &mut _| {
+            Slot::ALL.into_iter().any(|slot| {
+                self.cluster.map.list_sources(group, slot).any(|node| {
+                    !new_map.is_revoked(Identity::Node(node))
+                        && new_map.list_sources(group, slot).all(|it| it != node)
+                })
+            })
+        };
+        let groups = self
+            .unrecoverable_groups
+            .extract_if(.., has_released_source);
+        (self.actions).extend(groups.map(|(group, _)| RepairAction::ReportReturnedHelper(group)));
     }
 
     /// Reorders the ready segments, and lifts the rate limit of batches with an urgent segment.

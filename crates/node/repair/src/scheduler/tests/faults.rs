@@ -290,3 +290,25 @@ fn segment_is_not_unrecoverable_if_a_helper_returns_during_its_repair_by_stripes
     assert_eq!(model.pending[&segment], None);
     assert!(model.run_to_completion() < 0.1);
 }
+
+#[test]
+fn release_of_a_previous_owner_resets_the_failures() {
+    let mut model = build_model(0);
+    let segment = model.add_segments(1, SMALL_SIZE, 1)[0];
+    let previous_owner = get_node(0, NODES_PER_OPERATOR);
+    let [empty_node, dead_node] = [0, 1].map(|index| model.get_helper(segment, index));
+    for node in [empty_node, previous_owner] {
+        model.damage.insert((segment, node), [0].into());
+    }
+    model.set_behavior(&[dead_node, previous_owner], Behavior::Dead);
+    model.edit_cluster(|map, _| {
+        (map.previous_owners).insert((segment.group, Slot::ALL[0]), vec![previous_owner]);
+    });
+    model.run_for(5.0);
+    model.edit_cluster(|_, _| {});
+    model.run_for(1.0);
+    assert!(model.reset_groups.is_empty());
+    model.edit_cluster(|map, _| map.previous_owners.clear());
+    model.run_for(0.01);
+    assert_eq!(model.reset_groups, [segment.group].into());
+}
