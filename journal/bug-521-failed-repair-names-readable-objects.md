@@ -20,7 +20,13 @@ That includes the tester's second trigger, a source that has returned since the 
 The segments stayed listed until their next repair, which `max_bytes_per_second` can delay. It now compares nodes instead of slots.
 `previous_owner_that_returns_beside_an_empty_owner_resets_the_failures` failed before.
 
-**Open.** `returned_previous_owner` still failed in 3 of 30 runs on a saturated machine, so it is expected to fail. The inspected run listed one object.
-An unconfirmed cause: an attempt starts before the return and fails after it, and `park_segment` records the nodes that are usable at its end.
+**Third fix.** The tester's script still failed in 3 of 30 runs, for two reasons.
+
+1. A repair by stripes could start before a helper's return and fail after it, which recorded the helper as tried. Such a repair is now repeated.
+   `segment_is_not_unrecoverable_if_a_helper_returns_during_its_repair_by_stripes` failed before. With this change alone, the script failed in 3 of 25 runs.
+2. A debug log showed the other: the empty owner copied a group, and its previous owner was released, before the target saw that node return. A release now
+   withdraws the group's failures. `release_of_a_previous_owner_resets_the_failures` failed before.
+
+By the code, an owner that is refilled from a node outside the map still gives no signal, so its segments stay listed until their next attempt.
 
 **Cost.** An optional field in the node's report and one in the list. Earlier releases skip them.

@@ -19,3 +19,4 @@ All runs shared 32 cores with other work, at load averages of 60 to 540. The tes
 
 Both need a run on an idle machine. By the code, the first step fails if a batch waits 10 s for its first block: demoted segments then get one more
 batch only for each that ends ([bug 303](bug-303-saturated-disks-stop-repair.md)), and under the tests' ceiling of 1 byte a second none ends.
+That is [bug 850](bug-850-demoted-batches-under-a-rate-limit.md).
