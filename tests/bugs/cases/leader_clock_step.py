@@ -54,13 +54,14 @@ def test_date_conditions():
             require_success(slow_client, "PUT", path, b"SECOND")
         outcomes = [
             tuple(
-                client.send_request("GET", path, headers={name: date, "Range": "bytes=2-"})[0]
+                client.send_request("GET", path, headers={name: date, **range_headers})[0]
+                for range_headers in ({"Range": "bytes=2-"}, {})
                 for name in ("If-Unmodified-Since", "If-Modified-Since")
             )
             for path, date in dates.items()
         ]
-        wrong_count = sum(outcome != (412, 206) for outcome in outcomes)
-        log_message(f"{wrong_count=} of {KEY_COUNT}, outcomes={set(outcomes)}, expected (412, 206)")
+        wrong_count = sum(outcome != (412, 206, 412, 200) for outcome in outcomes)
+        log_message(f"{wrong_count=} of {KEY_COUNT}, outcomes={set(outcomes)}, expected (412, 206, 412, 200)")
         return wrong_count > 0
 
 
