@@ -17,12 +17,12 @@ another history, and the selection prefers it if it is the newest.
 
 **Tests,** seen to fail without the fix: `first_block_of_another_log_changes_no_restore`, `divergence_is_found_if_only_an_entry_before_the_damage_differs`. The script passes.
 
-**Second fix.** If a block had the same IDs and no intact log confirmed a later entry, it still counted as another history. From level 6, a checksum covers the record's offset and a random salt
-from the file's name. A salt in a header would be replaced with the block, and one in the snapshot or the end marker would tie the log to their damage. Each process starts a new file, because a disk image repeats the last one's salt.
-`foreign_block_without_later_entries_changes_no_restore` and `copies_of_a_salted_log_refuse_each_others_later_records` fail without the salt. It changes the format, and costs one file per restart.
+**Second fix.** If a block had the same IDs and no intact log confirmed a later entry, it still counted as another history. From level 6, a checksum covers the record's offset and its generation's salt,
+which is in the file's name. A salt in a header would be replaced with the block, and one in the snapshot or the end marker would tie the log to their damage.
+`foreign_block_without_later_entries_changes_no_restore` fails without the salt. It changes the format.
 
 **Still open** (`foreign_block_in_a_log_without_salts_changes_no_restore`), for files that were written before level 6. Such a file equals, byte for byte, the damaged log of a real rollback, so no reader can tell them apart.
-New generations replace those files.
+New generations replace those files. A file that is rolled back with its disk also keeps its salt. A random salt and a new file at each restart covered that, but caused [bug 870](bug-870-overlapping-archive-logs.md).
 
 **Costs.** A restore reads the shared entries twice more. A replica can be elected until it learns that its removal is committed. If a snapshot falls between
 that removal and such an election, its log counts as damaged, and the archiver's scrub starts a new generation.

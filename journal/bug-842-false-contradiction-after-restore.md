@@ -6,4 +6,4 @@
 
 **Fix.** `Unknown` is no contradiction. The node still keeps the projection, because only one replica may have called it dead.
 
-**Test.** `trimmed_dead_segment_is_no_contradiction` fails without the fix.
+**Test.** `trimmed_dead_segment_is_no_contradiction` covers the choice of the message. No test reads the log, and the race was not reproduced.

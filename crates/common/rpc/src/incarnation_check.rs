@@ -276,6 +276,12 @@ mod tests {
         for answer in [true, false, true] {
             assert!(run_check(reports, [Some(answer), None], Duration::ZERO).await);
         }
+        let replies = [0, 1, 2].map(|number| {
+            let operator = OperatorId(number);
+            std::future::ready(Some((NodeId { operator, index: 0 }, number == 0)))
+        });
+        let is_confirmed = reports.collect_replies(replies.into_iter().collect()).await;
+        assert!(!is_confirmed, "an expired veto counts as the third denial");
         assert!(!run_check(reports, [Some(false), Some(true)], Duration::ZERO).await);
     }
 

@@ -65,9 +65,8 @@ pub struct LogFiles {
     writer: Option<File>,
     /// Created by the first write.
     marker: Option<MarkerWriter>,
-    is_salted: bool,
-    /// Whether an earlier process has written the last file, if `is_salted` is set.
-    is_last_file_inherited: bool,
+    /// The salt of new files.
+    salt: Option<u64>,
 }
 
 impl LogFiles {
@@ -103,20 +102,20 @@ impl LogFiles {
     fn new(directory: &Path, files: VecDeque<LogFile>) -> Self {
         Self {
             directory: directory.to_owned(),
+            salt: files.back().and_then(|file| file.salt),
             files,
             max_file_size_bytes: FILE_SIZE_BYTES,
             writer: None,
             marker: None,
-            is_salted: false,
-            is_last_file_inherited: false,
         }
     }
 
-    /// Binds the checksums of later entries to their file and offset. They start a new file, because
-    /// a copy of the last one may have continued with another history.
-    pub fn enable_salts(&mut self) {
-        self.is_last_file_inherited |= !self.is_salted;
-        self.is_salted = true;
+    /// Binds the checksums of a log without files to `salt` and to their offsets. Any other log keeps
+    /// its format.
+    pub fn set_initial_salt(&mut self, salt: u64) {
+        if self.files.is_empty() {
+            self.salt = Some(salt);
+        }
     }
 
     pub fn limit_file_size(&mut self, file_system_size_bytes: u64) {
@@ -253,16 +252,13 @@ impl LogFiles {
         if self.marker.is_none() {
             self.sync_entries()?;
         }
-        let is_closed = |file: &LogFile| {
-            let has_unused_salt = file.salt.is_some() && file.first_index == first_index;
-            file.is_version_1
-                || file.get_size() >= self.max_file_size_bytes
-                || (self.is_last_file_inherited && !has_unused_salt)
-        };
-        if self.files.back().is_none_or(is_closed) {
+        if self
+            .files
+            .back()
+            .is_none_or(|file| file.is_version_1 || file.get_size() >= self.max_file_size_bytes)
+        {
             self.start_file(first_index)?;
         }
-        self.is_last_file_inherited = false;
         let writer = self.take_writer()?;
         let file = self.files.back_mut().expect("the log has a file");
         let mut bytes = Vec::new();
@@ -316,8 +312,7 @@ impl LogFiles {
 
     fn start_file(&mut self, first_index: u64) -> Result<(), ReplicaError> {
         self.writer = None;
-        let salt = self.is_salted.then(rand::random);
-        let file = LogFile::from_directory(&self.directory, first_index, salt);
+        let file = LogFile::from_directory(&self.directory, first_index, self.salt);
         replace_file(&file.path, file.get_magic())?;
         // The new file has replaced an empty one of format version 1.
         self.files.pop_back_if(|last| last.path == file.path);
@@ -377,54 +372,67 @@ mod tests {
     use super::*;
     use crate::types::{LeaderId, LogId};
 
-    /// Appends as a new process, and returns the path of the last file.
-    fn append_blanks(directory: &Path, is_salted: bool, term: u64, indexes: Range<u64>) -> PathBuf {
+    fn append_blanks(log: &mut LogFiles, term: u64, indexes: Range<u64>) {
         let entries = Vec::from_iter(indexes.map(|index| {
             let node_id = Default::default();
             let log_id = LogId::new(LeaderId { term, node_id }, index);
             let payload = openraft::EntryPayload::Blank;
             Entry { log_id, payload }
         }));
-        let mut log = LogFiles::open(directory).unwrap();
-        for chunk in entries.chunks(2) {
-            if is_salted {
-                log.enable_salts();
+        log.append_entries(&entries).unwrap();
+    }
+
+    #[test]
+    fn reopened_log_keeps_its_file_and_its_salt() {
+        for salt in [None, Some(1)] {
+            let directory = tempfile::tempdir().unwrap();
+            for (salt, indexes) in [(salt, 0..3), (Some(2), 3..6)] {
+                let mut log = LogFiles::open(directory.path()).unwrap();
+                salt.inspect(|&salt| log.set_initial_salt(salt));
+                append_blanks(&mut log, 1, indexes);
             }
-            log.append_entries(chunk).unwrap();
+            let log = LogFiles::open(directory.path()).unwrap();
+            assert_eq!((log.files.len(), log.salt), (1, salt));
+            assert!((0..6).all(|index| log.read_entry(index).unwrap().is_some()));
         }
-        log.files.pop_back().unwrap().path
     }
 
     #[test]
-    fn salted_files_continue_a_log_also_after_a_crash_at_the_start_of_a_file() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path();
-        append_blanks(path, false, 1, 0..3);
-        LogFiles::open(path).unwrap().start_file(3).unwrap();
-        append_blanks(path, true, 1, 3..6);
-        let mut log = LogFiles::open(path).unwrap();
-        log.enable_salts();
-        log.start_file(6).unwrap();
-        append_blanks(path, true, 1, 6..9);
-        let log = LogFiles::open(path).unwrap();
-        assert_eq!((log.get_indexes(), log.files.len()), (0..9, 4));
-        assert!((0..9).all(|index| log.read_entry(index).unwrap().is_some()));
-    }
-
-    #[test]
-    fn copies_of_a_salted_log_refuse_each_others_later_records() {
-        let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let [first, second] = directories.each_ref().map(|it| it.path());
-        append_blanks(first, true, 1, 0..3);
-        for entry in fs::read_dir(first).unwrap().map(Result::unwrap) {
-            fs::copy(entry.path(), second.join(entry.file_name())).unwrap();
-        }
-        let foreign_path = append_blanks(second, true, 2, 3..6);
-        fs::copy(foreign_path, append_blanks(first, true, 1, 3..6)).unwrap();
-        let error = LogFiles::open(first).map(drop).unwrap_err().to_string();
+    fn records_with_another_salt_are_damage() {
+        let [(directory, path), (_other, foreign_path)] = [1, 2].map(|salt| {
+            let directory = tempfile::tempdir().unwrap();
+            let mut log = LogFiles::open(directory.path()).unwrap();
+            log.set_initial_salt(salt);
+            append_blanks(&mut log, 1, 3..6);
+            (directory, log.files[0].path.clone())
+        });
+        fs::copy(foreign_path, path).unwrap();
+        let error = LogFiles::open(directory.path())
+            .map(drop)
+            .unwrap_err()
+            .to_string();
         assert!(
             error.contains("checksum; lost: log entries 3 to 5"),
             "{error}"
         );
+    }
+
+    #[test]
+    fn stale_file_inside_another_hides_and_adds_no_entry() {
+        for stale_end_index in [4, 9] {
+            let [copy, current] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let mut log = LogFiles::open(copy.path()).unwrap();
+            append_blanks(&mut log, 1, 0..2);
+            log.start_file(2).unwrap();
+            append_blanks(&mut log, 1, 2..stale_end_index);
+            append_blanks(&mut LogFiles::open(current.path()).unwrap(), 2, 0..6);
+            for entry in fs::read_dir(current.path()).unwrap().map(Result::unwrap) {
+                fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+            }
+            let (log, damage) = LogFiles::open_damaged(copy.path(), true, |_| true).unwrap();
+            let entries = (0..9).filter_map(|index| log.read_entry(index).unwrap());
+            let terms = Vec::from_iter(entries.map(|it| it.log_id.leader_id.term));
+            assert_eq!((terms, damage.len()), (vec![2; 6], 1));
+        }
     }
 }

@@ -259,7 +259,6 @@ fn list_log_files(directory: &Path) -> Result<Vec<LogFile>, ReplicaError> {
             files.extend(LogFile::parse_path(&path));
         }
     }
-    // An empty file without a salt has the index of its successor.
     files.sort_by_key(|file| (file.first_index, file.salt));
     Ok(files)
 }
@@ -303,7 +302,7 @@ pub fn scan_log(
 ) -> Result<LogScan, ReplicaError> {
     // The marker is read first, because another process may be appending.
     let stored_end = read_marker(directory)?;
-    let mut files = list_log_files(directory)?;
+    let files = list_log_files(directory)?;
     let mut damage = Vec::new();
     let mut add_damage = |path: &Path, reason, first_index, end_index| {
         damage.push(LogDamage {
@@ -319,11 +318,20 @@ pub fn scan_log(
         StoredEnd::Index(end_index) => Some(end_index),
         StoredEnd::Absent | StoredEnd::Damaged | StoredEnd::Unreadable => None,
     };
-    for file_index in 0..files.len() {
-        let successor_index = files.get(file_index + 1).map(|file| file.first_index);
-        let file = &mut files[file_index];
-        let tail = index_records(file, is_own_record)?;
+    let (mut unread_files, mut files) = (VecDeque::from(files), Vec::new());
+    while let Some(mut file) = unread_files.pop_front() {
+        let tail = index_records(&mut file, is_own_record)?;
         let next_index = file.get_next_index();
+        // An incremental copy keeps the files that a rollback of its source has removed.
+        while let Some(stale) = unread_files.pop_front_if(|it| it.first_index < next_index) {
+            add_damage(
+                &stale.path,
+                "it starts inside the previous log file",
+                next_index,
+                Some(next_index),
+            );
+        }
+        let successor_index = unread_files.front().map(|file| file.first_index);
         let is_intact = match (successor_index, marked_end) {
             _ if matches!(tail, FileTail::BadMagic | FileTail::Unreadable) => false,
             (Some(successor_index), _) => next_index == successor_index,
@@ -336,6 +344,7 @@ pub fn scan_log(
         } else if tail != FileTail::Empty {
             tracing::info!(path = ?file.path, next_index, "ignoring an interrupted append");
         }
+        files.push(file);
     }
     let next_index = files.last().map_or(0, LogFile::get_next_index);
     let marker_path = get_marker_path(directory);

@@ -14,7 +14,7 @@ pub const HEADER_SIZE: usize = 8;
 /// What a record's checksum covers besides the record. The default covers nothing.
 #[derive(Clone, Copy, Default)]
 pub struct RecordPosition {
-    /// The random number in the name of the file. Without one, `offset` is not covered either.
+    /// The number in the name of the file. Without one, `offset` is not covered either.
     pub salt: Option<u64>,
     pub offset: u64,
 }

@@ -60,7 +60,11 @@ impl OpenGeneration {
             let mut log = copy.open_intact_log()?;
             log.sync_entries().map(|()| log)
         };
-        let log = run_blocking(open_log).await?;
+        let mut log = run_blocking(open_log).await?;
+        if replica.state.get_map().membership.feature_level >= FeatureLevel::STRICT_RESTORE {
+            // Not random: after a rollback, a file must replace its predecessor in an incremental copy.
+            log.set_initial_salt(generation.created_unix_ms ^ generation.named_incarnation.0);
+        }
         let interval =
             (replica.config.archive.log_interval).saturating_mul(MIN_SCRUB_INTERVAL_MULTIPLE);
         Ok(Self {
@@ -313,9 +317,6 @@ async fn append_applied_entries(
     // After a snapshot is installed, the log may briefly hold entries that never committed.
     if !has_log_entry(replica, applied).await? {
         return Ok(None);
-    }
-    if replica.state.get_map().membership.feature_level >= FeatureLevel::STRICT_RESTORE {
-        open.log.enable_salts();
     }
     while open.get_next_index() <= applied.index {
         let entries = replica

@@ -93,6 +93,12 @@ pub fn restore_data_dir(
             apply_entries(&state, &mut applied, &extent.read_entries()?)?;
             state.apply_batch(&[], &encode_value(&applied), Durability::Immediate)?;
         }
+        let next_index = applied.last_applied.next_index();
+        if next_index != end_index {
+            let reason =
+                format!("its logs end before entry {next_index}, expected entry {end_index}");
+            return Err(ReplicaError::from_corruption(&snapshot_path, reason));
+        }
         check_cluster(&state, options, &snapshot_path)?;
         check_addresses(&state.get_map(), catalog_addresses)?;
         let restored_position = state.get_position();

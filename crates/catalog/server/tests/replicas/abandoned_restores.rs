@@ -96,7 +96,7 @@ async fn abandoned_restore_gains_no_replica_while_two_hosts_are_down() {
     commit_on_last_host(&cluster).await;
     cluster.crash_hosts(&[4]).await;
     start_on_three_hosts(&mut cluster).await;
-    assert!(!is_restore_serving(&cluster, 2 * JOIN_TIMEOUT).await);
+    assert!(!is_restore_serving(&cluster, 5 * JOIN_TIMEOUT).await);
     confirm_restore(&cluster, 0).await;
     let list_buckets = async || cluster.list_buckets_on_host(0).await.ok();
     wait_until("host 0 answers", list_buckets).await;

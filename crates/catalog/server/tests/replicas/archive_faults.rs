@@ -397,7 +397,7 @@ fn build_foreign_log(generation: &Path, is_salted: bool, edit_log_id: fn(&mut Lo
     let directory = tempfile::tempdir().unwrap();
     let mut foreign_log = LogFiles::open(directory.path()).unwrap();
     if is_salted {
-        foreign_log.enable_salts();
+        foreign_log.set_initial_salt(1);
     }
     foreign_log.append_entries(&[entry]).unwrap();
     fs::read(list_paths(directory.path()).pop().unwrap()).unwrap()
