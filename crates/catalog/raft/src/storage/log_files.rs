@@ -386,9 +386,10 @@ mod tests {
     fn reopened_log_keeps_its_file_and_its_salt() {
         for salt in [None, Some(1)] {
             let directory = tempfile::tempdir().unwrap();
-            for (salt, indexes) in [(salt, 0..3), (Some(2), 3..6)] {
+            for (new_salt, indexes) in [(salt, 0..3), (Some(2), 3..6)] {
                 let mut log = LogFiles::open(directory.path()).unwrap();
-                salt.inspect(|&salt| log.set_initial_salt(salt));
+                new_salt.inspect(|&it| log.set_initial_salt(it));
+                assert_eq!(log.salt, salt);
                 append_blanks(&mut log, 1, indexes);
             }
             let log = LogFiles::open(directory.path()).unwrap();
