@@ -6,6 +6,7 @@ use crate::audit::{
 };
 use crate::health::NodeMonitor;
 use crate::lease::LeaseManager;
+use crate::lookup_limiter::LookupLimiter;
 use crate::metrics::ClientMetrics;
 use crate::objects::{ManifestCache, create_manifest_cache};
 use crate::positions::PositionHistory;
@@ -53,6 +54,7 @@ pub(crate) struct ClientState {
     pub leases: Arc<LeaseManager>,
     pub positions: Arc<PositionHistory>,
     pub manifests: ManifestCache,
+    pub lookup_limiter: LookupLimiter,
     pub hedge_budget: parking_lot::Mutex<HedgeBudget>,
     pub metrics: Arc<ClientMetrics>,
     pub admission: Arc<Admission>,
@@ -144,6 +146,7 @@ impl Client {
             monitor: NodeMonitor::new(view.clone(), config.silence_timeout, shutdown.clone()),
             leases: Arc::new(LeaseManager::new(view, hospital, positions.clone())),
             positions,
+            lookup_limiter: LookupLimiter::default(),
             manifests: create_manifest_cache(config.manifest_cache_bytes),
             hedge_budget: Default::default(),
             metrics,

@@ -13,6 +13,7 @@ mod error;
 mod health;
 mod inspection;
 mod lease;
+mod lookup_limiter;
 mod metrics;
 mod multipart;
 mod mutation;

@@ -175,13 +175,19 @@ impl Client {
         name: &ObjectName,
         cached: Option<Arc<AuthenticManifest>>,
     ) -> Result<StoredObject> {
-        let cached_version = cached.as_ref().map(|manifest| manifest.info.version);
-        let response = self
-            .run_query(LookupObject {
-                name: name.clone(),
-                cached_version,
-            })
-            .await?;
+        let permit = self.0.lookup_limiter.acquire_permit(name).await;
+        let cached = self.0.manifests.peek(name).or(cached);
+        let query = LookupObject {
+            name: name.clone(),
+            cached_version: cached.as_ref().map(|manifest| manifest.info.version),
+        };
+        let response = match self.run_query(query).await {
+            Err(error @ ClientError::Refused(_)) => {
+                permit.release_waiters();
+                return Err(error);
+            }
+            result => result?,
+        };
         let manifest = match response.manifest {
             Some(manifest) => self.authenticate_manifest(name, manifest)?,
             None => {
@@ -191,6 +197,7 @@ impl Client {
                 })?
             }
         };
+        permit.release_waiters();
         let context = (self.0.hospital, name, manifest.info.version);
         let tags = response
             .sealed_tags
