@@ -64,7 +64,7 @@ impl Scheduler {
         let idle_duration = now - batch.last_progress_at;
         batch.max_idle_duration = batch.max_idle_duration.max(idle_duration);
         if idle_duration >= self.config.stall_timeout / 2 {
-            self.demoted_batch_limit = 1;
+            (self.demoted_batch_limit, self.demoted_limit_increment) = (1, 1);
         }
         if idle_duration >= STARVATION_TIMEOUT {
             self.is_urgency_stale |= self.stalled_groups.insert(batch.group);
@@ -84,10 +84,14 @@ impl Scheduler {
         for (node, sample) in std::mem::take(&mut self.new_samples) {
             self.peers.record_transfer(node, sample, now);
         }
+        let batch_count = self.batches.get_usage(WorkClass::Repair).batch_count;
         // No batch waits for a helper, and a throttled batch can take any time to end.
-        if !self.sampled_batches.is_empty() && self.batches.are_all_batches_throttled() {
-            let batch_count = self.batches.get_usage(WorkClass::Repair).batch_count;
-            self.demoted_batch_limit = self.demoted_batch_limit.max(2 * batch_count);
+        if !self.sampled_batches.is_empty()
+            && batch_count >= self.demoted_batch_limit
+            && self.batches.are_all_batches_throttled()
+        {
+            self.demoted_batch_limit = batch_count + self.demoted_limit_increment;
+            self.demoted_limit_increment *= 2;
         }
         // The newest batches are preempted first: they are the last in their helpers' queues.
         for batch in std::mem::take(&mut self.sampled_batches).into_iter().rev() {

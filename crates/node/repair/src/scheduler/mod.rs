@@ -63,6 +63,8 @@ pub struct Scheduler {
     /// Demoted segments use free capacity only up to this many batches of class Repair. Batches
     /// that share a saturated disk would otherwise all reach `stall_timeout`, again and again.
     demoted_batch_limit: usize,
+    /// How many more batches that limit admits when all are next throttled.
+    demoted_limit_increment: usize,
     /// As in the last `ReportUrgentGroups`.
     urgent_groups: BTreeSet<GroupId>,
     /// For each group with an `Unrecoverable` outcome, the nodes that were usable at all of them.
@@ -96,6 +98,7 @@ impl Scheduler {
             reservation_orders: [Demotion::ALL; 2],
             stalled_groups: BTreeSet::new(),
             demoted_batch_limit: usize::MAX,
+            demoted_limit_increment: 1,
             urgent_groups: BTreeSet::new(),
             unrecoverable_groups: BTreeMap::new(),
             active_since: None,

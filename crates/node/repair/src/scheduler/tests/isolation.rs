@@ -212,12 +212,19 @@ fn stalled_groups_regain_all_batches_under_a_rate_limit() {
         max_bytes_per_second: 1,
         ..RepairConfig::default()
     };
-    let mut model = Model::new(config, 0);
-    (model.is_saturated, model.delivers_first_block) = (true, true);
-    model.add_segments(SEGMENT_COUNT, SMALL_SIZE, GROUP_COUNT);
-    model.run_for(12.0);
-    assert_eq!(model.count_running_segments(), 1);
-    model.is_saturated = false;
-    model.run_for(5.0);
-    assert_eq!(model.count_running_segments(), SEGMENT_COUNT as usize);
+    for throttled_count in [0, SEGMENT_COUNT / 2] {
+        let mut model = Model::new(config.clone(), 0);
+        model.delivers_first_block = true;
+        model.add_segments(throttled_count, SMALL_SIZE, GROUP_COUNT);
+        model.run_for(1.0);
+        model.is_saturated = true;
+        model.add_segments(SEGMENT_COUNT - throttled_count, SMALL_SIZE, GROUP_COUNT);
+        model.run_for(12.0);
+        assert_eq!(model.count_running_segments() as u32, throttled_count + 1);
+        model.is_saturated = false;
+        model.run_for(0.6);
+        assert!(model.count_running_segments() as u32 <= throttled_count + 8);
+        model.run_for(5.0);
+        assert_eq!(model.count_running_segments() as u32, SEGMENT_COUNT);
+    }
 }
