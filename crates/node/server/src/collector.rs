@@ -17,8 +17,9 @@ use tokio::time::{Instant, sleep};
 const SWEEP_BATCH_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// As `last_sweep_end`, records across a restart that deletions await a confirmation.
-const DEFERRED_SWEEP_TIME: SystemTime = SystemTime::UNIX_EPOCH;
+/// As `last_sweep_end`, records across a restart that deletions are pending.
+pub const DEFERRED_SWEEP_TIME: SystemTime = SystemTime::UNIX_EPOCH;
+const MAX_PENDING_DELETION_COUNT: usize = 65_536;
 const INCARNATION_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 /// Deletions within this time share one confirmation of the incarnation.
 const INCARNATION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -78,7 +79,7 @@ async fn confirm_incarnation(context: &NodeContext) -> bool {
         (nodes.confirm_incarnation(context.id, INCARNATION_CHECK_TIMEOUT, reports)).await;
     let validity = match is_confirmed {
         true => INCARNATION_CHECK_INTERVAL,
-        // Timeouts then delay reconciliation for at most half of the time.
+        // Timeouts then delay a caller for at most half of the time.
         false => start.elapsed(),
     };
     *last_check = Some((Instant::now() + validity, is_confirmed));
@@ -105,6 +106,33 @@ async fn wait_for_confirmed_incarnation(context: &NodeContext, readiness: &Readi
         sleep(RETRY_DELAY).await;
     }
     readiness.set_problem(ProblemKind::UnconfirmedCatalog, None);
+}
+
+/// Queues `segments` for `run_pending_deletions`, or requests a sweep if they do not fit.
+pub fn queue_deletions(context: &NodeContext, segments: &[SegmentId]) {
+    let mut pending = context.pending_deletions.lock();
+    if pending.len() + segments.len() > MAX_PENDING_DELETION_COUNT {
+        context.wakeups.sweep.notify_one();
+    } else if !segments.is_empty() {
+        pending.extend(segments);
+        context.wakeups.deletion.notify_one();
+    }
+}
+
+/// Runs apart from the listing, so that repairs do not wait for maintenance I/O.
+pub async fn run_pending_deletions(context: &NodeContext) -> Infallible {
+    let pending = &context.pending_deletions;
+    loop {
+        let batch = Vec::from_iter(pending.lock().iter().take(QUERY_BATCH_SIZE).copied());
+        if batch.is_empty() {
+            context.wakeups.deletion.notified().await;
+        } else if let Err(error) = delete_confirmed_dead(context, &batch, "dead").await {
+            tracing::warn!(%error, "cannot delete dead projections; retrying");
+            sleep(RETRY_DELAY).await;
+        } else {
+            pending.lock().drain(..batch.len());
+        }
+    }
 }
 
 pub async fn sweep_periodically(context: &NodeContext, readiness: &Readiness) -> Infallible {

@@ -20,6 +20,7 @@ use coravel_runtime::Priority;
 use coravel_store::{DiskStatus, ProjectionStore};
 use coravel_types::{DiskHealth, GroupId, MapVersion, NodeId, SegmentId};
 use parking_lot::Mutex;
+use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
@@ -46,6 +47,8 @@ pub struct NodeContext {
     /// The expiry time and the result of the last `NodeClient::confirm_incarnation`.
     pub last_incarnation_check: tokio::sync::Mutex<Option<(tokio::time::Instant, bool)>>,
     pub restore_reports: tokio::sync::Mutex<coravel_rpc::RestoreReports>,
+    /// Dead index entries that watermarks have passed. Each stays until its deletion has ended.
+    pub pending_deletions: Mutex<VecDeque<SegmentId>>,
     pub release_fence: ReleaseFence,
     pub offered_group_count: AtomicU32,
     pub offered_bytes: Mutex<Vec<(GroupId, u64)>>,
@@ -66,6 +69,7 @@ pub struct Wakeups {
     pub report: Notify,
     pub checkpoint: Notify,
     pub sweep: Notify,
+    pub deletion: Notify,
 }
 
 impl NodeContext {

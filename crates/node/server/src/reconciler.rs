@@ -1,6 +1,6 @@
 //! The I/O of reconciliation: follows the map and the index, and runs the planner's repairs.
 
-use crate::collector::delete_confirmed_dead;
+use crate::collector::queue_deletions;
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
 use crate::planner::{Listing, ListingScope, Planner, RepairFailure};
@@ -222,10 +222,9 @@ async fn run_listing(
         planner.apply_listing(listing, &changes, &missing, |segment| {
             start_repair(context, segment)
         });
+        // Under the planner's lock, so that a checkpoint with the new watermarks sees them.
+        queue_deletions(context, &dead);
     });
-    if let Err(error) = delete_confirmed_dead(context, &dead, "dead").await {
-        tracing::warn!(%error, "cannot delete a dead projection; the next sweep will");
-    }
     Ok(())
 }
 

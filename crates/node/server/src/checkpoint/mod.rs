@@ -205,7 +205,10 @@ impl Checkpointer {
     pub async fn write_checkpoint(&self, context: &NodeContext) {
         context.safety_record.write_changes().await;
         let mut written_state = self.written_state.lock().await;
-        let state = self.state.lock().clone();
+        let mut state = self.state.lock().clone();
+        if !context.pending_deletions.lock().is_empty() {
+            state.last_sweep_end = crate::collector::DEFERRED_SWEEP_TIME;
+        }
         if state == *written_state {
             return;
         }

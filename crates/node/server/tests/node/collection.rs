@@ -26,6 +26,34 @@ async fn dead_entry_deletes_and_absence_from_the_index_does_not() {
 }
 
 #[tokio::test]
+async fn blocked_deletions_stop_no_listing_and_survive_a_restart() {
+    let cluster = Cluster::start();
+    let mut node = cluster.start_node(0, |_| {}).await;
+    let dead = node.store_segment(1).await;
+    cluster.catalog.update_state(|state| {
+        state.are_verdicts_blocked = true;
+        state.supersede_segment(dead.get_id());
+        state.verdicts.insert(dead.get_id(), Verdict::Dead);
+    });
+    // A listing that awaits its deletions takes the catalog client's timeout for each entry.
+    let list_entries = async {
+        for _ in 0..12 {
+            let entry = IndexEntry::Dead(dead.get_id());
+            cluster.catalog.update_state(|it| it.log.push(Some(entry)));
+            node.wait_until_complete().await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), list_entries)
+        .await
+        .unwrap();
+    node.stop_process().await;
+    assert!(node.find_stored(&dead).exists());
+    (cluster.catalog).update_state(|state| state.are_verdicts_blocked = false);
+    node.start_process();
+    wait_until("the erasure", || !node.find_stored(&dead).exists()).await;
+}
+
+#[tokio::test]
 async fn dead_entry_that_a_verdict_contradicts_deletes_nothing() {
     let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;

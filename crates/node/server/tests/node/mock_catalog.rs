@@ -22,6 +22,8 @@ pub struct CatalogState {
     /// A segment without an entry is `Retained`.
     pub verdicts: BTreeMap<SegmentId, Verdict>,
     pub is_unavailable: bool,
+    /// Queries of verdicts wait while this is set.
+    pub are_verdicts_blocked: bool,
     /// The next verdict of this segment is `Retained`, as from a replica with a wrong row.
     pub wrong_verdict_segment: Option<SegmentId>,
     /// The next page that should have this segment omits it.
@@ -163,6 +165,14 @@ impl MockCatalog {
         }
         match request {
             CatalogRequest::Query(query, _) => {
+                if matches!(query, Query::GetVerdicts(_)) {
+                    drop(
+                        self.0
+                            .subscribe()
+                            .wait_for(|it| !it.are_verdicts_blocked)
+                            .await,
+                    );
+                }
                 let outcome = self.update_state(|state| state.answer_query(query));
                 stream.send_message(&CatalogReply::Ok(outcome)).await
             }
