@@ -415,6 +415,19 @@ impl StateMachine {
         self.run_guarded(|| extract_outcome(self.get_view().run_query(caller, query)))
     }
 
+    /// Like `run_query`, but returns `None` instead of loading a manifest of over `max_segment_count` segments.
+    pub fn run_bounded_query(
+        &self,
+        caller: Identity,
+        query: &Query,
+        max_segment_count: usize,
+    ) -> Result<Option<QueryOutcome>, StateError> {
+        self.run_guarded(|| {
+            let result = (self.get_view()).run_bounded_query(caller, query, max_segment_count);
+            extract_outcome(result).map(Result::transpose)
+        })
+    }
+
     /// Returns the current state. The file cannot reuse its pages until the snapshot is dropped.
     pub fn open_snapshot(&self) -> Result<Snapshot, StateError> {
         self.run_guarded(|| Snapshot::new(self.get_view(), self.0.faults.clone()))

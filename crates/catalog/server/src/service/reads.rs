@@ -31,6 +31,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(10);
 /// Point queries run on the caller's thread while they are this fast, which shows that they do
 /// not wait for the disk. Moving one to another thread costs more than answering it.
 const MAX_INLINE_TIME_US: u64 = 200;
+/// The average cannot predict a large manifest, which would block heartbeats on the same thread.
+const MAX_INLINE_SEGMENT_COUNT: usize = 256;
 const AVERAGE_WINDOW: u64 = 16;
 
 type Waiter = oneshot::Sender<u64>;
@@ -185,17 +187,22 @@ pub async fn run_local_query(
         query,
         Query::GetPosition(_) | Query::GetBucket(_) | Query::LookupObject(_) | Query::GetSetting(_)
     );
-    let state = replica.state.clone();
-    let run = move || {
-        let start = Instant::now();
-        state
-            .run_query(caller, &query)
-            .map(|outcome| (outcome, start.elapsed()))
-    };
     let blocking_time_us = &replica.reads.blocking_time_us;
-    let result = if is_point_query && blocking_time_us.load(Relaxed) < MAX_INLINE_TIME_US {
-        run().map_err(ReplicaError::from)
+    let is_inline = is_point_query && blocking_time_us.load(Relaxed) < MAX_INLINE_TIME_US;
+    let start = Instant::now();
+    let inline_result = is_inline
+        .then(|| (replica.state).run_bounded_query(caller, &query, MAX_INLINE_SEGMENT_COUNT))
+        .and_then(Result::transpose);
+    let result = if let Some(result) = inline_result {
+        (result.map(|outcome| (outcome, start.elapsed()))).map_err(ReplicaError::from)
     } else {
+        let state = replica.state.clone();
+        let run = move || {
+            let start = Instant::now();
+            state
+                .run_query(caller, &query)
+                .map(|outcome| (outcome, start.elapsed()))
+        };
         let permit = timeout(
             READ_TIMEOUT,
             replica.reads.query_permits.acquire_permit(caller),

@@ -10,7 +10,7 @@ mod segments;
 use crate::error::RequestResult;
 use crate::keys::Key;
 use crate::machine::View;
-use crate::records::BucketRecord;
+use crate::records::{BucketRecord, ObjectRecord};
 use crate::tables::{BUCKETS, OBJECTS, SETTINGS};
 use crate::validation::{check_not_revoked, require_gateway, require_node, validate_setting_name};
 use coravel_protocol::command::{Refusal, SettingName};
@@ -49,7 +49,8 @@ impl View {
                 encode_response(query, build_bucket_entry(query.bucket.clone(), record))
             }
             Query::LookupObject(query) => {
-                encode_response(query, self.lookup_object(get_hospital()?, query)?)
+                let record = self.require_object(get_hospital()?, query)?;
+                encode_response(query, self.lookup_object(record, query)?)
             }
             Query::ListObjects(query) => {
                 encode_response(query, self.list_objects(get_hospital()?, query)?)
@@ -86,14 +87,43 @@ impl View {
         entries.collect()
     }
 
-    fn lookup_object(
+    pub fn run_bounded_query(
+        &self,
+        caller: Identity,
+        query: &Query,
+        max_segment_count: usize,
+    ) -> RequestResult<Option<ByteVec>> {
+        let Query::LookupObject(query) = query else {
+            return self.run_query(caller, query).map(Some);
+        };
+        check_not_revoked(&self.state.map, caller)?;
+        let record = self.require_object(require_gateway(caller)?.hospital, query)?;
+        if record.segments.len() > max_segment_count
+            && query.cached_version != Some(record.summary.version)
+        {
+            return Ok(None);
+        }
+        Ok(Some(encode_response(
+            query,
+            self.lookup_object(record, query)?,
+        )))
+    }
+
+    fn require_object(
         &self,
         hospital: HospitalId,
         query: &LookupObject,
-    ) -> RequestResult<LookupResponse> {
+    ) -> RequestResult<ObjectRecord> {
         let bucket = self.tables.require_bucket(hospital, &query.name.bucket)?;
         let key = Key::for_object(bucket.number, &query.name.key);
-        let record = self.tables.get(OBJECTS, &key)?.ok_or(Refusal::NoSuchKey)?;
+        Ok(self.tables.get(OBJECTS, &key)?.ok_or(Refusal::NoSuchKey)?)
+    }
+
+    fn lookup_object(
+        &self,
+        record: ObjectRecord,
+        query: &LookupObject,
+    ) -> RequestResult<LookupResponse> {
         let manifest = (query.cached_version != Some(record.summary.version))
             .then(|| self.tables.load_manifest(record.summary, &record.segments))
             .transpose()?;

@@ -437,3 +437,23 @@ fn parts_of_an_upload_whose_completion_a_restore_lost_never_become_dead() {
         );
     }
 }
+
+#[test]
+fn bounded_query_loads_no_manifest_above_its_limit() {
+    let mut harness = Harness::new();
+    let object = harness.build_object(&[0; 3]);
+    (harness.mutate_now(build_put("a", &object, Precondition::None))).unwrap();
+    for (key, cached_version, max_segment_count, is_answered) in [
+        ("a", None, 3, true),
+        ("a", None, 2, false),
+        ("a", Some(object.manifest.summary.version), 2, true),
+        ("b", None, 2, true),
+    ] {
+        let mut lookup = build_lookup(key);
+        lookup.cached_version = cached_version;
+        let (machine, query) = (&harness.machine, lookup.into());
+        let expected = is_answered.then(|| machine.run_query(CALLER, &query).unwrap());
+        let outcome = machine.run_bounded_query(CALLER, &query, max_segment_count);
+        assert_eq!(outcome.unwrap(), expected);
+    }
+}
