@@ -5,10 +5,10 @@ At level 2, an abort then erased the parts of an acknowledged upload.
 
 **Cause.** Only the catalog stored the level.
 
-**Fix.** Nodes store and report the highest level that they have seen. The leader raises the level to what four operators report, once every process supports it.
+**Fix.** Nodes store and report the highest level that they have seen. The leader raises the level to what four operators report, once the running processes support it ([bug 872](bug-872-down-node-keeps-restored-level.md)).
 Three could collude. Raising it in `catalog restore` would end the roll-back of an upgrade that nobody has finalized.
 
 **Test.** `lost_level_returns_once_four_operators_report_it_and_every_process_supports_it` fails without the fix. The tester's script passes.
 
-**Cost and limit.** One more field in reports and in the safety record. Until every process has registered its release again, which takes about 5 s, the backup's level applies.
-A process that is down, and that the backup records with an older release, prolongs that. The runbook checks the level before clients write.
+**Cost and limit.** One more field in reports and in the safety record. Until every running process has registered its release again, which takes about 5 s, the backup's level applies.
+The runbook checks the level before clients write.

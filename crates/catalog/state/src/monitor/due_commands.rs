@@ -14,7 +14,9 @@ use crate::tables::{
     DEAD_QUEUE, GRACE_QUEUE, MARKER_QUEUE, OPEN_LEASES, PROCESSES, SUPERSEDE_QUEUE, UPLOAD_QUEUE,
 };
 use coravel_protocol::command::Refusal;
-use coravel_types::{DiskHealth, FeatureLevel, GatewayId, Identity, NodeId, NodeState, OperatorId};
+use coravel_types::{
+    DiskHealth, FeatureLevel, FeatureRange, GatewayId, Identity, NodeId, NodeState, OperatorId,
+};
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -55,7 +57,7 @@ impl Monitor {
         Ok(commands)
     }
 
-    /// Returns the level of a finalization that the catalog has lost, once every process supports it.
+    /// Returns the level of a finalization that the catalog has lost, if it is supported.
     fn find_lost_feature_level(&self, view: &View) -> StateResult<Option<FeatureLevel>> {
         let mut operator_levels = BTreeMap::<_, FeatureLevel>::new();
         for (id, node) in &self.nodes {
@@ -68,11 +70,38 @@ impl Monitor {
         levels.sort_unstable();
         match levels.into_iter().nth_back(MIN_LEVEL_REPORTER_COUNT - 1) {
             Some(level) if level > view.state.map.membership.feature_level => {
-                let available_level = view.summarize_processes(0)?.available_feature_level;
-                Ok((level <= available_level).then_some(level))
+                Ok(self.is_level_supported(view, level)?.then_some(level))
             }
             _ => Ok(None),
         }
+    }
+
+    /// Returns whether a majority of the replicas and all running nodes and gateways support `level`.
+    /// The restored record of a process that is down may precede its upgrade.
+    fn is_level_supported(&self, view: &View, level: FeatureLevel) -> StateResult<bool> {
+        let leases = view.tables.list_all_rows(OPEN_LEASES)?;
+        let mut replica_count = 0;
+        for (identity, record) in view.tables.list_processes(&view.state.map)? {
+            let has_support =
+                record.is_some_and(|it| it.software.feature_levels.contains_level(level));
+            let needs_support = match identity {
+                Identity::Node(node) => self.nodes.get(&node).is_some_and(|it| it.is_up()),
+                Identity::Gateway(gateway) => {
+                    leases.iter().any(|(_, it)| it.lease.gateway == gateway)
+                }
+                Identity::Catalog(_) => {
+                    replica_count += usize::from(has_support);
+                    false
+                }
+                Identity::Admin => false,
+            };
+            if needs_support && !has_support {
+                return Ok(false);
+            }
+        }
+        let host_count = view.state.map.membership.catalog_addresses.len();
+        Ok(FeatureRange::SUPPORTED.contains_level(level)
+            && host_count - replica_count <= host_count.saturating_sub(1) / 2)
     }
 
     /// A finding ends when its segment is superseded or its node loses the group.

@@ -101,6 +101,38 @@ fn lost_level_returns_once_four_operators_report_it_and_every_process_supports_i
 }
 
 #[test]
+fn lost_level_waits_for_a_majority_of_replicas_and_for_no_process_that_is_down() {
+    let mut leader = Leader::new();
+    let hosts = [0, 1, 2].map(CatalogHostId);
+    let addresses = hosts.map(|host| (host, format!("host:{host}"))).into();
+    (leader
+        .harness
+        .apply_internal(InternalCommand::SetCatalogAddresses(addresses)))
+    .unwrap();
+    register_nodes(&leader.harness, 6);
+    let (down_node, down_gateway) = (
+        build_node_id(5, 0),
+        GatewayId {
+            index: 9,
+            ..GATEWAY
+        },
+    );
+    for identity in [Identity::Node(down_node), Identity::Gateway(down_gateway)] {
+        register_software(&leader.harness, identity, 2).unwrap();
+    }
+    for &node in leader.harness.machine.get_map().nodes.keys() {
+        if node != down_node {
+            leader.send_report(node, |it| it.max_feature_level = FeatureLevel(6));
+        }
+    }
+    for (host, expected) in hosts.into_iter().zip([1, 6]) {
+        register_software(&leader.harness, Identity::Catalog(host), 6).unwrap();
+        leader.apply_due_commands();
+        assert_eq!(get_level(&leader.harness), expected);
+    }
+}
+
+#[test]
 fn replica_stops_before_a_level_that_it_does_not_support() {
     let harness = Harness::with_size(1, 6);
     let level = FeatureRange::SUPPORTED.max.0 + 1;
