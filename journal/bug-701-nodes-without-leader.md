@@ -12,4 +12,4 @@ overloaded leader, which some nodes still reach, must not add an election to its
 `handover_needs_recent_reports_of_two_operators_without_a_reporting_node` checks the rule. The tester's script passes.
 
 **Cost.** One advisory request, which older releases refuse. These handovers count against the gateways' [limit](bug-700-handover-limit.md), so if no replica suits
-both, the last leader can be one that a gateway does not reach. If fewer nodes are cut off from the leader, they still count as down.
+both, the last leader can be one that a gateway does not reach. Bug 793 covers fewer nodes.

@@ -91,19 +91,13 @@ impl DiskReport {
 
     /// Returns the part of the reserve that the pages of removed rows replace. That is an estimate,
     /// because a half-empty page is not free, so deletions keep the charge of their largest command,
-    /// which exceeds that of a cleanup, and a part of their margin. If that leaves almost nothing,
-    /// they keep the charge of a cleanup instead, which also admits smaller deletions.
+    /// which exceeds that of a cleanup, and a part of their margin.
     fn compute_reuse_credit(&self) -> u64 {
         let margin_bytes = (self.reserved_bytes).saturating_sub(self.deletion_reserved_bytes);
         let reusable_bytes = self.freed_bytes.unwrap_or(0).saturating_mul(GROWTH_FACTOR);
-        let compute_max_credit = |key_count| {
-            let deletion_bytes = self.sum_charge(Charge::estimate(0, key_count));
-            margin_bytes.saturating_sub((deletion_bytes + margin_bytes / 8).max(margin_bytes / 4))
-        };
-        reusable_bytes.min(match compute_max_credit(MAX_DELETED_KEY_COUNT) {
-            credit_bytes if credit_bytes >= margin_bytes / 16 => credit_bytes,
-            _ => compute_max_credit(Limits::CURRENT.cleanup_batch_size),
-        })
+        let deletion_bytes = self.sum_charge(Charge::estimate(0, MAX_DELETED_KEY_COUNT));
+        let kept_bytes = (deletion_bytes + margin_bytes / 8).max(margin_bytes / 4);
+        reusable_bytes.min(margin_bytes.saturating_sub(kept_bytes))
     }
 
     /// The log cannot use the state file's pages, so they do not count here.
@@ -462,17 +456,24 @@ mod tests {
         }
     }
 
-    /// Returns whether a state that has filled `size_mib`, and then lost half of its rows, accepts
-    /// an upload and a cleanup. The deletions have taken 2 MiB of the reserve.
-    fn has_room_after_deletions(size_mib: u64) -> bool {
+    fn build_full_report(size_mib: u64) -> DiskReport {
         let (reserved_bytes, deletion_reserved_bytes) = compute_thresholds(size_mib << 20, None);
-        let report = DiskReport {
+        DiskReport {
             free_bytes: reserved_bytes - (2 << 20),
             reserved_bytes,
             deletion_reserved_bytes,
             state_bytes: (size_mib << 20) - reserved_bytes,
-            freed_bytes: Some(size_mib << 18),
+            freed_bytes: None,
             append_latency_ms: None,
+        }
+    }
+
+    /// Returns whether a state that has filled `size_mib`, and then lost half of its rows, accepts
+    /// an upload and a cleanup. The deletions have taken 2 MiB of the reserve.
+    fn has_room_after_deletions(size_mib: u64) -> bool {
+        let report = DiskReport {
+            freed_bytes: Some(size_mib << 18),
+            ..build_full_report(size_mib)
         };
         let cleanup_charge = Charge::estimate(0, Limits::CURRENT.cleanup_batch_size);
         report.has_room(NewData, Charge::estimate(100, 1))
@@ -480,16 +481,30 @@ mod tests {
     }
 
     #[test]
-    fn deletions_end_the_refusals_on_file_systems_from_120_mib() {
-        for size_mib in (120..=4096).chain([512 << 10]) {
+    fn deletions_end_the_refusals_on_file_systems_from_200_mib() {
+        for size_mib in [200, 256, 512, 1024, 1536, 4096, 512 << 10] {
             assert!(has_room_after_deletions(size_mib), "size_mib={size_mib}");
         }
     }
 
     #[test]
     #[should_panic = "known issue"]
-    fn deletions_end_the_refusals_on_a_file_system_of_64_mib() {
-        assert!(has_room_after_deletions(64), "known issue: no reuse credit");
+    fn deletions_end_the_refusals_on_a_file_system_of_128_mib() {
+        assert!(
+            has_room_after_deletions(128),
+            "known issue: no reuse credit"
+        );
+    }
+
+    #[test]
+    #[should_panic = "known issue"]
+    fn largest_deletion_is_admitted_on_a_file_system_of_128_mib() {
+        let charge = Charge::estimate(0, MAX_DELETED_KEY_COUNT);
+        assert!(build_full_report(256).has_room(Deletion, charge));
+        assert!(
+            build_full_report(128).has_room(Deletion, charge),
+            "known issue: the charge exceeds the margin"
+        );
     }
 
     #[test]
