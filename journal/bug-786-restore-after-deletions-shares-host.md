@@ -6,7 +6,7 @@ The shared host then stored two slots of 90 groups. After three restores, `salva
 **Cause.** `select_unassigned_groups` dropped a group of which the node had less than half of the live segments, so placement did not count its host as used.
 More generally, each event placed groups once, by the lists that had arrived until then, and nothing revised that. Bugs 723, 785, 787, 796 and 801 are orders of those events.
 
-**Fix.** The map keeps every listed group. One function, `rebalance_slot`, replaces the special cases of join, mark-in and revocation: holders get their groups,
+**Fix.** The map keeps listed groups whatever their segment counts, up to four times the group count per operator; a group beyond that does not protect its host. One function, `rebalance_slot`, replaces the special cases of join, mark-in and revocation: holders get their groups,
 groups leave a host that stores another slot, and then the slot is balanced. A restored catalog runs it at each changed list and every 5 s, and balances data only to
 nodes that have been healthy for `mark_in_delay`. Only the leader's plan changes, so no feature level is needed.
 

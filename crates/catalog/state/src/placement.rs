@@ -230,7 +230,7 @@ struct SlotPlanner {
     used_hosts: Vec<Vec<usize>>,
     /// For each group, the greatest segment count in a candidate's `unassigned_groups`, and its index.
     holders: BTreeMap<usize, (u32, usize)>,
-    /// The groups whose holder has at least half as many segments as are live.
+    /// The groups whose holder has at least one live segment, and at least half of them.
     mostly_stored_groups: BTreeSet<usize>,
     /// Empty unless a candidate has a `limit`.
     group_bytes: Vec<u128>,
@@ -308,7 +308,8 @@ impl SlotPlanner {
                     let holder = planner.holders.entry(group.into()).or_default();
                     *holder = (segment_count, index).max(*holder);
                     let summary = placement.summaries.map(|it| it.get(GroupId(group)));
-                    if summary.unwrap_or_default().live_count <= 2 * u64::from(segment_count) {
+                    let live_count = summary.unwrap_or_default().live_count;
+                    if segment_count > 0 && live_count <= 2 * u64::from(segment_count) {
                         planner.mostly_stored_groups.insert(group.into());
                     }
                 } else if uses_host {
@@ -325,7 +326,7 @@ impl SlotPlanner {
         let (holder, group_count) = (&self.candidates[index], self.used_hosts.len() as u128);
         let is_below_limit = holder.groups.len() as u128 * self.total_weight
             < MAX_STORED_SHARE_MULTIPLE * group_count * u128::from(holder.weight);
-        let can_receive = is_below_limit && holder.is_available && self.can_own_group(index, group);
+        let can_receive = is_below_limit && self.can_store_group(index, group);
         (can_receive && self.mostly_stored_groups.contains(&group)).then_some(index)
     }
 

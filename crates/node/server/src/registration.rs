@@ -1,14 +1,14 @@
 //! Keeps the node's record in the cluster map equal to what the node is.
 
 use crate::NodeRunError;
-use crate::context::NodeContext;
+use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::mount_check::DataMount;
 use crate::release::list_unassigned_groups;
 use coravel_protocol::command::Command;
-use coravel_protocol::query::GetPosition;
+use coravel_protocol::query::{GetPosition, Verdict};
 use coravel_rpc::CatalogError;
 use coravel_service::{ProblemKind, Readiness};
-use coravel_types::{ClusterMap, FeatureLevel, GroupId, MapVersion, NodeRegistration};
+use coravel_types::{ClusterMap, FeatureLevel, GroupId, MapVersion, NodeRegistration, SegmentId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -38,11 +38,9 @@ pub async fn maintain_registration(
             map.version != MapVersion::default(),
         );
         let stores_mount_point = map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY;
-        update_segment_counts(context, &map, &mut segment_counts).await;
+        let groups = update_segment_counts(context, &map, &mut segment_counts).await;
         let incarnation = map.version.incarnation;
         drop(map);
-        let mut groups = segment_counts.clone();
-        groups.retain(|_, count| *count > 0);
         let groups = Some(groups).filter(|groups| !groups.is_empty());
         // The leader records only some of the stated groups.
         let recorded_groups =
@@ -117,30 +115,50 @@ async fn wait_for_first_map(context: &NodeContext) -> bool {
     timeout(FIRST_MAP_TIMEOUT, first_map).await.is_ok()
 }
 
-/// Makes `segment_counts` cover the groups that the node stores from before a restore.
+/// Returns the live segment count of each group that the node stores from before a restore, and
+/// caches it in `segment_counts`. Without verdicts the count is 0, until the next call.
 async fn update_segment_counts(
     context: &NodeContext,
     map: &ClusterMap,
-    segment_counts: &mut BTreeMap<GroupId, u32>,
-) {
+    segment_counts: &mut BTreeMap<GroupId, Option<u32>>,
+) -> BTreeMap<GroupId, u32> {
     let known_counts = std::mem::take(segment_counts);
     let is_restored = map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY
         && !(context.view.get_endpoint().get_superseded_incarnations()).is_empty();
     if !is_restored {
-        return;
+        return BTreeMap::new();
     }
+    let mut uncounted_groups = Vec::new();
     for group in list_unassigned_groups(context, map) {
-        let count = match known_counts.get(&group) {
-            Some(&count) => Ok(count),
-            None => {
-                (context.maintenance_store.list_segments(group).await).map(|it| it.len() as u32)
-            }
-        };
-        match count {
-            Ok(count) => drop(segment_counts.insert(group, count)),
+        if let Some(&count) = known_counts.get(&group) {
+            segment_counts.insert(group, count);
+            continue;
+        }
+        match context.maintenance_store.list_segments(group).await {
+            Ok(segments) if segments.is_empty() => drop(segment_counts.insert(group, None)),
+            // Each failed query can take a timeout.
+            Ok(_) if !uncounted_groups.is_empty() => uncounted_groups.push(group),
+            Ok(segments) => match count_live_segments(context, &segments).await {
+                Some(count) => drop(segment_counts.insert(group, Some(count))),
+                None => uncounted_groups.push(group),
+            },
             Err(error) => tracing::debug!(%group, %error, "cannot list an unassigned group"),
         }
     }
+    (segment_counts.iter())
+        .filter_map(|(&group, &count)| Some((group, count?)))
+        .chain(uncounted_groups.into_iter().map(|group| (group, 0)))
+        .collect()
+}
+
+async fn count_live_segments(context: &NodeContext, segments: &[SegmentId]) -> Option<u32> {
+    let mut live_count = 0;
+    for batch in segments.chunks(QUERY_BATCH_SIZE) {
+        for (_, verdict) in context.fetch_verdicts(batch).await.ok()? {
+            live_count += u32::from(matches!(verdict, Verdict::Live(_)));
+        }
+    }
+    Some(live_count)
 }
 
 pub fn read_host_name() -> String {

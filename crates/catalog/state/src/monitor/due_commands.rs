@@ -228,7 +228,11 @@ impl Monitor {
             if let Some(id) = (self.find_node_to_mark_out(operator, view, now))
                 .or_else(|| self.find_revoked_owner(operator, view, now))
             {
-                let (health, percent) = (self.summarize_disks(), self.config.max_fill_percent);
+                let (mut health, percent) = (self.summarize_disks(), self.config.max_fill_percent);
+                if !view.state.map.is_revoked(Identity::Node(id)) {
+                    // `has_space_for_node` has counted them, less the offered groups.
+                    health.used_bytes.clear();
+                }
                 let outcome = try_edit(&|draft| draft.mark_node_out(id, &health, percent));
                 let node = self.nodes.get_mut(&id).expect("the node was listed");
                 (node.mark_out_proposed_at, node.mark_out_refusal) = (Some(now), outcome.err());
@@ -368,7 +372,8 @@ impl Monitor {
         view: &View,
     ) -> BTreeMap<NodeId, u64> {
         let draft = LazyCell::new(|| {
-            let (mut draft, health) = (Draft::new(view), self.summarize_disks());
+            let (mut draft, mut health) = (Draft::new(view), self.summarize_disks());
+            health.used_bytes.clear();
             let outcome = draft.mark_node_out(id, &health, self.config.max_fill_percent);
             outcome.ok().map(|()| draft)
         });

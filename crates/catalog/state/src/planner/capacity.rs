@@ -192,7 +192,7 @@ impl Draft<'_> {
     }
 
     /// Fails if a node of `operator` that gains a group cannot hold all its groups, unreleased ones
-    /// included, in `max_fill_percent` of its capacity.
+    /// included, or its `used_bytes` and the data that it gains, in `max_fill_percent` of its capacity.
     pub(super) fn check_data_fits(
         &self,
         operator: OperatorId,
@@ -203,11 +203,25 @@ impl Draft<'_> {
             return Ok(());
         };
         let usages = self.estimate_usages(operator, slot);
+        let old_usages = Draft::new(self.view).estimate_usages(operator, slot);
+        // Then `used_bytes` may already include the data that a node gains.
+        let has_unlisted_groups =
+            self.header.restored_unix_ms.is_some() && !tracks_unassigned_groups(self.view);
+        let compute_required_bytes = |id: NodeId| {
+            let estimated_bytes = usages[&id].sum_bytes();
+            let old_bytes = old_usages.get(&id).map_or(0, NodeUsage::sum_bytes);
+            match health.used_bytes.get(&id) {
+                Some(&used_bytes) if estimated_bytes > old_bytes && !has_unlisted_groups => {
+                    estimated_bytes + u128::from(used_bytes).saturating_sub(old_bytes)
+                }
+                _ => estimated_bytes,
+            }
+        };
         let mut loads = BTreeMap::<NodeId, (u128, bool)>::new();
         for (group, assignments) in self.map.list_groups() {
             let owner = assignments[slot.to_index()].owner;
             let (_, gains_group) =
-                (loads.entry(owner)).or_insert_with(|| (usages[&owner].sum_bytes(), false));
+                (loads.entry(owner)).or_insert_with(|| (compute_required_bytes(owner), false));
             *gains_group |= self.view.state.map.get_owner(group, slot) != Some(owner);
         }
         let get_capacity = |id: &NodeId| self.get_capacity(*id, health);

@@ -694,6 +694,75 @@ fn groups_of_a_revoked_node_move_after_deletions_and_not_to_a_small_node() {
     }
 }
 
+/// `used_percents` are those of nodes 0.1 and 0.2.
+fn build_disk_health(capacity_bytes: u64, used_percents: [u64; 2]) -> ClusterHealth {
+    let nodes = (1..).map(|index| build_node_id(0, index));
+    ClusterHealth {
+        used_bytes: (nodes.zip(used_percents.map(|it| capacity_bytes * it / 100))).collect(),
+        max_fill_percent: Some(MonitorConfig::default().max_fill_percent),
+        ..ClusterHealth::default()
+    }
+}
+
+fn apply_admin_with_health(leader: &Leader, command: AdminCommand, health: &ClusterHealth) {
+    let command = Command::Administer(command);
+    (leader
+        .harness
+        .apply_planned(Identity::Admin, &command, health))
+    .unwrap();
+}
+
+#[test]
+fn retry_of_a_revocation_counts_used_bytes() {
+    let (mut leader, node) = (Leader::new(), build_node_id(0, 0));
+    let capacity_bytes = fill_nodes(&mut leader, 50);
+    let command = AdminCommand::Revoke(Revocation::Identity(Identity::Node(node)));
+    apply_admin_with_health(
+        &leader,
+        command,
+        &build_disk_health(capacity_bytes, [80; 2]),
+    );
+    for (used_percent, expected_count) in [(80, 2), (55, 0)] {
+        leader.advance_time(MonitorConfig::default().mark_out_timeout);
+        leader.send_reports_except(&[node]);
+        for index in 1..3 {
+            leader.send_report(build_node_id(0, index), |report| {
+                report.used_bytes = capacity_bytes * used_percent / 100;
+                report.free_bytes = capacity_bytes - report.used_bytes;
+            });
+        }
+        leader.apply_due_commands();
+        assert_eq!(count_groups_of_revoked_nodes(&leader), expected_count);
+    }
+}
+
+#[test]
+fn drain_counts_used_bytes() {
+    let (mut leader, node) = (Leader::new(), build_node_id(0, 0));
+    let capacity_bytes = fill_nodes(&mut leader, 50);
+    let command = Command::Administer(AdminCommand::DrainNode { node });
+    let drain_node = |used_percent| {
+        let health = build_disk_health(capacity_bytes, [used_percent; 2]);
+        (leader.harness).apply_planned(Identity::Admin, &command, &health)
+    };
+    assert_invalid(drain_node(80), "does not fit");
+    drain_node(70).unwrap();
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn second_plan_counts_uncopied_groups_beside_deleted_data() {
+    let (mut leader, node) = (Leader::new(), build_node_id(0, 0));
+    // Each group needs 15%, so only one fits.
+    let mut health = build_disk_health(fill_nodes(&mut leader, 30), [70; 2]);
+    health.unavailable_nodes.insert(build_node_id(0, 2));
+    let command = AdminCommand::Revoke(Revocation::Identity(Identity::Node(node)));
+    apply_admin_with_health(&leader, command.clone(), &health);
+    assert_eq!(count_groups_of_revoked_nodes(&leader), 1);
+    apply_admin_with_health(&leader, command, &health);
+    assert_eq!(count_groups_of_revoked_nodes(&leader), 1, "known issue");
+}
+
 #[test]
 fn small_successor_gets_only_the_groups_that_fit() {
     let mut leader = Leader::new();

@@ -428,6 +428,56 @@ fn nodes_get_the_groups_that_they_store_from_before_a_restore() {
 fn group_from_before_a_restore_keeps_its_other_slots_off_the_host() {
     let harness = build_filled_catalog(true);
     let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
+    add_empty_node(&harness, holder, "shared");
+    // 20 groups become twice the holder's share, so it gets none of those that it lists.
+    let down_nodes = [2, 3].map(|index| build_node_id(0, index));
+    for node in down_nodes {
+        register_holder(&harness, node, "new", &[]);
+    }
+    register_holder(&harness, holder, "shared", &Vec::from_iter(0..100));
+    assert_eq!(list_owned_groups(&harness, holder, 0).len(), 20);
+    register_holder(&harness, other, "shared", &[]);
+    run_monitor(&harness, &down_nodes);
+    assert_eq!(list_owned_groups(&harness, holder, 0).len(), 20);
+    assert!(list_owned_groups(&harness, other, 1).is_empty());
+}
+
+#[test]
+fn holder_gets_a_partly_stored_group_only_if_the_rest_fits() {
+    for (segment_count, used_bytes, expected_count) in [
+        (0, 0, 0),
+        (1, 0, 1),
+        (1, CAPACITY_BYTES, 0),
+        (2, CAPACITY_BYTES, 1),
+    ] {
+        let (mut harness, holder) = (build_filled_catalog(true), build_node_id(0, 1));
+        harness.rotate_lease();
+        let object = harness.build_object(&Vec::from_iter(0..40));
+        (harness.mutate_now(build_put("b", &object, Precondition::None))).unwrap();
+        add_empty_node(&harness, holder, "new");
+        let group = list_owned_groups(&harness, build_node_id(0, 0), 0)[0];
+        let command = Command::RegisterNode(Box::new(NodeRegistration {
+            host: "new".into(),
+            unassigned_groups: Some([(GroupId(group), segment_count)].into()),
+            ..build_registration(holder)
+        }));
+        let health = ClusterHealth {
+            used_bytes: [(holder, used_bytes)].into(),
+            ..ClusterHealth::default()
+        };
+        (harness.apply_planned(Identity::Node(holder), &command, &health)).unwrap();
+        assert_eq!(
+            list_owned_groups(&harness, holder, 0).len(),
+            20 + expected_count,
+            "segment_count={segment_count} used_bytes={used_bytes}"
+        );
+    }
+}
+
+#[test]
+fn drained_holder_keeps_other_slots_off_its_host() {
+    let harness = build_filled_catalog(true);
+    let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
     register_holder(&harness, holder, "shared", &[]);
     (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
     register_holder(&harness, holder, "shared", &Vec::from_iter(0..100));

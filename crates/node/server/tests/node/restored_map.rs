@@ -1,6 +1,7 @@
 //! Groups that moved after the backup from which the catalog is restored.
 
 use crate::cluster::*;
+use coravel_protocol::query::Verdict;
 use coravel_types::CatalogIncarnation;
 use std::time::Duration;
 
@@ -70,6 +71,28 @@ async fn registration_lists_a_group_from_before_a_restore_until_it_is_assigned()
     .await;
     cluster.assign_group(node.id, &[]);
     wait_until("no group is listed", || get_groups().is_none()).await;
+}
+
+#[tokio::test]
+async fn registration_counts_no_deleted_segment() {
+    let cluster = Cluster::start();
+    let mut node = cluster.start_node(0, |_| {}).await;
+    let segment = node.store_segment(1).await.get_id();
+    node.stop_process().await;
+    cluster.catalog.update_state(|state| {
+        state.map.version.incarnation = CatalogIncarnation(2);
+        state.map.membership.feature_level = coravel_types::FeatureLevel::STRICT_RECOVERY;
+        state.verdicts.insert(segment, Verdict::Retained);
+    });
+    cluster.assign_group(get_node_id(1, 1), &[]);
+    node.start_process();
+    node.add_superseded_incarnation(CatalogIncarnation(1));
+    let get_groups = || {
+        let record = cluster.catalog.get_state().map.nodes[&node.id].clone();
+        record.registration.unassigned_groups.clone()
+    };
+    wait_until("the group is listed", || get_groups().is_some()).await;
+    assert_eq!(get_groups(), Some([(GROUP, 0)].into()));
 }
 
 /// Returns the owner in a restored map, and a node that stores its confirmed projection.
