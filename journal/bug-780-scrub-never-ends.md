@@ -17,7 +17,8 @@ has returned. A damage report above a group's earliest deferred segment is left 
 
 **Tests.** `deferred_segment_awaits_one_outcome_per_scrub`, `passes_over_deferred_segments_do_not_starve_a_later_segment` and
 `damage_report_does_not_readmit_a_deferred_segment` each fail without their fix. In the tester's scenario the command exited with 1 after 187 s, in one run of a development build
-at a load average of 100. The script allowed 60 s, which the scrub's reads alone exceeded there.
+at a load average of 100. The script allowed 60 s, which the scrub's reads alone exceeded there. A release build missed that limit too, at a load average of 75,
+so `endless_scrub` stays an expected failure.
 
 **Failed attempts.** Two earlier ones addressed only the first cause.
 

@@ -28,6 +28,7 @@ FIXED_CASES = {
     "leader_clock_step",
     "mark_in_during_scrub",
     "retired_node_with_half_full_successor",
+    "returned_previous_owner",
     "stale_findings",
     "unnamed_repair_failures",
 }
