@@ -12,4 +12,4 @@ replica's wall clock in a new field. The existing one includes the catalog's tim
 `one_fast_clock_dates_no_version_in_the_future` cover the bounds.
 
 **Cost.** 9 bytes per response, and the costs of bugs [450](bug-450-slow-replica-backdates-versions.md) and [552](bug-552-clock-query-timeout.md) for a slow clock too.
-Two fast replicas, or the only one of a catalog, can date versions ahead. A replica that is as slow as the gateway, or runs 0.5.0, does not correct it.
+A replica of 0.5.0 corrects nothing. Bugs [920](bug-920-fast-replicas-postdate-versions.md), [922](bug-922-slow-hospital-skips-edit.md) and [924](bug-924-slow-gateway-and-replica.md) followed.

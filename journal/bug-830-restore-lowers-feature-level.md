@@ -10,5 +10,5 @@ Three could collude. Raising it in `catalog restore` would end the roll-back of 
 
 **Test.** `lost_level_returns_once_four_operators_report_it_and_every_process_supports_it` fails without the fix. The tester's script passes.
 
-**Cost and limit.** One more field in reports and in the safety record. Until every running process has registered its release again, which takes about 5 s, the backup's level applies.
+**Cost and limit.** One more field in reports and in the safety record. Until each of those processes has registered its release again, which takes about 5 s, the backup's level applies.
 The runbook checks the level before clients write.

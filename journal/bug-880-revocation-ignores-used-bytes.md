@@ -6,7 +6,7 @@
 **Cause.** `check_data_fits` counted only live data. Drains and replacements share it.
 
 **Fix.** A node that gains data must also fit that data beside its reported `used_bytes`. Only the leader's plan changes. An ordinary mark-out keeps its own check
-of the operator's total. A catalog that is restored below feature level 5 skips the new check, because `used_bytes` may include the gained data.
+of the operator's total. A restored catalog skips the new check ([bug 930](bug-930-restore-refuses-replacement.md)), and so keeps this bug.
 
 **Tests.** `retry_of_a_revocation_counts_used_bytes` and `drain_counts_used_bytes` fail without the fix.
 

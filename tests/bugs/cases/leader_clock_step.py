@@ -2,21 +2,19 @@
 
 The catalog's clocks are corrected by -10 s between the writes, and the second gateway's clock is 5 s slow.
 In the control, the catalog's clocks stay 10 s fast.
-With --shared-clock, the gateways have the catalog's clock instead, as with one time source.
+In the second run, the gateways have the catalog's clock instead, as with one time source.
 """
 
 import os
-import sys
 import time
 
 from harness import log_message, run_case
 from known_support import IS_CONTROL, create_cluster, require_ready, require_success, run_program, stop_process
 
 KEY_COUNT = 10
-HAS_SHARED_CLOCK = "--shared-clock" in sys.argv
 
 
-def test_date_conditions():
+def test_date_conditions(has_shared_clock):
     with create_cluster("leader-clock-step", "--gateways", "2") as cluster:
         library = run_program("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD").stdout.strip()
         clock_file = cluster.directory / "clock"
@@ -37,9 +35,9 @@ def test_date_conditions():
             require_ready(cluster, [name])
 
         set_clock_offset("+10")
-        for name in cluster.list_names("catalog") + cluster.list_names("gateway") * HAS_SHARED_CLOCK:
+        for name in cluster.list_names("catalog") + cluster.list_names("gateway") * has_shared_clock:
             restart_with_clock(name, f"FAKETIME_TIMESTAMP_FILE={clock_file}", "FAKETIME_NO_CACHE=1")
-        if not HAS_SHARED_CLOCK:
+        if not has_shared_clock:
             restart_with_clock("gateway1", "FAKETIME=-5")
         client, slow_client = cluster.create_client("gateway0"), cluster.create_client("gateway1")
         require_success(client, "PUT", "/scans/")
@@ -65,4 +63,4 @@ def test_date_conditions():
         return wrong_count > 0
 
 
-run_case(test_date_conditions)
+run_case(lambda: test_date_conditions(False) or test_date_conditions(True))

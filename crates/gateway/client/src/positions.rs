@@ -151,8 +151,9 @@ impl PositionHistory {
 
     /// Returns the wall clock, clamped to those of two replicas. A version that is dated in the
     /// future would pass its date on to the key's later versions, and one that is dated in the past
-    /// would seem older than reads of its predecessor.
-    pub fn read_modified_unix_ms(&self) -> u64 {
+    /// would seem older than reads of its predecessor. Only a signer whose clock is ahead too
+    /// permits a later date, because the signer compares it with the times of its files.
+    pub fn read_modified_unix_ms(&self, signer_clock_ms: Option<u64>) -> u64 {
         let Some(time) = self.clock_check.lock().and_then(|it| it.replica_time) else {
             return read_wall_clock_ms();
         };
@@ -163,7 +164,14 @@ impl PositionHistory {
         // Both clocks and the duration are rounded down.
         let max_unix_ms =
             add_elapsed_time(time.bounds.max_unix_ms, time.queried_at).saturating_add(2);
-        read_wall_clock_ms().max(min_unix_ms).min(max_unix_ms)
+        let unix_ms = match (read_wall_clock_ms(), signer_clock_ms) {
+            // A signed date is rounded down to seconds.
+            (own_ms, Some(signer_ms)) if signer_ms > own_ms => {
+                min_unix_ms.clamp(own_ms, signer_ms + 1000)
+            }
+            (own_ms, _) => own_ms,
+        };
+        unix_ms.min(max_unix_ms)
     }
 
     /// Keeps the history current until it is dropped. Concurrent calls share their queries.
@@ -294,7 +302,10 @@ mod tests {
         assert!(history.start_clock_check());
         (history.refresh_replica_time(pending(), CLOCK_QUERY_TIMEOUT)).await;
         assert_eq!(history.complete_clock_check(pending).await, Ok(()));
-        assert_eq!(history.read_modified_unix_ms(), unix_ms - 595_998);
+        assert_eq!(
+            history.read_modified_unix_ms(Some(unix_ms + 600_000)),
+            unix_ms - 595_998
+        );
     }
 
     #[tokio::test(start_paused = true)]
@@ -306,8 +317,24 @@ mod tests {
         ] {
             set_replica_time(&history, build_bounds(0, [Some(replica_unix_ms); 2])).await;
             tokio::time::advance(Duration::from_secs(1)).await;
-            assert_eq!(history.read_modified_unix_ms(), expected);
+            assert_eq!(
+                history.read_modified_unix_ms(Some(unix_ms + 600_000)),
+                expected
+            );
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn fast_replicas_date_no_version_after_the_clock_of_its_signer() {
+        let (history, unix_ms) = (PositionHistory::default(), read_wall_clock_ms());
+        set_replica_time(&history, build_bounds(0, [Some(unix_ms + 600_000); 2])).await;
+        for signer_clock_ms in [Some(unix_ms), None] {
+            assert!(history.read_modified_unix_ms(signer_clock_ms) <= read_wall_clock_ms());
+        }
+        assert_eq!(
+            history.read_modified_unix_ms(Some(unix_ms + 300_000)),
+            unix_ms + 301_000
+        );
     }
 
     #[tokio::test(start_paused = true)]
@@ -317,7 +344,10 @@ mod tests {
         for other_clock in [Some(unix_ms), None] {
             let bounds = build_bounds(fast_unix_ms, [Some(fast_unix_ms), other_clock]);
             set_replica_time(&history, bounds).await;
-            assert!((unix_ms..fast_unix_ms).contains(&history.read_modified_unix_ms()));
+            assert!(
+                (unix_ms..fast_unix_ms)
+                    .contains(&history.read_modified_unix_ms(Some(unix_ms + 600_000)))
+            );
         }
     }
 

@@ -195,6 +195,8 @@ impl Batch<'_> {
     ) -> RequestResult<()> {
         if let Some(bucket) = &name.bucket {
             self.require_bucket(request, bucket)?;
+            let bucket_key = Key::for_bucket(request.hospital, bucket);
+            request.check_follows_date(self.find_signed_date(request, &bucket_key)?)?;
         }
         let key = Key::for_setting(request.hospital, name);
         let current = self.tables.get(SETTINGS, &key)?;

@@ -204,14 +204,13 @@ impl Draft<'_> {
         };
         let usages = self.estimate_usages(operator, slot);
         let old_usages = Draft::new(self.view).estimate_usages(operator, slot);
-        // Then `used_bytes` may already include the data that a node gains.
-        let has_unlisted_groups =
-            self.header.restored_unix_ms.is_some() && !tracks_unassigned_groups(self.view);
+        // After a restore, the data that a node gains may be part of `used_bytes`, or exist nowhere.
+        let is_restored = self.header.incarnation_started_at.0 > 1;
         let compute_required_bytes = |id: NodeId| {
             let estimated_bytes = usages[&id].sum_bytes();
             let old_bytes = old_usages.get(&id).map_or(0, NodeUsage::sum_bytes);
             match health.used_bytes.get(&id) {
-                Some(&used_bytes) if estimated_bytes > old_bytes && !has_unlisted_groups => {
+                Some(&used_bytes) if estimated_bytes > old_bytes && !is_restored => {
                     estimated_bytes + u128::from(used_bytes).saturating_sub(old_bytes)
                 }
                 _ => estimated_bytes,

@@ -750,6 +750,22 @@ fn drain_counts_used_bytes() {
 }
 
 #[test]
+fn restored_catalog_adds_no_estimate_to_used_bytes() {
+    for level in [FeatureLevel::STRICT_ORDERING, FeatureLevel::STRICT_RESTORE] {
+        let (mut leader, node) = (Leader::new(), build_node_id(0, 0));
+        let health = build_disk_health(fill_nodes(&mut leader, 50), [80; 2]);
+        let restore = InternalCommand::StartRestoredIncarnation {
+            incarnation: CatalogIncarnation(99),
+            restored_unix_ms: leader.harness.unix_ms,
+        };
+        for command in [InternalCommand::RaiseFeatureLevel(level), restore] {
+            leader.harness.apply_internal(command).unwrap();
+        }
+        apply_admin_with_health(&leader, AdminCommand::DrainNode { node }, &health);
+    }
+}
+
+#[test]
 #[should_panic = "known issue"]
 fn second_plan_counts_uncopied_groups_beside_deleted_data() {
     let (mut leader, node) = (Leader::new(), build_node_id(0, 0));

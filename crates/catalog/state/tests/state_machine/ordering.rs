@@ -747,6 +747,10 @@ fn queued_bucket_operation_undoes_none_that_its_signer_signed_later() {
         harness.mutate_now(deletion.clone()).unwrap();
         (deletion.clone(), creation.clone())
     });
+    check_signed_date_from_level_6(|harness| {
+        harness.mutate_now(deletion.clone()).unwrap();
+        (build_set_setting(Some("rules")), creation.clone())
+    });
 }
 
 #[test]
