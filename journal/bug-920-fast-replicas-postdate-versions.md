@@ -4,4 +4,4 @@
 
 **Cause.** Two replicas set the lower bound against the gateway, its client and three replicas.
 
-**Fix and test.** Those of [bug 922](bug-922-slow-hospital-skips-edit.md). The tester's script passes.
+**Result.** That fix was undone. No test was kept.

@@ -8,4 +8,6 @@
 
 **Test.** `queued_bucket_operation_undoes_none_that_its_signer_signed_later` fails without the fix. The tester's script passes.
 
+**Cost.** [Bug 942](bug-942-slow-host-changes-cors.md).
+
 **Limit.** A queued PutObject can still land in such a bucket; it undoes no write there.

@@ -3,6 +3,7 @@
 import random
 import re
 import shutil
+import struct
 import subprocess
 
 from harness import wait_until
@@ -52,3 +53,19 @@ def list_unrecoverable_objects(cluster):
     command = [cluster.binary, "status", "--unrecoverable", "--config", cluster.description["admin_config"]]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
     return result.stdout.count("s3://"), result.stderr
+
+
+def corrupt_stripes(cluster, name, stripes, position, pattern=POLYNOMIAL):
+    """XOR `pattern` into each of the data `stripes` of every projection, at byte `position` of the block."""
+    for path in list_extents(cluster, name):
+        content = path.read_bytes()
+        with open(path, "r+b") as file:
+            for start in [match.start() for match in re.finditer(b"CORAVELP", content)]:
+                column_count, stripe_count = struct.unpack_from(">2H", content, start + 38)
+                extra_bin_count = 3 * abs(content[start + 12] - 2)
+                header_size = -(-(246 + 8 * (stripe_count + 2)) // 64) * 64
+                for stripe in stripes:
+                    bin_index = 8 + extra_bin_count + stripe * (column_count + extra_bin_count)
+                    offset = start + header_size + 64 * bin_index + position
+                    file.seek(offset)
+                    file.write(bytes(old ^ mask for old, mask in zip(content[offset : offset + 9], pattern)))

@@ -14,8 +14,8 @@ use tokio::time::{Instant, timeout};
 const RESOLUTION: Duration = Duration::from_millis(5);
 const MAX_ENTRY_COUNT: usize = 8192;
 pub(crate) const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
-/// The wall clock dates versions unless it is further from the replicas' clocks.
-const MAX_CLOCK_OFFSET_MS: u64 = 500;
+/// The wall clock dates versions unless it is further ahead of the replicas' clocks.
+const MAX_CLOCK_LEAD_MS: u64 = 500;
 const CLOCK_QUERY_INTERVAL: Duration = Duration::from_secs(10);
 const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// The duration of a query bounds the error of its result, so a write tries short timeouts first.
@@ -29,37 +29,12 @@ pub(crate) struct KnownPosition {
     pub queried_at: Option<Instant>,
 }
 
-/// The bounds that two replicas set for a modification time.
-#[derive(Clone, Copy)]
-struct ClockBounds {
-    min_unix_ms: u64,
-    max_unix_ms: u64,
-}
-
-impl ClockBounds {
-    /// A replica of an old release states no time. The catalog's time sets no lower bound, because
-    /// all replicas have it from one clock.
-    fn from_responses([first, second]: [PositionResponse; 2]) -> Self {
-        Self {
-            min_unix_ms: first.wall_clock_ms.min(second.wall_clock_ms).unwrap_or(0),
-            max_unix_ms: first.unix_ms.max(second.unix_ms).unwrap_or(u64::MAX),
-        }
-    }
-}
-
-#[derive(Clone, Copy)]
-struct ReplicaTime {
-    bounds: ClockBounds,
-    queried_at: Instant,
-    answered_at: Instant,
-}
-
-/// The comparison of a wall clock that differs from one replica's with those of two replicas.
+/// The comparison of a wall clock that is ahead of one replica's with those of two replicas.
 #[derive(Clone, Copy)]
 struct ClockCheck {
     started_at: Instant,
-    /// From the last two replicas that answered.
-    replica_time: Option<ReplicaTime>,
+    /// The later time of the last two replicas that answered, and the start of their query.
+    replica_time: Option<(u64, Instant)>,
 }
 
 #[derive(Default)]
@@ -67,7 +42,7 @@ pub(crate) struct PositionHistory {
     /// Ascending in time and in index, and of one incarnation.
     entries: Mutex<VecDeque<KnownPosition>>,
     last_query_at: Mutex<Option<Instant>>,
-    /// `None` while the wall clock agrees with the replica that answered last.
+    /// `None` while the wall clock is not ahead of the replica that answered last.
     clock_check: Mutex<Option<ClockCheck>>,
 }
 
@@ -79,13 +54,10 @@ impl PositionHistory {
     ) -> Result<PositionResponse, CatalogError> {
         let queried_at = Some(Instant::now());
         *self.last_query_at.lock() = queried_at;
-        let min_unix_ms = read_wall_clock_ms().saturating_sub(MAX_CLOCK_OFFSET_MS);
+        let min_unix_ms = read_wall_clock_ms().saturating_sub(MAX_CLOCK_LEAD_MS);
         let response = catalog.run_query(GetPosition {}).await?;
         self.record_position(response.position, queried_at);
-        let max_unix_ms = read_wall_clock_ms() + MAX_CLOCK_OFFSET_MS;
-        if response.unix_ms.is_none_or(|it| it >= min_unix_ms)
-            && response.wall_clock_ms.is_none_or(|it| it <= max_unix_ms)
-        {
+        if response.unix_ms.is_none_or(|it| it >= min_unix_ms) {
             *self.clock_check.lock() = None;
         } else if self.start_clock_check() {
             let query = query_replica_time(catalog);
@@ -94,7 +66,7 @@ impl PositionHistory {
         Ok(response)
     }
 
-    /// Returns whether two replicas are due to be asked, because the clock of one may be wrong.
+    /// Returns whether two replicas are due to be asked, because the clock of one may be slow.
     fn start_clock_check(&self) -> bool {
         let (mut check, now) = (self.clock_check.lock(), Instant::now());
         let last_start = check.map(|check| check.started_at);
@@ -109,29 +81,25 @@ impl PositionHistory {
     /// Keeps the previous time if `query` has no result within `query_timeout`.
     async fn refresh_replica_time(
         &self,
-        query: impl Future<Output = Option<ClockBounds>>,
+        query: impl Future<Output = Option<u64>>,
         query_timeout: Duration,
     ) {
         let queried_at = Instant::now();
-        if let Ok(Some(bounds)) = timeout(query_timeout, query).await
+        if let Ok(Some(unix_ms)) = timeout(query_timeout, query).await
             && let Some(check) = &mut *self.clock_check.lock()
         {
-            check.replica_time = Some(ReplicaTime {
-                bounds,
-                queried_at,
-                answered_at: Instant::now(),
-            });
+            check.replica_time = Some((unix_ms, queried_at));
         }
     }
 
-    /// Fails if the wall clock differs from one replica's and no second replica answers, because
+    /// Fails if the wall clock is ahead of one replica's and no second replica answers, because
     /// either clock could then be the wrong one.
     pub async fn require_clock_check(&self, catalog: &CatalogClient) -> Result<(), CatalogError> {
         self.complete_clock_check(|| query_replica_time(catalog))
             .await
     }
 
-    async fn complete_clock_check<F: Future<Output = Option<ClockBounds>>>(
+    async fn complete_clock_check<F: Future<Output = Option<u64>>>(
         &self,
         start_query: impl Fn() -> F,
     ) -> Result<(), CatalogError> {
@@ -140,7 +108,7 @@ impl PositionHistory {
         while self.clock_check.lock().is_some_and(is_undecided) {
             let factor = factors.next().ok_or_else(|| CatalogError::Unavailable {
                 reason: format!(
-                    "the gateway's clock is over {MAX_CLOCK_OFFSET_MS} ms from one replica's, \
+                    "the gateway's clock is over {MAX_CLOCK_LEAD_MS} ms ahead of one replica's, \
                      and no second replica answers"
                 ),
             })?;
@@ -149,29 +117,15 @@ impl PositionHistory {
         Ok(())
     }
 
-    /// Returns the wall clock, clamped to those of two replicas. A version that is dated in the
-    /// future would pass its date on to the key's later versions, and one that is dated in the past
-    /// would seem older than reads of its predecessor. Only a signer whose clock is ahead too
-    /// permits a later date, because the signer compares it with the times of its files.
-    pub fn read_modified_unix_ms(&self, signer_clock_ms: Option<u64>) -> u64 {
-        let Some(time) = self.clock_check.lock().and_then(|it| it.replica_time) else {
-            return read_wall_clock_ms();
-        };
-        let add_elapsed_time = |unix_ms: u64, since: Instant| {
-            unix_ms.saturating_add(since.elapsed().as_millis() as u64)
-        };
-        let min_unix_ms = add_elapsed_time(time.bounds.min_unix_ms, time.answered_at);
-        // Both clocks and the duration are rounded down.
-        let max_unix_ms =
-            add_elapsed_time(time.bounds.max_unix_ms, time.queried_at).saturating_add(2);
-        let unix_ms = match (read_wall_clock_ms(), signer_clock_ms) {
-            // A signed date is rounded down to seconds.
-            (own_ms, Some(signer_ms)) if signer_ms > own_ms => {
-                min_unix_ms.clamp(own_ms, signer_ms + 1000)
-            }
-            (own_ms, _) => own_ms,
-        };
-        unix_ms.min(max_unix_ms)
+    /// Returns the wall clock, unless it is ahead of two replicas'. A version that is dated in the
+    /// future would pass its date on to the key's later versions.
+    pub fn read_modified_unix_ms(&self) -> u64 {
+        let replica_time = self.clock_check.lock().and_then(|it| it.replica_time);
+        let max_unix_ms = replica_time.map_or(u64::MAX, |(unix_ms, queried_at)| {
+            // Both clocks and the duration are rounded down.
+            unix_ms.saturating_add(queried_at.elapsed().as_millis() as u64 + 2)
+        });
+        read_wall_clock_ms().min(max_unix_ms)
     }
 
     /// Keeps the history current until it is dropped. Concurrent calls share their queries.
@@ -226,15 +180,16 @@ impl PositionHistory {
     }
 }
 
-async fn query_replica_time(catalog: &CatalogClient) -> Option<ClockBounds> {
-    let responses = catalog.run_query_twice(GetPosition {}).await.ok()?;
-    Some(ClockBounds::from_responses(responses))
+/// Returns the later time of two replicas. A replica of an old release states none.
+async fn query_replica_time(catalog: &CatalogClient) -> Option<u64> {
+    let [first, second] = catalog.run_query_twice(GetPosition {}).await.ok()?;
+    Some(first.unix_ms.max(second.unix_ms).unwrap_or(u64::MAX))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coravel_types::{CatalogIncarnation, CommitIndex, MapVersion};
+    use coravel_types::{CatalogIncarnation, CommitIndex};
     use std::future::{pending, ready};
 
     #[tokio::test(start_paused = true)]
@@ -268,23 +223,9 @@ mod tests {
         assert_eq!(find_position(60_000), Some(build_position(2, 7)));
     }
 
-    fn build_bounds(catalog_unix_ms: u64, wall_clocks: [Option<u64>; 2]) -> Option<ClockBounds> {
-        Some(ClockBounds::from_responses(wall_clocks.map(
-            |wall_clock_ms| PositionResponse {
-                position: CatalogPosition {
-                    incarnation: CatalogIncarnation(1),
-                    index: CommitIndex(1),
-                },
-                map_version: MapVersion::default(),
-                unix_ms: wall_clock_ms.max(Some(catalog_unix_ms)),
-                wall_clock_ms,
-            },
-        )))
-    }
-
-    async fn set_replica_time(history: &PositionHistory, bounds: Option<ClockBounds>) {
+    async fn set_replica_time(history: &PositionHistory, unix_ms: u64) {
         history.start_clock_check();
-        (history.refresh_replica_time(ready(bounds), CLOCK_QUERY_TIMEOUT)).await;
+        (history.refresh_replica_time(ready(Some(unix_ms)), CLOCK_QUERY_TIMEOUT)).await;
     }
 
     #[tokio::test(start_paused = true)]
@@ -296,59 +237,23 @@ mod tests {
 
         let start_slow_query = async || {
             tokio::time::sleep(3 * CLOCK_QUERY_TIMEOUT).await;
-            build_bounds(0, [Some(unix_ms - 600_000); 2])
+            Some(unix_ms - 600_000)
         };
         assert_eq!(history.complete_clock_check(start_slow_query).await, Ok(()));
         assert!(history.start_clock_check());
         (history.refresh_replica_time(pending(), CLOCK_QUERY_TIMEOUT)).await;
         assert_eq!(history.complete_clock_check(pending).await, Ok(()));
-        assert_eq!(
-            history.read_modified_unix_ms(Some(unix_ms + 600_000)),
-            unix_ms - 595_998
-        );
+        assert_eq!(history.read_modified_unix_ms(), unix_ms - 595_998);
     }
 
     #[tokio::test(start_paused = true)]
-    async fn modification_time_is_clamped_to_the_clocks_of_two_replicas() {
+    async fn modification_time_is_the_earlier_of_the_two_clocks() {
         let (history, unix_ms) = (PositionHistory::default(), read_wall_clock_ms());
-        for (replica_unix_ms, expected) in [
-            (unix_ms - 600_000, unix_ms - 598_998),
-            (unix_ms + 600_000, unix_ms + 601_000),
-        ] {
-            set_replica_time(&history, build_bounds(0, [Some(replica_unix_ms); 2])).await;
-            tokio::time::advance(Duration::from_secs(1)).await;
-            assert_eq!(
-                history.read_modified_unix_ms(Some(unix_ms + 600_000)),
-                expected
-            );
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn fast_replicas_date_no_version_after_the_clock_of_its_signer() {
-        let (history, unix_ms) = (PositionHistory::default(), read_wall_clock_ms());
-        set_replica_time(&history, build_bounds(0, [Some(unix_ms + 600_000); 2])).await;
-        for signer_clock_ms in [Some(unix_ms), None] {
-            assert!(history.read_modified_unix_ms(signer_clock_ms) <= read_wall_clock_ms());
-        }
-        assert_eq!(
-            history.read_modified_unix_ms(Some(unix_ms + 300_000)),
-            unix_ms + 301_000
-        );
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn one_fast_clock_dates_no_version_in_the_future() {
-        let (history, unix_ms) = (PositionHistory::default(), read_wall_clock_ms());
-        let fast_unix_ms = unix_ms + 600_000;
-        for other_clock in [Some(unix_ms), None] {
-            let bounds = build_bounds(fast_unix_ms, [Some(fast_unix_ms), other_clock]);
-            set_replica_time(&history, bounds).await;
-            assert!(
-                (unix_ms..fast_unix_ms)
-                    .contains(&history.read_modified_unix_ms(Some(unix_ms + 600_000)))
-            );
-        }
+        set_replica_time(&history, unix_ms - 600_000).await;
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert_eq!(history.read_modified_unix_ms(), unix_ms - 598_998);
+        set_replica_time(&history, unix_ms + 600_000).await;
+        assert!((unix_ms..unix_ms + 600_000).contains(&history.read_modified_unix_ms()));
     }
 
     #[tokio::test(start_paused = true)]

@@ -69,12 +69,6 @@ pub(crate) fn build_signature() -> Option<MutationSignature> {
     })
 }
 
-/// Returns a lower bound of the signer's clock. Must be called on the task that started the mutation.
-pub(crate) fn estimate_signer_clock_ms() -> Option<u64> {
-    let SignedHeader { date, received_at } = SIGNED_HEADER.try_get().ok()??;
-    Some(date.unix_s * 1000 + received_at.elapsed().as_millis() as u64)
-}
-
 /// Runs `future`, whose mutations fail instead of undoing a write that `requester` may have made
 /// after it abandoned them. Outside this function, dropping a mutation's future abandons it.
 pub fn run_for_requester<F: Future>(

@@ -7,7 +7,6 @@ use crate::lease::WriteLease;
 use crate::ordering::{MutationOrdering, MutationStart};
 use crate::positions::SAMPLING_INTERVAL;
 use crate::requester::check_requester;
-use crate::requester::estimate_signer_clock_ms;
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, ObjectName};
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole};
@@ -85,10 +84,7 @@ impl VersionWriter {
             segment_count,
             data_offset: 0,
             data_size: 0,
-            modified_unix_ms: client
-                .0
-                .positions
-                .read_modified_unix_ms(estimate_signer_clock_ms()),
+            modified_unix_ms: client.0.positions.read_modified_unix_ms(),
             start_incarnation: Default::default(),
             start_index: Default::default(),
             attributes,
@@ -257,11 +253,7 @@ impl VersionSegments {
     pub async fn update_modified_time(&mut self) -> Result<()> {
         let catalog = self.client.0.monitor.get_view().get_catalog();
         self.client.0.positions.require_clock_check(catalog).await?;
-        self.template.modified_unix_ms = self
-            .client
-            .0
-            .positions
-            .read_modified_unix_ms(estimate_signer_clock_ms());
+        self.template.modified_unix_ms = self.client.0.positions.read_modified_unix_ms();
         Ok(())
     }
 }

@@ -1,0 +1,7 @@
+# Bug 940: one slow gateway dated versions by two clocks
+
+**Found by** a model tester, in the unreleased second fix of [bug 822](bug-822-slow-gateway-backdates-overwrite.md). `aws s3 sync` left a mirror stale.
+
+**Cause.** A presigned upload got the gateway's date, and the mirror's copy that of the replicas.
+
+**Result.** Both fixes were undone, and the tester's script passes. No test was kept.

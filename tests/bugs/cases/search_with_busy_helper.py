@@ -1,0 +1,50 @@
+"""A search over stripes reports a busy helper as a digest mismatch, so repairable segments count as unrecoverable (MON-2).
+
+Three operators have wrong bytes with valid checksums in different stripes, so every stripe has five intact blocks.
+Helpers serve 4 batches at once. --control lets them serve 4,096.
+"""
+
+import subprocess
+import time
+
+from harness import MIB, log_message, run_case
+from known_support import (
+    IS_CONTROL,
+    create_cluster,
+    generate_body,
+    put_objects,
+    require_condition,
+    require_redundancy,
+    sum_metric,
+)
+from wrong_bytes_support import corrupt_stripes, list_unrecoverable_objects
+
+
+def run_scenario():
+    with create_cluster(
+        "search-busy", settings={"node.repair.max_helper_streams": 4096 if IS_CONTROL else 4}
+    ) as cluster:
+        keys = put_objects(cluster, [f"study{index}" for index in range(24)], 16 * MIB, 2)
+        require_condition(len(keys) == 24, "a PUT failed")
+        require_redundancy(cluster)
+        for index in range(3):
+            corrupt_stripes(cluster, f"op{index}-node0", range(index, 45, 3), 30000)
+        command = [cluster.binary, "scrub", "start", "--wait", "--config", cluster.description["admin_config"]]
+        scrub = subprocess.Popen(command)
+        cluster.children.append(scrub)
+        failed_counts, listed_counts, deadline = [0], [0], time.monotonic() + 60
+        while scrub.poll() is None and time.monotonic() < deadline:
+            failed_counts.append(
+                sum(sum_metric(cluster, f"op{index}-node0", "repair_unrecoverable_segments") for index in range(3))
+            )
+            listed_counts.append(list_unrecoverable_objects(cluster)[0])
+            time.sleep(0.2)
+        client = cluster.create_client()
+        are_readable = all(
+            client.send_request("GET", f"/scans/{key}")[1] == generate_body(key, 16 * MIB) for key in keys
+        )
+        log_message(f"{scrub.poll()=} {max(failed_counts)=} {max(listed_counts)=} {are_readable=}")
+        return max(failed_counts) > 0
+
+
+run_case(run_scenario)
