@@ -17,6 +17,6 @@ All runs shared 32 cores with other work, at load averages of 60 to 540. The tes
 | `twenty_thousand_repairs_survive_paused_helpers` | In three runs, at most 3,348 of 21,000 repairs were held after 60 s. Release 0.4.0 failed in the same way, with 540 |
 | `five_thousand_repairs_per_target_survive_paused_helpers` | One run held only 20,986. One met [bug 566](bug-566-stress-test-counter.md). One restored 11,294 in the 60 s of a pause, and was still progressing |
 
-Both need a run on an idle machine. By the code, the first step fails if a batch waits 10 s for its first block: demoted segments then get one more
+[Later runs](long-tests-0.6.md) were on an idle machine. By the code, the first step fails if a batch waits 10 s for its first block: demoted segments then get one more
 batch only for each that ends ([bug 303](bug-303-saturated-disks-stop-repair.md)), and under the tests' ceiling of 1 byte a second none ends.
 That is [bug 850](bug-850-demoted-batches-under-a-rate-limit.md).

@@ -1,4 +1,4 @@
-"""A search over stripes reports a busy helper as a digest mismatch, so repairable segments count as unrecoverable (MON-2).
+"""A search over stripes reports a busy helper as a digest mismatch, so repairable segments count as unrecoverable.
 
 Three operators have wrong bytes with valid checksums in different stripes, so every stripe has five intact blocks.
 Helpers serve 4 batches at once. --control lets them serve 4,096.

@@ -68,4 +68,6 @@ def corrupt_stripes(cluster, name, stripes, position, pattern=POLYNOMIAL):
                     bin_index = 8 + extra_bin_count + stripe * (column_count + extra_bin_count)
                     offset = start + header_size + 64 * bin_index + position
                     file.seek(offset)
-                    file.write(bytes(old ^ mask for old, mask in zip(content[offset : offset + 9], pattern)))
+                    file.write(
+                        bytes(old ^ mask for old, mask in zip(content[offset : offset + 9], pattern, strict=False))
+                    )
