@@ -286,14 +286,20 @@ async fn completion_is_refused_if_its_part_loses_two_projections_before_the_comm
     assert!(error.to_string().contains(expected), "{error}");
 }
 
-/// Deletes "key" whenever the mutation checks its requester.
+/// Deletes "key" whenever the mutation checks its requester, up to `remaining_count` times.
 struct RequestBesideDeletions {
     client: Client,
     started_at: Instant,
+    remaining_count: Mutex<u32>,
 }
 
 impl Requester for RequestBesideDeletions {
     fn is_connected(&self) -> bool {
+        let mut remaining_count = self.remaining_count.lock().unwrap();
+        if *remaining_count == 0 {
+            return true;
+        }
+        *remaining_count -= 1;
         let client = self.client.clone();
         let deletion = tokio::spawn(async move {
             let keys = vec!["key".to_owned()];
@@ -330,6 +336,7 @@ async fn overtaken_completion_is_refused_and_keeps_its_upload() {
     let request = Arc::new(RequestBesideDeletions {
         client: client.clone(),
         started_at: Instant::now(),
+        remaining_count: Mutex::new(u32::MAX),
     });
     let result = run_for_requester(request, complete_upload()).await;
     assert!(
@@ -337,6 +344,26 @@ async fn overtaken_completion_is_refused_and_keeps_its_upload() {
         "{result:?}"
     );
     complete_upload().await.unwrap();
+    fixture.assert_content("key", b"part").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn completion_that_deletions_overtake_repeatedly_commits_before_its_deadline() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let (client, name) = (&fixture.client, build_name("key"));
+    let (attributes, tags) = (Default::default(), Vec::new());
+    let (upload, parts) = upload_part(client, &name).await;
+    let request = Arc::new(RequestBesideDeletions {
+        client: client.clone(),
+        started_at: Instant::now(),
+        remaining_count: Mutex::new(7),
+    });
+    let precondition = Precondition::None;
+    let completion =
+        client.complete_upload(&name, upload, &parts, &attributes, &tags, precondition);
+    let result = run_for_requester(request.clone(), completion).await;
+    result.unwrap();
+    assert_eq!(*request.remaining_count.lock().unwrap(), 0);
     fixture.assert_content("key", b"part").await;
 }
 

@@ -37,7 +37,7 @@ pub(crate) struct MutationOrdering {
     pub signature: Option<MutationSignature>,
     /// When the last byte of the request arrived. `None` without a requester.
     arrival: Option<Range<Instant>>,
-    /// Whether the attempt's position comes from the history, so that no later one is allowed.
+    /// Whether the attempt must take effect at a position that was known by the deadline.
     is_backdated: bool,
     /// False for tags and parts, whose records do not show whether a backdated mutation wrote them,
     /// for a deletion of several keys, which could be overtaken in only some of them, and for a
@@ -189,7 +189,7 @@ impl MutationOrdering {
     pub async fn recover_from_refusal(&mut self, client: &Client, refusal: Refusal) -> Result<()> {
         let is_first_attempt = self.order == MutationOrder::StartOrConflict;
         match refusal {
-            Refusal::Conflict if self.is_backdated => return Err(ClientError::OrderUnknown),
+            Refusal::Conflict if self.is_backdated => return self.advance_backdating(client).await,
             // The bucket may have been created after the backdated start.
             Refusal::NoSuchBucket if self.is_backdated && is_first_attempt => {
                 return Err(ClientError::OrderUnknown);
@@ -242,9 +242,19 @@ impl MutationOrdering {
         self.backdate_attempt(client, index)
     }
 
+    /// Prepares another backdated attempt, if a later index was known by the deadline.
+    async fn advance_backdating(&mut self, client: &Client) -> Result<()> {
+        if self.conflict_count >= MAX_CONFLICT_COUNT {
+            return Err(ClientError::OrderUnknown);
+        }
+        self.conflict_count += 1;
+        let index = self.read_latest_index(client).await?;
+        self.backdate_attempt(client, index)
+    }
+
     /// Makes the attempt supersede what precedes `index`, and fail if anything else has committed.
     fn backdate_attempt(&mut self, client: &Client, index: CommitIndex) -> Result<()> {
-        if index <= self.start.index {
+        if index <= self.get_position().index {
             return Err(ClientError::OrderUnknown);
         }
         self.set_backdated_index(client, index);
