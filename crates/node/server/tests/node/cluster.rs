@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::net::TcpListener;
 use std::ops::Range;
 use std::time::Duration;
+use tokio::net::TcpSocket;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
@@ -165,7 +166,10 @@ impl Cluster {
         configure: impl FnOnce(&mut NodeConfig),
     ) -> Node<'_> {
         let data_dir = self.directory.path().join(id.to_string());
-        let mut config = NodeConfig::new(data_dir, "127.0.0.1:0".parse().unwrap());
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_reuseaddr(true).unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        let mut config = NodeConfig::new(data_dir, socket.local_addr().unwrap());
         configure(&mut config);
         let credentials = self.pki.issue_credentials(Identity::Node(id));
         let endpoint = Endpoint::new(credentials, Executors::from_current_runtime()).unwrap();
@@ -176,15 +180,10 @@ impl Cluster {
             endpoint,
             process: None,
             simulated_disk: None,
+            _port_reservation: socket,
         };
         node.start_process();
         node.wait_for_report("the first report", |_| true).await;
-        // A restart uses the same port.
-        let address = self.catalog.get_state().map.nodes[&id]
-            .registration
-            .address
-            .clone();
-        node.config.listen_address = address.parse().unwrap();
         node
     }
 
@@ -225,6 +224,8 @@ pub struct Node<'a> {
     pub simulated_disk: Option<SimulatedDisk>,
     endpoint: Endpoint,
     process: Option<(ServiceContext, oneshot::Receiver<Result<(), NodeRunError>>)>,
+    /// Bound but not listening, so that no other socket gets the port while the node is stopped.
+    _port_reservation: TcpSocket,
 }
 
 impl Node<'_> {
@@ -232,7 +233,7 @@ impl Node<'_> {
     pub fn start_process(&mut self) {
         self.cluster
             .catalog
-            .update_state(|state| state.reports.remove(&self.id));
+            .update_state(|state| state.record_node_start(self.id));
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()
@@ -248,6 +249,9 @@ impl Node<'_> {
         std::thread::spawn(move || {
             let _mount = disk.map(|disk| disk.mount(&data_dir));
             let result = runtime.block_on(running);
+            if let Err(error) = &result {
+                eprintln!("the node with data_dir={data_dir:?} exited: {error}");
+            }
             drop(runtime);
             drop(sender.send(result));
         });
@@ -467,4 +471,14 @@ pub async fn finish_upload(
     drop(stream.send_bytes(&projection.blocks).await);
     drop(stream.send_message(&projection.digests).await);
     stream.receive_message().await.unwrap()
+}
+
+#[tokio::test]
+async fn port_of_a_stopped_node_stays_reserved() {
+    let cluster = Cluster::start();
+    let mut node = cluster.start_node(0, |_| {}).await;
+    node.stop_process().await;
+    let (socket, address) = (TcpSocket::new_v4().unwrap(), node.config.listen_address);
+    socket.bind(address).unwrap_err();
+    std::net::TcpStream::connect(address).unwrap_err();
 }

@@ -29,6 +29,7 @@ pub struct CatalogState {
     /// The next page that should have this segment omits it.
     pub omitted_segment: Option<SegmentId>,
     pub reports: BTreeMap<NodeId, NodeReport>,
+    start_counts: BTreeMap<NodeId, usize>,
     pub history_request_count: usize,
     pub registration_count: usize,
     pub listed_entry_count: usize,
@@ -37,6 +38,12 @@ pub struct CatalogState {
 impl CatalogState {
     pub fn get_index(&self) -> CommitIndex {
         CommitIndex(self.log.len() as u64)
+    }
+
+    /// Discards the reports of the node's previous process, including those still in transit.
+    pub fn record_node_start(&mut self, node: NodeId) {
+        self.reports.remove(&node);
+        *self.start_counts.entry(node).or_default() += 1;
     }
 
     /// Starts a new version of the map, and returns its index.
@@ -204,10 +211,15 @@ impl MockCatalog {
                 stream.send_message(&CatalogReply::Ok(history)).await
             }
             CatalogRequest::ReportNode => {
+                let start_count = self.get_state().start_counts[&node];
                 stream.send_message(&CatalogReply::Ok(())).await?;
                 loop {
                     let report = stream.receive_message().await?;
-                    self.update_state(|state| state.reports.insert(node, report));
+                    self.update_state(|state| {
+                        if state.start_counts[&node] == start_count {
+                            state.reports.insert(node, report);
+                        }
+                    });
                 }
             }
             CatalogRequest::WatchCluster { .. } => self.send_maps(stream).await,
