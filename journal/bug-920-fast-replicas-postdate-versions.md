@@ -4,4 +4,6 @@
 
 **Cause.** Two replicas set the lower bound against the gateway, its client and three replicas.
 
-**Result.** That fix was undone. No test was kept.
+**Result.** That fix was undone.
+
+**Test.** `two_fast_replicas_date_no_version_after_the_wall_clock`.

@@ -4,4 +4,5 @@
 
 **Cause.** The comparison ends when the replica that answers agrees with the gateway.
 
-**Result.** The correction was undone, so this is a part of bug 822 again.
+**Result.** The correction was undone. The refusal that replaces it asks every replica, so two slow ones do not disable it
+(`write_is_refused_only_if_its_signer_and_most_replicas_are_ahead`).

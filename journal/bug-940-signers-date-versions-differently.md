@@ -4,4 +4,6 @@
 
 **Cause.** A presigned upload got the gateway's date, and the mirror's copy that of the replicas.
 
-**Result.** Both fixes were undone, and the tester's script passes. No test was kept.
+**Result.** Both fixes were undone. The gateway now refuses the write of the client with the correct clock.
+
+**Test.** `test_slow_gateway_dates_the_writes_of_all_signers_in_their_order` fails with the second fix.

@@ -4,4 +4,6 @@
 
 **Cause.** Only the version's date was corrected.
 
-**Result.** Both fixes were undone, and the tester's script passes. No test was kept.
+**Result.** Both fixes were undone. The gateway now refuses the write of the client with the correct clock.
+
+**Test.** `test_slow_gateway_dates_no_version_after_its_responses` fails with either fix.

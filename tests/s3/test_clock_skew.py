@@ -4,7 +4,7 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from email.utils import formatdate
+from email.utils import formatdate, parsedate_to_datetime
 
 import pytest
 
@@ -12,6 +12,10 @@ from cluster import expect_error, run_command, start_cluster, wait_until
 from test_queued_writes import create_earlier_client
 
 pytestmark = pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
+
+KNOWN_ISSUE = pytest.mark.xfail(reason="known issue", raises=AssertionError)
+CLOCK_LAG_S = 600
+SIGNERS = ["correct", "slow", "presigned"]
 
 
 def add_faketime(process, *settings):
@@ -38,20 +42,68 @@ def test_fast_gateway_dates_no_version_in_the_future():
             assert started_at - 2 < modified_at < started_at + 300
 
 
-@pytest.mark.xfail(reason="known issue", raises=AssertionError)
-def test_slow_gateway_dates_no_version_in_the_past():
-    with start_cluster() as cluster:
-        gateway, bucket = cluster.get_gateway(), cluster.create_bucket()
+@pytest.fixture(scope="module")
+def slow_cluster():
+    """A cluster whose gateway 1 has a clock that is CLOCK_LAG_S slow."""
+    with start_cluster("--gateways", 2) as cluster:
+        gateway = cluster.get_gateway(1)
         cluster.stop_process(gateway)
-        cluster.start_process(add_faketime(gateway, "FAKETIME=-600"))
-        client, started_at = cluster.create_client(), time.time()
-        client.put_object(Bucket=bucket, Key="report", Body=b"scan")
-        modified_at = client.head_object(Bucket=bucket, Key="report")["LastModified"].timestamp()
-        # The error is at most the duration of the clock query, whose longest timeout is 8 s.
-        assert started_at - 10 < modified_at <= time.time()
+        cluster.start_process(add_faketime(gateway, f"FAKETIME=-{CLOCK_LAG_S}"))
+        yield cluster
 
 
-@pytest.mark.xfail(reason="known issue", raises=AssertionError)
+def put_through_slow_gateway(cluster, bucket, signer):
+    """Write the key `signer`, and return the response."""
+    client = create_earlier_client(cluster, CLOCK_LAG_S if signer == "slow" else 0)
+    if signer != "presigned":
+        return client.send_signed("PUT", f"/{bucket}/{signer}")
+    url = cluster.create_client(1).generate_presigned_url("put_object", {"Bucket": bucket, "Key": signer})
+    return client.send_url("PUT", url)
+
+
+def parse_date_header(response, name):
+    return parsedate_to_datetime(response.headers[name]).timestamp()
+
+
+@pytest.mark.parametrize(
+    "signer", ["correct", pytest.param("slow", marks=KNOWN_ISSUE), pytest.param("presigned", marks=KNOWN_ISSUE)]
+)
+def test_slow_gateway_dates_no_version_in_the_past(slow_cluster, signer):
+    bucket, started_at = slow_cluster.create_bucket(), time.time()
+    write = put_through_slow_gateway(slow_cluster, bucket, signer)
+    read = create_earlier_client(slow_cluster, 0).send_signed("GET", f"/{bucket}/{signer}")
+    if write.status == 200:
+        assert started_at - 10 < parse_date_header(read, "last-modified") <= time.time()
+    else:
+        assert (write.status, read.status) == (503, 404)
+        assert b"clock is over 3000 ms behind" in write.body
+
+
+def test_client_that_shares_a_slow_clock_gets_no_date_after_that_clock(slow_cluster):
+    bucket = slow_cluster.create_bucket()
+    assert put_through_slow_gateway(slow_cluster, bucket, "slow").status == 200
+    modified_at = slow_cluster.create_client(1).head_object(Bucket=bucket, Key="slow")["LastModified"]
+    assert modified_at.timestamp() <= time.time() - CLOCK_LAG_S
+
+
+def test_slow_gateway_dates_the_writes_of_all_signers_in_their_order(slow_cluster):
+    bucket, client = slow_cluster.create_bucket(), slow_cluster.create_client(1)
+    keys = [signer for signer in SIGNERS if put_through_slow_gateway(slow_cluster, bucket, signer).status == 200]
+    dates = [client.head_object(Bucket=bucket, Key=key)["LastModified"] for key in keys]
+    assert len(dates) >= 2
+    assert dates == sorted(dates)
+
+
+@pytest.mark.parametrize("signer", SIGNERS)
+def test_slow_gateway_dates_no_version_after_its_responses(slow_cluster, signer):
+    bucket = slow_cluster.create_bucket()
+    write = put_through_slow_gateway(slow_cluster, bucket, signer)
+    read = create_earlier_client(slow_cluster, 0).send_signed("GET", f"/{bucket}/{signer}")
+    if (write.status, read.status) != (503, 404):
+        assert parse_date_header(read, "last-modified") <= parse_date_header(read, "date")
+
+
+@KNOWN_ISSUE
 def test_client_overwrites_after_a_clock_correction_beside_a_wrong_gateway_clock():
     with start_cluster("--gateways", 2) as cluster:
         gateway, path = cluster.get_gateway(1), f"/{cluster.create_bucket()}/key"

@@ -110,6 +110,9 @@ pub struct PositionResponse {
     /// The replica's wall clock, or the catalog's time if that is later. `None` before release 0.5.0.
     #[n(2)]
     pub unix_ms: Option<u64>,
+    /// The replica's wall clock alone. `None` from a release before 0.6.0.
+    #[n(3)]
+    pub wall_clock_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

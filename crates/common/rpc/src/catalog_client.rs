@@ -109,6 +109,22 @@ impl CatalogClient {
         decode_outcome::<Q>(self.send_idempotent(route, &request).await?.0)
     }
 
+    /// Makes one attempt on `host`, without a timeout of its own.
+    pub async fn run_query_on_host<Q: TypedQuery>(
+        &self,
+        host: CatalogHostId,
+        query: Q,
+    ) -> Result<Q::Response, CatalogError> {
+        let build_error = |cause: &dyn std::fmt::Display| CatalogError::Unavailable {
+            reason: format!("catalog {host}: {cause}"),
+        };
+        let address = self.router.lock().get_address(host);
+        let address = address.ok_or_else(|| build_error(&"its address is unknown"))?;
+        let request = CatalogRequest::Query(query.into(), self.get_fence());
+        let result = (self.run_attempt(host, &address, &request, &AtomicUsize::new(0))).await;
+        decode_outcome::<Q>(result.map_err(|error| build_error(&error))?.0)
+    }
+
     /// Returns the responses of two replicas, for a decision that one corrupt disk must not make.
     /// A catalog with a single host answers both.
     pub async fn run_query_twice<Q: TypedQuery>(

@@ -11,6 +11,7 @@ use crate::metrics::ClientMetrics;
 use crate::objects::{ManifestCache, create_manifest_cache};
 use crate::positions::PositionHistory;
 use crate::read::HedgeBudget;
+use crate::slow_clock::SlowClockCheck;
 use crate::{ClientConfig, ClientError, Result};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -53,6 +54,7 @@ pub(crate) struct ClientState {
     pub monitor: NodeMonitor,
     pub leases: Arc<LeaseManager>,
     pub positions: Arc<PositionHistory>,
+    pub slow_clock_check: SlowClockCheck,
     pub manifests: ManifestCache,
     pub lookup_limiter: LookupLimiter,
     pub hedge_budget: parking_lot::Mutex<HedgeBudget>,
@@ -146,6 +148,7 @@ impl Client {
             monitor: NodeMonitor::new(view.clone(), config.silence_timeout, shutdown.clone()),
             leases: Arc::new(LeaseManager::new(view, hospital, positions.clone())),
             positions,
+            slow_clock_check: SlowClockCheck::default(),
             lookup_limiter: LookupLimiter::default(),
             manifests: create_manifest_cache(config.manifest_cache_bytes),
             hedge_budget: Default::default(),

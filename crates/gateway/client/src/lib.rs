@@ -22,6 +22,7 @@ mod ordering;
 mod positions;
 mod read;
 mod requester;
+mod slow_clock;
 #[cfg(test)]
 mod test_support;
 mod write;

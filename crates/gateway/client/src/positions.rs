@@ -257,6 +257,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn two_fast_replicas_date_no_version_after_the_wall_clock() {
+        let history = PositionHistory::default();
+        set_replica_time(&history, read_wall_clock_ms() + 600_000).await;
+        assert!(history.read_modified_unix_ms() <= read_wall_clock_ms());
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn index_is_recent_only_if_a_later_query_returned_a_smaller_one() {
         let (history, started_at) = (PositionHistory::default(), Instant::now());
         for index in [5, 5, 6, 6] {

@@ -1,5 +1,6 @@
 //! The party that waits for a mutation, such as the gateway's HTTP client (I11).
 
+use crate::slow_clock::ClockSample;
 use crate::{ClientError, Result};
 use coravel_protocol::command::{MutationSignature, SignatureDate};
 use coravel_runtime::read_wall_clock_ms;
@@ -46,6 +47,15 @@ pub fn run_with_signed_header<F: Future>(
     future: F,
 ) -> impl Future<Output = F::Output> {
     SIGNED_HEADER.scope(header, future)
+}
+
+/// Must be called on the task that started the mutation.
+pub(crate) fn get_signer_clock() -> Option<ClockSample> {
+    let header = SIGNED_HEADER.try_get().ok()??;
+    Some(ClockSample {
+        unix_ms: header.date.unix_s.saturating_mul(1000),
+        received_at: header.received_at,
+    })
 }
 
 /// Must be called on the task that started the mutation, after its last byte has been read. The

@@ -172,7 +172,8 @@ pub async fn run_query(
 /// The state machine reads no clock, so its response has only the time of its last command.
 fn add_wall_clock(bytes: &[u8]) -> ByteVec {
     let mut response = GetPosition::decode_response(bytes).expect("this process encoded it");
-    response.unix_ms = response.unix_ms.max(Some(read_wall_clock_ms()));
+    response.wall_clock_ms = Some(read_wall_clock_ms());
+    response.unix_ms = response.unix_ms.max(response.wall_clock_ms);
     GetPosition::encode_response(&response)
 }
 

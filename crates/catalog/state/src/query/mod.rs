@@ -37,6 +37,7 @@ impl View {
                         position,
                         map_version,
                         unix_ms: self.state.unix_ms,
+                        wall_clock_ms: None,
                     },
                 )
             }

@@ -6,7 +6,7 @@ use crate::admission::{Direction, TransferPermit};
 use crate::lease::WriteLease;
 use crate::ordering::{MutationOrdering, MutationStart};
 use crate::positions::SAMPLING_INTERVAL;
-use crate::requester::check_requester;
+use crate::requester::{check_requester, get_signer_clock};
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, ObjectName};
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole};
@@ -251,7 +251,17 @@ impl VersionSegments {
     }
 
     pub async fn update_modified_time(&mut self) -> Result<()> {
-        let catalog = self.client.0.monitor.get_view().get_catalog();
+        let view = self.client.0.monitor.get_view();
+        if let Some(signer) = get_signer_clock() {
+            Box::pin(
+                self.client
+                    .0
+                    .slow_clock_check
+                    .check_wall_clock(view, signer),
+            )
+            .await?;
+        }
+        let catalog = view.get_catalog();
         self.client.0.positions.require_clock_check(catalog).await?;
         self.template.modified_unix_ms = self.client.0.positions.read_modified_unix_ms();
         Ok(())

@@ -120,6 +120,7 @@ impl CatalogState {
                 let map_version = self.map.version;
                 GetPosition::encode_response(&PositionResponse {
                     unix_ms: None,
+                    wall_clock_ms: None,
                     position,
                     map_version,
                 })
