@@ -21,7 +21,9 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
+use workload::MAX_LAST_BYTE_DELAY;
 
 /// An ETag without quotes, which identifies a body. `None` is an absent key.
 pub type Version = Option<String>;
@@ -100,28 +102,51 @@ impl Event {
     }
 }
 
+/// The gateway's tolerance, less the resolution of the kernel's arrival times.
+pub const MIN_STALL_US: i64 = 90_000;
+
+/// The causes of I11's refusal that lie outside the code under test.
+#[derive(Debug, Default)]
+pub struct RefusalCauses {
+    /// The intervals in which the test machine's CPU or disk stalled, by an independent measurement.
+    pub machine_stalls: Vec<Range<i64>>,
+    /// A gateway before 0.6.0 can refuse a write that two others overtake, without any stall.
+    pub has_old_gateways: bool,
+}
+
 /// Returns a request that failed although the cluster should have served it.
 ///
 /// I11 refuses a write of a contended key if the gateway or the catalog stalls for 100 ms at its
-/// arrival, which a busy machine can cause. That refusal is accepted for 1 in 100 writes, and only if
-/// the write, or an overlapping one of its key, took that long.
-pub fn find_failure(events: &[Event]) -> Option<&Event> {
-    /// The gateway's tolerance, less the resolution of the kernel's arrival times.
-    const MIN_STALL_US: i64 = 90_000;
+/// arrival. That refusal is accepted for a write that met a stall of the machine. Otherwise it is
+/// accepted for 1 in 100 writes, and only if the write, or an overlapping one of its key, took that
+/// long, or if `has_old_gateways` explains it.
+pub fn find_failure<'a>(events: &'a [Event], causes: &RefusalCauses) -> Option<&'a Event> {
     let is_write = |event: &&Event| matches!(event.action, Action::Write { .. });
-    let is_explained = |event: &&Event| {
-        let is_overlapping_stall = |other: &Event| {
+    let is_order_refusal = |event: &Event| {
+        is_write(&event) && event.detail.ends_with("another write may have followed it")
+    };
+    let has_met_machine_stall = |event: &Event| {
+        // The event of a slow PUT starts at its last byte, and a gateway attributes a stall to the
+        // requests that arrive within its tolerance after it.
+        let start_us = event.start_us - MAX_LAST_BYTE_DELAY.as_micros() as i64 - MIN_STALL_US;
+        (causes.machine_stalls.iter()).any(|it| it.start <= event.end_us && start_us <= it.end)
+    };
+    let is_explained = |event: &Event| {
+        // Includes `event`.
+        let overlapping_writes = Vec::from_iter(events.iter().filter(is_write).filter(|other| {
             other.key == event.key
-                && other.end_us - other.start_us >= MIN_STALL_US
                 && other.start_us <= event.end_us
                 && event.start_us <= other.end_us
-        };
-        is_write(event)
-            && event.detail.ends_with("another write may have followed it")
-            && events.iter().filter(is_write).any(is_overlapping_stall)
+        }));
+        is_order_refusal(event)
+            && ((overlapping_writes.iter()).any(|it| it.end_us - it.start_us >= MIN_STALL_US)
+                || causes.has_old_gateways && overlapping_writes.len() >= 3)
     };
     let max_refusal_count = events.iter().filter(is_write).count() / 100;
-    let failures = || events.iter().filter(|event| event.is_unavailable());
+    let failures = || {
+        let failures = events.iter().filter(|event| event.is_unavailable());
+        failures.filter(|event| !(is_order_refusal(event) && has_met_machine_stall(event)))
+    };
     (failures().find(|event| !is_explained(event))).or_else(|| failures().nth(max_refusal_count))
 }
 

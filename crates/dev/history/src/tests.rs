@@ -225,6 +225,34 @@ fn only_rare_refusals_during_a_stall_are_no_failure() {
         (vec![build_refusal(0, 1, "HTTP 503")], true),
     ] {
         let events = [&acknowledged[..], &refusals].concat();
-        assert_eq!(find_failure(&events).is_some(), is_failure, "{refusals:?}");
+        let failure = find_failure(&events, &RefusalCauses::default());
+        assert_eq!(failure.is_some(), is_failure, "{refusals:?}");
+    }
+
+    let mut causes = RefusalCauses::default();
+    causes.machine_stalls.push(1_000_000..1_200_000);
+    for (start_us, detail, is_failure) in [
+        (990_000, ORDER_UNKNOWN, true),
+        (1_000_000, ORDER_UNKNOWN, false),
+        (1_000_000, "HTTP 503", true),
+        (1_600_000, ORDER_UNKNOWN, false),
+        (1_700_000, ORDER_UNKNOWN, true),
+    ] {
+        let events = [build_refusal(start_us, start_us + 1, detail)];
+        assert_eq!(
+            find_failure(&events, &causes).is_some(),
+            is_failure,
+            "{events:?}"
+        );
+    }
+
+    for (has_old_gateways, overlap_count, is_failure) in
+        [(true, 2, false), (true, 1, true), (false, 2, true)]
+    {
+        causes.has_old_gateways = has_old_gateways;
+        let overlapping = vec![build_write(Acknowledged, 200_000, 200_001, ""); overlap_count];
+        let refusals = [build_refusal(200_000, 200_001, ORDER_UNKNOWN)];
+        let events = [&acknowledged[..], &overlapping, &refusals].concat();
+        assert_eq!(find_failure(&events, &causes).is_some(), is_failure);
     }
 }

@@ -22,7 +22,7 @@ const HOT_KEY_LIFETIME_US: i64 = 10_000_000;
 /// Shorter bodies could be equal by chance.
 const MIN_UNIQUE_SIZE: usize = 16;
 /// Long enough for other clients to write the same key.
-const MAX_LAST_BYTE_DELAY: Duration = Duration::from_millis(400);
+pub(crate) const MAX_LAST_BYTE_DELAY: Duration = Duration::from_millis(400);
 const TWO_PART_SIZE: usize = (5 << 20) + 1000;
 
 #[derive(Clone, Debug)]

@@ -10,6 +10,7 @@ mod histories;
 mod membership;
 mod reads;
 mod resources;
+mod stall_probe;
 mod status;
 mod support;
 mod upgrades;

@@ -1,10 +1,11 @@
 //! Helpers that several test modules share.
 
+use crate::stall_probe::StallProbe;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coravel_cluster_tests::disk::list_projections;
 use coravel_cluster_tests::history::{
-    Recorder, Workload, WorkloadOptions, check_history, find_failure,
+    Recorder, RefusalCauses, Workload, WorkloadOptions, check_history, find_failure,
 };
 use coravel_cluster_tests::{Objects, SEGMENT_SIZE, STRIPE_SIZE, TestCluster};
 use coravel_protocol::status::{ClusterStatus, NodeStatus, OperatorStatus};
@@ -76,24 +77,44 @@ pub async fn check_absence(cluster: &TestCluster, key: &str) -> Result<()> {
 
 /// The history workload, for a change that must not fail any request.
 pub struct Load {
-    recorder: Arc<Recorder>,
-    workload: Workload,
+    pub recorder: Arc<Recorder>,
+    pub workload: Workload,
+    stall_probe: Option<StallProbe>,
 }
 
 impl Load {
     pub fn start(cluster: &TestCluster) -> Self {
         let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
+        let stall_probe = Some(StallProbe::start(recorder.clone()));
         let workload = Workload::start(recorder.clone(), &WorkloadOptions::new(1));
-        Self { recorder, workload }
+        Self {
+            recorder,
+            workload,
+            stall_probe,
+        }
     }
 
-    pub async fn stop_and_check(self, cluster: &TestCluster) -> Result<()> {
+    /// Checks that no request has failed so far. May be called once.
+    pub fn check_availability(&mut self, has_old_gateways: bool) -> Result<()> {
+        let events = self.recorder.list_events();
+        let stall_probe = self.stall_probe.take().context("the probe has ended")?;
+        let causes = RefusalCauses {
+            machine_stalls: stall_probe.collect_stalls()?,
+            has_old_gateways,
+        };
+        let failure = find_failure(&events, &causes);
+        ensure!(
+            failure.is_none(),
+            "a request failed: {failure:?}, with {causes:?}"
+        );
+        Ok(())
+    }
+
+    pub async fn stop_and_check(mut self, cluster: &TestCluster) -> Result<()> {
         self.workload.stop_clients().await;
         let keys = self.workload.read_all_keys().await?;
-        let events = self.recorder.list_events();
-        assert_eq!(check_history(&events), []);
-        let failure = find_failure(&events);
-        ensure!(failure.is_none(), "a request failed: {failure:?}");
+        assert_eq!(check_history(&self.recorder.list_events()), []);
+        self.check_availability(false)?;
         cluster.wait_until_repaired().await?;
         cluster.verify_objects(&keys).await
     }

@@ -2,9 +2,7 @@
 
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
-use coravel_cluster_tests::history::{
-    Recorder, Workload, WorkloadOptions, check_history, find_failure,
-};
+use coravel_cluster_tests::history::check_history;
 use coravel_cluster_tests::{Release, TestCluster, TestOptions, wait_until};
 use coravel_devcluster::Role;
 use coravel_protocol::catalog::CatalogReply;
@@ -13,7 +11,6 @@ use coravel_protocol::node::NodeReply;
 use coravel_rpc::CatalogClient;
 use coravel_runtime::Executors;
 use coravel_types::{CatalogIncarnation, FeatureLevel};
-use std::sync::Arc;
 
 const FINALIZE: [&str; 2] = ["upgrade", "finalize"];
 
@@ -48,8 +45,7 @@ fn connect_as_gateway(cluster: &TestCluster) -> Result<CatalogClient> {
 async fn cluster_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Result<()> {
     let mut cluster = start_old_cluster().await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
-    let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
-    let workload = Workload::start(recorder.clone(), &WorkloadOptions::new(1));
+    let mut load = Load::start(&cluster);
     let [replicas, nodes, gateways] = Role::ALL.map(|role| cluster.list_names(role));
 
     cluster
@@ -60,9 +56,7 @@ async fn cluster_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Resu
         .install_release(&nodes[3..], Release::Current)
         .await?;
     check_blockers(&cluster, &gateways).await?;
-    let events = recorder.list_events();
-    let failure = find_failure(&events);
-    ensure!(failure.is_none(), "a request failed: {failure:?}");
+    load.check_availability(true)?;
     // The workload has no load balancer, so the requests to a stopped gateway fail.
     cluster.install_release(&gateways, Release::Current).await?;
 
@@ -111,21 +105,17 @@ async fn cluster_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Resu
         it.processes.health_report_count == process_count
     }))
     .await?;
-    rebuild_and_check_history(&mut cluster, &workload, &recorder).await?;
+    rebuild_and_check_history(&mut cluster, &load).await?;
     finish_with_objects(cluster, &objects).await
 }
 
-async fn rebuild_and_check_history(
-    cluster: &mut TestCluster,
-    workload: &Workload,
-    recorder: &Recorder,
-) -> Result<()> {
+async fn rebuild_and_check_history(cluster: &mut TestCluster, load: &Load) -> Result<()> {
     cluster.wipe_processes(&cluster.list_node_names("op1")?)?;
     cluster.replace_operator("op1", "op6").await?;
 
-    workload.stop_clients().await;
-    let keys = workload.read_all_keys().await?;
-    assert_eq!(check_history(&recorder.list_events()), []);
+    load.workload.stop_clients().await;
+    let keys = load.workload.read_all_keys().await?;
+    assert_eq!(check_history(&load.recorder.list_events()), []);
     cluster.wait_until_repaired().await?;
     cluster.verify_objects(&keys).await?;
     Ok(())
@@ -150,17 +140,14 @@ async fn check_upgrade_under_load(old_release: Release, expected_levels: &str) -
     let options = TestOptions::default().with_gateways(2);
     let mut cluster = TestCluster::start(&options.with_release(old_release)).await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
-    let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
-    let workload = Workload::start(recorder.clone(), &WorkloadOptions::new(1));
+    let mut load = Load::start(&cluster);
     let [replicas, nodes, gateways] = Role::ALL.map(|role| cluster.list_names(role));
 
     for names in [&nodes[..3], &replicas, &nodes[3..]] {
         cluster.install_release(names, Release::Current).await?;
     }
     check_blockers(&cluster, &gateways).await?;
-    let events = recorder.list_events();
-    let failure = find_failure(&events);
-    ensure!(failure.is_none(), "a request failed: {failure:?}");
+    load.check_availability(true)?;
     // The workload has no load balancer, so the requests to a stopped gateway fail.
     cluster.install_release(&gateways, Release::Current).await?;
 
@@ -170,7 +157,7 @@ async fn check_upgrade_under_load(old_release: Release, expected_levels: &str) -
     }
     let text = cluster.run_command(&FINALIZE).await?;
     assert!(text.contains(expected_levels), "{text}");
-    rebuild_and_check_history(&mut cluster, &workload, &recorder).await?;
+    rebuild_and_check_history(&mut cluster, &load).await?;
     finish_with_objects(cluster, &objects).await
 }
 
