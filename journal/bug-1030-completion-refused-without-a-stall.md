@@ -26,3 +26,6 @@ the fix, one pause of 250 ms of the test and its cluster still failed 32 of 60 r
   within the same limit of 1 in 100.
 
 With the new check, 40 of 40 paused runs passed, and 494d39c still failed 2 of 40 unpaused ones on a quieter machine.
+
+At load averages over 100, most runs exceeded the limit, because completions then take over 100 ms. `scripts/test` therefore
+runs one test per three cores, where it ran one per core. No test's own limits, workload or seed changed.
