@@ -4,8 +4,15 @@
 
 **Cause.** A version is dated at its commit, which follows the edit. According to quotations of its user guide, Amazon S3 uses the upload's creation.
 
-**Open;** no change was tried. For an overwrite no date is safe: it must precede an edit during the upload, and follow every read of the previous version
-during it, or [bug 822](bug-822-slow-gateway-backdates-overwrite.md) returns without any fault. A new key could have the earlier date, but a job that copies
-what is newer than its last run would then miss the whole object, although no file changed.
+**Attempt, not kept.** A build that dated a completion by its upload's creation passed the tester's script. Without any fault or edit, it gave three wrong answers
+that the present date does not give:
 
-**Expected failure:** `test_multipart_object_is_dated_before_an_edit_during_its_upload`.
+- `aws s3 sync` between buckets ran during an overwrite's upload and again after it, and the mirror kept the old version.
+- `If-Modified-Since` with a `Date` from during the upload got 304, for an overwritten and for a new key.
+- `rclone lsf --use-server-modtime --max-age`, with the time of a run during the upload, listed neither object.
+
+**Open: no date is correct.** The next sync of the file needs a date before the edit. The mirror and the incremental job need one after their last run. Both read the same listing,
+and the edit can precede that run. The last two results also exclude an earlier date for new keys only. The gateway cannot refuse the upload instead,
+because its requests are the same with and without the edit.
+
+**Expected failure:** `test_multipart_object_is_dated_before_an_edit_during_its_upload`. `test_multipart_object_is_dated_after_a_listing_that_lacked_it` fails with the attempt.

@@ -171,3 +171,14 @@ def test_multipart_object_is_dated_before_an_edit_during_its_upload(s3, bucket):
     time.sleep(1.1)
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
     assert s3.head_object(**name)["LastModified"].timestamp() <= edited_at
+
+
+def test_multipart_object_is_dated_after_a_listing_that_lacked_it(s3, bucket):
+    name = {"Bucket": bucket, "Key": "key"}
+    upload = {**name, "UploadId": s3.create_multipart_upload(**name)["UploadId"]}
+    etag = s3.upload_part(**upload, PartNumber=1, Body=b"scan")["ETag"]
+    time.sleep(1.1)
+    listed_at = int(time.time())
+    assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+    assert s3.head_object(**name)["LastModified"].timestamp() >= listed_at
