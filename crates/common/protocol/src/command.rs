@@ -15,6 +15,8 @@ use std::collections::BTreeSet;
 
 /// The most segments in one `Command::AbandonSegments`.
 pub const MAX_ABANDONED_SEGMENT_COUNT: usize = 1000;
+/// With the leader's batch size, this keeps every log entry below the transport's message limit.
+pub const MAX_COMMAND_BYTES: usize = 24 << 20;
 
 /// Every command can be retried: it is idempotent or carries a request ID.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

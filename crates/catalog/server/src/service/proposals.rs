@@ -7,6 +7,7 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::types::CommandBatch;
 use coravel_catalog_state::LogCommand;
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
+use coravel_protocol::command::MAX_COMMAND_BYTES;
 use openraft::errors::{ClientWriteError, RaftError};
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,8 +19,6 @@ const MAX_QUEUED_COUNT: usize = 16_384;
 const MAX_PENDING_BYTES: u32 = 128 << 20;
 /// An entry takes no more commands once it has this size.
 const BATCH_SIZE_BYTES: usize = 512 << 10;
-/// With the batch size, this keeps every entry below the transport's message limit.
-pub const MAX_COMMAND_BYTES: usize = 24 << 20;
 /// While this many entries are uncommitted, commands accumulate for the next one.
 const MAX_PENDING_ENTRY_COUNT: usize = 2;
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);

@@ -23,6 +23,8 @@ const CONFIRMATION_DELAYS: [Duration; 4] = [
     Duration::from_millis(400),
     Duration::from_millis(1500),
 ];
+/// With more segments, six acknowledgements of each can exceed the catalog's `MAX_COMMAND_BYTES`.
+const MAX_UNTRUNCATED_SEGMENT_COUNT: usize = 100_000;
 
 /// For each node, the segments to ask about, with their indexes in the caller's list.
 type StatRequests = BTreeMap<SlotNode, Vec<(usize, SegmentId)>>;
@@ -33,6 +35,14 @@ struct StatReply {
     segment_index: usize,
     /// `None` if the node does not store the projection.
     acknowledgement: Option<Acknowledgement>,
+}
+
+fn truncate_acknowledgements(segments: &mut [ConfirmedSegment]) {
+    if segments.len() > MAX_UNTRUNCATED_SEGMENT_COUNT {
+        for (_, acknowledgements) in segments {
+            acknowledgements.truncate(WRITE_QUORUM);
+        }
+    }
 }
 
 impl Client {
@@ -145,6 +155,7 @@ impl Client {
                 unconfirmed_count -= usize::from(slots.count_slots() == WRITE_QUORUM);
             }
         }
+        truncate_acknowledgements(segments);
         Ok(unconfirmed_count == 0)
     }
 
@@ -186,5 +197,54 @@ impl Client {
             acknowledgement: is_stored.then_some(acknowledgement),
         };
         batch.iter().zip(is_stored).map(build_reply).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::build_node;
+    use coravel_protocol::command::MAX_COMMAND_BYTES;
+    use coravel_types::tagged::encode_value;
+    use coravel_types::{
+        Digest, DiskIncarnation, Geometry, MAX_SEGMENTS_PER_OBJECT, SLOT_COUNT, SegmentDescriptor,
+    };
+
+    #[test]
+    fn largest_completion_fits_in_a_command_with_any_node_ids() {
+        // Exceeds 10,000 part versions of 21 bytes, and attributes and tags of 64 KiB each.
+        const OTHER_FIELD_BYTES: usize = 384 << 10;
+        let segment = ManifestSegment {
+            descriptor: SegmentDescriptor {
+                id: SegmentId::from_bytes([0; _]),
+                geometry: Geometry::try_from([2048, 1024, 2048, 2048]).unwrap(),
+                digest_root: Digest([0; _]),
+            },
+            data_size: u32::MAX,
+        };
+        // The ID of an operator that has replaced another one is a hash.
+        for node in [
+            build_node(5, 256),
+            build_node(99_999_999, 255),
+            build_node(99_999_999, 256),
+            build_node(u32::MAX, u32::MAX),
+        ] {
+            let disk_incarnation = DiskIncarnation(u64::MAX);
+            let acknowledgements = vec![
+                Acknowledgement {
+                    node,
+                    disk_incarnation
+                };
+                SLOT_COUNT
+            ];
+            for segment_count in [MAX_UNTRUNCATED_SEGMENT_COUNT, MAX_SEGMENTS_PER_OBJECT] {
+                let mut confirmed = vec![(segment, acknowledgements.clone()); segment_count];
+                truncate_acknowledgements(&mut confirmed);
+                assert!(confirmed.iter().all(|it| it.1.len() >= WRITE_QUORUM));
+                let manifest_fields: (Vec<_>, Vec<_>) = confirmed.into_iter().unzip();
+                let size = encode_value(&manifest_fields).len() + OTHER_FIELD_BYTES;
+                assert!(size <= MAX_COMMAND_BYTES, "{size} bytes with node {node}");
+            }
+        }
     }
 }
