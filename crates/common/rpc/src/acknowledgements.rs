@@ -13,18 +13,32 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// After a slower write of the record, no mutation waits until that write ends.
 const WRITE_TIMEOUT: Duration = Duration::from_millis(100);
 /// Likewise for its fsync.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
+const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 struct PositionList {
     /// The greatest position of each branch, oldest first.
     positions: Vec<BranchPosition>,
     version: u64,
+}
+
+impl PositionList {
+    fn add_position(&mut self, position: BranchPosition) {
+        let get_key = |it: &BranchPosition| (it.incarnation, it.branch);
+        let positions = &mut self.positions;
+        match (positions.iter_mut()).find(|it| get_key(it) == get_key(&position)) {
+            Some(known) => known.index = known.index.max(position.index),
+            None => positions.push(position),
+        }
+        positions.drain(..positions.len().saturating_sub(MAX_POSITION_COUNT));
+        self.version += 1;
+    }
 }
 
 #[derive(Default)]
@@ -80,17 +94,20 @@ impl Acknowledgements {
     fn add_position(&self, position: BranchPosition) -> u64 {
         let mut version = 0;
         self.list.send_modify(|list| {
-            let get_key = |it: &BranchPosition| (it.incarnation, it.branch);
-            let positions = &mut list.positions;
-            match (positions.iter_mut()).find(|it| get_key(it) == get_key(&position)) {
-                Some(known) => known.index = known.index.max(position.index),
-                None => positions.push(position),
-            }
-            positions.drain(..positions.len().saturating_sub(MAX_POSITION_COUNT));
-            list.version += 1;
+            list.add_position(position);
             version = list.version;
         });
         version
+    }
+
+    /// Inserts `positions` before those of this run, so that they are the first to be dropped.
+    fn add_earlier_positions(&self, positions: Vec<BranchPosition>) {
+        self.list.send_modify(|list| {
+            let later = std::mem::take(&mut list.positions);
+            for position in positions.into_iter().chain(later) {
+                list.add_position(position);
+            }
+        });
     }
 
     /// Keeps only the last of the `included` positions of each incarnation, which implies the others.
@@ -106,7 +123,7 @@ impl Acknowledgements {
     }
 
     /// Adds the positions of the record at `path`, and returns a future that keeps it current and
-    /// never ends. Call it before the first mutation.
+    /// never ends. Earlier mutations have not waited for the record.
     pub async fn open_record(
         self: Arc<Self>,
         path: PathBuf,
@@ -121,9 +138,7 @@ impl Acknowledgements {
             [] => Vec::new(),
             payload => decode_value(payload).map_err(io::Error::other)?,
         };
-        for position in positions {
-            self.add_position(position);
-        }
+        self.add_earlier_positions(positions);
         self.has_record.store(true, Ordering::Release);
         let version = Some(self.list.borrow().version);
         self.written_version.send_replace(version);
@@ -132,6 +147,17 @@ impl Acknowledgements {
         Ok(async move {
             tokio::join!(self.write_changes(&record), self.sync_changes(&record));
         })
+    }
+
+    /// Repeats a failed `open_record` until it succeeds, and keeps the record current. Never returns.
+    pub async fn retry_open_record(self: Arc<Self>, path: PathBuf) {
+        loop {
+            sleep(OPEN_RETRY_DELAY).await;
+            if let Ok(writer) = self.clone().open_record(path.clone()).await {
+                tracing::info!(?path, "opened the record of acknowledged mutations");
+                writer.await;
+            }
+        }
     }
 
     async fn write_changes(&self, record: &Arc<UnsyncedRecord>) {
@@ -190,6 +216,20 @@ mod tests {
         }
         let expected = [lost, build_position(99, 99)];
         assert_eq!(acknowledgements.list_positions(), expected);
+    }
+
+    #[test]
+    fn record_that_opens_late_displaces_no_position_of_this_run() {
+        let acknowledgements = Acknowledgements::default();
+        let latest = build_position(99, 99);
+        acknowledgements.add_position(latest);
+        let earlier =
+            Vec::from_iter((0..MAX_POSITION_COUNT as u64).map(|it| build_position(it, it)));
+        acknowledgements.add_earlier_positions(earlier.clone());
+        assert_eq!(
+            acknowledgements.list_positions(),
+            [&earlier[1..], &[latest]].concat()
+        );
     }
 
     #[tokio::test(start_paused = true)]

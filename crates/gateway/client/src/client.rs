@@ -22,6 +22,7 @@ use coravel_segment::{Keyring, SealError, open_document, seal_document};
 use coravel_service::ServiceContext;
 use coravel_transport::Endpoint;
 use coravel_types::{HospitalId, Identity, MapVersion};
+use futures::future::Either;
 use serde::{Serialize, de::DeserializeOwned};
 use std::sync::Arc;
 use std::time::Duration;
@@ -240,12 +241,20 @@ impl Client {
 
     /// Keeps the positions of the last acknowledged mutations in the file `path`, so that their
     /// loss by the catalog is reported after a restart too. Call it before the first mutation.
+    /// After an error, the client opens the file in the background as soon as it can.
     pub async fn record_acknowledgements(&self, path: PathBuf) -> io::Result<()> {
         let catalog = self.0.monitor.get_view().get_catalog();
-        let writer = catalog.get_acknowledgements().open_record(path).await?;
+        let acknowledgements = catalog.get_acknowledgements();
+        let (writer, result) = match acknowledgements.clone().open_record(path.clone()).await {
+            Ok(writer) => (Either::Left(writer), Ok(())),
+            Err(error) => (
+                Either::Right(acknowledgements.retry_open_record(path)),
+                Err(error),
+            ),
+        };
         let writer = self.0.shutdown.clone().run_until_cancelled_owned(writer);
         (catalog.get_endpoint().get_executors()).spawn(Priority::Foreground, writer);
-        Ok(())
+        result
     }
 
     /// Waits, without a bound, until the cluster has placement groups and a lease is open.
