@@ -12,4 +12,4 @@
 **Without root,** the tests of `scripts/test` ran on c9b7fd0 at load averages up to 200. Four failed, and passed later as root:
 
 - Two upgrade tests and `nodes_are_added_and_drained_without_a_failed_request` each got one 503 for a delayed write of a contended key.
-- `node_that_refuses_every_audit_ends_full_redundancy` saw no finding in 60 s. The cause is unknown; 48 further runs under load passed.
+- `node_that_refuses_every_audit_ends_full_redundancy` saw no finding in 60 s: [bug 981](bug-981-audit-test-races-with-a-load.md).

@@ -163,23 +163,25 @@ async fn audit_finds_a_discarded_projection_and_the_node_restores_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn node_that_refuses_every_audit_ends_full_redundancy() {
-    let mut fixture = Fixture::start(1, |config| config.audit.segment_count = 0).await;
+    let fixture = Fixture::start(1, |config| config.audit.segment_count = 0).await;
     let segment = store_object(&fixture, &generate_content(STRIPE_SIZE, 4))
         .await
         .id;
-    // After a restart the extent is not open. The node answers "unavailable" for a directory in its
-    // place, and keeps its watermark.
-    let names = fixture.list_nodes(&[4]);
-    fixture.cluster.stop_processes(&names).unwrap();
-    fixture.cluster.start_processes(&names).unwrap();
-    fixture.cluster.wait_until_ready(&names).await.unwrap();
-    let redundancy = fixture.cluster.wait_for_redundancy(CONDITION_TIMEOUT);
-    redundancy.await.unwrap();
+    // The node answers "unavailable" for a directory at an extent's path, and keeps its watermark.
     let projection = StoredProjection::new(&get_data_dir(&fixture, 4), segment);
     let path = projection.find_file().unwrap();
     let moved_path = path.with_file_name("moved");
     fs::rename(&path, &moved_path).unwrap();
     fs::create_dir(&path).unwrap();
+    // A scrub closes the extent. A restart would too, but its load of the group could fail.
+    let config = &fixture.cluster.get_description().admin_config;
+    wait_until("a scrub that cannot open the extent", async || {
+        let output = run_coravel(&[&"scrub", &"start", &"--wait", &"--config", config]);
+        String::from_utf8_lossy(&output.stdout).contains(" 1 damaged, 1 unrepaired")
+    })
+    .await;
+    let redundancy = fixture.cluster.wait_for_redundancy(CONDITION_TIMEOUT);
+    redundancy.await.unwrap();
     let mut gateway = fixture.gateway.clone();
     gateway.client.audit = Default::default();
     gateway.client.audit.interval = Duration::from_millis(100);
