@@ -275,7 +275,10 @@ impl Node<'_> {
         let (service, result) = self.process.take().unwrap();
         let _shutdown_guard = service.shutdown.clone().drop_guard();
         let result = tokio::time::timeout(Duration::from_secs(30), result).await;
-        result.expect("the node is still running").unwrap()
+        let result = result.expect("the node is still running").unwrap();
+        drop(service);
+        self.wait_until_unlocked().await;
+        result
     }
 
     pub async fn stop_process(&mut self) {
@@ -283,11 +286,14 @@ impl Node<'_> {
         service.shutdown.cancel();
         result.await.unwrap().unwrap();
         drop(service);
-        let is_unlocked = || {
-            std::fs::File::open(&self.config.data_dir)
-                .unwrap()
-                .try_lock()
-                .is_ok()
+        self.wait_until_unlocked().await;
+    }
+
+    /// The disk's threads can hold the lock after the node's runtime has ended.
+    async fn wait_until_unlocked(&self) {
+        let is_unlocked = || match std::fs::File::open(&self.config.data_dir) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => true,
+            result => result.unwrap().try_lock().is_ok(),
         };
         wait_until("the data directory is unlocked", is_unlocked).await;
     }

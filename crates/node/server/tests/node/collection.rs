@@ -265,13 +265,15 @@ async fn undeletable_projection_does_not_stop_the_sweep() {
 async fn group_that_cannot_be_listed_does_not_stop_the_sweep() {
     let cluster = Cluster::start();
     let mut node = cluster.start_node(0, |_| {}).await;
+    let mut verdicts = Vec::new();
     for counter in 0..4 {
         let projection = Projection::generate(counter, SLOT);
         node.put_projection(GATEWAY, &projection).await.unwrap();
-        (cluster.catalog)
-            .update_state(|state| state.verdicts.insert(projection.get_id(), Verdict::Dead));
+        verdicts.push((projection.get_id(), Verdict::Dead));
     }
+    // The process that received the uploads would delete them without a sweep.
     node.stop_process().await;
+    (cluster.catalog).update_state(|state| state.verdicts.extend(verdicts));
     std::fs::write(node.config.data_dir.join("projections/group-0001"), "").unwrap();
     node.start_process();
     node.wait_until_complete().await;
