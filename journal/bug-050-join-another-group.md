@@ -41,3 +41,5 @@ So the restored replica now admits nobody while two hosts are down or have other
 
 **Cost.** B's reads need that command; its writes needed a fourth host before too. With three emptied hosts an abandoned restore still serves. The real catalog has then lost four of its five disks,
 which takes a restore in any case, and `status` reports the commits that this one lacks.
+Expected failure: `abandoned_restore_beside_three_empty_hosts_serves_no_stale_read`. Those four hosts have the disks and messages of an intended restore,
+so only a confirmation of every restore without its fifth host could prevent it.

@@ -22,7 +22,7 @@ which is in the file's name. A salt in a header would be replaced with the block
 `foreign_block_without_later_entries_changes_no_restore` fails without the salt. It changes the format.
 
 **Still open** (`foreign_block_in_a_log_without_salts_changes_no_restore`), for files that were written before level 6. Such a file equals, byte for byte, the damaged log of a real rollback, so no reader can tell them apart.
-New generations replace those files. A file that is rolled back with its disk also keeps its salt. A random salt and a new file at each restart covered that, but caused [bug 870](bug-870-overlapping-archive-logs.md).
+New generations replace those files. A file that is rolled back with its disk also keeps its salt (`foreign_block_from_before_a_rollback_changes_no_restore`). A random salt and a new file at each restart covered that, but caused [bug 870](bug-870-overlapping-archive-logs.md).
 
 **Costs.** A restore reads the shared entries twice more. A replica can be elected until it learns that its removal is committed. If a snapshot falls between
 that removal and such an election, its log counts as damaged, and the archiver's scrub starts a new generation.

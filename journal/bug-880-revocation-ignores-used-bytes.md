@@ -15,3 +15,4 @@ of the operator's total. A restored catalog skips the new check ([bug 930](bug-9
 **Open.** A node's use is the greater of its estimate, which lacks deleted data, and `used_bytes`, which lacks groups that it has yet to copy. So a second plan during the copy
 grants the same space again. No fix was tried: adding all incomplete groups to `used_bytes` would count a group with one irreparable segment twice, forever.
 Expected failure: `second_plan_counts_uncopied_groups_beside_deleted_data`.
+For restored catalogs it is `drain_in_a_restored_catalog_counts_used_bytes`. A fix needs to know which part of `used_bytes` a plan would count twice, and nodes do not report that.

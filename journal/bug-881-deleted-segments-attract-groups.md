@@ -13,3 +13,5 @@ A holder gets a group only if the part that it lacks fits. The format is unchang
 **Costs.** The registration waits for the verdicts of those groups. If the query fails, the count is 0 until the next attempt, within 10 s.
 
 **Limit.** A node of 0.5.0 counts all segments, and a running node does not recount a listed group after later deletions.
+Expected failure: `outdated_segment_count_moves_no_group_to_a_full_holder`; the catalog cannot distinguish the two causes. No fix was tried: a recount would change the cluster map after deletions
+in any listed group, for as long as the node keeps it.

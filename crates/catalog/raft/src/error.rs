@@ -54,7 +54,7 @@ pub enum ReplicaError {
         index: u64,
         host: CatalogHostId,
     },
-    #[error("{path} is a file: pass a backup file as the only --from path, or only directories")]
+    #[error("{path} is a file: a backup file must be the only --from path")]
     BackupFileAmongPaths { path: PathBuf },
     #[error("{path} contains no catalog backup")]
     NoBackup { path: PathBuf },

@@ -41,7 +41,7 @@ pub use machine::{Durability, FORMAT_VERSION, RowTracker, StateMachine};
 pub use monitor::{Monitor, MonitorConfig, ReportStreamId};
 pub use planner::{ClusterHealth, PlanOutcome, is_planned_command};
 pub use row_ranges::{RowHashes, RowRanges};
-pub use snapshot::{Snapshot, SnapshotSummary, verify_snapshot};
+pub use snapshot::{Snapshot, SnapshotSummary, has_snapshot_magic, verify_snapshot};
 pub use state_file::check_file_version;
 pub use state_hash::StateHash;
 pub use validation::validate_command;

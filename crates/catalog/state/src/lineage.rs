@@ -57,7 +57,7 @@ impl Lineage {
         self.last_indexes.insert(incarnation, CommitIndex(u64::MAX));
     }
 
-    pub(crate) fn add_position(&mut self, position: CatalogPosition) {
+    pub fn add_position(&mut self, position: CatalogPosition) {
         self.last_indexes
             .insert(position.incarnation, position.index);
     }

@@ -125,6 +125,13 @@ impl SnapshotSummary {
     }
 }
 
+/// Returns whether `reader` starts like a snapshot.
+pub fn has_snapshot_magic(reader: impl Read) -> std::io::Result<bool> {
+    let mut bytes = Vec::new();
+    reader.take(MAGIC.len() as u64).read_to_end(&mut bytes)?;
+    Ok(bytes == MAGIC)
+}
+
 /// Verifies every frame. An export writes the last one only if its rows have the state hash.
 pub fn verify_snapshot(reader: impl Read) -> Result<(), StateError> {
     let (mut stream, mut payload) = (HashedStream::new(reader), Vec::new());

@@ -68,6 +68,9 @@ enum CatalogCommand {
     AcceptLoss {
         /// The earlier incarnation that `status` names
         incarnation: u64,
+        /// Accept an incarnation that only an archive has, such as an abandoned restore
+        #[arg(long)]
+        force: bool,
         #[command(flatten)]
         admin: AdminArguments,
     },
@@ -122,13 +125,18 @@ impl CatalogArguments {
                     .await?;
                 format!("Catalog {host} may vote.")
             }
-            CatalogCommand::AcceptLoss { incarnation, admin } => {
-                let command = Command::AcceptLoss(CatalogIncarnation(incarnation));
-                admin
-                    .create_administrator()?
-                    .get_catalog()
-                    .run_command(command)
-                    .await?;
+            CatalogCommand::AcceptLoss {
+                incarnation,
+                force,
+                admin,
+            } => {
+                let administrator = admin.create_administrator()?;
+                let incarnation = CatalogIncarnation(incarnation);
+                if !force {
+                    check_known_incarnation(&administrator, incarnation).await?;
+                }
+                let command = Command::AcceptLoss(incarnation);
+                administrator.get_catalog().run_command(command).await?;
                 format!("Accepted the loss of commits of incarnation {incarnation}.")
             }
             CatalogCommand::Backup { output, admin } => {
@@ -148,6 +156,26 @@ impl CatalogArguments {
         };
         Ok(print_line(message)?)
     }
+}
+
+/// Fails unless `incarnation` is an ancestor, has an accepted loss, or is named in the status.
+async fn check_known_incarnation(
+    administrator: &Administrator,
+    incarnation: CatalogIncarnation,
+) -> Result<()> {
+    let view = administrator.open_view().await?;
+    if (view.get_endpoint().get_superseded_incarnations()).contains(&incarnation) {
+        return Ok(());
+    }
+    let advice = format!("`coravel catalog accept-loss {incarnation}`");
+    let problems = administrator.get_status().await?.processes.problems;
+    if !problems.iter().any(|it| it.description.contains(&advice)) {
+        bail!(
+            "{incarnation} is no earlier incarnation of this catalog, and `coravel status` reports \
+             no lost commits of it. Pass --force if only an archive has it"
+        );
+    }
+    Ok(())
 }
 
 fn load_replica_config(path: &Path) -> Result<(CatalogHostId, ServiceConfig, CatalogConfig)> {

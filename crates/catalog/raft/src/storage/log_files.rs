@@ -4,7 +4,7 @@
 //! Every file but the last is complete and durable, and the end marker says how much of the last is.
 
 use super::log_end::{MarkerWriter, sync_marker};
-use super::log_scan::{LogDamage, LogFile, scan_log};
+use super::log_scan::{EntryRange, LogDamage, LogFile, scan_log};
 use super::record::{
     RecordPosition, append_record, decode_record, evict_cached_pages, replace_file, sync_directory,
 };
@@ -67,6 +67,8 @@ pub struct LogFiles {
     marker: Option<MarkerWriter>,
     /// The salt of new files.
     salt: Option<u64>,
+    /// `LogScan::marked_end` when the log was opened.
+    initial_marked_end: Option<u64>,
 }
 
 impl LogFiles {
@@ -75,7 +77,7 @@ impl LogFiles {
         let scan = scan_log(directory, false, &mut |_, _| true)?;
         match scan.damage.into_iter().next() {
             Some(damage) => Err(damage.into()),
-            None => Ok(Self::new(directory, scan.files)),
+            None => Ok(Self::new(directory, scan.files, scan.marked_end)),
         }
     }
 
@@ -96,11 +98,38 @@ impl LogFiles {
         };
         let mut scan = scan_log(directory, needs_marker, &mut is_own_record)?;
         scan.index_records_after_damage();
-        Ok((Self::new(directory, scan.files), scan.damage))
+        Ok((
+            Self::new(directory, scan.files, scan.marked_end),
+            scan.damage,
+        ))
     }
 
-    fn new(directory: &Path, files: VecDeque<LogFile>) -> Self {
+    /// Stops reading the files, other than the first, that start at or after the end marker, and
+    /// returns their entries as damage. The log must not be written afterwards.
+    ///
+    /// An incremental copy keeps the files that a rollback of its source has removed, and nothing in
+    /// such a file shows that it continues another history.
+    pub fn exclude_unmarked_files(&mut self) -> Option<LogDamage> {
+        let marked_end = self.initial_marked_end?;
+        let marked_count = (self.files).partition_point(|file| file.first_index < marked_end);
+        let mut excluded = self
+            .files
+            .split_off(marked_count.max(1).min(self.files.len()));
+        excluded.retain(|file| file.get_next_index() > file.first_index);
+        let (first, last) = excluded.front().zip(excluded.back())?;
+        Some(LogDamage {
+            path: first.path.clone(),
+            reason: "it starts beyond the end marker, so it may be from before a rollback",
+            lost_entries: EntryRange {
+                first_index: first.first_index,
+                end_index: Some(last.get_next_index()),
+            },
+        })
+    }
+
+    fn new(directory: &Path, files: VecDeque<LogFile>, initial_marked_end: Option<u64>) -> Self {
         Self {
+            initial_marked_end,
             directory: directory.to_owned(),
             salt: files.back().and_then(|file| file.salt),
             files,

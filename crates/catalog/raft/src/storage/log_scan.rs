@@ -136,6 +136,8 @@ pub struct LogScan {
     /// Where there is damage, a file ends before the next one starts.
     pub files: VecDeque<LogFile>,
     pub damage: Vec<LogDamage>,
+    /// The index in the end marker, if that is intact.
+    pub marked_end: Option<u64>,
 }
 
 impl LogScan {
@@ -362,5 +364,6 @@ pub fn scan_log(
     Ok(LogScan {
         files: files.into(),
         damage,
+        marked_end,
     })
 }

@@ -159,6 +159,13 @@ impl Generation {
         })
     }
 
+    /// Like `open_log`, for a log that may be a copy.
+    pub fn open_marked_log(&self) -> Result<(LogFiles, Vec<LogDamage>), ReplicaError> {
+        let (mut log, mut damage) = self.open_log()?;
+        damage.extend(log.exclude_unmarked_files());
+        Ok((log, damage))
+    }
+
     /// Reads the log from the device, and fails on any damage. The page cache can hold entries whose
     /// fsync has failed.
     pub fn open_intact_log(&self) -> Result<LogFiles, ReplicaError> {

@@ -2,7 +2,7 @@
 
 use super::generation::{Generation, GenerationEnd};
 use super::sources::Sources;
-use coravel_catalog_state::{Branches, Lineage};
+use coravel_catalog_state::{Branches, Lineage, SnapshotSummary};
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::history::BranchId;
 use coravel_types::CommitIndex;
@@ -19,6 +19,15 @@ pub struct ArchivedHistory {
 }
 
 impl ArchivedHistory {
+    pub fn from_summary(summary: SnapshotSummary) -> Self {
+        Self {
+            lineage: summary.lineage,
+            branches: summary.branches,
+            end: summary.position,
+            started_at: summary.started_at,
+        }
+    }
+
     /// Returns `None` if the files are unreadable, which the restore reports.
     pub fn read_generation(generation: &Generation) -> Option<Self> {
         let sources = Sources::from_generations(vec![generation.clone()]);

@@ -1,6 +1,6 @@
 //! Creates a new catalog incarnation from a backup.
 
-use super::selection::{ArchivedIncarnation, Recency, list_incarnations};
+use super::selection::{ArchivedIncarnation, BackupFiles, Recency, list_incarnations};
 use super::sources::Sources;
 use crate::clock::CatalogClock;
 use crate::internal::Addresses;
@@ -71,7 +71,7 @@ pub fn restore_data_dir(
     options: &RestoreOptions,
 ) -> Result<RestoreSummary, ReplicaError> {
     check_host_is_listed(host, catalog_addresses)?;
-    let (sources, selection, recency, others) = open_sources(&options.paths)?;
+    let (sources, selection, recency, others, backup_files) = open_sources(&options.paths)?;
     sources.check_logs_agree()?;
     let directory = DataDir::open_empty(data_dir)?;
     let _lock = directory.acquire_lock()?;
@@ -79,6 +79,7 @@ pub fn restore_data_dir(
         let staging_directory = directory.create_staging_directory()?;
         let mut damage = sources.damage.clone();
         let (state, snapshot_path) = import_snapshot(&staging_directory, &sources, &mut damage)?;
+        damage.extend(backup_files.damage.iter().cloned());
         let mut applied = AppliedState::decode(state.get_raft_metadata()?.as_deref())?;
         let first_index = applied.last_applied.next_index();
         let end_index = sources.find_readable_end(first_index);
@@ -104,7 +105,13 @@ pub fn restore_data_dir(
         let restored_position = state.get_position();
         let (lineage, branches) = (state.read_lineage()?, state.read_branches()?);
         let omitted = (others.iter()).filter(|it| !it.is_included_in(&lineage, &branches, recency));
-        let omissions = Vec::from_iter(omitted.map(ArchivedIncarnation::describe_commits));
+        let mut omissions = Vec::from_iter(omitted.map(ArchivedIncarnation::describe_commits));
+        omissions.extend(backup_files.list_omissions(
+            restored_position,
+            &lineage,
+            &branches,
+            recency,
+        ));
         if !omissions.is_empty() && !options.accepts_loss {
             return Err(ReplicaError::OmittedCommits {
                 selection,
@@ -137,10 +144,19 @@ pub fn restore_data_dir(
 }
 
 /// Returns the sources to restore, their description and recency, and the other incarnations
-/// under `paths`.
+/// and the backup files under `paths`.
 fn open_sources(
     paths: &[PathBuf],
-) -> Result<(Sources, String, Recency, Vec<ArchivedIncarnation>), ReplicaError> {
+) -> Result<
+    (
+        Sources,
+        String,
+        Recency,
+        Vec<ArchivedIncarnation>,
+        BackupFiles,
+    ),
+    ReplicaError,
+> {
     if let [path] = paths
         && !path.is_dir()
     {
@@ -149,17 +165,24 @@ fn open_sources(
             path.display().to_string(),
             Recency::default(),
             Vec::new(),
+            BackupFiles::default(),
         ));
     }
     if let Some(path) = paths.iter().find(|path| path.is_file()) {
         return Err(ReplicaError::BackupFileAmongPaths { path: path.clone() });
     }
-    let mut incarnations = list_incarnations(paths)?;
+    let (mut incarnations, backup_files) = list_incarnations(paths)?;
     let selected = incarnations.pop().ok_or(ReplicaError::NoBackup {
         path: PathBuf::new(),
     })?;
     let (description, recency) = (selected.describe_commits(), selected.get_recency());
-    Ok((selected.sources, description, recency, incarnations))
+    Ok((
+        selected.sources,
+        description,
+        recency,
+        incarnations,
+        backup_files,
+    ))
 }
 
 fn check_cluster(

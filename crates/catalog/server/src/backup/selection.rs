@@ -1,13 +1,13 @@
 //! Finds the generations under a restore's paths, and selects the incarnation to restore.
 
-use super::generation::{Generation, PENDING_NAME, get_log_path, get_snapshot_path};
+use super::generation::{Generation, PENDING_NAME, get_log_path, get_snapshot_path, read_summary};
 use super::history::{ArchivedHistory, split_histories};
 use super::sources::{Sources, exclude_foreign_entries};
 use coravel_catalog_raft::{PathContext, ReplicaError};
-use coravel_catalog_state::{Branches, Lineage};
+use coravel_catalog_state::{Branches, Lineage, has_snapshot_magic};
 use coravel_protocol::command::CatalogPosition;
 use coravel_types::CatalogIncarnation;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -64,11 +64,74 @@ impl ArchivedIncarnation {
     }
 }
 
-/// Returns the incarnations under `paths`. The last is the most recent of those that no other one
-/// includes.
-pub fn list_incarnations(paths: &[PathBuf]) -> Result<Vec<ArchivedIncarnation>, ReplicaError> {
-    let mut incarnations = Vec::new();
-    for ((_, is_diverged), mut generations) in group_generations(paths)? {
+/// The backup files inside a restore's directories. They are compared with its result, not restored.
+#[derive(Default)]
+pub struct BackupFiles {
+    files: BTreeMap<PathBuf, ArchivedIncarnation>,
+    /// One description for each file that is unreadable, and so may be a backup.
+    pub damage: BTreeSet<String>,
+}
+
+impl BackupFiles {
+    /// Ignores a file of an archive, and any other that is no backup.
+    fn add_file(&mut self, path: &Path) {
+        let directory = path.parent().unwrap_or(path);
+        let is_log_file = (directory.parent())
+            .and_then(|it| Generation::parse_path(it.into()))
+            .is_some_and(|it| directory == get_log_path(&it.path));
+        if is_log_file || directory.ends_with(PENDING_NAME) || path == get_snapshot_path(directory)
+        {
+            return;
+        }
+        let summary = match fs::File::open(path).and_then(has_snapshot_magic) {
+            Ok(false) => return,
+            Err(error) if error.kind() == ErrorKind::NotFound => return,
+            result => result.with_path(path).and_then(|_| read_summary(path)),
+        };
+        match summary {
+            Ok(summary) => {
+                let file = ArchivedIncarnation {
+                    sources: Sources::default(),
+                    history: Some(ArchivedHistory::from_summary(summary)),
+                    created_unix_ms: 0,
+                    is_diverged: false,
+                };
+                self.files.insert(path.to_owned(), file);
+            }
+            Err(error) => drop(self.damage.insert(error.to_string())),
+        }
+    }
+
+    /// Describes each file with commits that the history that ends at `position` lacks.
+    pub fn list_omissions(
+        &self,
+        position: CatalogPosition,
+        lineage: &Lineage,
+        branches: &Branches,
+        recency: Recency,
+    ) -> Vec<String> {
+        let mut lineage = lineage.clone();
+        lineage.add_position(position);
+        let omitted =
+            (self.files.iter()).filter(|(_, it)| !it.is_included_in(&lineage, branches, recency));
+        Vec::from_iter(omitted.filter_map(|(path, file)| {
+            let CatalogPosition { incarnation, index } = file.history.as_ref()?.end;
+            Some(format!(
+                "incarnation {incarnation} through commit index {index}, in the backup file {}, \
+                 which is restored only as the sole --from path",
+                path.display()
+            ))
+        }))
+    }
+}
+
+/// Returns the incarnations and the backup files under `paths`. The last incarnation is the most
+/// recent of those that no other one includes.
+pub fn list_incarnations(
+    paths: &[PathBuf],
+) -> Result<(Vec<ArchivedIncarnation>, BackupFiles), ReplicaError> {
+    let (mut incarnations, mut backup_files) = (Vec::new(), BackupFiles::default());
+    for ((_, is_diverged), mut generations) in group_generations(paths, &mut backup_files)? {
         exclude_foreign_entries(&mut generations);
         let get_date = |set: &[Generation]| set.iter().map(|it| it.created_unix_ms).max();
         let last_unix_ms = get_date(&generations);
@@ -103,19 +166,28 @@ pub fn list_incarnations(paths: &[PathBuf]) -> Result<Vec<ArchivedIncarnation>, 
             incarnation.history.as_ref().map(|it| it.end.index),
         )
     });
-    Ok(incarnations)
+    Ok((incarnations, backup_files))
 }
 
 /// By incarnation and `Generation::is_diverged`.
 type GenerationGroups = BTreeMap<(Option<CatalogIncarnation>, bool), Vec<Generation>>;
 
-fn group_generations(paths: &[PathBuf]) -> Result<GenerationGroups, ReplicaError> {
+fn group_generations(
+    paths: &[PathBuf],
+    backup_files: &mut BackupFiles,
+) -> Result<GenerationGroups, ReplicaError> {
     let mut groups = GenerationGroups::new();
     for path in paths {
         let canonical_path = fs::canonicalize(path).with_path(path)?;
-        let generations = find_generations(&canonical_path)?;
+        let generations = find_generations(&canonical_path, backup_files)?;
         if generations.is_empty() {
-            return Err(ReplicaError::NoBackup { path: path.clone() });
+            let mut file_paths = backup_files.files.keys();
+            return Err(
+                match file_paths.find(|it| it.starts_with(&canonical_path)) {
+                    Some(path) => ReplicaError::BackupFileAmongPaths { path: path.clone() },
+                    None => ReplicaError::NoBackup { path: path.clone() },
+                },
+            );
         }
         for generation in generations {
             let is_diverged = match generation.is_diverged() {
@@ -183,7 +255,10 @@ fn move_diverged_archives(unmarked: &mut Vec<Generation>, diverged: &mut Vec<Gen
 }
 
 /// Searches every directory under `root`, whatever its name.
-fn find_generations(root: &Path) -> Result<Vec<Generation>, ReplicaError> {
+fn find_generations(
+    root: &Path,
+    backup_files: &mut BackupFiles,
+) -> Result<Vec<Generation>, ReplicaError> {
     let mut generations = Vec::new();
     let entries = WalkDir::new(root).follow_links(true).into_iter();
     // The directory that is being listed at each depth. An error of `readdir` has no path.
@@ -194,6 +269,10 @@ fn find_generations(root: &Path) -> Result<Vec<Generation>, ReplicaError> {
                 ancestors.truncate(entry.depth());
                 ancestors.push(entry.path().to_owned());
                 entry.into_path()
+            }
+            Ok(entry) if entry.file_type().is_file() => {
+                backup_files.add_file(entry.path());
+                continue;
             }
             Ok(_) => continue,
             Err(error) => {

@@ -75,12 +75,7 @@ impl Sources {
         else {
             return Ok(None);
         };
-        let mut history = ArchivedHistory {
-            lineage: summary.lineage,
-            branches: summary.branches,
-            end: summary.position,
-            started_at: summary.started_at,
-        };
+        let mut history = ArchivedHistory::from_summary(summary);
         let (mut next_index, mut commands) = (snapshot.next_index, Vec::new());
         while let Some(extent) = self.locate_entries(next_index)? {
             for entry in extent.read_entries()? {
@@ -118,7 +113,7 @@ impl Sources {
             next_index: generation.next_index,
         });
         self.end_index = self.end_index.max(generation.next_index);
-        let (log, damage) = match generation.open_log() {
+        let (log, damage) = match generation.open_marked_log() {
             Ok(result) => result,
             Err(error) => {
                 self.is_end_unknown |= !has_successor;
@@ -222,7 +217,7 @@ fn compare_logs(log: &LogFiles, others: &[LogFiles]) -> Result<LogComparison, Re
 pub fn exclude_foreign_entries(generations: &mut [Generation]) {
     let (mut intact_logs, mut damaged_logs) = (Vec::new(), Vec::new());
     for generation in generations {
-        match generation.open_log() {
+        match generation.open_marked_log() {
             Ok((log, damage)) if damage.is_empty() => intact_logs.push(log),
             Ok((log, _)) => damaged_logs.push((generation, log)),
             // `Sources` reports the errors.

@@ -381,7 +381,7 @@ async fn archives_with_damage_at_different_entries_of_one_log_file_are_combined(
 
 /// Returns a log file whose only entry starts another branch. Its log ID is that of the first entry
 /// of `generation`, after `edit_log_id`.
-fn build_foreign_log(generation: &Path, is_salted: bool, edit_log_id: fn(&mut LogId)) -> Vec<u8> {
+fn build_foreign_log(generation: &Path, salt: Option<u64>, edit_log_id: fn(&mut LogId)) -> Vec<u8> {
     let log = LogFiles::open(&generation.join("log")).unwrap();
     let mut entry = log.read_entry(log.get_indexes().start).unwrap().unwrap();
     edit_log_id(&mut entry.log_id);
@@ -396,8 +396,8 @@ fn build_foreign_log(generation: &Path, is_salted: bool, edit_log_id: fn(&mut Lo
     entry.payload = EntryPayload::Normal(CommandBatch::encode_commands(&commands));
     let directory = tempfile::tempdir().unwrap();
     let mut foreign_log = LogFiles::open(directory.path()).unwrap();
-    if is_salted {
-        foreign_log.set_initial_salt(1);
+    if let Some(salt) = salt {
+        foreign_log.set_initial_salt(salt);
     }
     foreign_log.append_entries(&[entry]).unwrap();
     fs::read(list_paths(directory.path()).pop().unwrap()).unwrap()
@@ -426,11 +426,7 @@ async fn first_block_of_another_log_changes_no_restore() {
     let path = list_paths(&generation.join("log")).pop().unwrap();
     let own_bytes = fs::read(&path).unwrap();
     let check_restore = |edit_log_id| {
-        let block = [
-            build_foreign_log(&intact, false, edit_log_id),
-            vec![0xff; 4],
-        ]
-        .concat();
+        let block = [build_foreign_log(&intact, None, edit_log_id), vec![0xff; 4]].concat();
         fs::write(&path, [&block, &own_bytes[block.len()..]].concat()).unwrap();
         for accepts_loss in [false, true] {
             let summary = restore_paths(&cluster, &[&damaged, &intact], accepts_loss).unwrap();
@@ -454,33 +450,140 @@ async fn first_block_of_another_log_changes_no_restore() {
 
 #[tokio::test]
 async fn foreign_block_without_later_entries_changes_no_restore() {
-    check_foreign_block_without_later_entries(|_| {}).await;
+    check_foreign_block_without_later_entries(|_| 1).await;
 }
 
 #[tokio::test]
 #[should_panic = "known issue"]
 async fn foreign_block_in_a_log_without_salts_changes_no_restore() {
-    check_foreign_block_without_later_entries(remove_salts).await;
+    check_foreign_block_without_later_entries(|generation| {
+        remove_salts(generation);
+        1
+    })
+    .await;
 }
 
-async fn check_foreign_block_without_later_entries(edit_generation: fn(&Path)) {
+#[tokio::test]
+#[should_panic = "known issue"]
+async fn foreign_block_from_before_a_rollback_changes_no_restore() {
+    check_foreign_block_without_later_entries(read_salt).await;
+}
+
+fn read_salt(generation: &Path) -> u64 {
+    let path = list_paths(&generation.join("log")).pop().unwrap();
+    let (_, salt) = path
+        .file_stem()
+        .unwrap()
+        .to_str()
+        .unwrap()
+        .split_once('-')
+        .unwrap();
+    u64::from_str_radix(salt, 16).unwrap()
+}
+
+/// `edit_generation` returns the salt of the foreign block.
+async fn check_foreign_block_without_later_entries(edit_generation: fn(&Path) -> u64) {
     let (mut cluster, damaged, generation) = start_with_generation().await;
     commit_and_archive(&cluster, "after", &[1]).await;
     cluster.crash_hosts(&HOSTS).await;
-    edit_generation(&generation);
+    let foreign_salt = edit_generation(&generation);
     let intact = cluster.get_path("intact");
     copy_directory(&generation, &intact);
     let expected = restore_paths(&cluster, &[&intact], false).unwrap();
     let path = list_paths(&generation.join("log")).pop().unwrap();
-    for is_salted in [false, true] {
-        let block = [build_foreign_log(&intact, is_salted, |_| {}), vec![0xff; 4]].concat();
+    for salt in [None, Some(foreign_salt)] {
+        let block = [build_foreign_log(&intact, salt, |_| {}), vec![0xff; 4]].concat();
         fs::write(&path, block).unwrap();
         for accepts_loss in [true, false] {
             let summary = restore_paths(&cluster, &[&damaged, &intact], accepts_loss).unwrap();
             assert_eq!(
                 summary.restored_position, expected.restored_position,
-                "known issue without salts"
+                "known issue if the file has no salt, or {salt:?}"
             );
         }
     }
+}
+
+#[tokio::test]
+async fn log_file_beyond_the_end_marker_is_not_replayed() {
+    let (mut cluster, _, generation) = start_with_generation().await;
+    cluster.crash_hosts(&HOSTS).await;
+    let log = LogFiles::open(&generation.join("log")).unwrap();
+    let (first_index, end_index) = (log.get_indexes().start, log.get_indexes().end);
+    let copy_generation = |name: &str, indexes: std::ops::Range<u64>| {
+        let copy = cluster.get_path(name);
+        let entries = Vec::from_iter(indexes.map(|it| log.read_entry(it).unwrap().unwrap()));
+        let mut copied_log = LogFiles::open(&copy.join("log")).unwrap();
+        copied_log.append_entries(&entries).unwrap();
+        fs::copy(generation.join("snapshot"), copy.join("snapshot")).unwrap();
+        copy
+    };
+    let stale_index = end_index - 1;
+    let stale = copy_generation("stale", stale_index..end_index);
+    let stale_file = list_paths(&stale.join("log")).pop().unwrap();
+    let current = copy_generation("current", first_index..stale_index);
+    let expected = restore_paths(&cluster, &[&current], false).unwrap();
+    // With a gap, only the log of `current` ends where the stale file starts.
+    for gap_count in [0, 1] {
+        let copy = copy_generation(
+            &format!("copy{gap_count}"),
+            first_index..stale_index - gap_count,
+        );
+        let path = copy.join("log").join(stale_file.file_name().unwrap());
+        fs::copy(&stale_file, &path).unwrap();
+        let error = restore_paths(&cluster, &[&copy, &current], false).unwrap_err();
+        assert!(
+            error.to_string().contains(path.to_str().unwrap()),
+            "{error}"
+        );
+        let summary = restore_paths(&cluster, &[&copy, &current], true).unwrap();
+        assert_eq!(summary.restored_position, expected.restored_position);
+        let summary = restore_paths(&cluster, &[&copy, &generation], false).unwrap();
+        assert_eq!(summary.replayed_entry_count, end_index - first_index);
+        if gap_count == 0 {
+            // A crash can leave a new file without entries.
+            fs::write(&path, "CVRLOG02").unwrap();
+            assert_eq!(
+                restore_paths(&cluster, &[&copy], false).unwrap().damage,
+                [""; 0]
+            );
+            fs::copy(&stale_file, &path).unwrap();
+            fs::remove_file(copy.join("log/0.end")).unwrap();
+            let summary = restore_paths(&cluster, &[&copy], true).unwrap();
+            assert_eq!(summary.replayed_entry_count, end_index - first_index);
+        }
+    }
+}
+
+#[tokio::test]
+async fn restore_names_a_backup_file_in_its_directory_whose_commits_it_lacks() {
+    let (mut cluster, archive, generation) = start_with_generation().await;
+    let [older, newer] = ["older", "files/newer"].map(|it| archive.join(it));
+    fs::create_dir(archive.join("files")).unwrap();
+    cluster.create_admin().write_backup(&older).await.unwrap();
+    commit_and_archive(&cluster, "after", &[1]).await;
+    cluster.crash_hosts(&[1]).await;
+    cluster.create_bucket("unarchived").await;
+    let admin = cluster.create_admin();
+    wait_until("the backup is written", async || {
+        admin.write_backup(&newer).await.ok()
+    })
+    .await;
+    cluster.crash_hosts(&[0, 2, 3, 4]).await;
+    for path in [&archive, &archive.join("files")] {
+        let error = restore_paths(&cluster, &[path], false).unwrap_err();
+        assert!(error.to_string().contains("files/newer"), "{error}");
+    }
+    let summary = restore_paths(&cluster, &[&archive], true).unwrap();
+    assert_eq!(summary.omissions.len(), 1);
+
+    // The archiver's incomplete snapshot and unrelated files are no backups.
+    fs::create_dir_all(archive.join("pending")).unwrap();
+    fs::rename(newer, archive.join("pending/.tmp123456")).unwrap();
+    fs::write(generation.join("notes"), "text").unwrap();
+    let summary = restore_paths(&cluster, &[&archive], false).unwrap();
+    assert_eq!(summary.damage, [""; 0]);
+    fs::write(&older, &fs::read(&older).unwrap()[..30]).unwrap();
+    let summary = restore_paths(&cluster, &[&archive], false).unwrap();
+    assert_eq!(summary.damage.len(), 1);
 }

@@ -203,6 +203,10 @@ async fn damaged_backup_is_refused_and_leaves_the_directory_empty() {
     }
     assert!(matches!(
         restore_host(&cluster, 0, &cluster.get_path("")),
+        Err(ReplicaError::BackupFileAmongPaths { .. })
+    ));
+    assert!(matches!(
+        restore_host(&cluster, 0, tempfile::tempdir().unwrap().path()),
         Err(ReplicaError::NoBackup { .. })
     ));
     restore_host(&cluster, 0, &backup).unwrap();

@@ -780,6 +780,23 @@ fn second_plan_counts_uncopied_groups_beside_deleted_data() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn drain_in_a_restored_catalog_counts_used_bytes() {
+    let (mut leader, node) = (Leader::new(), build_node_id(0, 0));
+    let restore = InternalCommand::StartRestoredIncarnation {
+        incarnation: CatalogIncarnation(99),
+        restored_unix_ms: leader.harness.unix_ms,
+    };
+    leader.harness.apply_internal(restore).unwrap();
+    // All data is written after the restore, so `used_bytes` includes none that a recipient gains.
+    leader.harness.rotate_lease();
+    let health = build_disk_health(fill_nodes(&mut leader, 50), [80; 2]);
+    let command = Command::Administer(AdminCommand::DrainNode { node });
+    let outcome = (leader.harness).apply_planned(Identity::Admin, &command, &health);
+    assert!(outcome.is_err(), "known issue");
+}
+
+#[test]
 fn small_successor_gets_only_the_groups_that_fit() {
     let mut leader = Leader::new();
     let capacity_bytes = revoke_filled_node(&mut leader, 80);

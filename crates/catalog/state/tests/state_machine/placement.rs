@@ -475,6 +475,27 @@ fn holder_gets_a_partly_stored_group_only_if_the_rest_fits() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn outdated_segment_count_moves_no_group_to_a_full_holder() {
+    let (mut harness, holder) = (build_filled_catalog(true), build_node_id(0, 1));
+    register_holder(&harness, holder, "new", &[]);
+    (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
+    register_holder(&harness, holder, "new", &Vec::from_iter(0..40));
+    // The overwrite deletes every segment that the holder has counted.
+    harness.rotate_lease();
+    let object = harness.build_object(&Vec::from_iter(0..40));
+    (harness.mutate_now(build_put("a", &object, Precondition::None))).unwrap();
+    let health = ClusterHealth {
+        used_bytes: [(holder, CAPACITY_BYTES)].into(),
+        ..ClusterHealth::default()
+    };
+    let command = Command::Administer(AdminCommand::MarkNodeIn { node: holder });
+    (harness.apply_planned(Identity::Admin, &command, &health)).unwrap();
+    let group_count = list_owned_groups(&harness, holder, 0).len();
+    assert_eq!(group_count, 0, "known issue");
+}
+
+#[test]
 fn drained_holder_keeps_other_slots_off_its_host() {
     let harness = build_filled_catalog(true);
     let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));

@@ -178,9 +178,13 @@ async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_
     retry_until_ok("reads", async || cluster.check_objects(&objects).await).await?;
     let second_incarnation = wait_for_lost_incarnation(&cluster).await?;
     assert_ne!(second_incarnation, first_incarnation);
-    cluster
-        .run_command(&["catalog", "accept-loss", &second_incarnation])
-        .await?;
+    let result = cluster.run_command(&["catalog", "accept-loss", "1"]).await;
+    let error = format!("{:#}", result.unwrap_err());
+    assert!(error.contains("1 is no earlier incarnation"), "{error}");
+    (cluster.run_command(&["catalog", "accept-loss", "1", "--force"])).await?;
+    for _ in 0..2 {
+        (cluster.run_command(&["catalog", "accept-loss", &second_incarnation])).await?;
+    }
     assert_eq!(cluster.wait_until_repaired().await?.processes.problems, []);
     cluster.finish()
 }
