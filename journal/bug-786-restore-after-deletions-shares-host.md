@@ -15,3 +15,6 @@ nodes that have been healthy for `mark_in_delay`. Only the leader's plan changes
 **Costs.** In a catalog that has ever been restored, a joining node waits `mark_in_delay` for its data, and so does balancing after an election.
 A node that lies about its host and groups can move another operator's groups between that operator's nodes, as far as they fit, until it is revoked.
 With 996 nodes and 16,384 groups, the repetition takes about 20 ms per operator in a test build, under the monitor's lock.
+
+**Review.** A model that did not write the fix compared `group_from_before_a_restore_keeps_its_other_slots_off_the_host` with that of 0.5.0. It checked the owners only after the monitor had run,
+so a mutant that ignores the lists at a node's first registration passed every placement test. It now also checks at the registration, and counts previous owners. The mutant fails it.

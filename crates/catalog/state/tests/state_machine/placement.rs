@@ -403,6 +403,17 @@ fn list_owned_groups(harness: &Harness, node: NodeId, slot: usize) -> Vec<u16> {
     Vec::from_iter((0..40).filter(|&group| harness.get_owner(group, slot) == node))
 }
 
+/// Also fails if `node` had a group that has moved away again.
+#[track_caller]
+fn assert_stores_no_group(harness: &Harness, node: NodeId) {
+    let map = harness.machine.get_map();
+    let slot = map.get_grant(node.operator).unwrap().slot;
+    for (group, _) in map.list_groups() {
+        let is_source = map.list_sources(group, slot).any(|it| it == node);
+        assert!(!is_source, "node {node} stores {group:?}");
+    }
+}
+
 #[test]
 fn nodes_get_the_groups_that_they_store_from_before_a_restore() {
     for operator in [0, 6] {
@@ -437,9 +448,10 @@ fn group_from_before_a_restore_keeps_its_other_slots_off_the_host() {
     register_holder(&harness, holder, "shared", &Vec::from_iter(0..100));
     assert_eq!(list_owned_groups(&harness, holder, 0).len(), 20);
     register_holder(&harness, other, "shared", &[]);
+    assert_stores_no_group(&harness, other);
     run_monitor(&harness, &down_nodes);
     assert_eq!(list_owned_groups(&harness, holder, 0).len(), 20);
-    assert!(list_owned_groups(&harness, other, 1).is_empty());
+    assert_stores_no_group(&harness, other);
 }
 
 #[test]
@@ -503,7 +515,7 @@ fn drained_holder_keeps_other_slots_off_its_host() {
     (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
     register_holder(&harness, holder, "shared", &Vec::from_iter(0..100));
     add_empty_node(&harness, other, "shared");
-    assert!(list_owned_groups(&harness, other, 1).is_empty());
+    assert_stores_no_group(&harness, other);
 }
 
 #[test]
@@ -589,8 +601,7 @@ fn partly_stored_group_keeps_its_other_slots_off_the_host() {
     let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
     register_holder(&harness, holder, "shared", &Vec::from_iter(0..40));
     add_empty_node(&harness, other, "shared");
-    let groups = list_owned_groups(&harness, other, 1);
-    assert!(groups.is_empty(), "two slots of {groups:?}");
+    assert_stores_no_group(&harness, other);
 }
 
 #[test]
