@@ -8,4 +8,4 @@
 
 **Test.** `status_reports_the_commits_that_a_restore_lost_until_they_are_restored_or_accepted` fails without the fix.
 
-**Cost.** An incarnation that only an archive has needs `--force`.
+**Cost.** An incarnation that only an archive has needs `--force`. So can a repetition for one that is no ancestor, because `status` no longer names it.

@@ -158,7 +158,7 @@ impl CatalogArguments {
     }
 }
 
-/// Fails unless `incarnation` is an ancestor, has an accepted loss, or is named in the status.
+/// Fails unless `incarnation` is an ancestor, or is named in the status.
 async fn check_known_incarnation(
     administrator: &Administrator,
     incarnation: CatalogIncarnation,

@@ -182,10 +182,14 @@ async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_
     let error = format!("{:#}", result.unwrap_err());
     assert!(error.contains("1 is no earlier incarnation"), "{error}");
     (cluster.run_command(&["catalog", "accept-loss", "1", "--force"])).await?;
-    for _ in 0..2 {
-        (cluster.run_command(&["catalog", "accept-loss", &second_incarnation])).await?;
-    }
+    // Only the status names this incarnation, and a new leader's does so after the nodes' reports.
+    let arguments = ["catalog", "accept-loss", &second_incarnation];
+    retry_until_ok("accept-loss", async || {
+        cluster.run_command(&arguments).await
+    })
+    .await?;
     assert_eq!(cluster.wait_until_repaired().await?.processes.problems, []);
+    (cluster.run_command(&["catalog", "accept-loss", &first_incarnation])).await?;
     cluster.finish()
 }
 
