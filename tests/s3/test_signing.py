@@ -144,6 +144,27 @@ def test_presigned_url_carries_headers_as_parameters(s3, raw, bucket):
     assert s3.head_object(**name)["Metadata"] == {"a": "1"}
 
 
+def test_presigned_url_carries_capitalized_headers_as_parameters(s3, raw, bucket):
+    md5 = encode_base64(hashlib.md5(b"123").digest())
+    url = s3.generate_presigned_url(
+        "put_object", {"Bucket": bucket, "Key": "k", "ContentType": "a/b", "ContentMD5": md5}
+    )
+    url = url.replace("content-type=", "Content-Type=").replace("content-md5=", "Content-MD5=")
+    headers = {
+        "Cache-Control": "no-store",
+        "Content-Disposition": "inline",
+        "Content-Encoding": "br",
+        "Content-Language": "en",
+    }
+    url += "".join(f"&{name}={value}" for name, value in headers.items())
+    assert raw.send_url("PUT", url, body=b"124").outcome == (400, "BadDigest")
+    assert raw.send_url("PUT", url.replace("Content-Type=a", "Content-Type=c"), body=b"123").status == 403
+    assert raw.send_url("PUT", f"{url}&content-type=c", body=b"123").outcome == (400, "InvalidArgument")
+    assert raw.send_url("PUT", url, body=b"123").status == 200
+    stored = raw.send_signed("GET", f"/{bucket}/k").headers
+    assert ({name: stored[name] for name in headers}, stored["Content-Type"]) == (headers, "a/b")
+
+
 def test_presigned_url_ignores_only_the_checksum_that_an_sdk_computed_without_a_body(cluster, s3, raw, bucket):
     name = {"Bucket": bucket, "Key": "k"}
 

@@ -18,6 +18,16 @@ pub(crate) const ESCAPED_PATH_BYTES: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'.')
     .remove(b'~');
 
+/// Omits `Expires`, which is a parameter of a version 2 signature.
+const HEADER_PARAMETERS: [&str; 6] = [
+    "cache-control",
+    "content-disposition",
+    "content-encoding",
+    "content-language",
+    "content-md5",
+    "content-type",
+];
+
 /// Decoded query parameters.
 pub(crate) type Query = BTreeMap<String, String>;
 
@@ -35,7 +45,9 @@ pub(crate) fn parse_http_date(text: &str) -> Option<OffsetDateTime> {
 pub(crate) fn is_header_parameter(name: &str) -> bool {
     let prefix = name.get(..6);
     let has_amz_prefix = prefix.is_some_and(|prefix| prefix.eq_ignore_ascii_case("x-amz-"));
-    matches!(name, "content-md5" | "content-type")
+    HEADER_PARAMETERS
+        .iter()
+        .any(|it| it.eq_ignore_ascii_case(name))
         || (has_amz_prefix && !is_signature_parameter(name))
 }
 
@@ -70,8 +82,8 @@ fn is_placeholder_checksum(query: &Query, name: &str, value: &str) -> bool {
         && query.contains_key("X-Amz-Signature")
 }
 
-/// Copies header parameters into `headers`, where s3s looks for them. They are signed either way:
-/// as part of the query in version 4, and as headers in version 2.
+/// Copies header parameters into `headers`, where s3s looks for them. Version 4 signs them as
+/// part of the query. Version 2 signs those that it signs as headers.
 pub(super) fn copy_header_parameters(query: &Query, headers: &mut HeaderMap) -> S3Result {
     for (name, value) in query {
         // `UNSIGNED-PAYLOAD` in a URL leaves its sender free to give a hash in the header.
