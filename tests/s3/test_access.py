@@ -106,6 +106,20 @@ def test_keys_change_on_every_gateway_without_a_restart(cluster):
             assert key["secret_key"].encode() not in path.read_bytes(), path
 
 
+def test_audit_log_records_a_request_whose_client_left_before_it_was_read(cluster, raw, bucket):
+    methods, path = ["DELETE", "GET", "HEAD", "PUT"], f"/{bucket}/key"
+    with cluster.pause_processes([cluster.get_gateway()]):
+        for method in methods:
+            with raw.open_connection() as connection:
+                connection.sendall(raw.encode_head(method, path, raw.sign_v4(method, path, {"content-length": "0"})))
+
+    def list_methods():
+        records = cluster.read_audit_records()
+        return sorted(record["method"] for record in records if (record["bucket"], record["key"]) == (bucket, "key"))
+
+    wait_until(lambda: list_methods() == methods, "one audit record per request")
+
+
 def test_audit_log_records_who_did_what(cluster, s3, raw, bucket):
     key, access_key = 'a"\n{b', cluster.description["s3"]["access_key"]
     request_id = s3.put_object(Bucket=bucket, Key=key, Body=b"123")["ResponseMetadata"]["RequestId"]

@@ -4,6 +4,7 @@ use super::RequestHandler;
 use super::arrival::{ArrivalClock, StallMonitor};
 use super::client_timer::{ClientTimer, wait_for_client};
 use super::connection_limit::{ConnectionLimit, MAX_WAITING_COUNT};
+use super::handler::PendingRequest;
 use super::interim_response::{InterimResponse, InterimStream};
 use super::rate_guard::{CurrentPermit, GuardedSocket, RateGuard};
 use crate::metrics::GatewayMetrics;
@@ -282,19 +283,21 @@ impl HttpServer {
             response: &interim_response,
         };
         let activity = Arc::new(());
-        let service = service_fn(|request| async {
+        let serve_request = async |pending: PendingRequest<'_>| {
             let activity = activity.clone();
-            interim_response.send_omitted_continue(&request).await;
-            if needs_upload_class(&request) {
+            interim_response
+                .send_omitted_continue(pending.get_request())
+                .await;
+            if needs_upload_class(pending.get_request()) {
                 requester
                     .arrival
                     .lock()
                     .record_upload_class(self.upload_stalls.clone());
                 switch_cpu_class(CpuClass::Upload).await;
             }
-            let handling = self
-                .handler
-                .handle_request(request, address, &requester.permit);
+            let handling =
+                self.handler
+                    .handle_request(pending.into_request(), address, &requester.permit);
             let mut response = run_for_requester(requester.clone(), handling).await;
             requester.record_response();
             switch_cpu_class(CpuClass::Read).await;
@@ -310,6 +313,13 @@ impl HttpServer {
             }
             response.body_mut().activity = Some(activity);
             Ok::<_, Infallible>(response)
+        };
+        let service = service_fn(|request| {
+            serve_request(PendingRequest {
+                handler: &self.handler,
+                request: Some(request),
+                client_address: address,
+            })
         });
         let connection = http1::Builder::new()
             .timer(ClientTimer)

@@ -51,6 +51,33 @@ pub(crate) struct RequestHandler {
     refusal_pacer: RefusalPacer,
 }
 
+/// A request before `handle_request`. Dropping it writes the request's audit record, because hyper
+/// drops the future of a request whose client has left, even before its first poll.
+pub(super) struct PendingRequest<'a> {
+    pub handler: &'a RequestHandler,
+    pub request: Option<Request<Incoming>>,
+    pub client_address: SocketAddr,
+}
+
+impl PendingRequest<'_> {
+    pub fn get_request(&self) -> &Request<Incoming> {
+        self.request.as_ref().expect("only into_request takes it")
+    }
+
+    pub fn into_request(mut self) -> Request<Incoming> {
+        self.request.take().expect("only into_request takes it")
+    }
+}
+
+impl Drop for PendingRequest<'_> {
+    fn drop(&mut self) {
+        if let Some((mut parts, body)) = self.request.take().map(Request::into_parts) {
+            let permit = CurrentPermit::default();
+            drop((self.handler).admit_request(&mut parts, body, self.client_address, &permit));
+        }
+    }
+}
+
 impl RequestHandler {
     pub fn new(
         config: &GatewayConfig,
