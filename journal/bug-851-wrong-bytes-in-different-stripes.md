@@ -14,4 +14,4 @@ The digest is a hash of the blocks' hashes, so a combination costs 32 hashed byt
 `many_interleaved_wrong_stripes_are_restored` is expected to fail. Only a gateway, which has the stripes' authentication tags and the key, could decide each stripe.
 
 **Cost.** Each round of attempts on a segment with irreparable wrong bytes reads it up to once more from each source, and hashes up to 64 MiB at background priority.
-A search holds up to 4.5 MiB beside the projection, of which `max_buffer_bytes` counts only the projection's size.
+Since [bug 900](bug-900-search-memory-limit.md), a search holds only the hashes of its alternatives.

@@ -1,7 +1,11 @@
-# Bug 901: the search over stripes takes a busy helper for a mismatch (open)
+# Bug 901: the search over stripes took a busy helper for a mismatch
 
 **Found by** a model tester, in the fix of bug 851. Of 72 repairs, 6 to 8 counted as unrecoverable until their retry. Before that fix, they were never restored.
 
-**Cause.** `restore_by_search` drops a source after any fault, and then returns `DigestMismatch`.
+**Cause.** `restore_by_search` dropped a source after any fault, and then returned `DigestMismatch`.
 
-**Open.** No fix was tried. It should return transient faults, as `restore_by_stripes` does. `search_with_busy_helper` is expected to fail.
+**Fix.** It still searches the other sources, and returns the transient fault if they do not suffice. The scheduler retries after "busy" or a stall, and parks the segment as
+unrecoverable after "unreachable". So that fault no longer replaces the other two, as it could in `restore_by_stripes`. Both repairs do their I/O through `StripeIo`, which the tests simulate.
+
+**Tests.** `transient_fault_of_any_request_is_no_digest_mismatch` and `unreachable_spare_does_not_hide_a_busy_helper` fail with the previous rules. The tester's script counted 29 unrecoverable
+segments before, and none in three runs after. With its four streams per helper, `scrub start --wait` can still exit with 1, because a repair fails after 48 refusals.

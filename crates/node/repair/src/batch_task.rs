@@ -2,6 +2,7 @@
 
 use crate::repairer::{RepairContext, RepairHost};
 use crate::scheduler::{AttemptFailure, BatchId, BatchPlan, RepairEvent, RepairMethod};
+use crate::stripe_io::ChainIo;
 use crate::stripe_repair::restore_by_stripes;
 use crate::stripe_search::restore_by_search;
 use coravel_chain::{BatchError, BatchEvent, GaugeGuard, ItemOutcome, ReceiveCallback, Source};
@@ -131,6 +132,12 @@ impl BatchTask {
         let Some(first) = missing.first() else {
             return Ok(());
         };
+        let io = ChainIo {
+            context: &self.context,
+            segment: first.descriptor,
+            class: *class,
+            build_callback: &|| self.build_callback(),
+        };
         match method {
             RepairMethod::WholeProjections(source) => {
                 let items = missing
@@ -149,25 +156,11 @@ impl BatchTask {
                 }
             }
             RepairMethod::Stripes(sources) => {
-                let repair = restore_by_stripes(
-                    &self.context,
-                    first.descriptor,
-                    *slot,
-                    sources,
-                    *class,
-                    || self.build_callback(),
-                );
+                let repair = restore_by_stripes(&io, first.descriptor, *slot, sources, None);
                 self.record_outcome(first, repair.await?);
             }
             RepairMethod::StripeSearch(sources) => {
-                let repair = restore_by_search(
-                    &self.context,
-                    first.descriptor,
-                    *slot,
-                    sources,
-                    *class,
-                    || self.build_callback(),
-                );
+                let repair = restore_by_search(&io, first.descriptor, *slot, sources);
                 self.record_outcome(first, Some(repair.await?));
             }
         }

@@ -7,6 +7,7 @@ mod config;
 mod metrics;
 mod repairer;
 pub mod scheduler;
+mod stripe_io;
 mod stripe_repair;
 mod stripe_search;
 mod verification;

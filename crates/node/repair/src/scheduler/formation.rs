@@ -219,7 +219,7 @@ impl Scheduler {
                 },
                 omitted_slot: None,
                 segments,
-                // The stripes are copied into the record. A search holds its alternatives before.
+                // The stripes are copied into the record.
                 size: 2 * size,
             });
         };
