@@ -22,7 +22,8 @@ pub async fn authorize_request(
             NodeRequest::Scrub
             | NodeRequest::Revoke(_)
             | NodeRequest::FindSlotGrant(_)
-            | NodeRequest::FindProjections { .. },
+            | NodeRequest::FindProjections { .. }
+            | NodeRequest::LocateDamage { .. },
             Identity::Admin,
         )
         | (NodeRequest::GetForegroundLoad, Identity::Node(_)) => Ok(()),
@@ -91,7 +92,8 @@ pub async fn authorize_request(
             NodeRequest::Scrub
             | NodeRequest::Revoke(_)
             | NodeRequest::FindSlotGrant(_)
-            | NodeRequest::FindProjections { .. },
+            | NodeRequest::FindProjections { .. }
+            | NodeRequest::LocateDamage { .. },
             _,
         ) => Err(deny_request(format!("{caller} is not an administrator"))),
         (
