@@ -46,6 +46,10 @@ pub(crate) trait StripeIo {
     /// Stores the projection only if it has the writer's digest.
     async fn commit_blocks(&self, blocks: Vec<Self::Block>) -> Result<ItemOutcome, BatchError>;
 
+    async fn sleep_for(&self, duration: Duration) {
+        tokio::time::sleep(duration).await;
+    }
+
     /// Returns `None` if the executor has stopped.
     async fn run_in_background<Output: Send + 'static>(
         &self,

@@ -3,10 +3,12 @@
 //! Only the digest of the whole projection identifies the correct blocks, so the target tests
 //! combinations of them. It receives only blocks of its own slot, as in any other attempt.
 
-use crate::stripe_io::{StripeIo, select_fault};
+use crate::stripe_io::{SourceReply, StripeIo, select_fault};
 use crate::stripe_repair::restore_by_stripes;
 use coravel_chain::{AttributedFault, BatchError, ItemOutcome, Source};
+use coravel_protocol::node::HelperFault;
 use coravel_types::{Digest, ProjectionHasher, ROW_COUNT, SegmentDescriptor, Slot, SlotSet};
+use std::time::Duration;
 
 /// Every source is asked for this many stripes before the next ones.
 const CHUNK_STRIPE_COUNT: usize = 8;
@@ -14,6 +16,9 @@ const CHUNK_STRIPE_COUNT: usize = 8;
 const MAX_AMBIGUOUS_STRIPE_COUNT: usize = 256;
 /// A step selects one candidate, or hashes one block's hash.
 const MAX_STEP_COUNT: usize = 1 << 21;
+/// Doubles with each retry. The sum stays far below the scheduler's `STARVATION_TIMEOUT`.
+const FIRST_BUSY_DELAY: Duration = Duration::from_millis(10);
+const MAX_BUSY_RETRY_COUNT: u32 = 6;
 
 /// One of the different blocks that the sources have for a stripe.
 struct Candidate {
@@ -35,7 +40,7 @@ pub(crate) async fn restore_by_search<Io: StripeIo>(
 ) -> Result<ItemOutcome, BatchError> {
     let indexes = Vec::from_iter(0..segment.geometry.get_stripe_count() as u16);
     let (mut stripes, mut ambiguous_count, mut failed_sources) = (Vec::new(), 0, Vec::new());
-    let (mut expected, mut transient_fault) = (None, None);
+    let (mut expected, mut transient_fault, mut retry_count) = (None, None, 0);
     for chunk in indexes.chunks(CHUNK_STRIPE_COUNT) {
         let mut candidates: Vec<_> = chunk.iter().map(|_| Vec::new()).collect();
         let mut add_block = |stripe: u16, block: Io::Block, source_index: usize, slots| {
@@ -52,7 +57,7 @@ pub(crate) async fn restore_by_search<Io: StripeIo>(
                 continue;
             }
             let slots = io.list_source_slots(source);
-            let reply = io.fetch_blocks(source, chunk).await?;
+            let reply = fetch_with_retries(io, source, chunk, &mut retry_count).await?;
             failed_sources.extend(reply.is_aborted.then_some(source));
             transient_fault = select_fault(transient_fault, reply.transient_fault);
             for (stripe, block) in reply.blocks {
@@ -86,6 +91,28 @@ pub(crate) async fn restore_by_search<Io: StripeIo>(
     sources.sort_by_key(|source| failed_sources.contains(source));
     let outcome = restore_by_stripes(io, segment, slot, &sources, Some(&hashes)).await?;
     outcome.map_or_else(|| build_failure(transient_fault), Ok)
+}
+
+/// Repeats the request while `source` is busy, because a search has too many requests to restart
+/// after one refusal. `retry_count` counts the retries since any source last served a request.
+async fn fetch_with_retries<Io: StripeIo>(
+    io: &Io,
+    source: Source,
+    stripes: &[u16],
+    retry_count: &mut u32,
+) -> Result<SourceReply<Io::Block>, BatchError> {
+    loop {
+        let reply = io.fetch_blocks(source, stripes).await?;
+        if !reply.is_aborted && !reply.blocks.is_empty() {
+            *retry_count = 0;
+        }
+        let is_busy = (reply.transient_fault).is_some_and(|it| it.fault == HelperFault::Busy);
+        if !is_busy || *retry_count >= MAX_BUSY_RETRY_COUNT {
+            return Ok(reply);
+        }
+        io.sleep_for(FIRST_BUSY_DELAY * (1 << *retry_count)).await;
+        *retry_count += 1;
+    }
 }
 
 fn build_failure(transient_fault: Option<AttributedFault>) -> Result<ItemOutcome, BatchError> {

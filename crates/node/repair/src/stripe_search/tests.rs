@@ -22,6 +22,7 @@ struct MockIo<'a> {
     /// Takes a request's index and its chain's slots, and returns a transient fault.
     get_fault: &'a dyn Fn(usize, &[usize]) -> Option<HelperFault>,
     request_count: Cell<usize>,
+    total_delay: Cell<Duration>,
 }
 
 fn build_segment() -> SegmentDescriptor {
@@ -45,6 +46,7 @@ impl<'a> MockIo<'a> {
             is_wrong,
             get_fault: &|_, _| None,
             request_count: Cell::new(0),
+            total_delay: Cell::default(),
         }
     }
 
@@ -122,6 +124,10 @@ impl StripeIo for MockIo<'_> {
         Ok(ItemOutcome::Stored)
     }
 
+    async fn sleep_for(&self, duration: Duration) {
+        self.total_delay.set(self.total_delay.get() + duration);
+    }
+
     async fn run_in_background<Output: Send + 'static>(
         &self,
         compute: impl FnOnce() -> Output + Send + 'static,
@@ -187,7 +193,8 @@ fn transient_fault_of_any_request_is_no_digest_mismatch() {
         let results = Vec::from_iter((0..SEARCH_REQUEST_COUNT + 4).map(run_with_fault));
         assert!(!results.contains(&Ok(false)), "{results:?}");
         let (search, fetch) = results.split_at(SEARCH_REQUEST_COUNT);
-        assert!(search.contains(&Err(fault)) && fetch.contains(&Err(fault)));
+        assert_eq!(search.contains(&Err(fault)), fault != Busy);
+        assert!(fetch.contains(&Err(fault)));
     }
 }
 
@@ -198,6 +205,7 @@ fn helper_that_is_always_busy_does_not_block_a_search_without_it() {
         ..MockIo::new(None, &|stripe, slot| usize::from(stripe) == slot)
     };
     assert_eq!(io.run_search(), Ok(true));
+    assert!(io.total_delay.get() < Duration::from_secs(1));
 }
 
 #[test]
