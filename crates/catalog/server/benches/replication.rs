@@ -297,6 +297,7 @@ impl Gateway {
             order: MutationOrder::Start,
             tags_index: None,
             signature: None,
+            sent_unix_ms: None,
             proposed_unix_ms: None,
             request_id: RequestId {
                 lease: self.lease,

@@ -140,6 +140,10 @@ pub struct Mutation {
     /// The wall clock of the leader, which sets it in the log from feature level 5.
     #[n(6)]
     pub proposed_unix_ms: Option<u64>,
+    /// When the gateway dated the version, by a replica's wall clock. `None` accepts any delay
+    /// until `proposed_unix_ms`. Ignored below feature level 6.
+    #[n(7)]
+    pub sent_unix_ms: Option<u64>,
 }
 
 /// Who signed a request, and when by its own clock. The dates of one signer reveal a request that
@@ -494,7 +498,8 @@ pub enum Refusal {
         #[n(1)]
         processes: Vec<String>,
     },
-    /// From feature level 4. The gateway's clock is behind the one that dated the key's last version.
+    /// From feature level 4. The gateway's clock is behind the one that dated the key's last version,
+    /// or from level 6 the commit was delayed.
     #[error("modified_unix_ms must be at least {min_unix_ms}")]
     #[n(45)]
     ModifiedTimeTooEarly {

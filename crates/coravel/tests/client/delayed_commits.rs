@@ -101,6 +101,7 @@ async fn overwrite_is_not_dated_before_a_version_from_a_faster_clock() {
         order: MutationOrder::StartOrConflict,
         tags_index: None,
         signature: None,
+        sent_unix_ms: None,
         proposed_unix_ms: None,
     };
     catalog

@@ -84,7 +84,7 @@ impl Client {
             let lease = self.0.leases.acquire_lease().await?;
             check_requester()?;
             match self
-                .commit_mutation(&lease, &ordering, operation.clone())
+                .commit_mutation(&lease, &ordering, operation.clone(), None)
                 .await
             {
                 Err(CatalogError::Refused(Refusal::LeaseClosed)) if !has_replaced_lease => {
@@ -110,11 +110,12 @@ impl Client {
         lease: &Lease,
         ordering: &MutationOrdering,
         operation: Operation,
+        sent_unix_ms: Option<u64>,
     ) -> Result<(), CatalogError> {
         let mut tags_index = None;
         for _ in 0..MAX_TAGS_CONFLICT_COUNT {
             match self
-                .send_mutation(lease, ordering, &operation, tags_index)
+                .send_mutation(lease, ordering, &operation, tags_index, sent_unix_ms)
                 .await
             {
                 Err(CatalogError::Refused(Refusal::TagsConflict)) => {}
@@ -136,6 +137,7 @@ impl Client {
         ordering: &MutationOrdering,
         operation: &Operation,
         tags_index: Option<CommitIndex>,
+        sent_unix_ms: Option<u64>,
     ) -> Result<(), CatalogError> {
         let mutation = Mutation {
             request_id: lease.allocate_request_id(),
@@ -145,6 +147,7 @@ impl Client {
             tags_index,
             signature: ordering.signature,
             proposed_unix_ms: None,
+            sent_unix_ms,
         };
         let catalog = self.0.monitor.get_view().get_catalog();
         let mut outcome = Ok(());

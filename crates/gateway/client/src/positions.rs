@@ -44,6 +44,8 @@ pub(crate) struct PositionHistory {
     last_query_at: Mutex<Option<Instant>>,
     /// `None` while the wall clock is not ahead of the replica that answered last.
     clock_check: Mutex<Option<ClockCheck>>,
+    /// The wall clock of the replica that answered last, and when its response arrived.
+    last_replica_clock: Mutex<Option<(u64, Instant)>>,
 }
 
 impl PositionHistory {
@@ -57,6 +59,7 @@ impl PositionHistory {
         let min_unix_ms = read_wall_clock_ms().saturating_sub(MAX_CLOCK_LEAD_MS);
         let response = catalog.run_query(GetPosition {}).await?;
         self.record_position(response.position, queried_at);
+        *self.last_replica_clock.lock() = response.wall_clock_ms.zip(Some(Instant::now()));
         if response.unix_ms.is_none_or(|it| it >= min_unix_ms) {
             *self.clock_check.lock() = None;
         } else if self.start_clock_check() {
@@ -126,6 +129,12 @@ impl PositionHistory {
             unix_ms.saturating_add(queried_at.elapsed().as_millis() as u64 + 2)
         });
         read_wall_clock_ms().min(max_unix_ms)
+    }
+
+    /// Returns a lower bound of the wall clock of the replica that answered last.
+    pub fn estimate_replica_clock_ms(&self) -> Option<u64> {
+        let (unix_ms, received_at) = (*self.last_replica_clock.lock())?;
+        Some(unix_ms.saturating_add(received_at.elapsed().as_millis() as u64))
     }
 
     /// Keeps the history current until it is dropped. Concurrent calls share their queries.

@@ -32,6 +32,7 @@ fn apply_old_commands(machine: &StateMachine) {
             order: MutationOrder::Start,
             tags_index: None,
             signature: None,
+            sent_unix_ms: None,
             proposed_unix_ms: None,
             request_id: RequestId { lease, sequence },
             start: CatalogPosition {

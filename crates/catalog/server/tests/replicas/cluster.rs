@@ -420,6 +420,7 @@ impl Writer {
             order: MutationOrder::Start,
             tags_index: None,
             signature: None,
+            sent_unix_ms: None,
             proposed_unix_ms: None,
             request_id,
             start,

@@ -163,6 +163,7 @@ impl Batch<'_> {
             proposed_unix_ms: (mutation.proposed_unix_ms)
                 .filter(|_| self.has_strict_recovery())
                 .unwrap_or(self.unix_ms),
+            sent_unix_ms: mutation.sent_unix_ms.filter(|_| self.has_strict_restore()),
             must_take_effect: mutation.order == MutationOrder::StartOrConflict,
         };
         let key =

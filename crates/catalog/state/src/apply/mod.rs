@@ -58,6 +58,8 @@ struct Request {
     signature: Option<MutationSignature>,
     /// The leader's wall clock, or the catalog's time below feature level 5.
     proposed_unix_ms: u64,
+    /// `None` below feature level 6.
+    sent_unix_ms: Option<u64>,
 }
 
 impl<'a> Batch<'a> {

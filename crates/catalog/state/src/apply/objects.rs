@@ -16,6 +16,8 @@ use coravel_types::{CommitIndex, FeatureLevel, VersionId};
 const HTTP_DATE_RESOLUTION_MS: u64 = 1000;
 /// The documented limit of a day. A version that is dated further ahead does not date its successors.
 const MAX_CLOCK_SKEW_MS: u64 = 86_400_000;
+/// Far above a commit's normal way to the leader, and above the skew of synchronized clocks.
+const MAX_COMMIT_DELAY_MS: u64 = 500;
 /// Covers the backoff of an SDK's first retry.
 const TAGS_LOCK_DURATION_MS: u64 = 2000;
 /// Twice the clock skew that a signature may have. No gateway accepts a date that precedes an
@@ -132,6 +134,7 @@ impl Request {
     /// Refuses a version whose `Last-Modified` precedes the last version's, or equals it although
     /// that second has ended on the clock that dated the last version. A date condition would take
     /// one for the other. Always requiring a later second would move a busy key into the future.
+    /// Also refuses a delayed version, whose date may precede reads of the last one.
     pub(super) fn check_modified_time(
         &self,
         change: &KeyChange,
@@ -151,6 +154,12 @@ impl Request {
             return Err(Refusal::ModifiedTimeTooEarly {
                 min_unix_ms: unix_ms,
             });
+        }
+        let min_sent_unix_ms = self.proposed_unix_ms.saturating_sub(MAX_COMMIT_DELAY_MS);
+        if self.sent_unix_ms.is_some_and(|it| it < min_sent_unix_ms) {
+            // Only the gateway's clock can date it.
+            let min_unix_ms = object.manifest.summary.modified_unix_ms;
+            return Err(Refusal::ModifiedTimeTooEarly { min_unix_ms });
         }
         Ok(())
     }

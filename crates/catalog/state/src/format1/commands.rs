@@ -47,6 +47,7 @@ define_frozen! {
         order: live::MutationOrder::Start,
         tags_index: None,
         signature: None,
+        sent_unix_ms: None,
         proposed_unix_ms: None
     }
 

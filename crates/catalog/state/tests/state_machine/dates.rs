@@ -7,12 +7,12 @@ use coravel_protocol::command::*;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_types::FeatureLevel;
 
-fn put_version_from(
+fn build_version(
     harness: &mut Harness,
     start: CatalogPosition,
     modified_unix_ms: u64,
     proposed_unix_ms: u64,
-) -> Outcome {
+) -> Box<Mutation> {
     let mut object = harness.build_object(&[0]);
     object.manifest.summary.modified_unix_ms = modified_unix_ms;
     let operation = build_put("a", &object, Precondition::None);
@@ -20,6 +20,23 @@ fn put_version_from(
         unreachable!("build_mutation returns a mutation");
     };
     mutation.proposed_unix_ms = Some(proposed_unix_ms);
+    mutation
+}
+
+fn put_version_from(
+    harness: &mut Harness,
+    start: CatalogPosition,
+    modified_unix_ms: u64,
+    proposed_unix_ms: u64,
+) -> Outcome {
+    let mutation = build_version(harness, start, modified_unix_ms, proposed_unix_ms);
+    harness.apply_client(CALLER, Command::Mutate(mutation))
+}
+
+fn put_delayed_version(harness: &mut Harness, sent_unix_ms: u64, delay_ms: u64) -> Outcome {
+    let start = harness.machine.get_position();
+    let mut mutation = build_version(harness, start, sent_unix_ms, sent_unix_ms + delay_ms);
+    mutation.sent_unix_ms = Some(sent_unix_ms);
     harness.apply_client(CALLER, Command::Mutate(mutation))
 }
 
@@ -39,6 +56,35 @@ fn elect_leader(harness: &Harness) {
         ..Branch::default()
     };
     (harness.apply_internal(InternalCommand::StartBranch(branch))).unwrap();
+}
+
+#[test]
+fn delayed_overwrite_must_be_dated_again() {
+    let refusal = Refusal::ModifiedTimeTooEarly {
+        min_unix_ms: 520_000,
+    };
+    for (level, expected) in [
+        (FeatureLevel::STRICT_RECOVERY, Ok(())),
+        (FeatureLevel::STRICT_RESTORE, Err(refusal)),
+    ] {
+        let mut harness = Harness::with_level(level);
+        put_delayed_version(&mut harness, 500_000, 3000).unwrap();
+        put_delayed_version(&mut harness, 510_000, 500).unwrap();
+        assert_eq!(put_delayed_version(&mut harness, 520_000, 501), expected);
+        put_version(&mut harness, 530_000, 533_000).unwrap();
+    }
+}
+
+#[test]
+#[should_panic = "known issue"]
+fn overwrite_is_dated_in_the_second_of_its_commit() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
+    put_delayed_version(&mut harness, 500_000, 0).unwrap();
+    let outcome = put_delayed_version(&mut harness, 510_900, 400);
+    assert!(
+        outcome.is_err(),
+        "known issue: a read at 511,000 ms returned the old version"
+    );
 }
 
 #[test]

@@ -187,6 +187,7 @@ impl Writer {
             order: MutationOrder::Start,
             tags_index: None,
             signature: None,
+            sent_unix_ms: None,
             proposed_unix_ms: None,
         }))
     }

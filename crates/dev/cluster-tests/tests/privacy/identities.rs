@@ -212,6 +212,7 @@ async fn check_other_hospital(fixture: &RelayedCluster, manifest: Manifest) -> R
             order: MutationOrder::Start,
             tags_index: None,
             signature: None,
+            sent_unix_ms: None,
             proposed_unix_ms: None,
             request_id,
             start,

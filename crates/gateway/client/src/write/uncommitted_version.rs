@@ -14,7 +14,8 @@ use coravel_types::{ClusterMap, ManifestSegment, VersionId, WRITE_QUORUM};
 /// Refusals for the segments or the lease. `MutationOrdering` limits those for the order.
 const MAX_REFUSAL_COUNT: u32 = 3;
 /// The earliest modification time that the catalog accepts changes at most once per second.
-const MAX_TIME_CORRECTION_COUNT: u32 = 4;
+/// One correction may be for a delay.
+const MAX_TIME_CORRECTION_COUNT: u32 = 5;
 
 /// A segment of a committed part, with the nodes that have confirmed it.
 pub(crate) type ConfirmedSegment = (ManifestSegment, Vec<Acknowledgement>);
@@ -82,7 +83,8 @@ impl UncommittedVersion {
         })
     }
 
-    /// Seals the version again if this gateway's clock is behind the key's modification time.
+    /// Seals the version again if this gateway's clock is behind the key's modification time,
+    /// or once if the commit was delayed.
     async fn send_commit(
         &mut self,
         build_operation: &impl Fn(StoredManifest) -> Operation,
@@ -94,14 +96,18 @@ impl UncommittedVersion {
             let operation = build_operation(self.seal_version());
             let VersionSegments { client, lease, .. } = &self.segments;
             check_requester()?;
+            let positions = &client.0.positions;
+            let sent_unix_ms =
+                (positions.estimate_replica_clock_ms()).filter(|_| correction_count == 0);
             match client
-                .commit_mutation(lease, &self.ordering, operation)
+                .commit_mutation(lease, &self.ordering, operation, sent_unix_ms)
                 .await
             {
                 Err(CatalogError::Refused(Refusal::ModifiedTimeTooEarly { min_unix_ms }))
                     if correction_count < MAX_TIME_CORRECTION_COUNT =>
                 {
-                    self.segments.template.modified_unix_ms = min_unix_ms;
+                    self.segments.template.modified_unix_ms =
+                        min_unix_ms.max(positions.read_modified_unix_ms());
                     correction_count += 1;
                 }
                 result => return Ok(result),
