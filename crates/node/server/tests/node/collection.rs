@@ -439,6 +439,13 @@ async fn check_deferred_deletion(is_restarted: bool) {
     assert_eq!(node.run_scrub().await.deleted_count, 0);
     node.assert_stored(&projection).await;
     if is_restarted {
+        // A shutdown waits only 3 s for the checkpoint, whose `last_sweep_end` records the deferral.
+        let marker = minicbor::to_vec(std::time::UNIX_EPOCH).unwrap();
+        wait_until("the checkpoint of the deferral", || {
+            std::fs::read(node.config.data_dir.join("checkpoint"))
+                .is_ok_and(|bytes| bytes.windows(marker.len()).any(|it| it == marker))
+        })
+        .await;
         node.stop_process().await;
         node.start_process();
     }

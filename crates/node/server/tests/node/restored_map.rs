@@ -112,6 +112,7 @@ async fn restore_moved_group(
     (cluster.catalog).update_state(|state| state.map.version.incarnation.0 += 1);
     cluster.release_previous_owners();
     holder.start_process();
+    holder.wait_for_report("the first report", |_| true).await;
     ([owner, holder], projection)
 }
 
