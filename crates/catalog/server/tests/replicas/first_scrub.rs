@@ -192,7 +192,10 @@ async fn restored_catalog_gains_its_voters_before_the_first_scrub_ends() {
     cluster.stop_host(4).await;
     let path = cluster.get_data_dir(0).join("state.redb");
     add_filler_rows(&path, FILLER_ROW_COUNT).unwrap();
+    // The restart has ended the confirmation, which learners need while two hosts are down.
+    cluster.spawn_host(0);
+    confirm_restore(&cluster, 0).await;
     // It fails if host 0 exits, which it does at the end of its scrub.
-    cluster.start_hosts(&[0, 1, 2]).await;
+    cluster.start_hosts(&[1, 2]).await;
     cluster.assert_buckets(&["scans"]).await;
 }

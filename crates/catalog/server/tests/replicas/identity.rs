@@ -7,7 +7,7 @@ use crate::restarts::wait_for_voters;
 use coravel_catalog::{ReplicaError, initialize_data_dir};
 use coravel_catalog_raft::storage::DataDir;
 use coravel_catalog_state::tampering::{StoredHash, remove_all_rows};
-use coravel_protocol::command::Command;
+use coravel_protocol::command::{Command, Operation, Refusal};
 use coravel_protocol::query::{GetPosition, ListBuckets};
 use coravel_rpc::{CatalogError, ClusterView};
 use coravel_types::{CatalogHostId, CatalogIncarnation, Identity, LeaseId, Revocation};
@@ -77,8 +77,9 @@ async fn assert_old_quorum_is_refused(
         .create_client(GATEWAY)
         .run_query(GetPosition {})
         .await;
+    let lease = LeaseId([1; 16]);
     let command = Command::RenewLease {
-        lease: LeaseId([1; 16]),
+        lease,
         incarnation: response.unwrap().position.incarnation,
     };
     let client = view.get_catalog();
@@ -87,13 +88,37 @@ async fn assert_old_quorum_is_refused(
         client.run_command(command),
         client.list_findings()
     );
-    for result in [query.map(drop), command, findings.map(drop)] {
+    for result in [query.map(drop), findings.map(drop)] {
         assert!(
             matches!(result, Err(CatalogError::Unavailable { .. })),
             "{result:?}"
         );
     }
+    // The outcome is unknown to the client if an attempt is in flight at the request's timeout.
+    assert!(
+        matches!(
+            command,
+            Err(CatalogError::Unavailable { .. } | CatalogError::OutcomeUnknown { .. })
+        ),
+        "{command:?}"
+    );
+    assert_lease_is_not_open(cluster, lease).await;
     assert_eq!(view.get_map().version.incarnation, restored);
+}
+
+async fn assert_lease_is_not_open(cluster: &Cluster, lease: LeaseId) {
+    let writer = Writer::open(cluster.create_client(GATEWAY)).await;
+    let operation = Operation::CreateBucket {
+        bucket: "refused".into(),
+        created_unix_ms: 0,
+    };
+    let mut command = writer.build_mutation(operation).await.unwrap();
+    if let Command::Mutate(mutation) = &mut command {
+        mutation.request_id.lease = lease;
+    }
+    let error = writer.client.run_command(command).await.unwrap_err();
+    let expected = Refusal::LeaseClosed.to_string();
+    assert!(error.to_string().ends_with(&expected), "{error}");
 }
 
 #[tokio::test]
