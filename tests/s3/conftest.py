@@ -1,6 +1,7 @@
 """Fixtures. Tests share two clusters, each test in a bucket of its own."""
 
 import os
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -8,6 +9,7 @@ import pytest
 
 from cluster import Cluster, start_cluster
 from raw_client import RawClient
+from stall_probe import MAX_ATTEMPT_COUNT, STALL_MARGIN_S, STALL_PROBE
 
 # The clients must use neither the developer's settings nor any host but the cluster.
 for name in list(os.environ):
@@ -20,6 +22,10 @@ os.environ |= {
     "NO_PROXY": "*",
     "no_proxy": "*",
 }
+
+
+def pytest_sessionstart() -> None:
+    STALL_PROBE.start()
 
 
 @pytest.fixture(scope="session")
@@ -41,8 +47,21 @@ def each_cluster(request: pytest.FixtureRequest) -> Cluster:
 
 @pytest.fixture
 def s3(cluster: Cluster) -> Any:
-    """boto3 without retries, which would hide a failed request."""
-    return cluster.create_client(retries={"total_max_attempts": 1})
+    """boto3 that repeats only a write that a measured stall has refused. Other retries would hide a failed request."""
+
+    def record_start(request: Any, **_: Any) -> None:
+        request.context["started_at"] = time.monotonic()
+
+    def get_retry_delay(response: Any, attempts: int, request_dict: dict[str, Any], **_: Any) -> float | None:
+        if not response or response[0].status_code != 503 or attempts >= MAX_ATTEMPT_COUNT:
+            return None
+        is_refused = STALL_PROBE.is_refused_by_stall(503, response[0].content, request_dict["context"]["started_at"])
+        return STALL_MARGIN_S if is_refused else None
+
+    client = cluster.create_client(retries={"total_max_attempts": 1})
+    client.meta.events.register("request-created.s3", record_start)
+    client.meta.events.register_first("needs-retry.s3", get_retry_delay)
+    return client
 
 
 @pytest.fixture

@@ -14,6 +14,7 @@ from email.utils import formatdate
 from urllib.parse import parse_qsl, quote, urlsplit
 
 from cluster import Cluster
+from stall_probe import MAX_ATTEMPT_COUNT, STALL_MARGIN_S, STALL_PROBE
 
 SIGNED_CHUNKS = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
 SIGNED_TRAILER = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"
@@ -70,6 +71,16 @@ class RawClient:
         return "\r\n".join([f"{method} {target} HTTP/1.1", *lines, "", ""]).encode()
 
     def send_request(self, method: str, target: str, headers: Headers, body: bytes = b"") -> Response:
+        """Repeat only a write that a measured stall has refused."""
+        for _ in range(MAX_ATTEMPT_COUNT):
+            started_at = time.monotonic()
+            response = self.send_attempt(method, target, headers, body)
+            if not STALL_PROBE.is_refused_by_stall(response.status, response.body, started_at):
+                break
+            time.sleep(STALL_MARGIN_S)
+        return response
+
+    def send_attempt(self, method: str, target: str, headers: Headers, body: bytes) -> Response:
         with self.open_connection() as connection:
             connection.sendall(self.encode_head(method, target, {"content-length": str(len(body))} | headers) + body)
             return read_response(connection, method)

@@ -10,27 +10,40 @@ import pytest
 from cluster import SEGMENT_SIZE, expect_error, wait_until
 from raw_client import RawClient, read_response
 from samples import check_object, generate_bytes, list_keys
+from stall_probe import MAX_ATTEMPT_COUNT, STALL_PROBE
 
 CONTENT = generate_bytes(SEGMENT_SIZE + 1000)
 SEGMENT_COUNTER = "coravel_client_segment_writes_total"
+
+
+def wait_for_stall_expiry(started_at):
+    """An upload is dated at the start of a stall until its sender has paused for 1 s and for twice the stall."""
+    pause_s = 1 + 2 * (time.monotonic() - started_at)
+    for _ in range(MAX_ATTEMPT_COUNT):
+        if not STALL_PROBE.has_stalled_since(started_at):
+            break
+        started_at = time.monotonic()
+        time.sleep(pause_s)
 
 
 @contextlib.contextmanager
 def delay_last_byte(cluster, raw, target, content):
     """Send a PUT whose first segment is stored before the block, and whose last byte follows the block."""
     headers = raw.sign_v4("PUT", target, {"content-length": str(len(content))})
-    segment_count = cluster.get_metric(SEGMENT_COUNTER)
+    segment_count, started_at = cluster.get_metric(SEGMENT_COUNTER), time.monotonic()
     with raw.open_connection() as connection:
         connection.sendall(raw.encode_head("PUT", target, headers) + content[:-1])
         wait_until(lambda: cluster.get_metric(SEGMENT_COUNTER) > segment_count, "the first segment")
         yield
+        wait_for_stall_expiry(started_at)
         connection.sendall(content[-1:])
         assert read_response(connection).outcome == (200, None)
 
 
 @contextlib.contextmanager
-def delay_copy(cluster, s3, **arguments):
+def delay_copy(cluster, **arguments):
     """Pause gateway 0 during the block, in the middle of a copy of several segments. Yield the copy's future."""
+    s3 = cluster.create_client(retries={"total_max_attempts": 1})
     segment_count = cluster.get_metric("coravel_client_segment_reads_total")
     with ThreadPoolExecutor(1) as pool:
         copy = pool.submit(s3.copy_object, **arguments)
@@ -65,7 +78,7 @@ def test_part_supersedes_what_was_acknowledged_before_its_last_byte(cluster, s3,
 def test_stalled_copy_undoes_no_write_that_followed_its_last_byte(cluster, s3, bucket):
     other = cluster.create_client(1)
     s3.put_object(Bucket=bucket, Key="source", Body=CONTENT * 8)
-    with delay_copy(cluster, s3, Bucket=bucket, Key="k", CopySource=f"{bucket}/source") as copy:
+    with delay_copy(cluster, Bucket=bucket, Key="k", CopySource=f"{bucket}/source") as copy:
         time.sleep(0.3)
         other.put_object(Bucket=bucket, Key="k", Body=b"newer")
     # The copy is ordered before the newer write, or refused if its position was read too late.
@@ -79,13 +92,13 @@ def test_copy_onto_itself_undoes_no_change(cluster, s3, bucket):
     arguments = name | {"CopySource": f"{bucket}/k", "MetadataDirective": "REPLACE", "Metadata": {"a": "1"}}
     s3.put_object(**name, Body=CONTENT * 8, Tagging="state=old")
     tags = [{"Key": "state", "Value": "new"}]
-    with delay_copy(cluster, s3, **arguments) as copy:
+    with delay_copy(cluster, **arguments) as copy:
         other.put_object_tagging(**name, Tagging={"TagSet": tags})
         assert other.head_object(**name)["Metadata"] == {}
     copy.result()
     assert s3.get_object_tagging(**name)["TagSet"] == tags
     assert s3.head_object(**name)["Metadata"] == {"a": "1"}
-    with delay_copy(cluster, s3, **arguments, IfMatch="*") as copy:
+    with delay_copy(cluster, **arguments, IfMatch="*") as copy:
         other.put_object(**name, Body=b"newer")
     with expect_error("ConditionalRequestConflict"):
         copy.result()

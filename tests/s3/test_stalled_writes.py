@@ -154,6 +154,8 @@ def test_request_whose_position_followed_its_last_byte_is_not_refused(cluster, a
 
 
 def test_delayed_requests_take_effect_without_a_newer_write(cluster, s3, bucket, abandoned, proxy):
+    # A pause that directly follows the gateway's last one is dated at its start, which precedes the preparation.
+    time.sleep(CLIENT_TIMEOUT_S)
     with cluster.pause_processes([cluster.get_gateway(1)]):
         responses = {kind: proxy.abandon_request(request) for kind, request in abandoned.requests.items()}
         time.sleep(CLIENT_TIMEOUT_S)

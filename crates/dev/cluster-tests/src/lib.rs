@@ -10,6 +10,7 @@ pub mod nemesis;
 mod network;
 mod objects;
 mod release;
+mod stall_probe;
 
 pub use cluster::{BUCKET, TestCluster, TestOptions};
 pub use coravel_history::{
@@ -19,3 +20,4 @@ pub use coravel_history::{
 pub use network::{BlockedTraffic, Network};
 pub use objects::Objects;
 pub use release::Release;
+pub use stall_probe::StallProbe;

@@ -10,7 +10,6 @@ mod histories;
 mod membership;
 mod reads;
 mod resources;
-mod stall_probe;
 mod status;
 mod support;
 mod upgrades;

@@ -1,13 +1,12 @@
 //! Helpers that several test modules share.
 
-use crate::stall_probe::StallProbe;
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coravel_cluster_tests::disk::list_projections;
 use coravel_cluster_tests::history::{
     Recorder, RefusalCauses, Workload, WorkloadOptions, check_history, find_failure,
 };
-use coravel_cluster_tests::{Objects, SEGMENT_SIZE, STRIPE_SIZE, TestCluster};
+use coravel_cluster_tests::{Objects, SEGMENT_SIZE, STRIPE_SIZE, StallProbe, TestCluster};
 use coravel_protocol::status::{ClusterStatus, NodeStatus, OperatorStatus};
 use coravel_s3_client::{RequestBody, S3Client, S3Error};
 use coravel_types::Identity;

@@ -1,8 +1,11 @@
 //! Helpers that several test modules share.
 
 use anyhow::{Context, Result, ensure};
-use coravel_cluster_tests::{SEGMENT_SIZE, TestCluster, generate_content, wait_until};
+use bytes::Bytes;
+use coravel_cluster_tests::history::{MIN_STALL_US, Recorder};
+use coravel_cluster_tests::{SEGMENT_SIZE, StallProbe, TestCluster, generate_content, wait_until};
 use coravel_s3_client::{S3Client, S3Error};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use tokio::task::JoinSet;
@@ -39,8 +42,12 @@ pub async fn wait_for_metric(
 
 /// Clients that write through one gateway and read back through the next. Like a load balancer,
 /// they use another gateway if a connection is refused. They retry nothing else.
+///
+/// No request may fail, except for I11's refusal of a write that meets a stall of the machine.
 pub struct Traffic {
-    tasks: JoinSet<Result<()>>,
+    /// Each returns the intervals of its writes that got that refusal.
+    tasks: JoinSet<Result<Vec<Range<i64>>>>,
+    stall_probe: StallProbe,
     round_count: Arc<AtomicU64>,
     is_stopped: Arc<AtomicBool>,
 }
@@ -48,20 +55,28 @@ pub struct Traffic {
 impl Traffic {
     pub fn start(cluster: &TestCluster) -> Self {
         let (round_count, is_stopped) = (Arc::<AtomicU64>::default(), Arc::<AtomicBool>::default());
+        let recorder = Arc::new(Recorder::new(cluster.s3.clone()));
+        let stall_probe = StallProbe::start(recorder.clone());
         let mut tasks = JoinSet::new();
         for client_index in 0..CLIENT_COUNT {
-            let mut gateways = cluster.s3.clone();
+            let mut client = TrafficClient {
+                gateways: cluster.s3.clone(),
+                key: format!("traffic{client_index}"),
+                recorder: recorder.clone(),
+                stored_content: None,
+                refusals: Vec::new(),
+            };
             let (round_count, is_stopped) = (round_count.clone(), is_stopped.clone());
             tasks.spawn(async move {
-                let key = format!("traffic{client_index}");
                 while !is_stopped.load(Relaxed) {
-                    run_round(&mut gateways, &key, round_count.fetch_add(1, Relaxed)).await?;
+                    client.run_round(round_count.fetch_add(1, Relaxed)).await?;
                 }
-                Ok(())
+                Ok(client.refusals)
             });
         }
         Self {
             tasks,
+            stall_probe,
             round_count,
             is_stopped,
         }
@@ -75,7 +90,7 @@ impl Traffic {
         });
         tokio::select! {
             biased;
-            Some(result) = self.tasks.join_next() => result?,
+            Some(result) = self.tasks.join_next() => result?.map(drop),
             result = progress => result,
         }
     }
@@ -83,27 +98,65 @@ impl Traffic {
     pub async fn stop_and_check(mut self) -> Result<()> {
         self.wait_for_progress().await?;
         self.is_stopped.store(true, Relaxed);
-        self.tasks.join_all().await.into_iter().collect()
+        let results = self.tasks.join_all().await;
+        let stalls = self.stall_probe.collect_stalls()?;
+        for refusal in results.into_iter().collect::<Result<Vec<_>>>()?.concat() {
+            // A gateway attributes a stall to the requests that arrive within its tolerance after
+            // it, and may resume later than the probe.
+            let start_us = refusal.start - 2 * MIN_STALL_US;
+            ensure!(
+                (stalls.iter()).any(|it| it.start <= refusal.end && start_us <= it.end),
+                "a PUT was refused as delayed during {refusal:?} us, with stalls={stalls:?}"
+            );
+        }
+        Ok(())
     }
 }
 
-async fn run_round(gateways: &mut [S3Client], key: &str, round: u64) -> Result<()> {
-    let content = generate_content(round, OBJECT_SIZES[round as usize % OBJECT_SIZES.len()]);
-    let mut etag = gateways[0].put_object(key, content.clone()).await;
-    gateways.rotate_left(1);
-    if matches!(etag, Err(S3Error::Connect { .. })) {
-        etag = gateways[0].put_object(key, content.clone()).await;
-    }
-    etag.with_context(|| format!("PUT {key} in round {round}"))?;
-    let mut body = gateways[0].get_object(key).await;
-    if matches!(body, Err(S3Error::Connect { .. })) {
+struct TrafficClient {
+    gateways: Vec<S3Client>,
+    key: String,
+    /// The clock of `refusals` and of the probe.
+    recorder: Arc<Recorder>,
+    /// The body of the last acknowledged PUT.
+    stored_content: Option<Bytes>,
+    refusals: Vec<Range<i64>>,
+}
+
+impl TrafficClient {
+    async fn run_round(&mut self, round: u64) -> Result<()> {
+        let (gateways, key) = (&mut self.gateways, &self.key);
+        let content = generate_content(round, OBJECT_SIZES[round as usize % OBJECT_SIZES.len()]);
+        let start_us = self.recorder.get_time_us();
+        let mut etag = gateways[0].put_object(key, content.clone()).await;
         gateways.rotate_left(1);
-        body = gateways[0].get_object(key).await;
+        if matches!(etag, Err(S3Error::Connect { .. })) {
+            etag = gateways[0].put_object(key, content.clone()).await;
+        }
+        if etag.as_ref().is_err_and(is_order_refusal) {
+            self.refusals.push(start_us..self.recorder.get_time_us());
+        } else {
+            etag.with_context(|| format!("PUT {key} in round {round}"))?;
+            self.stored_content = Some(content);
+        }
+        let Some(expected) = &self.stored_content else {
+            return Ok(());
+        };
+        let mut body = gateways[0].get_object(key).await;
+        if matches!(body, Err(S3Error::Connect { .. })) {
+            gateways.rotate_left(1);
+            body = gateways[0].get_object(key).await;
+        }
+        let body = body.with_context(|| format!("GET {key} in round {round}"))?;
+        ensure!(
+            body == expected,
+            "GET {key} returned other bytes in round {round}"
+        );
+        Ok(())
     }
-    let body = body.with_context(|| format!("GET {key} in round {round}"))?;
-    ensure!(
-        body == content,
-        "GET {key} returned other bytes in round {round}"
-    );
-    Ok(())
+}
+
+fn is_order_refusal(error: &S3Error) -> bool {
+    let message = error.to_string();
+    error.get_status() == Some(503) && message.ends_with("another write may have followed it")
 }

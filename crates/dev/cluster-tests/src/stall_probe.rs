@@ -1,6 +1,6 @@
 //! Measures the stalls of the test machine, independently of the cluster's processes.
 
-use coravel_cluster_tests::history::{MIN_STALL_US, Recorder};
+use coravel_history::{MIN_STALL_US, Recorder};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
