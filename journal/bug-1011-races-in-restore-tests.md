@@ -2,7 +2,7 @@
 
 **Found by** a model tester, who paused the tests or delayed their `fsync` calls. In each case the test was wrong.
 
-**`assert_old_quorum_is_refused`**, which two tests share, failed in 2 of about 15 runs of the suite. It required
+**`assert_old_quorum_is_refused`**, which two tests share, failed in 2 of about 12 runs of the suite. It required
 `Unavailable` for a command, but a client must report `OutcomeUnknown` if an attempt is in flight at its timeout. It
 now accepts both, and checks on the old quorum that the command had no effect. 24 of 24 runs passed.
 
