@@ -8,3 +8,6 @@ would help only if the helpers of different stripes are never reachable at once,
 
 **`object verify` fails briefly after a node is marked in.** Not a wrong answer: it reports that the new owner lacks the projection, until that has copied it.
 In four runs that first waited for `full_redundancy`, it succeeded at once.
+
+**Irreparable segments keep a core busy.** True, and unchanged. With 24 segments that had wrong bytes in the same stripes of three operators, a target used 0.2 to 1.2 cores, and a node that only
+helped 0.2 to 0.9, on a shared machine. So the transfers of each retry cost more than the search, and a cache of failed searches would save little. A backoff above 10 s would delay repairs that become possible.

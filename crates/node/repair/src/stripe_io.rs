@@ -15,6 +15,10 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+/// Doubles with each retry. The sum stays far below the scheduler's `STARVATION_TIMEOUT`.
+const FIRST_BUSY_DELAY: Duration = Duration::from_millis(10);
+const MAX_BUSY_RETRY_COUNT: u32 = 6;
+
 /// What one source returned for a list of stripes.
 pub(crate) struct SourceReply<Block> {
     /// By stripe. Omits those that the source lacks, or did not send before a fault.
@@ -133,6 +137,28 @@ impl StripeIo for ChainIo<'_> {
         let task = async move { drop(sender.send(compute())) };
         let _task = self.context.spawn_task(Priority::Background, task);
         receiver.await.ok()
+    }
+}
+
+/// Repeats the request while `source` is busy, because a search has too many requests to restart
+/// after one refusal. `retry_count` counts the retries since any source last served a request.
+pub(crate) async fn fetch_with_retries<Io: StripeIo>(
+    io: &Io,
+    source: Source,
+    stripes: &[u16],
+    retry_count: &mut u32,
+) -> Result<SourceReply<Io::Block>, BatchError> {
+    loop {
+        let reply = io.fetch_blocks(source, stripes).await?;
+        if !reply.is_aborted && !reply.blocks.is_empty() {
+            *retry_count = 0;
+        }
+        let is_busy = (reply.transient_fault).is_some_and(|it| it.fault == HelperFault::Busy);
+        if !is_busy || *retry_count >= MAX_BUSY_RETRY_COUNT {
+            return Ok(reply);
+        }
+        io.sleep_for(FIRST_BUSY_DELAY * (1 << *retry_count)).await;
+        *retry_count += 1;
     }
 }
 

@@ -1,6 +1,6 @@
 //! Restores a projection stripe by stripe, when no four whole projections are intact.
 
-use crate::stripe_io::{StripeIo, select_fault};
+use crate::stripe_io::{StripeIo, fetch_with_retries, select_fault};
 use coravel_chain::{BatchError, ItemOutcome, MAX_BATCH_ITEM_COUNT, MAX_BATCH_SIZE, Source};
 use coravel_types::{Digest, SegmentDescriptor, Slot};
 use std::collections::BTreeSet;
@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 /// Takes each stripe from the first of `sources` that has it, or else from the target's damaged
 /// copy, and commits the projection. Returns `None` if some stripe is in neither, and the fault if a
 /// source that may have it was busy, unreachable or stalled. With `expected_hashes`, one per stripe,
-/// a block with another hash counts as missing.
+/// a block with another hash counts as missing, and a busy source is retried.
 pub(crate) async fn restore_by_stripes<Io: StripeIo>(
     io: &Io,
     segment: SegmentDescriptor,
@@ -27,7 +27,7 @@ pub(crate) async fn restore_by_stripes<Io: StripeIo>(
     let is_expected = |stripe: u16, block: &Io::Block| {
         expected_hashes.is_none_or(|hashes| hashes[usize::from(stripe)] == Io::hash_block(block))
     };
-    let mut ranges = Vec::new();
+    let (mut ranges, mut retry_count) = (Vec::new(), 0);
     for chunk in chunks {
         let mut missing: BTreeSet<u16> = chunk.iter().copied().collect();
         let mut transient_fault = None;
@@ -36,7 +36,10 @@ pub(crate) async fn restore_by_stripes<Io: StripeIo>(
                 break;
             }
             let stripes = Vec::from_iter(missing.iter().copied());
-            let reply = io.fetch_blocks(source, &stripes).await?;
+            let reply = match expected_hashes {
+                Some(_) => fetch_with_retries(io, source, &stripes, &mut retry_count).await?,
+                None => io.fetch_blocks(source, &stripes).await?,
+            };
             transient_fault = select_fault(transient_fault, reply.transient_fault);
             for (stripe, range) in reply.blocks {
                 if is_expected(stripe, &range) {

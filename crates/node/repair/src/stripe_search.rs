@@ -3,12 +3,10 @@
 //! Only the digest of the whole projection identifies the correct blocks, so the target tests
 //! combinations of them. It receives only blocks of its own slot, as in any other attempt.
 
-use crate::stripe_io::{SourceReply, StripeIo, select_fault};
+use crate::stripe_io::{StripeIo, fetch_with_retries, select_fault};
 use crate::stripe_repair::restore_by_stripes;
 use coravel_chain::{AttributedFault, BatchError, ItemOutcome, Source};
-use coravel_protocol::node::HelperFault;
 use coravel_types::{Digest, ProjectionHasher, ROW_COUNT, SegmentDescriptor, Slot, SlotSet};
-use std::time::Duration;
 
 /// Every source is asked for this many stripes before the next ones.
 const CHUNK_STRIPE_COUNT: usize = 8;
@@ -16,9 +14,6 @@ const CHUNK_STRIPE_COUNT: usize = 8;
 const MAX_AMBIGUOUS_STRIPE_COUNT: usize = 256;
 /// A step selects one candidate, or hashes one block's hash.
 const MAX_STEP_COUNT: usize = 1 << 21;
-/// Doubles with each retry. The sum stays far below the scheduler's `STARVATION_TIMEOUT`.
-const FIRST_BUSY_DELAY: Duration = Duration::from_millis(10);
-const MAX_BUSY_RETRY_COUNT: u32 = 6;
 
 /// One of the different blocks that the sources have for a stripe.
 struct Candidate {
@@ -91,28 +86,6 @@ pub(crate) async fn restore_by_search<Io: StripeIo>(
     sources.sort_by_key(|source| failed_sources.contains(source));
     let outcome = restore_by_stripes(io, segment, slot, &sources, Some(&hashes)).await?;
     outcome.map_or_else(|| build_failure(transient_fault), Ok)
-}
-
-/// Repeats the request while `source` is busy, because a search has too many requests to restart
-/// after one refusal. `retry_count` counts the retries since any source last served a request.
-async fn fetch_with_retries<Io: StripeIo>(
-    io: &Io,
-    source: Source,
-    stripes: &[u16],
-    retry_count: &mut u32,
-) -> Result<SourceReply<Io::Block>, BatchError> {
-    loop {
-        let reply = io.fetch_blocks(source, stripes).await?;
-        if !reply.is_aborted && !reply.blocks.is_empty() {
-            *retry_count = 0;
-        }
-        let is_busy = (reply.transient_fault).is_some_and(|it| it.fault == HelperFault::Busy);
-        if !is_busy || *retry_count >= MAX_BUSY_RETRY_COUNT {
-            return Ok(reply);
-        }
-        io.sleep_for(FIRST_BUSY_DELAY * (1 << *retry_count)).await;
-        *retry_count += 1;
-    }
 }
 
 fn build_failure(transient_fault: Option<AttributedFault>) -> Result<ItemOutcome, BatchError> {

@@ -6,6 +6,7 @@ use coravel_protocol::node::HelperFault::{self, Busy, Refused, Unreachable};
 use coravel_types::{Geometry, NodeId, OperatorId, SegmentId};
 use futures::FutureExt;
 use std::cell::Cell;
+use std::time::Duration;
 
 const STRIPE_COUNT: u8 = 64;
 const TARGET_SLOT: Slot = Slot::ALL[0];
@@ -194,7 +195,7 @@ fn transient_fault_of_any_request_is_no_digest_mismatch() {
         assert!(!results.contains(&Ok(false)), "{results:?}");
         let (search, fetch) = results.split_at(SEARCH_REQUEST_COUNT);
         assert_eq!(search.contains(&Err(fault)), fault != Busy);
-        assert!(fetch.contains(&Err(fault)));
+        assert_eq!(fetch.contains(&Err(fault)), fault != Busy);
     }
 }
 
