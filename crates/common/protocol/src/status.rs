@@ -54,7 +54,8 @@ pub struct NodeReport {
     /// helper has failed otherwise.
     #[cbor(n(13), default)]
     pub unattempted_segments: Vec<SegmentId>,
-    /// The size of the live projections that the node stores of each group that it offers.
+    /// The size of the live projections that the node stores of each group that it offers, or that
+    /// it is released from, until the owner confirms them. Release 0.5.0 omits the latter.
     #[cbor(n(14), default)]
     pub offered_bytes: Vec<(GroupId, u64)>,
     /// The highest feature level that the node has seen in a map.

@@ -138,7 +138,7 @@ async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedG
     (context.offered_group_count).store(offered_count as u32, Ordering::Relaxed);
     // First, because each request to an owner that is down can take `CONFIRMATION_TIMEOUT`.
     let mut offered_bytes = Vec::new();
-    for offer in releases.iter().filter(|it| it.record.is_none()) {
+    for offer in &releases {
         match offer.sum_live_bytes().await {
             Ok(size_bytes) => offered_bytes.push((offer.group, size_bytes)),
             Err(error) => {

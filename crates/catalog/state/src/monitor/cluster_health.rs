@@ -6,7 +6,7 @@ use crate::planner::ClusterHealth;
 use std::time::Instant;
 
 impl Monitor {
-    /// Sets only `unavailable_nodes`, `disk_bytes` and `used_bytes`.
+    /// Sets only `unavailable_nodes`, `disk_bytes`, `used_bytes` and `offered_bytes`.
     pub(super) fn summarize_disks(&self) -> ClusterHealth {
         let mut health = ClusterHealth::default();
         for (&id, node) in &self.nodes {
@@ -16,6 +16,9 @@ impl Monitor {
                 let disk_bytes = report.used_bytes.saturating_add(report.free_bytes);
                 health.disk_bytes.insert(id, disk_bytes);
                 health.used_bytes.insert(id, report.used_bytes);
+                health
+                    .offered_bytes
+                    .insert(id, report.offered_bytes.clone());
             }
         }
         health

@@ -191,6 +191,20 @@ impl Draft<'_> {
         usages
     }
 
+    /// Returns the size of the live projections that node `id` keeps until their owner confirms them.
+    /// It either gains their groups, or deletes them as the new owner copies them.
+    fn estimate_released_bytes(&self, id: NodeId, slot: Slot, health: &ClusterHealth) -> u128 {
+        let state = &self.view.state;
+        (health.offered_bytes.get(&id).into_iter().flatten())
+            .filter(|(group, _)| state.map.list_sources(*group, slot).all(|node| node != id))
+            .map(|&(group, size_bytes)| {
+                let live_bytes = state.groups.get(group).live_bytes;
+                self.estimate_group_bytes(group) * u128::from(size_bytes.min(live_bytes))
+                    / u128::from(live_bytes.max(1))
+            })
+            .sum()
+    }
+
     /// Fails if a node of `operator` that gains a group cannot hold all its groups, unreleased ones
     /// included, or its `used_bytes` and the data that it gains, in `max_fill_percent` of its capacity.
     pub(super) fn check_data_fits(
@@ -211,7 +225,8 @@ impl Draft<'_> {
             let old_bytes = old_usages.get(&id).map_or(0, NodeUsage::sum_bytes);
             match health.used_bytes.get(&id) {
                 Some(&used_bytes) if estimated_bytes > old_bytes && !is_restored => {
-                    estimated_bytes + u128::from(used_bytes).saturating_sub(old_bytes)
+                    let live_bytes = old_bytes + self.estimate_released_bytes(id, slot, health);
+                    estimated_bytes + u128::from(used_bytes).saturating_sub(live_bytes)
                 }
                 _ => estimated_bytes,
             }

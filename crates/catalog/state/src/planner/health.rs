@@ -12,6 +12,8 @@ pub struct ClusterHealth {
     /// Used plus free bytes, for each node that reports them.
     pub disk_bytes: BTreeMap<NodeId, u64>,
     pub used_bytes: BTreeMap<NodeId, u64>,
+    /// Each node's `NodeReport::offered_bytes`.
+    pub offered_bytes: BTreeMap<NodeId, Vec<(GroupId, u64)>>,
     /// Nodes that have been healthy for `mark_in_delay`, in which they and the other nodes of their
     /// hosts could list their `unassigned_groups`.
     pub stable_nodes: BTreeSet<NodeId>,

@@ -777,6 +777,24 @@ fn drain_counts_used_bytes() {
 }
 
 #[test]
+fn drain_does_not_count_released_projections_twice() {
+    for is_released in [false, true] {
+        let (mut leader, node) = (Leader::new(), build_node_id(0, 0));
+        let mut health = build_disk_health(fill_nodes(&mut leader, 50), [80; 2]);
+        for recipient in [1, 2].map(|index| build_node_id(0, index)) {
+            // An outdated or false report names the recipient's own groups, or absent ones.
+            let owner = if is_released { node } else { recipient };
+            let groups = (0..GROUP_COUNT).filter(|&it| leader.harness.get_owner(it, 0) == owner);
+            let offers = groups.chain([u16::MAX]).map(|it| (GroupId(it), u64::MAX));
+            health.offered_bytes.insert(recipient, offers.collect());
+        }
+        let command = Command::Administer(AdminCommand::DrainNode { node });
+        let outcome = (leader.harness).apply_planned(Identity::Admin, &command, &health);
+        assert_eq!(outcome.is_ok(), is_released, "{outcome:?}");
+    }
+}
+
+#[test]
 fn restored_catalog_adds_no_estimate_to_used_bytes() {
     for level in [FeatureLevel::STRICT_ORDERING, FeatureLevel::STRICT_RESTORE] {
         let (mut leader, node) = (Leader::new(), build_node_id(0, 0));

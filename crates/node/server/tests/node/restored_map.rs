@@ -49,6 +49,27 @@ async fn owner_in_a_restored_map_copies_the_group_from_every_node_that_stores_it
 }
 
 #[tokio::test]
+async fn report_includes_a_released_group_until_its_owner_confirms_it() {
+    let cluster = Cluster::start();
+    let mut holder = cluster.start_node(0, |_| {}).await;
+    let projection = holder.store_segment(1).await;
+    let mut owner = cluster.start_node(1, |_| {}).await;
+    cluster.assign_group(owner.id, &[holder.id]);
+    owner.wait_until_complete().await;
+    owner.stop_process().await;
+    holder.stop_process().await;
+    cluster.release_previous_owners();
+    holder.start_process();
+    let expected = [(GROUP, projection.blocks.len() as u64)];
+    (holder.wait_for_report("the released group", |it| {
+        it.offered_group_count == 0 && it.offered_bytes == expected
+    }))
+    .await;
+    owner.start_process();
+    (holder.wait_for_report("the confirmation", |it| it.offered_bytes.is_empty())).await;
+}
+
+#[tokio::test]
 async fn registration_lists_a_group_from_before_a_restore_until_it_is_assigned() {
     let cluster = Cluster::start();
     let mut node = cluster.start_node(0, |_| {}).await;
