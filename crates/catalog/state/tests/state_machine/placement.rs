@@ -519,6 +519,23 @@ fn drained_holder_keeps_other_slots_off_its_host() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn drained_holder_cannot_move_to_the_host_of_another_slot() {
+    let (harness, holder) = (build_filled_catalog(true), build_node_id(0, 1));
+    register_holder(&harness, holder, "new", &[]);
+    (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
+    register_holder(&harness, holder, "new", &[0]);
+    let command = Command::RegisterNode(Box::new(NodeRegistration {
+        host: build_registration(build_node_id(1, 0)).host,
+        unassigned_groups: Some([(GroupId(0), 1)].into()),
+        ..build_registration(holder)
+    }));
+    let health = ClusterHealth::default();
+    let outcome = harness.apply_planned(Identity::Node(holder), &command, &health);
+    assert!(outcome.is_err(), "known issue");
+}
+
+#[test]
 fn holder_that_registers_late_keeps_other_slots_off_its_host() {
     let harness = build_filled_catalog(true);
     let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
