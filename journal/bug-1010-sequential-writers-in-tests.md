@@ -9,6 +9,7 @@ client that overwrites its own key can get the refusal that P2 allows.
 **Fix.** As for bug 1030, a thread of the test measures stalls of the CPU and the disk, independently of the cluster.
 
 - `Traffic` accepts this one refusal only beside a measured stall, and then requires the key's previous body.
+- `slow_write_supersedes_*`, which failed 2 of 4 paused runs, repeats its scenario after such a refusal. 24 of 24 passed.
 - In `tests/s3`, `RawClient` and the `s3` fixture send such a write again, at most twice. Any other failure still counts.
 - `delay_last_byte` waits after a measured stall for as long as P2 says that the stall counts. It still fails if stalls
   leave no such pause, which is the known issue `early_pause_refuses_upload`.

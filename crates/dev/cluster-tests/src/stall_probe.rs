@@ -1,6 +1,7 @@
 //! Measures the stalls of the test machine, independently of the cluster's processes.
 
 use coravel_history::{MIN_STALL_US, Recorder};
+use coravel_s3_client::S3Error;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -47,4 +48,10 @@ impl StallProbe {
         drop(self.stop_sender);
         self.thread.join().expect("the probe does not panic")
     }
+}
+
+/// Returns whether `error` is the refusal that I11 allows after a stall.
+pub fn is_order_refusal(error: &S3Error) -> bool {
+    let message = error.to_string();
+    error.get_status() == Some(503) && message.ends_with("another write may have followed it")
 }

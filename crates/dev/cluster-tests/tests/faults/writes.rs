@@ -1,10 +1,16 @@
 //! Writes that meet a fault between their start and their commit (I10, I11).
 
 use crate::support::*;
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use bytes::Bytes;
+use coravel_client::ORDERING_TOLERANCE;
+use coravel_cluster_tests::history::Recorder;
 use coravel_cluster_tests::{
-    Objects, SEGMENT_SIZE, TestCluster, TestOptions, generate_content, wait_until,
+    Objects, SEGMENT_SIZE, StallProbe, TestCluster, TestOptions, generate_content,
+    is_order_refusal, wait_until,
 };
+use std::sync::Arc;
+use tokio::time::sleep;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn object_written_during_an_outage_reaches_six_projections_without_a_read() -> Result<()> {
@@ -32,24 +38,43 @@ async fn slow_write_supersedes_one_that_was_acknowledged_before_its_last_byte() 
     let mut objects = Objects::new();
     for key in ["overwritten", "deleted"] {
         cluster.s3[0].put_object(key, "first").await?;
-        cluster.wait_until_repaired().await?;
-        let projection_count = count_projections(&cluster, &["op0-node0"])?;
         let content = generate_content(1, 4 * SEGMENT_SIZE);
-        let (sender, slow_put) = start_partial_put(&cluster.s3[1], key, content.clone());
-        wait_until("stored segments", async || {
-            Ok(count_projections(&cluster, &["op0-node0"])? > projection_count + 1)
-        })
-        .await?;
-        if key == "deleted" {
-            cluster.s3[0].delete_object(key).await?;
-        } else {
-            cluster.s3[0].put_object(key, "earlier").await?;
+        let mut refusal_count = 0;
+        while !send_overlapping_writes(&cluster, key, content.clone()).await? {
+            refusal_count += 1;
+            ensure!(refusal_count < 5, "the machine stalled in each attempt");
         }
-        drop(sender);
-        slow_put.await??;
         objects.insert(key.to_owned(), content);
     }
     finish_with_objects(cluster, &objects).await
+}
+
+/// Changes `key` before the last byte of a PUT of `content`. Returns false if that PUT got I11's
+/// refusal beside a measured stall of the machine.
+async fn send_overlapping_writes(cluster: &TestCluster, key: &str, content: Bytes) -> Result<bool> {
+    cluster.wait_until_repaired().await?;
+    let stall_probe = StallProbe::start(Arc::new(Recorder::new(cluster.s3.clone())));
+    // A stall that ends shortly before a connection opens counts for its requests.
+    sleep(2 * ORDERING_TOLERANCE).await;
+    let projection_count = count_projections(cluster, &["op0-node0"])?;
+    let (sender, slow_put) = start_partial_put(&cluster.s3[1], key, content);
+    wait_until("stored segments", async || {
+        Ok(count_projections(cluster, &["op0-node0"])? > projection_count + 1)
+    })
+    .await?;
+    if key == "deleted" {
+        cluster.s3[0].delete_object(key).await?;
+    } else {
+        cluster.s3[0].put_object(key, "earlier").await?;
+    }
+    drop(sender);
+    let result = slow_put.await?;
+    let has_stalled = !stall_probe.collect_stalls()?.is_empty();
+    match result {
+        Ok(_) => Ok(true),
+        Err(error) if has_stalled && is_order_refusal(&error) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// The write has five acknowledgements, and one of the five disks is lost before its commit.

@@ -3,7 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use coravel_cluster_tests::history::{MIN_STALL_US, Recorder};
-use coravel_cluster_tests::{SEGMENT_SIZE, StallProbe, TestCluster, generate_content, wait_until};
+use coravel_cluster_tests::{
+    SEGMENT_SIZE, StallProbe, TestCluster, generate_content, is_order_refusal, wait_until,
+};
 use coravel_s3_client::{S3Client, S3Error};
 use std::ops::Range;
 use std::sync::Arc;
@@ -154,9 +156,4 @@ impl TrafficClient {
         );
         Ok(())
     }
-}
-
-fn is_order_refusal(error: &S3Error) -> bool {
-    let message = error.to_string();
-    error.get_status() == Some(503) && message.ends_with("another write may have followed it")
 }
