@@ -7,6 +7,7 @@ In the second run, the gateways have the catalog's clock instead, as with one ti
 
 import os
 import time
+from email.utils import formatdate
 
 from harness import log_message, run_case
 from known_support import IS_CONTROL, create_cluster, require_ready, require_success, run_program, stop_process
@@ -34,6 +35,11 @@ def test_date_conditions(has_shared_clock):
             cluster.start_process(name)
             require_ready(cluster, [name])
 
+        def put_through_slow_gateway(path, body):
+            # A gateway refuses writes while it is behind both the catalog and the client, so this client is slow too.
+            headers = {"Date": formatdate(time.time() - 5, usegmt=True), "User-Agent": "slow"}
+            require_success(slow_client, "PUT", path, body, headers={} if has_shared_clock else headers)
+
         set_clock_offset("+10")
         for name in cluster.list_names("catalog") + cluster.list_names("gateway") * has_shared_clock:
             restart_with_clock(name, f"FAKETIME_TIMESTAMP_FILE={clock_file}", "FAKETIME_NO_CACHE=1")
@@ -41,7 +47,7 @@ def test_date_conditions(has_shared_clock):
             restart_with_clock("gateway1", "FAKETIME=-5")
         client, slow_client = cluster.create_client("gateway0"), cluster.create_client("gateway1")
         require_success(client, "PUT", "/scans/")
-        require_success(slow_client, "PUT", "/scans/other", b"other")
+        put_through_slow_gateway("/scans/other", b"other")
         dates = {}
         for path in (f"/scans/study{index}" for index in range(KEY_COUNT)):
             require_success(client, "PUT", path, b"first")
@@ -49,7 +55,7 @@ def test_date_conditions(has_shared_clock):
         set_clock_offset("+10" if IS_CONTROL else "+0")
         time.sleep(3)
         for path in dates:
-            require_success(slow_client, "PUT", path, b"SECOND")
+            put_through_slow_gateway(path, b"SECOND")
         outcomes = [
             tuple(
                 client.send_request("GET", path, headers={name: date, **range_headers})[0]
