@@ -1,6 +1,6 @@
-"""`status --unrecoverable` lists readable objects while their repair by stripes is pending.
+"""`status --unrecoverable` lists readable objects without a warning while their repair by stripes is pending.
 
-Three operators have wrong bytes with valid checksums in different stripes. --control uses checksum errors.
+Three operators have checksum errors in different stripes. --control damages two operators.
 """
 
 import subprocess
@@ -8,7 +8,7 @@ import time
 
 from harness import MIB, log_message, run_case
 from known_support import IS_CONTROL, create_cluster, generate_body, put_objects, require_condition, require_redundancy
-from wrong_bytes_support import POLYNOMIAL, corrupt_stripes, list_unrecoverable_objects
+from wrong_bytes_support import corrupt_stripes, list_unrecoverable_objects
 
 
 def run_scenario():
@@ -16,15 +16,15 @@ def run_scenario():
         keys = put_objects(cluster, [f"study{index}" for index in range(24)], 16 * MIB, 2)
         require_condition(len(keys) == 24, "a PUT failed")
         require_redundancy(cluster)
-        pattern = b"123456789" if IS_CONTROL else POLYNOMIAL
-        for index in range(3):
-            corrupt_stripes(cluster, f"op{index}-node0", range(index, 45, 3), 30000, pattern)
+        for index in range(2 if IS_CONTROL else 3):
+            corrupt_stripes(cluster, f"op{index}-node0", range(index, 45, 3), 30000, b"123456789")
         command = [cluster.binary, "scrub", "start", "--wait", "--config", cluster.description["admin_config"]]
         scrub = subprocess.Popen(command)
         cluster.children.append(scrub)
         listed_counts, deadline = [0], time.monotonic() + 60
         while scrub.poll() is None and time.monotonic() < deadline:
-            listed_counts.append(list_unrecoverable_objects(cluster)[0])
+            listed_count, has_warning = list_unrecoverable_objects(cluster)
+            listed_counts.append(0 if has_warning else listed_count)
             time.sleep(0.2)
         client = cluster.create_client()
         are_readable = all(

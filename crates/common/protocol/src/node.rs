@@ -17,8 +17,6 @@ use std::time::Duration;
 pub const MAX_DATA_MESSAGE_SIZE: usize = 272 << 10;
 /// Covers a reply of fixed size, and a failure with its reason.
 const MAX_SMALL_REPLY_SIZE: usize = 4 << 10;
-/// Keeps a `ProjectionDamage` within `MAX_SMALL_REPLY_SIZE`.
-pub const MAX_DAMAGED_STRIPE_COUNT: usize = 1024;
 
 /// Returns the size limit on each message that `caller` sends to a node.
 pub fn get_max_request_size(caller: Identity) -> usize {
@@ -127,14 +125,6 @@ pub enum NodeRequest {
         #[n(0)]
         segment: SegmentId,
     },
-    /// Administrators, for the list of unrecoverable objects. The node reads those of the
-    /// projections that have a damage mark. Nodes before release 0.6 refuse it. Reply: one
-    /// `ProjectionDamage` per segment.
-    #[n(50)]
-    LocateDamage {
-        #[n(0)]
-        segments: Vec<SegmentId>,
-    },
 }
 
 impl NodeRequest {
@@ -148,7 +138,6 @@ impl NodeRequest {
                 MAX_SMALL_REPLY_SIZE + segments.len()
             }
             Self::ConfirmProjections { headers, .. } => MAX_SMALL_REPLY_SIZE + headers.len(),
-            Self::LocateDamage { segments } => MAX_SMALL_REPLY_SIZE * (1 + segments.len()),
             _ => MAX_SMALL_REPLY_SIZE,
         }
     }
@@ -238,20 +227,6 @@ pub struct StoredProjections {
     /// One value per requested segment, in order.
     #[n(1)]
     pub is_stored: Vec<bool>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-#[cbor(flat)]
-pub enum ProjectionDamage {
-    /// The projection is absent, or its metadata is damaged.
-    #[n(0)]
-    Total,
-    /// Only the blocks of these stripes are unreadable or fail their checksums.
-    #[n(1)]
-    Stripes(#[n(0)] Vec<u16>),
-    /// The projection has a damage mark, and 0 or over `MAX_DAMAGED_STRIPE_COUNT` such blocks.
-    #[n(2)]
-    Unknown,
 }
 
 /// One attempt to restore one whole projection. Every field is an input of the mask keys.

@@ -382,17 +382,6 @@ pub struct UnconfirmedSegment {
     /// knowing it, so `sources` cannot confirm that the segment is readable.
     #[cbor(n(3), default)]
     pub has_source_failure: bool,
-    /// The owners that report it as absent or damaged. They may serve some of its stripes.
-    #[cbor(n(4), default)]
-    pub damaged_sources: Vec<(NodeId, Slot)>,
-}
-
-impl UnconfirmedSegment {
-    /// Returns the slots that may have a whole projection within reach.
-    pub fn list_possible_slots(&self) -> SlotSet {
-        let source_slots = self.sources.iter().map(|&(_, slot)| slot);
-        self.reachable_slots.iter().chain(source_slots).collect()
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -112,8 +112,8 @@ async fn print_affected_objects(administrator: &Administrator, is_json: bool) ->
     if unknown_count > 0 {
         print_diagnostic(format_args!(
             "warning: {unknown_count} of these objects may be readable, because a node did not \
-             answer or cannot locate its damage, or only a failed repair marks them: read each, \
-             and check it with `coravel object inspect`, before you delete it"
+             answer or only a failed repair marks them: read each, and check it with \
+             `coravel object inspect`, before you delete it"
         ));
     }
     if !offering_nodes.is_empty() {

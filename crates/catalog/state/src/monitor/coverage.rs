@@ -26,8 +26,6 @@ struct SlotCoverage {
     /// The owner holds the segments through this index, except `missing_segments`.
     listed_through: CommitIndex,
     missing_segments: BTreeSet<SegmentId>,
-    /// Those of `missing_segments` that a gateway has found, which the owner cannot refute.
-    findings: BTreeSet<SegmentId>,
     /// The owner holds the later segments that it acknowledged.
     acknowledged_after: CommitIndex,
     /// Previous owners hold the segments through this index that they acknowledged, except in
@@ -114,7 +112,6 @@ impl GroupCoverage {
     ) -> Option<UnconfirmedSegment> {
         let id = segment.descriptor.id;
         let (mut reachable_slots, mut sources) = (SlotSet::default(), Vec::new());
-        let mut damaged_sources = Vec::new();
         for (slot, coverage) in Slot::ALL.into_iter().zip(&self.0) {
             if repair_failure.is_none() && coverage.is_reachable(slot, segment) {
                 reachable_slots.insert(slot);
@@ -122,19 +119,15 @@ impl GroupCoverage {
                 let owner = (coverage.owner).filter(|_| !coverage.missing_segments.contains(&id));
                 let nodes = owner.iter().chain(&coverage.previous_owners);
                 sources.extend(nodes.map(|&node| (node, slot)));
-                if owner.is_none() && !coverage.findings.contains(&id) {
-                    damaged_sources.extend(coverage.owner.map(|node| (node, slot)));
-                }
             }
         }
-        let source_slots = sources.iter().chain(&damaged_sources).map(|it| it.1);
-        let slots: SlotSet = reachable_slots.iter().chain(source_slots).collect();
+        let slots: SlotSet =
+            (reachable_slots.iter().chain(sources.iter().map(|it| it.1))).collect();
         (slots.count_slots() >= ROW_COUNT).then_some(UnconfirmedSegment {
             id,
             reachable_slots,
             sources,
             has_source_failure: repair_failure == Some(RepairFailure::SourceFailed),
-            damaged_sources,
         })
     }
 
@@ -229,7 +222,6 @@ impl Monitor {
         let mut coverage = SlotCoverage {
             listed_through: CommitIndex(0),
             missing_segments: BTreeSet::new(),
-            findings: BTreeSet::new(),
             acknowledged_after: NEVER,
             moved_at: CommitIndex(0),
             lost_range: None,
@@ -253,7 +245,6 @@ impl Monitor {
         {
             coverage.listed_through = owned.listed_through.or(owned.watermark).unwrap_or_default();
             coverage.missing_segments = node.list_missing_segments(group).collect();
-            (coverage.findings).extend(node.findings.iter().filter(|it| it.group == group));
             // A node that is behind may have lost what it acknowledged before it last started.
             let trusted_after = owned.listed_through.or(node.reporting_since);
             let lost_through = node.get_unnamed_loss_index(group).unwrap_or_default();

@@ -9,8 +9,7 @@ use crate::map_store::find_held_slot;
 use coravel_protocol::process::ProcessSummary;
 use coravel_protocol::status::*;
 use coravel_types::{
-    CommitIndex, DiskHealth, Identity, NodeId, NodeRecord, OperatorId, OperatorRecord, ROW_COUNT,
-    WRITE_QUORUM,
+    CommitIndex, DiskHealth, Identity, NodeId, NodeRecord, OperatorId, OperatorRecord, WRITE_QUORUM,
 };
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -134,10 +133,7 @@ impl Monitor {
                 self.read_affected_objects(&view, &groups, start, row_limit, object_limit)?;
             let objects = page.objects.into_iter().zip(page.unconfirmed_segments);
             let known = objects.filter(|(_, unconfirmed)| {
-                unconfirmed.is_empty()
-                    || unconfirmed.iter().any(|it| {
-                        it.has_source_failure || it.list_possible_slots().count_slots() < ROW_COUNT
-                    })
+                unconfirmed.is_empty() || unconfirmed.iter().any(|it| it.has_source_failure)
             });
             unrecoverable_objects.extend(known.map(|(object, _)| object).take(object_limit));
         }

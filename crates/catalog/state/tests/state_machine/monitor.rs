@@ -259,33 +259,6 @@ fn delayed_release_is_ignored_after_a_new_epoch_or_disk() {
 }
 
 #[test]
-fn owners_that_report_damage_are_asked_for_their_stripes_unless_a_gateway_found_it() {
-    let mut leader = Leader::new();
-    let (owners, segment) = (leader.list_owners(0, &[0, 1, 2]), leader.segment);
-    leader.send_reports_except(&[]);
-    leader.send_finding(owners[0], Finding::Absent);
-    for &owner in &owners {
-        leader.send_report(owner, |report| {
-            let listed_through = std::mem::take(&mut report.groups[0].complete_through);
-            report.incomplete_groups.push(IncompleteGroup {
-                group: GroupId(0),
-                listed_through: Some(listed_through),
-                missing_segments: vec![segment],
-                last_lost_at: None,
-                gap_summary: None,
-            });
-        });
-    }
-    assert_eq!(leader.get_status().unrecoverable_objects.len(), 1);
-    let (machine, cursor) = (&leader.harness.machine, AffectedObjectCursor::default());
-    let page = (leader.monitor).list_affected_objects(machine, cursor, leader.now);
-    let unconfirmed = &page.unwrap().unconfirmed_segments[0][0];
-    assert_eq!(unconfirmed.sources, []);
-    let nodes = unconfirmed.damaged_sources.iter().map(|it| it.0);
-    assert_eq!(Vec::from_iter(nodes), owners[1..]);
-}
-
-#[test]
 fn audit_finding_counts_until_it_is_verified_or_obsolete() {
     let mut leader = Leader::new();
     let owner = leader.harness.get_owner(0, 0);

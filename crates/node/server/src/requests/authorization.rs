@@ -22,8 +22,7 @@ pub async fn authorize_request(
             NodeRequest::Scrub
             | NodeRequest::Revoke(_)
             | NodeRequest::FindSlotGrant(_)
-            | NodeRequest::FindProjections { .. }
-            | NodeRequest::LocateDamage { .. },
+            | NodeRequest::FindProjections { .. },
             Identity::Admin,
         )
         | (NodeRequest::GetForegroundLoad, Identity::Node(_)) => Ok(()),
@@ -92,8 +91,7 @@ pub async fn authorize_request(
             NodeRequest::Scrub
             | NodeRequest::Revoke(_)
             | NodeRequest::FindSlotGrant(_)
-            | NodeRequest::FindProjections { .. }
-            | NodeRequest::LocateDamage { .. },
+            | NodeRequest::FindProjections { .. },
             _,
         ) => Err(deny_request(format!("{caller} is not an administrator"))),
         (

@@ -185,14 +185,6 @@ impl RequestServer {
                 drop(permit);
                 send_reply(stream, reply).await
             }
-            NodeRequest::LocateDamage { segments } => {
-                let _permit = acquire_permit(&self.checks, caller)?;
-                let mut reply = Vec::new();
-                for segment in segments {
-                    reply.push(Box::pin(presence::locate_damage(context, segment)).await?);
-                }
-                send_reply(stream, reply).await
-            }
             NodeRequest::ConfirmProjections { group, headers, .. } => {
                 let Identity::Node(node) = caller else {
                     unreachable!("only a node is authorized");
@@ -276,7 +268,6 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::RepairBatch(_) => "repair_batch",
         NodeRequest::ConfirmProjections { .. } => "confirm_projections",
         NodeRequest::FindProjections { .. } => "find_projections",
-        NodeRequest::LocateDamage { .. } => "locate_damage",
         NodeRequest::Scrub => "scrub",
         NodeRequest::Revoke(_) => "revoke",
         NodeRequest::IsSuperseded(_) => "is_superseded",

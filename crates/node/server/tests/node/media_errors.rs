@@ -2,10 +2,9 @@
 
 use crate::cluster::*;
 use coravel_disk::{SimulatedDisk, SimulatedDiskConfig};
-use coravel_protocol::node::{NodeFailure, NodeRequest, ProjectionDamage};
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
 use coravel_protocol::status::NodeReport;
-use coravel_types::{CommitIndex, FeatureLevel, GroupId, Identity, WorkClass};
+use coravel_types::{CommitIndex, FeatureLevel, GroupId, WorkClass};
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
 
@@ -137,30 +136,6 @@ async fn store_on_simulated_disk(cluster: &Cluster) -> (Node<'_>, SimulatedDisk,
 async fn wait_until_unrecoverable(node: &Node<'_>) {
     let is_reported = |report: &NodeReport| !report.unrecoverable_segments.is_empty();
     node.wait_for_report("the failed repair", is_reported).await;
-}
-
-#[tokio::test]
-async fn administrator_learns_the_unreadable_stripes_of_a_damaged_projection() {
-    let cluster = Cluster::start();
-    let (node, disk, projection) = store_on_simulated_disk(&cluster).await;
-    let locate_damage = |caller| {
-        let segments = vec![projection.get_id(), Projection::generate(2, SLOT).get_id()];
-        node.call_node::<Vec<ProjectionDamage>>(caller, NodeRequest::LocateDamage { segments })
-    };
-    let build_reply = |stripes| [ProjectionDamage::Stripes(stripes), ProjectionDamage::Total];
-    assert_eq!(
-        locate_damage(Identity::Admin).await.unwrap(),
-        build_reply(Vec::new())
-    );
-    let path = find_extent_path(&disk).await;
-    disk.set_unreadable(&path, 100_000..100_512).unwrap();
-    node.run_scrub().await;
-    assert_eq!(
-        locate_damage(Identity::Admin).await.unwrap(),
-        build_reply(vec![2])
-    );
-    let reply = locate_damage(GATEWAY).await;
-    assert!(matches!(reply, Err(NodeFailure::PermissionDenied { .. })));
 }
 
 #[tokio::test]
