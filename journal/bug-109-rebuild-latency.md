@@ -40,7 +40,7 @@ without the fix.
 remaining latency was not traced. Three more alternating runs of the full load were inconclusive, because the machine waited
 7 to 179 s for its host's CPUs: 713, 210 and 158 requests failed on 0.4.0, and 235, 378 and 29 with the fix.
 
-Three runs on a quiet host are in [performance](../docs/performance.md#release-05). The last printed failure of each was an upload with
+Three runs of 78bf73f on a quiet host gave 0.16, 0.12 and 0.18 GB/s, with 187, 315 and 112 failed requests. The last printed failure of each was an upload with
 `SlowDown`, and under 1% of the reads failed. The warm-ups had 585 failures and a p99 of 3.5 s on 0.4.0, and 230 and 0.8 s on 78bf73f.
 
 **Expected failure:** `tests/bugs/test_rebuild_latency.py`, case `full_load`.

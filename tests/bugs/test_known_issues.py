@@ -17,6 +17,7 @@ CASES = sorted(path.stem for path in DIRECTORY.glob("cases/*.py"))
 # These must pass.
 FIXED_CASES = {
     "bad_archive_directory",
+    "delayed_overwrite_date",
     "documented_proxy_settings",
     "expired_lease",
     "foreign_first_archive_block",

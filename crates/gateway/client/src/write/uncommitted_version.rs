@@ -10,6 +10,7 @@ use coravel_protocol::command::{Acknowledgement, Operation, Refusal, StoredManif
 use coravel_rpc::CatalogError;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole, seal_manifest};
 use coravel_types::{ClusterMap, ManifestSegment, VersionId, WRITE_QUORUM};
+use tokio::time::Instant;
 
 /// Refusals for the segments or the lease. `MutationOrdering` limits those for the order.
 const MAX_REFUSAL_COUNT: u32 = 3;
@@ -91,6 +92,7 @@ impl UncommittedVersion {
     ) -> Result<Result<(), CatalogError>> {
         // The catalog takes the commit for the start of the version's age, and nodes may have been slow.
         self.segments.update_modified_time().await?;
+        let (first_unix_ms, dated_at) = (self.segments.template.modified_unix_ms, Instant::now());
         let mut correction_count = 0;
         loop {
             let operation = build_operation(self.seal_version());
@@ -106,8 +108,9 @@ impl UncommittedVersion {
                 Err(CatalogError::Refused(Refusal::ModifiedTimeTooEarly { min_unix_ms }))
                     if correction_count < MAX_TIME_CORRECTION_COUNT =>
                 {
-                    self.segments.template.modified_unix_ms =
-                        min_unix_ms.max(positions.read_modified_unix_ms());
+                    // The wall clock may have stepped since it was compared with the replicas'.
+                    let unix_ms = first_unix_ms + dated_at.elapsed().as_millis() as u64;
+                    self.segments.template.modified_unix_ms = min_unix_ms.max(unix_ms);
                     correction_count += 1;
                 }
                 result => return Ok(result),

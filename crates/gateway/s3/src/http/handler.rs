@@ -195,7 +195,7 @@ impl RequestHandler {
             return Ok(RequestHead::default());
         }
         let query = parse_query(&parts.uri)?;
-        copy_header_parameters(&query, &mut parts.headers)?;
+        copy_header_parameters(&parts.method, &query, &mut parts.headers)?;
         join_attribute_lines(&mut parts.headers);
         let claim = SignatureClaim::parse(&parts.headers, &query)?;
         let access_key = claim.as_ref().map(SignatureClaim::get_access_key_id);

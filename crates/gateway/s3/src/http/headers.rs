@@ -84,11 +84,19 @@ fn is_placeholder_checksum(query: &Query, name: &str, value: &str) -> bool {
 
 /// Copies header parameters into `headers`, where s3s looks for them. Version 4 signs them as
 /// part of the query. Version 2 signs those that it signs as headers.
-pub(super) fn copy_header_parameters(query: &Query, headers: &mut HeaderMap) -> S3Result {
+pub(super) fn copy_header_parameters(
+    method: &hyper::Method,
+    query: &Query,
+    headers: &mut HeaderMap,
+) -> S3Result {
     for (name, value) in query {
         // `UNSIGNED-PAYLOAD` in a URL leaves its sender free to give a hash in the header.
         let is_payload_hash = name == "X-Amz-Content-Sha256" && value != "UNSIGNED-PAYLOAD";
         if !is_payload_hash && !is_header_parameter(name) {
+            continue;
+        }
+        // A browser's reload sends its own header.
+        if method.is_safe() && name.eq_ignore_ascii_case("cache-control") {
             continue;
         }
         if is_placeholder_checksum(query, name, value) && !headers.contains_key(name) {
