@@ -6,4 +6,4 @@
 
 **Fix.** The second date is the first plus the elapsed monotonic time.
 
-**Test.** `delayed_overwrite_date` fails without the fix.
+**Test.** `delayed_overwrite_date` usually fails without the fix; it depends on a race.

@@ -54,7 +54,8 @@ def run_scenario():
         set_filter_rules([f"meta skgid {GROUP_ID} tcp dport {port} drop" for port in ports])
         time.sleep(0.5)
         set_clock_offset(cluster, "gateway0", 600)
-        time.sleep(1.5)
+        # After this outage the commit usually reaches a replica before the next position query.
+        time.sleep(3.3)
         read_unix_s = int(time.time())
         require_condition(require_success(reader, "GET", "/scans/report")[1] == b"old", "the commit was not delayed")
         set_filter_rules([])

@@ -126,10 +126,19 @@ pub fn find_failure<'a>(events: &'a [Event], causes: &RefusalCauses) -> Option<&
         is_write(&event) && event.detail.ends_with("another write may have followed it")
     };
     let has_met_machine_stall = |event: &Event| {
-        // The event of a slow PUT starts at its last byte, and a gateway attributes a stall to the
-        // requests that arrive within its tolerance after it.
-        let start_us = event.start_us - MAX_LAST_BYTE_DELAY.as_micros() as i64 - MIN_STALL_US;
-        (causes.machine_stalls.iter()).any(|it| it.start <= event.end_us && start_us <= it.end)
+        // A gateway attributes a stall to the requests that arrive within its tolerance after it,
+        // and may resume later than the probe. The event of a slow PUT starts at its last byte.
+        let mut start_us = event.start_us - 2 * MIN_STALL_US;
+        if event.detail.contains("slow PUT") {
+            start_us -= MAX_LAST_BYTE_DELAY.as_micros() as i64;
+        }
+        let writes = events.iter().filter(is_write);
+        let key_write_count = writes
+            .filter(|it| it.key == event.key && it.start_us <= event.end_us)
+            .count();
+        key_write_count > 1
+            && (causes.machine_stalls.iter())
+                .any(|it| it.start <= event.end_us && start_us <= it.end)
     };
     let is_explained = |event: &Event| {
         // Includes `event`.

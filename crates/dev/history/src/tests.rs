@@ -204,6 +204,7 @@ fn history_file_round_trips() {
 #[test]
 fn only_rare_refusals_during_a_stall_are_no_failure() {
     const ORDER_UNKNOWN: &str = "another write may have followed it";
+    const SLOW_PUT: &str = "slow PUT: another write may have followed it";
     let build_write = |outcome, start_us, end_us, detail: &str| Event {
         start_us,
         end_us,
@@ -235,10 +236,16 @@ fn only_rare_refusals_during_a_stall_are_no_failure() {
         (990_000, ORDER_UNKNOWN, true),
         (1_000_000, ORDER_UNKNOWN, false),
         (1_000_000, "HTTP 503", true),
-        (1_600_000, ORDER_UNKNOWN, false),
-        (1_700_000, ORDER_UNKNOWN, true),
+        (1_380_000, ORDER_UNKNOWN, false),
+        (1_390_000, ORDER_UNKNOWN, true),
+        (1_780_000, SLOW_PUT, false),
+        (1_790_000, SLOW_PUT, true),
     ] {
-        let events = [build_refusal(start_us, start_us + 1, detail)];
+        let events = [
+            acknowledged[0].clone(),
+            build_refusal(start_us, start_us + 1, detail),
+        ];
+        assert!(find_failure(&events[1..], &causes).is_some());
         assert_eq!(
             find_failure(&events, &causes).is_some(),
             is_failure,

@@ -155,8 +155,10 @@ impl Request {
                 min_unix_ms: unix_ms,
             });
         }
-        let min_sent_unix_ms = self.proposed_unix_ms.saturating_sub(MAX_COMMIT_DELAY_MS);
-        if self.sent_unix_ms.is_some_and(|it| it < min_sent_unix_ms) {
+        // A leader whose clock is behind cannot exclude a delay.
+        if (self.sent_unix_ms)
+            .is_some_and(|it| it.abs_diff(self.proposed_unix_ms) > MAX_COMMIT_DELAY_MS)
+        {
             // Only the gateway's clock can date it.
             let min_unix_ms = object.manifest.summary.modified_unix_ms;
             return Err(Refusal::ModifiedTimeTooEarly { min_unix_ms });

@@ -88,15 +88,15 @@ fn overwrite_is_dated_in_the_second_of_its_commit() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn overwrite_is_dated_in_the_second_of_its_commit_by_a_slow_leader() {
+fn slow_leader_refuses_a_delayed_overwrite() {
     let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
     put_version(&mut harness, 500_000, 470_000).unwrap();
     let start = harness.machine.get_position();
     let mut mutation = build_version(&mut harness, start, 510_000, 483_000);
     mutation.sent_unix_ms = Some(510_000);
     let outcome = harness.apply_client(CALLER, Command::Mutate(mutation));
-    assert!(outcome.is_err(), "known issue: the delay was 3 s");
+    let min_unix_ms = 510_000;
+    assert_eq!(outcome, Err(Refusal::ModifiedTimeTooEarly { min_unix_ms }));
 }
 
 #[test]

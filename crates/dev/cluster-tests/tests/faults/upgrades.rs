@@ -213,7 +213,9 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
     wait_until("the exits", async || Ok(!cluster.is_any_running(&names)?)).await?;
     for name in names {
         let log = cluster.read_log(name)?;
-        let last_line = log.lines().last().unwrap_or_default();
+        // In that release, another thread can still log an event after the error.
+        let is_event = |line: &str| line.contains(" INFO ") || line.contains(" WARN ");
+        let last_line = log.lines().rfind(|it| !is_event(it)).unwrap_or_default();
         let expected = match name {
             "op2-node0" => ["it has format version 2", "expected 1"],
             _ => ["feature level 6 is required", "1 to 2"],
