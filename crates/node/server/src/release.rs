@@ -149,6 +149,10 @@ async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedG
     *context.offered_bytes.lock() = offered_bytes;
     let mut failures = Vec::new();
     for release in &releases {
+        // Requests to a replaced owner could each time out, and would delay the next pass.
+        if context.view.get_map().get_assignment(release.group, slot) != Some(release.successor) {
+            return false;
+        }
         match release.transfer_projections().await {
             Ok(()) => {
                 confirmed_groups.insert(release.group, get_assignment(release));
