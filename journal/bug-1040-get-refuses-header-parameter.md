@@ -4,6 +4,6 @@
 
 **Cause.** The parameter counted as a header in every request, although only a write stores it.
 
-**Fix.** Reads ignore it.
+**Fix.** Reads ignore it, and after a second tester's check also the other parameters that bug 960 added.
 
 **Test.** `test_read_accepts_a_cache_control_header_that_differs_from_its_parameter` fails without the fix.

@@ -15,5 +15,5 @@ so neither overload nor a replica's wrong clock can fail a write, and no date co
 **Cost.** A second commit for such an overwrite, and for every overwrite while the leader's clock is over 0.5 s off
 that of the gateway's replica.
 
-**Still open:** a shorter delay, a second one, [one that equals the leader's clock error](bug-1041-slow-leader-hides-a-delay.md), or a stall after the proposal (`overwrite_is_dated_in_the_second_of_its_commit`).
+**Still open:** a shorter delay, a second one, [one under a leader with a wrong clock](bug-1070-skew-uses-up-the-delay-check.md), or a stall after the proposal (`overwrite_is_dated_in_the_second_of_its_commit`).
 No complete fix is possible while the gateway seals the date: the old version stays readable until the commit, which always follows the seal.

@@ -169,6 +169,8 @@ def test_read_accepts_a_cache_control_header_that_differs_from_its_parameter(s3,
     s3.put_object(Bucket=bucket, Key="k", Body=b"123")
     url = s3.generate_presigned_url("get_object", {"Bucket": bucket, "Key": "k"})
     assert raw.send_url("GET", f"{url}&Cache-Control=no-cache", headers={"Cache-Control": "max-age=0"}).status == 200
+    assert raw.send_url("GET", f"{url}&Content-Language=en", headers={"Content-Language": "de"}).status == 200
+    assert raw.send_url("GET", f"{url}&Content-Type=a").status == 200
 
 
 def test_presigned_url_ignores_only_the_checksum_that_an_sdk_computed_without_a_body(cluster, s3, raw, bucket):

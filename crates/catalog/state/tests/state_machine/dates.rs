@@ -100,6 +100,18 @@ fn slow_leader_refuses_a_delayed_overwrite() {
 }
 
 #[test]
+#[should_panic = "known issue"]
+fn overwrite_is_dated_in_the_second_of_its_repeated_commit() {
+    let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
+    put_version(&mut harness, 500_000, 499_000).unwrap();
+    let outcome = put_version(&mut harness, 510_000, 512_000);
+    assert!(
+        outcome.is_err(),
+        "known issue: a second commit has no sent_unix_ms"
+    );
+}
+
+#[test]
 fn time_without_a_leader_ends_the_second_of_a_version() {
     let refusal = Refusal::ModifiedTimeTooEarly {
         min_unix_ms: 501_200,

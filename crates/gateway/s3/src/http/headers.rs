@@ -95,8 +95,14 @@ pub(super) fn copy_header_parameters(
         if !is_payload_hash && !is_header_parameter(name) {
             continue;
         }
-        // A browser's reload sends its own header.
-        if method.is_safe() && name.eq_ignore_ascii_case("cache-control") {
+        // A read stores no header, and a browser's reload sends its own `Cache-Control`. Version 2
+        // signs the two lowercase parameters.
+        if method.is_safe()
+            && !matches!(name.as_str(), "content-md5" | "content-type")
+            && HEADER_PARAMETERS
+                .iter()
+                .any(|it| it.eq_ignore_ascii_case(name))
+        {
             continue;
         }
         if is_placeholder_checksum(query, name, value) && !headers.contains_key(name) {
