@@ -24,6 +24,8 @@ impl FeatureLevel {
     pub const STRICT_RECOVERY: Self = Self(5);
     /// The level of release 0.6 (docs/protocol.md).
     pub const STRICT_RESTORE: Self = Self(6);
+    /// The level of release 0.7 (docs/protocol.md).
+    pub const TICKETS_AND_LEASES: Self = Self(7);
 }
 
 impl Default for FeatureLevel {
@@ -52,7 +54,7 @@ impl FeatureRange {
     /// The levels that this release supports.
     pub const SUPPORTED: Self = Self {
         min: FeatureLevel::INITIAL,
-        max: FeatureLevel::STRICT_RESTORE,
+        max: FeatureLevel::TICKETS_AND_LEASES,
     };
 
     pub fn contains_level(self, level: FeatureLevel) -> bool {
