@@ -331,6 +331,7 @@ impl Gateway {
             size: counter.into(),
             modified_unix_ms: 0,
             sealed_attributes: vec![7; 120].into(),
+            date_offset_ms: None,
         };
         let acknowledge = |slot| Acknowledgement {
             node: get_node(slot, 0),

@@ -4,6 +4,7 @@ use crate::command::{Command, Refusal};
 use crate::history::BranchPosition;
 use crate::query::Query;
 use crate::status::{AffectedObjectCursor, ClusterHints, FaultReport};
+use crate::ticket::{Ticket, TicketScope};
 use coravel_types::{CatalogHostId, CatalogIncarnation, ClusterMap, MapDelta, MapVersion};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -69,15 +70,29 @@ pub enum CatalogRequest {
     /// follow are the bytes of a connection to the leader. Releases before 0.6.0 refuse it.
     #[n(24)]
     OpenTunnel(#[n(0)] CatalogHostId),
+    /// Leader; gateways only; from feature level 7. Reply: `Result<TicketGrant, Refusal>`.
+    #[n(130)]
+    AcquireTicket(#[n(0)] TicketScope, #[n(1)] IncarnationFence),
+    /// Leader; gateways only. Restarts the timeout of the caller's ticket if it is open. Reply: `()`.
+    #[n(131)]
+    RenewTicket(#[n(0)] Ticket),
+    /// Leader; gateways only. The caller's ticket delays no further mutation. Reply: `()`.
+    #[n(132)]
+    ReleaseTicket(#[n(0)] Ticket),
+    /// Like `Query`; from feature level 7. Reply: `DatedOutcome`.
+    #[n(133)]
+    DatedQuery(#[n(0)] Query, #[n(1)] IncarnationFence),
 }
 
 impl CatalogRequest {
     /// Returns `None` if the variant has no fence, or its fence is empty.
     pub fn get_fence(&self) -> Option<&BTreeSet<CatalogIncarnation>> {
         match self {
-            Self::Query(_, fence) | Self::Command(_, fence) | Self::GetCommitHistory(fence) => {
-                fence.as_ref()
-            }
+            Self::Query(_, fence)
+            | Self::DatedQuery(_, fence)
+            | Self::AcquireTicket(_, fence)
+            | Self::Command(_, fence)
+            | Self::GetCommitHistory(fence) => fence.as_ref(),
             _ => None,
         }
     }
@@ -94,6 +109,20 @@ pub struct Acknowledgement {
     /// A commit at or after a mutation, from `FeatureLevel::STRICT_RECOVERY`.
     #[n(0)]
     pub position: Option<BranchPosition>,
+    /// For a mutation with a ticket: the date of the version or part that it stored, or else the
+    /// date at which the leader logged it.
+    #[n(1)]
+    pub date_unix_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct DatedOutcome {
+    #[n(0)]
+    pub outcome: QueryOutcome,
+    /// No mutation that the query did not see has an earlier date. A version in `outcome` may have
+    /// a later one. `None` if the replica has no recent date from a leader.
+    #[n(1)]
+    pub date_unix_ms: Option<u64>,
 }
 
 /// The reported positions that the catalog has not lost. `None`, which has the encoding of `()`,

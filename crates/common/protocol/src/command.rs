@@ -3,6 +3,7 @@
 //! Buckets and settings belong to the caller's hospital, which comes from its certificate.
 
 use crate::process::ProcessHealth;
+use crate::ticket::TicketOrder;
 use bytes::Bytes;
 use coravel_types::tagged;
 use coravel_types::{
@@ -83,6 +84,9 @@ impl Command {
     /// Returns the lowest level at which the command may be sent and logged.
     pub fn get_feature_level(&self) -> FeatureLevel {
         match self {
+            Self::Mutate(mutation) if matches!(mutation.order, MutationOrder::Ticket(_)) => {
+                FeatureLevel::TICKETS_AND_LEASES
+            }
             Self::Mutate(mutation) if matches!(mutation.order, MutationOrder::Backdated(_)) => {
                 FeatureLevel::BATCHED_REPAIR
             }
@@ -123,7 +127,8 @@ pub struct RequestId {
 pub struct Mutation {
     #[n(0)]
     pub request_id: RequestId,
-    /// Read linearizably after the client's request arrived.
+    /// The position that came with the ticket. Without a ticket, one that was read linearizably
+    /// after the client's request arrived.
     #[n(1)]
     pub start: CatalogPosition,
     #[n(2)]
@@ -137,7 +142,8 @@ pub struct Mutation {
     /// `None` unless the request was signed just before it was sent. Ignored below feature level 5.
     #[n(5)]
     pub signature: Option<MutationSignature>,
-    /// The wall clock of the leader, which sets it in the log from feature level 5.
+    /// The leader sets it in the log: to its date clock if the mutation has a ticket, and otherwise
+    /// to its wall clock from feature level 5.
     #[n(6)]
     pub proposed_unix_ms: Option<u64>,
     /// When the gateway dated the version, by a replica's wall clock. `None` accepts any delay
@@ -169,9 +175,9 @@ pub struct MutationSignature {
     pub max_unix_s: u64,
 }
 
-/// Gives a mutation its order index (I11). A mutation is overtaken if one with the same or a
-/// greater order index has changed its key or part. It then succeeds without effect, or is refused
-/// with `Conflict` if either of the two has a precondition.
+/// Orders a mutation (I11). Below feature level 7 it has an order index, and is overtaken if one
+/// with the same or a greater order index has changed its key or part. It then succeeds without
+/// effect, or is refused with `Conflict` if either of the two has a precondition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum MutationOrder {
@@ -189,6 +195,9 @@ pub enum MutationOrder {
     /// the greater of this and the start, so that it still overtakes every earlier request.
     #[n(3)]
     Backdated(#[n(0)] CommitIndex),
+    /// The only order from feature level 7. `tags_index` and `sent_unix_ms` are ignored.
+    #[n(130)]
+    Ticket(#[n(0)] TicketOrder),
 }
 
 /// Its serde encoding is associated data of sealed documents, so it takes no further field.
@@ -518,6 +527,14 @@ pub enum Refusal {
     #[error("the key's tags are locked for the retry of a write")]
     #[n(61)]
     TagsLocked,
+    /// From feature level 7. No attempt under the request ID had an effect, or will have one.
+    #[error("the mutation has no ticket from the current leader")]
+    #[n(130)]
+    StaleTicket,
+    /// From feature level 7. The leader has not logged the mutation, and has renewed its ticket.
+    #[error("a mutation with a lower ticket is still in progress")]
+    #[n(131)]
+    QueueTimeout,
 }
 
 impl Refusal {
@@ -529,6 +546,7 @@ impl Refusal {
             Self::LeaseClosed
                 | Self::WrongIncarnation
                 | Self::CatalogFull
+                | Self::QueueTimeout
                 | Self::PermissionDenied { .. }
         )
     }

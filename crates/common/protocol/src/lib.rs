@@ -10,3 +10,4 @@ pub mod node;
 pub mod process;
 pub mod query;
 pub mod status;
+pub mod ticket;

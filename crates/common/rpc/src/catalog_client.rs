@@ -60,7 +60,9 @@ enum AttemptError {
     Transport(#[from] TransportError),
 }
 
-fn decode_outcome<Q: TypedQuery>(outcome: QueryOutcome) -> Result<Q::Response, CatalogError> {
+pub(crate) fn decode_outcome<Q: TypedQuery>(
+    outcome: QueryOutcome,
+) -> Result<Q::Response, CatalogError> {
     Q::decode_response(&outcome?).map_err(|error| CatalogError::Unavailable {
         reason: format!("cannot decode the query's response: {error}"),
     })
@@ -159,6 +161,13 @@ impl CatalogClient {
 
     /// Retries `command` unchanged, so a mutation keeps its request ID.
     pub async fn run_command(&self, command: Command) -> Result<(), CatalogError> {
+        self.commit_command(command).await.map(drop)
+    }
+
+    pub(crate) async fn commit_command(
+        &self,
+        command: Command,
+    ) -> Result<Acknowledgement, CatalogError> {
         // Nodes delete the segments of a closed lease, also those whose commit was lost.
         let has_branch =
             || (self.acknowledgements.list_positions().iter()).any(|it| it.branch.is_some());
@@ -185,10 +194,11 @@ impl CatalogClient {
                 })
             }
             Ok((outcome, _)) => {
-                if let Some(position) = outcome?.position.or(min_position) {
+                let acknowledgement = outcome?;
+                if let Some(position) = acknowledgement.position.or(min_position) {
                     self.acknowledgements.record_position(position).await;
                 }
-                Ok(())
+                Ok(acknowledgement)
             }
             Err(reason) if may_have_applied => Err(CatalogError::OutcomeUnknown { reason }),
             Err(reason) => Err(CatalogError::Unavailable { reason }),
@@ -276,7 +286,7 @@ impl CatalogClient {
         &self.router
     }
 
-    fn get_fence(&self) -> IncarnationFence {
+    pub(crate) fn get_fence(&self) -> IncarnationFence {
         Some(self.endpoint.get_superseded_incarnations()).filter(|fence| !fence.is_empty())
     }
 
@@ -284,7 +294,7 @@ impl CatalogClient {
         matches!(self.endpoint.get_identity(), Identity::Node(_))
     }
 
-    async fn send_idempotent<T: Tagged>(
+    pub(crate) async fn send_idempotent<T: Tagged>(
         &self,
         route: Route,
         request: &CatalogRequest,

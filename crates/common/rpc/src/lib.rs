@@ -7,9 +7,11 @@ mod incarnation_check;
 mod node_client;
 mod replica_router;
 mod revocations;
+mod tickets;
 
 pub use acknowledgements::Acknowledgements;
 pub use catalog_client::{CatalogClient, CatalogError};
 pub use cluster_view::{CertificationError, CertifiedNode, ClusterView, StaleMap};
 pub use incarnation_check::RestoreReports;
 pub use node_client::{NodeClient, NodeError, receive_reply};
+pub use tickets::HeldTicket;

@@ -25,13 +25,26 @@ pub struct ManifestSummary {
     pub version: VersionId,
     #[n(1)]
     pub size: u64,
-    /// The writing gateway's clock, in Unix milliseconds. For display only.
+    /// The sealed date: that of the write's ticket, or below feature level 7 the writing gateway's
+    /// clock. Clients see `get_date_unix_ms`.
     #[n(2)]
     pub modified_unix_ms: u64,
     /// ETag, checksums, user metadata and a hash of the segment list, sealed under the hospital's
     /// key with the bucket, the key and the other fields as associated data.
     #[cbor(n(3), with = "tagged::bytes")]
     pub sealed_attributes: Bytes,
+    /// From the sealed date to the date of the commit. The catalog sets it from feature level 7.
+    /// It is not sealed, so a catalog can postdate a version but cannot backdate it.
+    #[n(4)]
+    pub date_offset_ms: Option<u64>,
+}
+
+impl ManifestSummary {
+    /// Returns the `Last-Modified` of the version.
+    pub fn get_date_unix_ms(&self) -> u64 {
+        let offset_ms = self.date_offset_ms.unwrap_or(0);
+        self.modified_unix_ms.saturating_add(offset_ms)
+    }
 }
 
 /// One version of an object or of a part.

@@ -177,7 +177,9 @@ impl MutationOrdering {
     pub fn get_position(&self) -> CatalogPosition {
         let index = match self.order {
             MutationOrder::Index(index) | MutationOrder::Backdated(index) => index,
-            MutationOrder::Start | MutationOrder::StartOrConflict => self.start.index,
+            MutationOrder::Start | MutationOrder::StartOrConflict | MutationOrder::Ticket(_) => {
+                self.start.index
+            }
         };
         CatalogPosition {
             index,

@@ -42,6 +42,7 @@ pub fn seal_manifest(
         size,
         modified_unix_ms,
         sealed_attributes: Bytes::new(),
+        date_offset_ms: None,
     };
     let content = serialize_value(&(compute_list_tag(key, version, &segments), attributes));
     let ciphertext = create_cipher(key, context, &summary).seal_content(&content);

@@ -152,6 +152,7 @@ impl Batch<'_> {
             order_index: match mutation.order {
                 MutationOrder::Start | MutationOrder::StartOrConflict => mutation.start.index,
                 MutationOrder::Index(index) => index,
+                MutationOrder::Ticket(_) => return Err(Refusal::StaleTicket.into()),
                 MutationOrder::Backdated(index) => index.max(mutation.start.index),
             },
             backdated_index: match mutation.order {

@@ -127,7 +127,7 @@ define_frozen! {
         size: u64,
         modified_unix_ms: u64,
         sealed_attributes: Bytes,
-    }
+    } with { date_offset_ms: None }
 
     struct ManifestSegment => coravel_types::ManifestSegment {
         descriptor: SegmentDescriptor,

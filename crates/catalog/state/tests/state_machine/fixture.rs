@@ -213,6 +213,7 @@ impl Writer {
             size: u64::from(data_size) * groups.len() as u64,
             modified_unix_ms: 1_800_000_000_000,
             sealed_attributes: Bytes::from_static(&[7; 160]),
+            date_offset_ms: None,
         };
         StoredManifest {
             manifest: Manifest { summary, segments },
