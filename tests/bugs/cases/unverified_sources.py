@@ -1,9 +1,10 @@
 """MON-3: `status --unrecoverable` must list all objects whose repair fails on wrong bytes that no source reports.
 
-Two operators store wrong bytes with valid checksums and still run 0.4.0, which refuses `VerifyProjection`. A third is
-emptied. --control upgrades those two as well. Needs scripts/build-previous-release.
+Two operators store wrong bytes with valid checksums and still run 0.6.0. A third is emptied.
+--control upgrades those two as well. Needs scripts/build-previous-release.
 """
 
+import os
 import sys
 from pathlib import Path
 
@@ -12,7 +13,8 @@ from known_support import require_ready
 from restore_support import IS_CONTROL, RestoreCluster, check_precondition
 from wrong_bytes_support import list_unrecoverable_objects, provoke_repair_failures
 
-OLD_BINARY = Path(__file__).resolve().parents[3] / "target/tools/release-0.4/coravel"
+DEFAULT_OLD_BINARY = Path(__file__).resolve().parents[3] / "target/tools/release-0.6/coravel"
+OLD_BINARY = Path(os.environ.get("CORAVEL_0_6_BINARY", DEFAULT_OLD_BINARY))
 OLD_NODES = [] if IS_CONTROL else ["op1-node0", "op2-node0"]
 OBJECT_COUNT = 40
 

@@ -1,4 +1,4 @@
-//! The binaries of this release and of the earlier ones that upgrade to it under load.
+//! The binaries of this release and of the previous one, which upgrades to it under load.
 
 use crate::{TestCluster, TestOptions};
 use anyhow::{Context, Result, ensure};
@@ -12,11 +12,8 @@ use tokio::process::Command;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Release {
     Current,
-    /// Release 0.2.0.
+    /// Release 0.6.0.
     Previous,
-    Version0_3,
-    Version0_4,
-    Version0_5,
 }
 
 impl Release {
@@ -26,23 +23,8 @@ impl Release {
         let (variable, path, command) = match self {
             Self::Current => ("CORAVEL_BINARY", "coravel", "cargo build"),
             Self::Previous => (
-                "CORAVEL_PREVIOUS_BINARY",
-                "tools/previous-release/coravel",
-                "scripts/build-previous-release",
-            ),
-            Self::Version0_3 => (
-                "CORAVEL_0_3_BINARY",
-                "tools/release-0.3/coravel",
-                "scripts/build-previous-release",
-            ),
-            Self::Version0_4 => (
-                "CORAVEL_0_4_BINARY",
-                "tools/release-0.4/coravel",
-                "scripts/build-previous-release",
-            ),
-            Self::Version0_5 => (
-                "CORAVEL_0_5_BINARY",
-                "tools/release-0.5/coravel",
+                "CORAVEL_0_6_BINARY",
+                "tools/release-0.6/coravel",
                 "scripts/build-previous-release",
             ),
         };
@@ -66,7 +48,7 @@ impl Release {
         options: &TestOptions,
     ) -> Result<DevCluster> {
         if self != Self::Current {
-            return start_previous_release(self, directory, options).await;
+            return start_previous_release(directory, options).await;
         }
         let settings = options.settings.iter().map(|it| it.parse());
         let cluster_options = ClusterOptions {
@@ -81,12 +63,8 @@ impl Release {
 
 /// The previous release writes every file itself. Its processes are then restarted as children, so
 /// that they end with the test.
-async fn start_previous_release(
-    release: Release,
-    directory: &Path,
-    options: &TestOptions,
-) -> Result<DevCluster> {
-    let output = Command::new(release.find_binary()?)
+async fn start_previous_release(directory: &Path, options: &TestOptions) -> Result<DevCluster> {
+    let output = Command::new(Release::Previous.find_binary()?)
         .args(["dev", "up", "--detach", "--dir"])
         .arg(directory)
         .arg(format!(

@@ -110,8 +110,6 @@ pub const MIN_STALL_US: i64 = 90_000;
 pub struct RefusalCauses {
     /// The intervals in which the test machine's CPU or disk stalled, by an independent measurement.
     pub machine_stalls: Vec<Range<i64>>,
-    /// A gateway before 0.6.0 can refuse a write that two others overtake, without any stall.
-    pub has_old_gateways: bool,
 }
 
 /// Returns a request that failed although the cluster should have served it.
@@ -119,7 +117,7 @@ pub struct RefusalCauses {
 /// I11 refuses a write of a contended key if the gateway or the catalog stalls for 100 ms at its
 /// arrival. That refusal is accepted for a write that met a stall of the machine. Otherwise it is
 /// accepted for 1 in 100 writes, and only if the write, or an overlapping one of its key, took that
-/// long, or if `has_old_gateways` explains it.
+/// long.
 pub fn find_failure<'a>(events: &'a [Event], causes: &RefusalCauses) -> Option<&'a Event> {
     let is_write = |event: &&Event| matches!(event.action, Action::Write { .. });
     let is_order_refusal = |event: &Event| {
@@ -148,8 +146,7 @@ pub fn find_failure<'a>(events: &'a [Event], causes: &RefusalCauses) -> Option<&
                 && event.start_us <= other.end_us
         }));
         is_order_refusal(event)
-            && ((overlapping_writes.iter()).any(|it| it.end_us - it.start_us >= MIN_STALL_US)
-                || causes.has_old_gateways && overlapping_writes.len() >= 3)
+            && (overlapping_writes.iter()).any(|it| it.end_us - it.start_us >= MIN_STALL_US)
     };
     let max_refusal_count = events.iter().filter(is_write).count() / 100;
     let failures = || {

@@ -253,13 +253,8 @@ fn only_rare_refusals_during_a_stall_are_no_failure() {
         );
     }
 
-    for (has_old_gateways, overlap_count, is_failure) in
-        [(true, 2, false), (true, 1, true), (false, 2, true)]
-    {
-        causes.has_old_gateways = has_old_gateways;
-        let overlapping = vec![build_write(Acknowledged, 200_000, 200_001, ""); overlap_count];
-        let refusals = [build_refusal(200_000, 200_001, ORDER_UNKNOWN)];
-        let events = [&acknowledged[..], &overlapping, &refusals].concat();
-        assert_eq!(find_failure(&events, &causes).is_some(), is_failure);
-    }
+    let overlapping = vec![build_write(Acknowledged, 200_000, 200_001, ""); 2];
+    let refusals = [build_refusal(200_000, 200_001, ORDER_UNKNOWN)];
+    let events = [&acknowledged[..], &overlapping, &refusals].concat();
+    assert!(find_failure(&events, &causes).is_some());
 }

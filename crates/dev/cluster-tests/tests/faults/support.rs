@@ -94,12 +94,11 @@ impl Load {
     }
 
     /// Checks that no request has failed so far. May be called once.
-    pub fn check_availability(&mut self, has_old_gateways: bool) -> Result<()> {
+    pub fn check_availability(&mut self) -> Result<()> {
         let events = self.recorder.list_events();
         let stall_probe = self.stall_probe.take().context("the probe has ended")?;
         let causes = RefusalCauses {
             machine_stalls: stall_probe.collect_stalls()?,
-            has_old_gateways,
         };
         let failure = find_failure(&events, &causes);
         ensure!(
@@ -113,7 +112,7 @@ impl Load {
         self.workload.stop_clients().await;
         let keys = self.workload.read_all_keys().await?;
         assert_eq!(check_history(&self.recorder.list_events()), []);
-        self.check_availability(false)?;
+        self.check_availability()?;
         cluster.wait_until_repaired().await?;
         cluster.verify_objects(&keys).await
     }

@@ -1,4 +1,4 @@
-//! Upgrades from earlier releases, whose real binaries these tests run.
+//! Upgrades from the previous release, whose real binary these tests run.
 
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
@@ -6,11 +6,10 @@ use coravel_cluster_tests::history::check_history;
 use coravel_cluster_tests::{Release, TestCluster, TestOptions, wait_until};
 use coravel_devcluster::Role;
 use coravel_protocol::catalog::CatalogReply;
-use coravel_protocol::command::Command;
 use coravel_protocol::node::NodeReply;
 use coravel_rpc::CatalogClient;
 use coravel_runtime::Executors;
-use coravel_types::{CatalogIncarnation, FeatureLevel};
+use coravel_types::FeatureLevel;
 
 const FINALIZE: [&str; 2] = ["upgrade", "finalize"];
 
@@ -41,61 +40,42 @@ fn connect_as_gateway(cluster: &TestCluster) -> Result<CatalogClient> {
     ))
 }
 
+/// Upgrades one process at a time. Checks that no request fails before the gateways' turn.
+async fn upgrade_processes(cluster: &mut TestCluster, load: &mut Load) -> Result<()> {
+    let [replicas, nodes, gateways] = Role::ALL.map(|role| cluster.list_names(role));
+    for names in [&nodes[..3], &replicas, &nodes[3..]] {
+        cluster.install_release(names, Release::Current).await?;
+    }
+    check_blockers(cluster, &gateways).await?;
+    load.check_availability()?;
+    // The workload has no load balancer, so the requests to a stopped gateway fail.
+    cluster.install_release(&gateways, Release::Current).await
+}
+
+async fn stop_load_and_check_history(cluster: &TestCluster, load: &Load) -> Result<()> {
+    load.workload.stop_clients().await;
+    let keys = load.workload.read_all_keys().await?;
+    assert_eq!(check_history(&load.recorder.list_events()), []);
+    cluster.wait_until_repaired().await?;
+    cluster.verify_objects(&keys).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn cluster_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Result<()> {
+async fn cluster_upgrades_finalizes_and_rebuilds_under_load() -> Result<()> {
     let mut cluster = start_old_cluster().await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
     let mut load = Load::start(&cluster);
-    let [replicas, nodes, gateways] = Role::ALL.map(|role| cluster.list_names(role));
+    upgrade_processes(&mut cluster, &mut load).await?;
 
-    cluster
-        .install_release(&nodes[..3], Release::Current)
-        .await?;
-    cluster.install_release(&replicas, Release::Current).await?;
-    cluster
-        .install_release(&nodes[3..], Release::Current)
-        .await?;
-    check_blockers(&cluster, &gateways).await?;
-    load.check_availability(true)?;
-    // The workload has no load balancer, so the requests to a stopped gateway fail.
-    cluster.install_release(&gateways, Release::Current).await?;
-
-    // Every process supports level 3, and none may use it.
-    let command = Command::AcceptLoss(CatalogIncarnation(1));
-    let result = cluster
-        .get_administrator()
-        .get_catalog()
-        .run_command(command)
-        .await;
-    let error = result.unwrap_err().to_string();
-    assert!(error.contains("needs feature level 3"), "{error}");
     let summary = cluster.wait_for("a status", |_| true).await?.processes;
     let levels = [summary.feature_level, summary.available_feature_level];
-    assert_eq!(levels, [2, 6].map(FeatureLevel));
+    assert_eq!(levels, [6, 7].map(FeatureLevel));
     let text = cluster.run_command(&["status"]).await?;
     assert!(
-        text.contains("`coravel upgrade finalize` turns on level 6"),
+        text.contains("`coravel upgrade finalize` turns on level 7"),
         "{text}"
     );
-
-    // A node goes back only by a refill. The emptied replica applies the whole log, and would stop
-    // at an entry of level 3.
-    let rolled_back = ["op2-node0", "catalog1", "catalog3", "gateway1"];
-    cluster.wipe_processes(&rolled_back[..1])?;
-    cluster
-        .install_release(&rolled_back, Release::Previous)
-        .await?;
-    cluster.wipe_processes(&["catalog3"])?;
-    cluster.start_and_wait(&["catalog3"]).await?;
-    check_blockers(&cluster, &rolled_back).await?;
-    let releases = cluster.wait_for_catalog_voters().await?.processes.releases;
-    let counts = (releases.iter()).map(|it| [it.replica_count, it.node_count, it.gateway_count]);
-    assert_eq!(Vec::from_iter(counts), [[2, 1, 1], [3, 5, 1]]);
-
-    cluster
-        .install_release(&rolled_back, Release::Current)
-        .await?;
-    for expected in ["from 2 to 6", "level 6 is already on"] {
+    for expected in ["from 6 to 7", "level 7 is already on"] {
         let text = cluster.run_command(&FINALIZE).await?;
         assert!(text.contains(expected), "{text}");
     }
@@ -105,59 +85,47 @@ async fn cluster_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Resu
         it.processes.health_report_count == process_count
     }))
     .await?;
-    rebuild_and_check_history(&mut cluster, &load).await?;
-    finish_with_objects(cluster, &objects).await
-}
 
-async fn rebuild_and_check_history(cluster: &mut TestCluster, load: &Load) -> Result<()> {
     cluster.wipe_processes(&cluster.list_node_names("op1")?)?;
     cluster.replace_operator("op1", "op6").await?;
-
-    load.workload.stop_clients().await;
-    let keys = load.workload.read_all_keys().await?;
-    assert_eq!(check_history(&load.recorder.list_events()), []);
-    cluster.wait_until_repaired().await?;
-    cluster.verify_objects(&keys).await?;
-    Ok(())
+    stop_load_and_check_history(&cluster, &load).await?;
+    cluster.verify_objects(objects.keys()).await?;
+    // Every read now needs the rebuilt operator.
+    cluster.kill_processes(&["op2-node0", "op3-node0"])?;
+    cluster.check_objects(&objects).await?;
+    cluster.finish()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn release_0_3_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Result<()> {
-    check_upgrade_under_load(Release::Version0_3, "from 3 to 6").await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn release_0_4_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Result<()> {
-    check_upgrade_under_load(Release::Version0_4, "from 4 to 6").await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn release_0_5_upgrades_rolls_back_finalizes_and_rebuilds_under_load() -> Result<()> {
-    check_upgrade_under_load(Release::Version0_5, "from 5 to 6").await
-}
-
-async fn check_upgrade_under_load(old_release: Release, expected_levels: &str) -> Result<()> {
-    let options = TestOptions::default().with_gateways(2);
-    let mut cluster = TestCluster::start(&options.with_release(old_release)).await?;
-    let objects = preload_objects(&cluster, "object", 8).await?;
+async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
+    let mut cluster = start_old_cluster().await?;
+    let mut objects = preload_objects(&cluster, "before-upgrade", 4).await?;
     let mut load = Load::start(&cluster);
-    let [replicas, nodes, gateways] = Role::ALL.map(|role| cluster.list_names(role));
+    upgrade_processes(&mut cluster, &mut load).await?;
+    objects.extend(
+        cluster
+            .put_objects("after-upgrade", [1000, 300_000])
+            .await?,
+    );
 
-    for names in [&nodes[..3], &replicas, &nodes[3..]] {
-        cluster.install_release(names, Release::Current).await?;
-    }
-    check_blockers(&cluster, &gateways).await?;
-    load.check_availability(true)?;
-    // The workload has no load balancer, so the requests to a stopped gateway fail.
-    cluster.install_release(&gateways, Release::Current).await?;
+    let first_names = ["op2-node0", "catalog1", "catalog3", "gateway1"];
+    cluster
+        .install_release(&first_names, Release::Previous)
+        .await?;
+    // An emptied replica applies the whole log, and would stop at an entry of level 7.
+    cluster.wipe_processes(&["catalog3"])?;
+    cluster.start_and_wait(&["catalog3"]).await?;
+    check_blockers(&cluster, &first_names).await?;
+    let releases = cluster.wait_for_catalog_voters().await?.processes.releases;
+    let counts = (releases.iter()).map(|it| [it.replica_count, it.node_count, it.gateway_count]);
+    assert_eq!(Vec::from_iter(counts), [[2, 1, 1], [3, 5, 1]]);
 
-    let rolled_back = ["op2-node0", "op3-node0", "catalog1", "catalog3", "gateway1"];
-    for release in [old_release, Release::Current] {
-        cluster.install_release(&rolled_back, release).await?;
-    }
-    let text = cluster.run_command(&FINALIZE).await?;
-    assert!(text.contains(expected_levels), "{text}");
-    rebuild_and_check_history(&mut cluster, &load).await?;
+    let mut other_names = Role::ALL.map(|role| cluster.list_names(role)).concat();
+    other_names.retain(|name| !first_names.contains(&name.as_str()));
+    cluster
+        .install_release(&other_names, Release::Previous)
+        .await?;
+    stop_load_and_check_history(&cluster, &load).await?;
     finish_with_objects(cluster, &objects).await
 }
 
@@ -188,7 +156,7 @@ async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() 
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("from 2 to 6")
+            .contains("from 6 to 7")
     );
     cluster.finish()
 }
@@ -201,11 +169,10 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("level 6 is already on")
+            .contains("level 7 is already on")
     );
     let names = ["catalog2", "op1-node0", "op2-node0", "gateway0"];
     cluster.stop_processes(&names)?;
-    // The previous release refuses a node's disk format before it learns the level.
     cluster.wipe_processes(&["op1-node0"])?;
     let projection_count = count_projections(&cluster, &["op2-node0"])?;
     cluster.set_binary(&names, &Release::Previous.find_binary()?)?;
@@ -216,10 +183,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         // In that release, another thread can still log an event after the error.
         let is_event = |line: &str| line.contains(" INFO ") || line.contains(" WARN ");
         let last_line = log.lines().rfind(|it| !is_event(it)).unwrap_or_default();
-        let expected = match name {
-            "op2-node0" => ["it has format version 2", "expected 1"],
-            _ => ["feature level 6 is required", "1 to 2"],
-        };
+        let expected = ["feature level 7 is required", "1 to 6"];
         ensure!(
             expected.iter().all(|it| last_line.contains(it)),
             "{name}: {last_line}"
@@ -253,7 +217,7 @@ async fn request_of_a_later_release_gets_an_error_reply() -> Result<()> {
             _ => (stream.receive_message::<CatalogReply<()>>().await?).map_err(|it| it.to_string()),
         };
         let message = message.unwrap_err();
-        let expected = ["feature levels 1 to 6", "does not know the request", "999"];
+        let expected = ["feature levels 1 to 7", "does not know the request", "999"];
         assert!(expected.iter().all(|it| message.contains(it)), "{message}");
     }
     cluster.finish()

@@ -5,7 +5,7 @@ use crate::coalitions::check_masks;
 use crate::fixture::RelayedCluster;
 use anyhow::{Result, ensure};
 use coravel_cluster_tests::{Release, STRIPE_SIZE, TestOptions, wait_until};
-use coravel_protocol::node::{NodeRequest, RepairPlan, TermRequest};
+use coravel_protocol::node::{BatchRequest, NodeRequest, RepairMethod};
 use coravel_types::*;
 use std::collections::BTreeSet;
 
@@ -32,9 +32,9 @@ async fn previous_release_works_at_each_position_of_a_chain() -> Result<()> {
     for position in 0..4 {
         let mut parties = [0, 1, 2, 3, 5].map(|index| owners[index]);
         parties.swap(0, position);
-        let request = NodeRequest::ComputeTerm(Box::new(TermRequest {
-            plan: RepairPlan {
-                segment,
+        let request = NodeRequest::RepairBatch(Box::new(BatchRequest {
+            items: vec![BatchItem::from_segment(segment)],
+            method: RepairMethod::Chain {
                 parties,
                 nonce: [7; 32],
             },
