@@ -1,32 +1,29 @@
 //! A process's copy of the cluster map, and the verification of its signed claims.
 
+use crate::CatalogClient;
+use crate::map_watcher::MapWatcher;
 use crate::revocations::return_lost_revocations;
-use crate::{CatalogClient, replica_router::Route};
 use coravel_pki::{PkiError, list_public_keys};
-use coravel_protocol::catalog::ClusterUpdate;
 use coravel_protocol::status::ClusterHints;
 use coravel_runtime::Priority;
 use coravel_transport::Endpoint;
 use coravel_types::{
-    ClusterMap, DeltaMismatch, FeatureLevel, FeatureRange, Identity, MapDelta, MapVersion,
-    MaskPublicKey, NodeId, NodeRecord, OperatorId, PublicKey, Slot, UnsupportedLevel,
+    ClusterMap, FeatureLevel, Identity, MapVersion, MaskPublicKey, NodeId, NodeRecord, OperatorId,
+    PublicKey, Slot, UnsupportedLevel,
 };
 use parking_lot::RwLock;
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
-/// A replica sends an update every second. The first one can be a whole map.
-const UPDATE_TIMEOUT: Duration = Duration::from_secs(15);
+/// After this wait for a version, another replica is asked for it. A replica with 200 watchers
+/// delays an update by up to 20 ms.
+const VERSION_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const POSITION_REPORT_INTERVAL: Duration = Duration::from_secs(1);
-const RECONNECT_DELAY: Duration = Duration::from_millis(50);
-/// How often a process that has failed over tries its own replica again. Otherwise a rolling
-/// restart would leave every process on one replica.
-const HOME_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A node whose slot and mask key are bound to it by signatures that lead to the root key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,11 +74,11 @@ struct ViewState {
     catalog: CatalogClient,
     map: watch::Receiver<Arc<ClusterMap>>,
     hints: watch::Receiver<Arc<ClusterHints>>,
-    level_error: Arc<OnceLock<UnsupportedLevel>>,
+    watcher: Arc<MapWatcher>,
     /// Never changes for an operator, whatever later maps claim.
     slots: RwLock<HashMap<OperatorId, Slot>>,
     node_keys: RwLock<HashMap<NodeId, Arc<NodeKeys>>>,
-    _watcher: AbortOnDropHandle<()>,
+    _task: AbortOnDropHandle<()>,
 }
 
 /// The verified keys of the certificate chain in `record`.
@@ -93,29 +90,23 @@ struct NodeKeys {
 
 impl ClusterView {
     pub fn start(catalog: CatalogClient) -> Self {
-        let (map_sender, map) = watch::channel(Arc::default());
-        let (hints_sender, hints) = watch::channel(Arc::default());
-        let level_error = Arc::<OnceLock<_>>::default();
-        let watcher = MapWatcher {
-            level_error: level_error.clone(),
-            catalog: catalog.clone(),
-            map: map_sender,
-            hints: hints_sender,
-        };
+        let watcher = Arc::new(MapWatcher::new(catalog.clone()));
+        let (map, hints) = (watcher.subscribe_map(), watcher.subscribe_hints());
         let executors = catalog.get_endpoint().get_executors();
         let revocations = return_lost_revocations(catalog.clone(), map.clone());
         let positions = report_positions(catalog.clone(), map.clone());
-        let watcher = executors.spawn(Priority::Foreground, async {
-            tokio::join!(watcher.follow_catalog(), revocations, positions);
+        let updates = watcher.clone().watch_catalog();
+        let task = executors.spawn(Priority::Foreground, async {
+            tokio::join!(updates, revocations, positions);
         });
         Self(Arc::new(ViewState {
             catalog,
             map,
             hints,
-            level_error,
+            watcher,
             slots: RwLock::default(),
             node_keys: RwLock::default(),
-            _watcher: AbortOnDropHandle::new(watcher),
+            _task: AbortOnDropHandle::new(task),
         }))
     }
 
@@ -153,10 +144,20 @@ impl ClusterView {
             return Ok(map);
         }
         let mut receiver = self.subscribe_map();
-        let arrival = receiver.wait_for(|map| map.version.includes_version(expected));
+        let arrival = async {
+            loop {
+                let arrival = receiver.wait_for(|map| map.version.includes_version(expected));
+                match timeout(VERSION_HEDGE_DELAY, arrival).await {
+                    Ok(result) => return result.map(|map| map.clone()),
+                    Err(_) => self.0.watcher.report_overdue_version(),
+                }
+            }
+        };
         match timeout(VERSION_TIMEOUT, arrival).await {
-            Ok(Ok(map)) => Ok(map.clone()),
-            _ if let Some(&error) = self.0.level_error.get() => Err(StaleMap::Unsupported(error)),
+            Ok(Ok(map)) => Ok(map),
+            _ if let Some(error) = self.0.watcher.get_level_error() => {
+                Err(StaleMap::Unsupported(error))
+            }
             _ => Err(StaleMap::Timeout {
                 current: self.get_map().version,
                 expected,
@@ -245,107 +246,5 @@ async fn report_positions(catalog: CatalogClient, maps: watch::Receiver<Arc<Clus
         {
             tracing::debug!(%error, "cannot report the last acknowledged mutations");
         }
-    }
-}
-
-struct MapWatcher {
-    level_error: Arc<OnceLock<UnsupportedLevel>>,
-    catalog: CatalogClient,
-    map: watch::Sender<Arc<ClusterMap>>,
-    hints: watch::Sender<Arc<ClusterHints>>,
-}
-
-impl MapWatcher {
-    async fn follow_catalog(self) {
-        let mut route = Route::Home;
-        loop {
-            let Err(error) = self.follow_replica(route).await else {
-                route = Route::Home;
-                continue;
-            };
-            tracing::debug!(%error, "the cluster map stream ended");
-            route = Route::Any;
-            self.catalog.get_router().lock().rotate_preferred();
-            sleep(RECONNECT_DELAY).await;
-        }
-    }
-
-    /// Succeeds when it is time to return to the home replica.
-    async fn follow_replica(
-        &self,
-        route: Route,
-    ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
-        let version = self.map.borrow().version;
-        let known_version = (version != MapVersion::default()).then_some(version);
-        let mut stream = self.catalog.open_watch_stream(route, known_version).await?;
-        let retry_time = Instant::now() + HOME_RETRY_INTERVAL;
-        loop {
-            let update = timeout(UPDATE_TIMEOUT, stream.receive_message()).await??;
-            self.adopt_incarnation(&update)?;
-            match update {
-                ClusterUpdate::Map(map, _) => {
-                    self.check_level(map.membership.feature_level)?;
-                    self.publish_map(*map);
-                }
-                ClusterUpdate::Delta(delta) => {
-                    (delta.get_feature_level()).map_or(Ok(()), |it| self.check_level(it))?;
-                    self.apply_delta(*delta)?;
-                }
-                ClusterUpdate::Hints(hints) => drop(self.hints.send_replace(Arc::new(hints))),
-            }
-            let router = self.catalog.get_router();
-            if Instant::now() >= retry_time && !router.lock().is_using_home(stream.get_peer()) {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Fails if `update` is from a superseded incarnation. That of the current map can become one,
-    /// because gateways on one machine share their record.
-    fn adopt_incarnation(&self, update: &ClusterUpdate) -> Result<(), String> {
-        let (incarnation, ancestors) = match update {
-            ClusterUpdate::Map(map, ancestors) => (map.version.incarnation, ancestors.clone()),
-            _ => (self.map.borrow().version.incarnation, None),
-        };
-        let endpoint = self.catalog.get_endpoint();
-        (endpoint.adopt_incarnation(incarnation, &ancestors.unwrap_or_default()))
-            .then_some(())
-            .ok_or_else(|| format!("a restore has superseded catalog incarnation {incarnation}"))
-    }
-
-    /// A process serves nothing without a current map, so it never acts at an unsupported level.
-    fn check_level(&self, level: FeatureLevel) -> Result<(), UnsupportedLevel> {
-        let result = FeatureRange::SUPPORTED.check_level(level);
-        result.map_err(|error| *self.level_error.get_or_init(|| error))
-    }
-
-    fn publish_map(&self, map: ClusterMap) {
-        if !self.map.borrow().version.includes_version(map.version) {
-            self.apply_membership(&map);
-            self.map.send_replace(Arc::new(map));
-        }
-    }
-
-    /// Copies the map, which can be megabytes, only if another task holds it.
-    fn apply_delta(&self, delta: MapDelta) -> Result<(), DeltaMismatch> {
-        // A replica that lags behind this process sends deltas that it already has.
-        if self.map.borrow().version.includes_version(delta.version) {
-            return Ok(());
-        }
-        let mut result = Ok(());
-        self.map.send_if_modified(|map| {
-            result = Arc::make_mut(map).apply_delta(delta);
-            self.apply_membership(map);
-            result.is_ok()
-        });
-        result
-    }
-
-    fn apply_membership(&self, map: &ClusterMap) {
-        (self.catalog.get_endpoint()).apply_map_revocations(&map.membership);
-        self.catalog
-            .get_router()
-            .lock()
-            .add_addresses(&map.membership.catalog_addresses);
     }
 }

@@ -45,6 +45,8 @@ pub(crate) struct ReplicaRouter {
     home: CatalogHostId,
     /// The replica that last answered a request of `Route::Any` or `Route::Home`.
     preferred: CatalogHostId,
+    /// The replica that last answered a request of `Route::Except`.
+    alternate: Option<CatalogHostId>,
 }
 
 fn select_host(
@@ -62,6 +64,7 @@ impl ReplicaRouter {
             random_value,
             home,
             preferred: home,
+            alternate: None,
             configured_addresses: addresses.clone(),
             addresses,
             leader: None,
@@ -90,7 +93,9 @@ impl ReplicaRouter {
         match route {
             Route::Leader | Route::PreferLeader => self.leader.unwrap_or(self.preferred),
             Route::Home => self.home,
-            Route::Any | Route::Except(_) => self.preferred,
+            Route::Any => self.preferred,
+            Route::Except(host) if host != self.preferred => self.preferred,
+            Route::Except(_) => self.alternate.unwrap_or(self.preferred),
         }
     }
 
@@ -121,7 +126,7 @@ impl ReplicaRouter {
             Route::PreferLeader if self.leader == Some(host) => {}
             Route::PreferLeader => (self.leader, self.preferred) = (None, host),
             Route::Any | Route::Home => self.preferred = host,
-            Route::Except(_) => {}
+            Route::Except(_) => self.alternate = Some(host),
         }
     }
 
@@ -176,6 +181,15 @@ mod tests {
         assert_eq!(find_host(3, &[]), Some(5));
         assert_eq!(find_host(5, &[5, 1]), Some(2));
         assert_eq!(find_host(1, &[1, 2, 5]), None);
+    }
+
+    #[test]
+    fn second_query_starts_at_the_replica_that_answered_the_last_one() {
+        let mut router = build_router();
+        let route = Route::Except(router.get_first_host(Route::Any));
+        router.record_answer(route, CatalogHostId(1));
+        assert_eq!(router.get_first_host(route), CatalogHostId(1));
+        assert_eq!(router.get_first_host(Route::Any), CatalogHostId(2));
     }
 
     #[test]
