@@ -30,6 +30,7 @@ FIXED_CASES = {
     "mark_in_during_scrub",
     "retired_node_with_half_full_successor",
     "returned_previous_owner",
+    "silent_sibling",
     "silent_successor",
     "stale_findings",
     "unnamed_repair_failures",

@@ -6,6 +6,7 @@ use coravel_store::StoreError;
 use coravel_types::Identity;
 use std::io;
 use std::net::SocketAddr;
+use std::time::Duration;
 
 /// The reason why a node cannot start or continue.
 #[derive(Debug, thiserror::Error)]
@@ -48,6 +49,8 @@ pub(crate) enum MaintenanceError {
     Node(#[from] NodeError),
     #[error("the new owner has not confirmed {count} live projections")]
     Unconfirmed { count: usize },
+    #[error("the new owner did not answer within {0:?}")]
+    ConfirmationTimeout(Duration),
     #[error("the node's cluster map is not current")]
     StaleMap,
     #[error("the disk has failed")]

@@ -12,13 +12,14 @@ use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
 use coravel_protocol::node::{NodeRequest, StoredProjections};
 use coravel_protocol::query::Verdict;
-use coravel_rpc::NodeClient;
+use coravel_rpc::{NodeClient, NodeError};
 use coravel_runtime::Backoff;
 use coravel_transport::StreamOptions;
 use coravel_types::{
     Assignment, CatalogIncarnation, ClusterMap, GroupId, NodeId, ProjectionHeader, SegmentId, Slot,
 };
-use std::collections::BTreeMap;
+use futures::StreamExt;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -29,6 +30,8 @@ use tokio::time::timeout;
 const RECHECK_INTERVAL: Duration = Duration::from_hours(1);
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(30));
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// Bounds the listings in memory. Fewer silent owners than this delay no other owner's groups.
+const MAX_CONCURRENT_OWNERS: usize = 16;
 
 /// Orders the deletion of a released group before a new assignment of that group.
 ///
@@ -36,15 +39,15 @@ const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(30);
 /// has seen the group assigned waits for the fence before it relies on a stored projection. So either
 /// the release sees the assignment, or the task sees the deletion.
 #[derive(Default)]
-pub struct ReleaseFence(watch::Sender<Option<GroupId>>);
+pub struct ReleaseFence(watch::Sender<BTreeSet<GroupId>>);
 
 impl ReleaseFence {
     pub async fn wait_for_deletion(&self, group: GroupId) {
-        if *self.0.borrow() == Some(group) {
+        if self.0.borrow().contains(&group) {
             drop(
                 self.0
                     .subscribe()
-                    .wait_for(|fenced| *fenced != Some(group))
+                    .wait_for(|fenced| !fenced.contains(&group))
                     .await,
             );
         }
@@ -147,27 +150,52 @@ async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedG
         }
     }
     *context.offered_bytes.lock() = offered_bytes;
-    let mut failures = Vec::new();
+    let mut releases_by_owner = BTreeMap::<_, Vec<_>>::new();
     for release in &releases {
-        // Requests to a replaced owner could each time out, and would delay the next pass.
-        if context.view.get_map().get_assignment(release.group, slot) != Some(release.successor) {
-            return false;
+        let owner = release.successor.owner;
+        releases_by_owner.entry(owner).or_default().push(release);
+    }
+    let transfers = Vec::from_iter(releases_by_owner.into_values().map(transfer_groups));
+    let transferred = futures::stream::iter(transfers).buffer_unordered(MAX_CONCURRENT_OWNERS);
+    let transferred = transferred.concat().await;
+    for release in &transferred {
+        confirmed_groups.insert(release.group, get_assignment(release));
+    }
+    transferred.len() == releases.len()
+}
+
+/// Transfers the groups of one owner in turn, until that owner does not answer. Returns the
+/// releases that are complete.
+async fn transfer_groups<'a>(releases: Vec<&'a Release<'a>>) -> Vec<&'a Release<'a>> {
+    let (mut transferred, mut last_failure) = (Vec::new(), None);
+    for &release in &releases {
+        let (context, group) = (release.context, release.group);
+        // A request to a replaced owner could time out, and would delay the next pass.
+        if context.view.get_map().get_assignment(group, release.slot) != Some(release.successor) {
+            continue;
         }
-        match release.transfer_projections().await {
-            Ok(()) => {
-                confirmed_groups.insert(release.group, get_assignment(release));
-                let is_offer = release.record.is_none();
-                (context.offered_group_count).fetch_sub(is_offer.into(), Ordering::Relaxed);
-                (context.offered_bytes.lock()).retain(|&(group, _)| group != release.group);
-            }
-            Err(error) => failures.push((release.group, release.successor.owner, error)),
+        let Err(error) = release.transfer_projections().await else {
+            transferred.push(release);
+            let is_offer = release.record.is_none();
+            (context.offered_group_count).fetch_sub(is_offer.into(), Ordering::Relaxed);
+            (context.offered_bytes.lock()).retain(|&(offered, _)| offered != group);
+            continue;
+        };
+        let is_unreachable = matches!(
+            error,
+            MaintenanceError::ConfirmationTimeout(_)
+                | MaintenanceError::Node(NodeError::Transport(_))
+        );
+        last_failure = Some((group, release.successor.owner, error));
+        if is_unreachable {
+            break;
         }
     }
-    if let Some((group, owner, error)) = failures.first() {
-        let group_count = failures.len();
+    if let Some((group, owner, error)) = last_failure {
+        let group_count = releases.len() - transferred.len();
         tracing::warn!(group_count, %group, %owner, %error, "keeping released groups; retrying");
     }
-    failures.is_empty()
+    transferred
 }
 
 struct Release<'a> {
@@ -249,12 +277,8 @@ impl Release<'_> {
             &request,
             StreamOptions::default(),
         );
-        let reply: StoredProjections =
-            (timeout(CONFIRMATION_TIMEOUT, call).await).map_err(|_| {
-                MaintenanceError::Unconfirmed {
-                    count: headers.len(),
-                }
-            })??;
+        let reply: StoredProjections = (timeout(CONFIRMATION_TIMEOUT, call).await)
+            .map_err(|_| MaintenanceError::ConfirmationTimeout(CONFIRMATION_TIMEOUT))??;
         let confirmed = headers.iter().zip(reply.is_stored);
         Ok(confirmed
             .filter_map(|(header, is_stored)| is_stored.then_some(header.segment))
@@ -273,7 +297,10 @@ impl Release<'_> {
             return Ok(0);
         };
         context.wait_for_current_map().await?;
-        context.release_fence.0.send_replace(Some(group));
+        context
+            .release_fence
+            .0
+            .send_if_modified(|fenced| fenced.insert(group));
         let map = context.view.get_map();
         let is_unchanged = is_released(&map, context.id, slot, group, record)
             && map.get_assignment(group, slot) == Some(successor);
@@ -282,7 +309,10 @@ impl Release<'_> {
             true => context.delete_projections(segments, "released").await,
             false => Err(MaintenanceError::StaleMap),
         };
-        context.release_fence.0.send_replace(None);
+        context
+            .release_fence
+            .0
+            .send_if_modified(|fenced| fenced.remove(&group));
         result
     }
 }
