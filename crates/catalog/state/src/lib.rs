@@ -5,6 +5,7 @@
 
 mod apply;
 mod branches;
+mod epoch_record;
 mod error;
 mod fault;
 mod format1;
@@ -31,6 +32,7 @@ pub mod tampering;
 mod validation;
 
 pub use branches::Branches;
+pub use epoch_record::EpochRecord;
 pub use error::StateError;
 pub use fault::{FaultLatch, StorageFault};
 pub use format1::Format1Command;

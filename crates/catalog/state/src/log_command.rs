@@ -1,5 +1,6 @@
 //! The entries of the replicated log.
 
+use crate::epoch_record::EpochRecord;
 use crate::format1::Format1Command;
 use crate::limits::Limits;
 use coravel_protocol::command::Command;
@@ -123,6 +124,10 @@ pub enum InternalCommand {
     /// overwrites and aborts have queued.
     #[n(50)]
     SupersedeQueuedSegments,
+    /// From `FeatureLevel::TICKETS_AND_LEASES`. Starts a lease epoch, changes its rosters or accepts
+    /// a lost head. Refused with `Conflict` unless the revision follows the current one.
+    #[n(140)]
+    SetEpochRecord(#[n(0)] Box<EpochRecord>),
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

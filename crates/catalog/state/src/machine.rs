@@ -2,6 +2,7 @@
 
 use crate::apply::Batch;
 use crate::branches::Branches;
+use crate::epoch_record::EpochRecord;
 use crate::error::{StateError, StateResult, extract_outcome};
 use crate::fault::{FaultLatch, StorageFault};
 use crate::format1::database::{open_format1, stream_snapshot};
@@ -74,6 +75,7 @@ pub(crate) struct CachedState {
     pub map: Arc<ClusterMap>,
     pub groups: GroupSummaries,
     pub branch: BranchId,
+    pub epoch_record: Option<Arc<EpochRecord>>,
     /// The greatest `unix_ms` of any command.
     pub unix_ms: Option<u64>,
     /// The number of buckets of each hospital that has created one since the state was loaded.
@@ -106,6 +108,7 @@ impl View {
             branch: tables.read_branches()?.get_last_branch().id,
             unix_ms: tables.get(TIME_ROW.0, &Key::from_integer(TIME_ROW.1))?,
             bucket_counts: Arc::default(),
+            epoch_record: tables.read_epoch_record()?.map(Arc::new),
         };
         FeatureRange::SUPPORTED.check_level(state.map.membership.feature_level)?;
         let (table, key) = STATE_HASH_ROW;

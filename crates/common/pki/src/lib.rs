@@ -21,6 +21,7 @@ mod error;
 mod keys;
 mod sealing;
 mod signature_cache;
+mod statement;
 mod subject;
 #[cfg(feature = "test-support")]
 mod test_cluster;

@@ -1,6 +1,6 @@
 //! The first message of every stream to a catalog replica, and its replies.
 
-use crate::command::{Command, Refusal};
+use crate::command::{CatalogPosition, Command, Refusal};
 use crate::history::BranchPosition;
 use crate::query::Query;
 use crate::status::{AffectedObjectCursor, ClusterHints, FaultReport};
@@ -82,6 +82,23 @@ pub enum CatalogRequest {
     /// Like `Query`; from feature level 7. Reply: `DatedOutcome`.
     #[n(133)]
     DatedQuery(#[n(0)] Query, #[n(1)] IncarnationFence),
+    /// Leader; nodes only; needs no lease. Reply: `()`. The node then sends a `HeadReport`, and
+    /// another after each `HeadRequest`.
+    #[n(140)]
+    ExchangeHeads,
+    /// Leader; administrators only; needs no lease. Reply: `LeaseStatus`.
+    #[n(141)]
+    GetLeaseStatus,
+    /// Leader; administrators only; needs no lease. Reply: `CommandOutcome`.
+    #[n(142)]
+    AcceptLostHead {
+        /// The position of `LeaseStatus::lost_head`, whose placement map the catalog adopts.
+        #[n(0)]
+        position: Option<CatalogPosition>,
+        /// Whether to start an epoch without a fence quorum, with the roster of the cluster map.
+        #[n(1)]
+        is_unfenced: bool,
+    },
 }
 
 impl CatalogRequest {

@@ -5,9 +5,11 @@
 
 pub mod catalog;
 pub mod command;
+pub mod head;
 pub mod history;
 pub mod node;
 pub mod process;
 pub mod query;
+pub mod roster;
 pub mod status;
 pub mod ticket;

@@ -6,6 +6,7 @@
 mod buckets;
 mod cleanup;
 mod cluster;
+mod epoch;
 mod leases;
 mod map_change;
 mod objects;
@@ -243,6 +244,7 @@ impl<'a> Batch<'a> {
                 restored_unix_ms,
             } => self.start_restored_incarnation(*incarnation, *restored_unix_ms),
             InternalCommand::StartBranch(branch) => self.start_branch(*branch),
+            InternalCommand::SetEpochRecord(record) => self.set_epoch_record(record),
             InternalCommand::RecordRollback(gateway) => self.record_rollback(*gateway),
             InternalCommand::SetCatalogAddresses(addresses) => self.update_map(|map| {
                 map.membership.catalog_addresses = addresses.clone();
