@@ -1,12 +1,14 @@
 """Runs each script in cases/. Those outside FIXED_CASES are the README's known issues, and are expected to fail.
 
-A script takes the binary's path, and exits with 1 if its bug shows, 0 if not, and 2 if its set-up fails.
+A script takes the binary's path, and exits with 1 if its bug shows, 0 if not, 2 if its set-up fails, and 77 if
+the machine lacks a capability that it names. Only the last is a skip: a crash or a timeout fails, in a known issue too.
 """
 
 import os
 import subprocess
 import sys
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -36,20 +38,20 @@ FIXED_CASES = {
     "unnamed_repair_failures",
 }
 EXPECTED_FAILURE = pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)
-# Below the ports that `dev up` selects by itself.
-FIRST_PORT, PORTS_PER_CASE = 1100, 250
-PARALLEL_COUNT = 8
+MISSING_CAPABILITY_EXIT_STATUS = 77
+CORES_PER_CASE = 4
+PARALLEL_COUNT = max(1, len(os.sched_getaffinity(0)) // CORES_PER_CASE)
 TIMEOUT_S = 300
 
 
 def run_case(name):
-    """Return the exit status and the end of the output."""
+    """Return the exit status, the end of the output and the duration in seconds."""
+    started_at = time.monotonic()
     with tempfile.TemporaryDirectory(dir="/dev/shm", ignore_cleanup_errors=True) as directory:
         os.chmod(directory, 0o755)
         environment = os.environ | {
             "AWS_EC2_METADATA_DISABLED": "true",
             "PYTHONPATH": str(DIRECTORY / "support"),
-            "STRESS_BASE_PORT": str(FIRST_PORT + CASES.index(name) * PORTS_PER_CASE),
             "STRESS_DIRECTORY": directory,
         }
         command = ["timeout", "--kill-after=30", str(TIMEOUT_S), sys.executable, DIRECTORY / f"cases/{name}.py"]
@@ -62,7 +64,7 @@ def run_case(name):
                 stdout=log,
                 stderr=log,
             )
-        return result.returncode, log_path.read_text(errors="replace")[-4000:]
+        return result.returncode, log_path.read_text(errors="replace")[-4000:], time.monotonic() - started_at
 
 
 @pytest.fixture(scope="module")
@@ -76,9 +78,10 @@ def results(request):
     "name", [pytest.param(name, marks=() if name in FIXED_CASES else EXPECTED_FAILURE) for name in CASES]
 )
 def test_known_issue(results, name):
-    exit_status, output = results[name].result()
-    if "ImportError" in output or "ModuleNotFoundError" in output:
-        pytest.fail(output)
+    exit_status, output, duration_s = results[name].result()
+    print(f"duration_s={duration_s:.0f}")
+    if exit_status == MISSING_CAPABILITY_EXIT_STATUS:
+        pytest.skip(output.splitlines()[-1])
     if exit_status not in (0, 1) or (exit_status == 1 and "Traceback (most recent call last)" in output):
-        pytest.skip(f"the set-up of {name} failed, exit_status={exit_status}: {output[-200:]}")
+        pytest.fail(f"{name} crashed or timed out, exit_status={exit_status}: {output}")
     assert exit_status == 0, output

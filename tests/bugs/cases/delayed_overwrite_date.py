@@ -7,11 +7,11 @@ from email.utils import parsedate_to_datetime
 from harness import log_message, run_case
 from known_support import (
     enter_network_namespace,
+    find_faketime_library,
     find_leader,
     require_condition,
     require_ready,
     require_success,
-    run_program,
     set_filter_rules,
     stop_process,
 )
@@ -26,7 +26,7 @@ def set_clock_offset(cluster, name, offset_s):
 
 def restart_with_faketime(cluster, name):
     set_clock_offset(cluster, name, 0)
-    library = run_program("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD").stdout.strip()
+    library = find_faketime_library()
     stop_process(cluster, name)
     cluster.processes[name]["command"][:0] = [
         "env",

@@ -5,7 +5,6 @@ wait in the kernel, because the frontend is at `maxconn`. HAProxy is then paused
 """
 
 import contextlib
-import os
 import signal
 import socket
 import subprocess
@@ -14,7 +13,7 @@ import threading
 import time
 from pathlib import Path
 
-from harness import S3Client, log_message, run_case
+from harness import S3Client, log_message, require_programs, reserve_port, run_case
 from known_support import create_cluster, require_success
 
 BODY = b"o" * 30_000
@@ -83,7 +82,7 @@ def count_undone_writes(client, proxy, proxy_client, paths, slow_upload_count):
 
 def test_abandoned_writes(is_frontend_full):
     with create_cluster("abortonclose") as cluster, contextlib.ExitStack() as stack:
-        client, port = cluster.create_client(), int(os.environ.get("STRESS_BASE_PORT", "12000")) + 40
+        client, port = cluster.create_client(), reserve_port()
         require_success(client, "PUT", "/scans/")
         suffix, address = "maxconn 1", f"127.0.0.1:{port}"
         settings = DOCUMENT.read_text().split("```haproxy")[1].split("```")[0]
@@ -94,9 +93,9 @@ def test_abandoned_writes(is_frontend_full):
             settings += f"maxconn {SMALL_CONNECTION_LIMIT}"
         elif IS_REDISPATCH:
             # A full backlog drops each SYN, as a dead host does.
-            listener = stack.enter_context(socket.create_server(("127.0.0.1", port + 1), backlog=0))
+            listener = stack.enter_context(socket.create_server(("127.0.0.1", 0), backlog=0))
             stack.enter_context(socket.create_connection(listener.getsockname()))
-            suffix = f"\n  server silent 127.0.0.1:{port + 1}"
+            suffix = f"\n  server silent 127.0.0.1:{listener.getsockname()[1]}"
         path = cluster.directory / "haproxy.cfg"
         values = {"address": address, "gateway": client.address, "suffix": suffix}
         path.write_text(CONFIGURATION.format(settings=settings, **values))
@@ -110,4 +109,5 @@ def test_abandoned_writes(is_frontend_full):
         return undone_count > 0
 
 
+require_programs("haproxy")
 run_case(lambda: any([test_abandoned_writes(False), test_abandoned_writes(True)]))

@@ -10,14 +10,21 @@ import time
 from email.utils import formatdate
 
 from harness import log_message, run_case
-from known_support import IS_CONTROL, create_cluster, require_ready, require_success, run_program, stop_process
+from known_support import (
+    IS_CONTROL,
+    create_cluster,
+    find_faketime_library,
+    require_ready,
+    require_success,
+    stop_process,
+)
 
 KEY_COUNT = 10
 
 
 def test_date_conditions(has_shared_clock):
     with create_cluster("leader-clock-step", "--gateways", "2") as cluster:
-        library = run_program("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD").stdout.strip()
+        library = find_faketime_library()
         clock_file = cluster.directory / "clock"
 
         def set_clock_offset(offset):

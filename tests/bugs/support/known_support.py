@@ -18,7 +18,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import MIB, Cluster, is_running, wait_until
+from harness import MIB, Cluster, is_running, require_capability, require_programs, require_root, wait_until
 
 IS_CONTROL = "--control" in sys.argv
 BLOCK_SIZE = 4096
@@ -159,10 +159,19 @@ def run_program(*arguments, check=True):
     return subprocess.run(list(map(str, arguments)), check=check, capture_output=True, text=True, timeout=120)
 
 
+def find_faketime_library():
+    require_programs("faketime")
+    return run_program("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD").stdout.strip()
+
+
 class FaultyDisk:
     """ext4 or XFS on a loop device whose image is a DeviceImage, served through FUSE by a child process."""
 
     def __init__(self, size=400 * MIB, file_system="ext4"):
+        require_root()
+        require_capability(Path("/dev/fuse").exists(), "/dev/fuse")
+        require_capability(Path("/dev/loop-control").exists(), "loop devices")
+        require_programs(f"mkfs.{file_system}")
         self.root = Path(tempfile.mkdtemp(prefix="faulty-disk-"))
         self.fuse_mount, self.mount = self.root / "fuse", self.root / "mount"
         self.image = self.fuse_mount / "image"
@@ -307,10 +316,12 @@ def read_response(stream):
 
 def enter_network_namespace():
     """Run this script again in a private network namespace, so that nft affects nothing else."""
+    require_root()
+    require_programs("ip", "nft", "unshare")
     current = os.readlink("/proc/self/ns/net")
     if os.environ.get("KNOWN_PARENT_NAMESPACE", current) == current:
         os.environ["KNOWN_PARENT_NAMESPACE"] = current
-        require_condition(subprocess.run(["unshare", "-n", "true"]).returncode == 0, "unshare -n failed")
+        require_capability(subprocess.run(["unshare", "-n", "true"]).returncode == 0, "network namespaces")
         os.execvp("unshare", ["unshare", "-n", sys.executable, *sys.argv])
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 

@@ -10,7 +10,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from harness import Cluster, wait_until
+from harness import Cluster, reserve_port, wait_until
 
 IS_CONTROL = "--control" in sys.argv[2:]
 THREAD_SETTINGS = {"runtime.foreground_thread_count": 2, "runtime.background_thread_count": 2}
@@ -97,9 +97,8 @@ class RestoreCluster(Cluster):
 
 def add_catalog_hosts(cluster, hosts):
     """Configure new hosts in place of hosts 2 to 4, as docs/runbook.md#catalog-replica describes."""
-    base_port = int(os.environ.get("STRESS_BASE_PORT", "12000")) + 150
     addresses = {host: cluster.processes[f"catalog{host}"]["listen_address"] for host in (0, 1)}
-    addresses |= {host: f"127.0.0.1:{base_port + host}" for host in hosts}
+    addresses |= {host: f"127.0.0.1:{reserve_port()}" for host in hosts}
     section = "[catalog_addresses]\n" + "".join(f'{host} = "{address}"\n' for host, address in addresses.items())
     for host in hosts:
         directory = cluster.directory / f"catalog{host}"
