@@ -96,6 +96,10 @@ impl Key {
         Self::for_bucket(hospital, name.bucket.as_deref().unwrap_or("")).add_text(&name.name)
     }
 
+    pub fn for_outcome(lease: LeaseNumber, sequence: u64) -> Self {
+        Self::from_integer(lease.0).add_integer(sequence)
+    }
+
     pub fn for_segment(segment: SegmentKey) -> Self {
         Self::from_integer(segment.lease.0)
             .add_integer(segment.counter)

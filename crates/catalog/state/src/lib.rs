@@ -31,6 +31,7 @@ mod tables;
 pub mod tampering;
 mod validation;
 
+pub use apply::MAX_CLOCK_SKEW_MS;
 pub use branches::Branches;
 pub use epoch_record::EpochRecord;
 pub use error::StateError;

@@ -19,7 +19,7 @@ use crate::state_hash::{HashHistory, RunningHashes, Scrub, StateHash};
 use crate::tables::{META, ReadTables, Table, WriteTables};
 use arc_swap::ArcSwap;
 use coravel_protocol::catalog::{CommandOutcome, QueryOutcome};
-use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::command::{CatalogPosition, RequestId};
 use coravel_protocol::history::{BranchId, BranchPosition};
 use coravel_protocol::query::Query;
 use coravel_types::{ClusterMap, CommitIndex, FeatureRange, HospitalId, Identity};
@@ -383,6 +383,16 @@ impl StateMachine {
     /// Returns the greatest time of any applied command, from which a new leader continues.
     pub fn get_unix_ms(&self) -> Option<u64> {
         self.0.view.load().state.unix_ms
+    }
+
+    /// Returns the leader's date clock at the last mutation with a ticket.
+    pub fn get_last_date_unix_ms(&self) -> Option<u64> {
+        self.0.view.load().state.header.last_date_unix_ms
+    }
+
+    /// Returns `Acknowledgement::date_unix_ms` of a mutation that has succeeded under an open lease.
+    pub fn find_mutation_date(&self, id: RequestId) -> Result<Option<u64>, StateError> {
+        self.run_guarded(|| self.0.view.load().tables.find_mutation_date(id))
     }
 
     /// Returns whether the placement waives separate hosts, as that of a development cluster does.

@@ -3,6 +3,7 @@
 use crate::limits::Limits;
 use bytes::Bytes;
 use coravel_protocol::command::{CatalogPosition, SignatureDate};
+use coravel_protocol::ticket::TicketTime;
 use coravel_types::tagged;
 use coravel_types::{
     CatalogIncarnation, CommitIndex, Digest, GatewayId, Geometry, GroupId, LeaseId,
@@ -41,7 +42,7 @@ pub(crate) struct Header {
     /// Leases with a lower number belong to earlier incarnations.
     #[n(2)]
     pub incarnation_started_at: CommitIndex,
-    /// No trimmed marker had a greater value.
+    /// No trimmed marker had a greater stamp.
     #[n(3)]
     pub marker_horizon: CommitIndex,
     #[n(4)]
@@ -61,6 +62,12 @@ pub(crate) struct Header {
     /// The last leader's wall clock minus the catalog's time. `None` below feature level 6.
     #[n(12)]
     pub wall_clock_offset_ms: Option<i64>,
+    /// The catalog's time when it reached feature level 7. Older rows count as written just before.
+    #[n(13)]
+    pub first_ticket: Option<TicketTime>,
+    /// The leader's date clock at the last mutation with a ticket.
+    #[n(14)]
+    pub last_date_unix_ms: Option<u64>,
 }
 
 impl Header {
@@ -88,6 +95,14 @@ pub(crate) struct OpenLease {
     pub renewed_at: CommitIndex,
 }
 
+/// The outcome of a mutation that has succeeded. Without a date it has the encoding of `()`.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(crate) struct MutationRecord {
+    /// As in `Acknowledgement`.
+    #[n(0)]
+    pub date_unix_ms: Option<u64>,
+}
+
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct BucketRecord {
     #[n(0)]
@@ -97,6 +112,9 @@ pub(crate) struct BucketRecord {
     /// The marker number of the deleted bucket of the same name. `None` below feature level 5.
     #[n(2)]
     pub inherited_marker_number: Option<BucketNumber>,
+    /// `None` below feature level 7.
+    #[n(3)]
+    pub ticket: Option<TicketTime>,
 }
 
 impl BucketRecord {
@@ -109,9 +127,11 @@ impl BucketRecord {
 /// The mutation that wrote an object, a part or a delete marker.
 #[derive(Clone, Copy, Debug, Default, Encode, Decode)]
 pub(crate) struct WriteOrder {
+    /// Its stamp: the time of its ticket, or below feature level 7 its order index.
     #[n(0)]
     pub start: CommitIndex,
-    /// Also set if it was backdated. A mutation that it would overtake is refused.
+    /// Also set if it was backdated, and never with a ticket. A mutation that it would overtake is
+    /// refused.
     #[n(1)]
     pub is_conditional: bool,
     /// The latest date from the last signer that changed the key or its tags. `None` below
@@ -139,15 +159,15 @@ pub(crate) struct ObjectRecord {
     pub completion: Option<[u8; 16]>,
     #[cbor(n(5), with = "tagged::optional_bytes", has_nil)]
     pub sealed_tags: Option<Bytes>,
-    /// The start of the last `SetTags`, or 0.
+    /// The stamp of the last `SetTags`, or 0.
     #[n(6)]
     pub tags_start: CommitIndex,
     #[n(7)]
     pub segments: Vec<SegmentKey>,
-    /// The leader's wall clock at the commit. The catalog's time at feature level 4, `None` below.
+    /// The leader's wall clock at the commit, at feature levels 5 and 6. The catalog's time at level 4.
     #[n(8)]
     pub committed_unix_ms: Option<u64>,
-    /// The catalog's time before which `SetTags` is refused. `None` below feature level 5.
+    /// The catalog's time before which `SetTags` is refused. Only at feature levels 5 and 6.
     #[n(9)]
     pub tags_locked_until_unix_ms: Option<u64>,
     /// `None` below feature level 5.
@@ -168,7 +188,7 @@ pub(crate) struct ObjectRecord {
 impl ObjectRecord {
     pub fn get_times(&self) -> VersionTimes {
         VersionTimes {
-            modified_unix_ms: self.summary.modified_unix_ms,
+            modified_unix_ms: self.summary.get_date_unix_ms(),
             committed_unix_ms: self.committed_unix_ms.unwrap_or(0),
             committed_at: self.committed_at,
             is_date_weak: self.is_date_weak,
@@ -176,7 +196,7 @@ impl ObjectRecord {
     }
 }
 
-/// When a version was written, by its gateway's clock and by the catalog's.
+/// The `Last-Modified` of a version, and the fields of its `ObjectRecord` that concern its date.
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct VersionTimes {
     #[n(0)]
@@ -207,6 +227,9 @@ pub(crate) struct UploadRecord {
     /// The signed date of its creation. `None` below feature level 6.
     #[n(5)]
     pub signature: Option<SignatureDate>,
+    /// `None` below feature level 7.
+    #[n(6)]
+    pub ticket: Option<TicketTime>,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

@@ -6,7 +6,7 @@ use crate::keys::{Key, KeyReader};
 use crate::records::*;
 use crate::row_ranges::{is_recording_reads, record_read};
 use crate::state_hash::RunningHashes;
-use coravel_protocol::catalog::CommandOutcome;
+use coravel_protocol::command::Refusal;
 use coravel_protocol::process::ProcessRecord;
 use coravel_protocol::query::Setting;
 use coravel_types::tagged::{self, DecodeError};
@@ -107,7 +107,7 @@ define_tables! {
     /// Lease number.
     5 OPEN_LEASES: OpenLease;
     /// Lease number, sequence.
-    6 OUTCOMES: CommandOutcome;
+    6 OUTCOMES: Result<MutationRecord, Refusal>;
     /// Hospital, bucket name.
     7 BUCKETS: BucketRecord;
     /// Hospital, bucket name, setting name.

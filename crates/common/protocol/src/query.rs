@@ -2,6 +2,7 @@
 
 use crate::command::{CatalogPosition, ObjectName, SettingName};
 use crate::process::ProcessResponse;
+use crate::ticket::TicketTime;
 use bytes::Bytes;
 use coravel_types::tagged::{self, DecodeError, Tagged};
 use coravel_types::{
@@ -205,6 +206,9 @@ pub struct Setting {
     pub revision: CommitIndex,
     #[cbor(n(1), with = "tagged::bytes")]
     pub sealed: Bytes,
+    /// `None` if it was stored below feature level 7.
+    #[n(2)]
+    pub ticket: Option<TicketTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -25,9 +25,13 @@ pub fn uses_tickets(level: FeatureLevel) -> bool {
 pub struct TicketTime(#[n(0)] pub u64);
 
 impl TicketTime {
+    pub fn from_unix_ms(unix_ms: u64) -> Self {
+        Self(unix_ms.saturating_mul(1000))
+    }
+
     /// Returns the first time after the millisecond `unix_ms` of the catalog's time.
     pub fn after_unix_ms(unix_ms: u64) -> Self {
-        Self(unix_ms.saturating_add(1).saturating_mul(1000))
+        Self::from_unix_ms(unix_ms.saturating_add(1))
     }
 
     pub fn to_unix_ms(self) -> u64 {

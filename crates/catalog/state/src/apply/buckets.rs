@@ -1,5 +1,6 @@
 //! Buckets and settings.
 
+use super::order::compute_row_stamp;
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
@@ -12,22 +13,26 @@ use coravel_types::CommitIndex;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
+impl BucketRecord {
+    fn get_stamp(&self) -> CommitIndex {
+        compute_row_stamp(CommitIndex(self.number.0), self.ticket)
+    }
+}
+
 impl Batch<'_> {
-    /// A bucket that was created after the request's start did not exist at some time during the
-    /// request. Refusing the request keeps a delayed one out of a later bucket of the same name.
+    /// Keeps a delayed request out of a later bucket of the same name.
     pub(super) fn require_bucket(
         &self,
         request: &Request,
         bucket: &str,
     ) -> RequestResult<BucketRecord> {
         let record = self.tables.require_bucket(request.hospital, bucket)?;
-        let number = record.number;
-        if request.start.0 < number.0 {
+        if request.get_index_order().is_some() && request.start.0 < record.number.0 {
             return Err(Refusal::NoSuchBucket.into());
         }
-        match request.check_backdated_index(CommitIndex(number.0.saturating_sub(1))) {
+        match request.check_late_request(record.get_stamp()) {
             // Without a later deletion, the request cannot have been meant for another bucket.
-            Err(_) if self.has_strict_ordering() => {
+            Err(_) if self.get_rules().orders_all_discarded_rows => {
                 self.check_follows_marker(
                     request,
                     &Key::for_bucket_marker(request.hospital, bucket),
@@ -49,7 +54,7 @@ impl Batch<'_> {
         let marker_key = Key::for_bucket_marker(hospital, bucket);
         if self.tables.get(BUCKETS, &key)?.is_some() {
             // S3 reports this refusal as a success, which an older deletion must not undo.
-            if self.has_strict_ordering() {
+            if self.get_rules().orders_all_discarded_rows {
                 self.advance_marker(request, &marker_key)?;
             }
             self.advance_signed_date(request, &key)?;
@@ -58,8 +63,8 @@ impl Batch<'_> {
         request.check_follows_date(self.find_signed_date(request, &key)?)?;
         let marker = self.find_marker(request, &marker_key)?;
         if let Some(deletion) = marker.map(|marker| marker.order) {
-            request.check_backdated_index(deletion.start)?;
-            if request.start <= deletion.start {
+            request.check_late_request(deletion.start)?;
+            if request.get_marker_stamp() <= deletion.start {
                 return Err(Refusal::Conflict.into());
             }
         }
@@ -80,6 +85,7 @@ impl Batch<'_> {
             number: BucketNumber(self.get_index().0),
             created_unix_ms,
             inherited_marker_number: marker.and_then(|marker| marker.marker_number),
+            ticket: request.get_ticket_time(),
         };
         Arc::make_mut(&mut self.state.bucket_counts).insert(hospital, bucket_count + 1);
         self.advance_signed_date(request, &key)?;
@@ -89,7 +95,7 @@ impl Batch<'_> {
     pub(super) fn delete_bucket(&mut self, request: &Request, bucket: &str) -> RequestResult<()> {
         let record = self.require_bucket(request, bucket)?;
         let number = record.number;
-        request.check_backdated_index(CommitIndex(number.0.saturating_sub(1)))?;
+        request.check_late_request(record.get_stamp())?;
         let prefix = Key::from_integer(number.0);
         let limits = self.state.header.limits;
         let uploads =
@@ -105,16 +111,16 @@ impl Batch<'_> {
         }
         let key = Key::for_bucket(request.hospital, bucket);
         let marker_key = Key::for_bucket_marker(request.hospital, bucket);
-        if self.has_strict_ordering() {
+        if self.get_rules().orders_all_discarded_rows {
             self.check_follows_marker(request, &marker_key)?;
             request.check_follows_date(self.find_signed_date(request, &key)?)?;
             for (_, upload) in &uploads {
                 request.check_follows_date(upload.signature)?;
-                request.check_follows_commit(upload.created_at)?;
+                request.check_follows_commit(upload.created_at, upload.ticket)?;
                 self.check_discarded_parts(request, upload, &[])?;
             }
             for (_, setting) in self.tables.list_rows(SETTINGS, &key, usize::MAX)? {
-                request.check_follows_commit(setting.revision)?;
+                request.check_follows_commit(setting.revision, setting.ticket)?;
             }
         }
         for (key, upload) in uploads {
@@ -128,13 +134,14 @@ impl Batch<'_> {
             .and_modify(|count| *count -= 1);
         self.tables.remove_rows(SETTINGS, &key)?;
         let order = WriteOrder {
-            start: request.start,
+            start: request.get_marker_stamp(),
             is_conditional: false,
             signature: None,
         };
         let marker = MarkerRecord {
             marker_number: self
-                .has_strict_recovery()
+                .get_rules()
+                .inherits_object_markers
                 .then(|| record.get_marker_number()),
             ..self.build_marker(order)
         };
@@ -144,11 +151,11 @@ impl Batch<'_> {
     /// Records a mutation that leaves no row, unless the marker at `key` has a later one.
     fn advance_marker(&mut self, request: &Request, key: &Key) -> StateResult<()> {
         let marker = self.tables.get(MARKERS, key)?;
-        if marker.is_some_and(|marker| marker.order.start >= request.start) {
+        if marker.is_some_and(|marker| marker.order.start >= request.get_marker_stamp()) {
             return Ok(());
         }
         let order = WriteOrder {
-            start: request.start,
+            start: request.get_marker_stamp(),
             is_conditional: false,
             signature: None,
         };
@@ -200,15 +207,15 @@ impl Batch<'_> {
         }
         let key = Key::for_setting(request.hospital, name);
         let current = self.tables.get(SETTINGS, &key)?;
-        if current.map(|setting| setting.revision) != expected_revision {
+        if current.as_ref().map(|setting| setting.revision) != expected_revision {
             return Err(Refusal::PreconditionFailed.into());
         }
         request.check_follows_date(self.find_signed_date(request, &key)?)?;
         let revision = self.get_index();
-        if self.has_strict_ordering() {
+        if self.get_rules().orders_all_discarded_rows {
             let marker_key = Key::for_setting_marker(request.hospital, name);
-            match expected_revision {
-                Some(last_revision) => request.check_follows_commit(last_revision)?,
+            match current {
+                Some(last) => request.check_follows_commit(last.revision, last.ticket)?,
                 None => self.check_follows_marker(request, &marker_key)?,
             }
             if sealed.is_none() {
@@ -216,14 +223,22 @@ impl Batch<'_> {
             }
         } else {
             // A removed setting leaves no marker, so its removal may be the latest commit.
-            request.check_backdated_index(expected_revision.unwrap_or(revision))?;
+            request.check_late_request(expected_revision.unwrap_or(revision))?;
         }
         self.advance_signed_date(request, &key)?;
         if let Some(bucket) = &name.bucket {
             self.advance_signed_date(request, &Key::for_bucket(request.hospital, bucket))?;
         }
         match sealed.clone() {
-            Some(sealed) => (self.tables).insert(SETTINGS, &key, &Setting { revision, sealed })?,
+            Some(sealed) => (self.tables).insert(
+                SETTINGS,
+                &key,
+                &Setting {
+                    revision,
+                    sealed,
+                    ticket: request.get_ticket_time(),
+                },
+            )?,
             None => self.tables.remove(SETTINGS, &key)?,
         }
         Ok(())

@@ -87,7 +87,8 @@ impl Batch<'_> {
             .find_unconfirmed_elections(unconfirmed_hospitals)?;
         // A restore removes the rollback reports, and the leases that show which may follow.
         let restored_at = self
-            .has_strict_restore()
+            .get_rules()
+            .keeps_retained_parts_after_restore
             .then_some(self.state.header.incarnation_started_at);
         for entry in (self.tables).list_due_entries(GRACE_QUEUE, through_unix_ms, batch_size)? {
             let key = &entry.target_key;
@@ -141,8 +142,8 @@ impl Batch<'_> {
         {
             let segment = DEAD_QUEUE.decode_key(&entry.target_key, |key| key.read_segment())?;
             // Without its row such a segment is unknown, so a node that returns later would keep it.
-            let is_row_kept =
-                self.has_strict_restore() && self.may_have_lost_completion(segment.lease)?;
+            let is_row_kept = self.get_rules().keeps_dead_rows_after_lost_commits
+                && self.may_have_lost_completion(segment.lease)?;
             let tables = &mut self.tables;
             tables.remove(DEAD_QUEUE, &entry.queue_key)?;
             if !is_row_kept {

@@ -102,7 +102,7 @@ impl Batch<'_> {
         let mut branches = self.tables.read_branches()?;
         branches.add_branch(self.get_index(), branch);
         // A leader's retry repeats the branch at a later time.
-        if self.has_strict_restore() && self.state.branch != branch.id {
+        if self.get_rules().stores_wall_clock_offset && self.state.branch != branch.id {
             self.state.header.wall_clock_offset_ms =
                 branch.started_unix_ms.checked_signed_diff(self.unix_ms);
         }
@@ -137,7 +137,7 @@ impl Batch<'_> {
         incarnation: CatalogIncarnation,
         restored_unix_ms: u64,
     ) -> RequestResult<()> {
-        if self.state.map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY {
+        if self.get_rules().stores_restore_time {
             self.state.header.restored_unix_ms = Some(restored_unix_ms);
         }
         (self.tables).remove(ROLLBACKS_ROW.0, &Key::from_integer(ROLLBACKS_ROW.1))?;

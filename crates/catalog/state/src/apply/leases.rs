@@ -1,13 +1,13 @@
 //! Upload leases and the recorded outcomes of their requests (I11, I13).
 
+use super::Batch;
 use super::structure::check_operation_structure;
-use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid, extract_outcome};
 use crate::keys::Key;
 use crate::records::{LeaseNumber, LeaseRecord, MarkerRecord, OpenLease, SegmentKey, WriteOrder};
 use crate::tables::{LEASE_NUMBERS, LEASES, MARKERS, OPEN_LEASES, OUTCOMES, SEGMENTS};
 use crate::validation::build_denial;
-use coravel_protocol::command::{Mutation, MutationOrder, Refusal};
+use coravel_protocol::command::{Mutation, Refusal};
 use coravel_types::{CatalogIncarnation, CommitIndex, GatewayId, GroupId, LeaseId};
 
 impl Batch<'_> {
@@ -98,7 +98,7 @@ impl Batch<'_> {
                 && open.renewed_at <= renewed_at
             {
                 self.tables.remove(OPEN_LEASES, &key)?;
-                if self.has_strict_recovery() {
+                if self.get_rules().retains_expired_leases {
                     self.retain_expired_lease(number)?;
                 }
             } else if let Some(marker) = self.tables.get(MARKERS, &marker_key)?
@@ -144,46 +144,14 @@ impl Batch<'_> {
     ) -> RequestResult<()> {
         check_operation_structure(&mutation.operation)?;
         self.check_incarnation(mutation.start.incarnation)?;
-        let request = Request {
-            hospital: gateway.hospital,
-            lease: mutation.request_id.lease,
-            lease_number: self.require_open_lease(gateway, mutation.request_id.lease)?,
-            start: mutation.start.index,
-            order_index: match mutation.order {
-                MutationOrder::Start | MutationOrder::StartOrConflict => mutation.start.index,
-                MutationOrder::Index(index) => index,
-                MutationOrder::Ticket(_) => return Err(Refusal::StaleTicket.into()),
-                MutationOrder::Backdated(index) => index.max(mutation.start.index),
-            },
-            backdated_index: match mutation.order {
-                MutationOrder::Backdated(index) => Some(index),
-                _ => None,
-            },
-            tags_index: mutation.tags_index,
-            signature: mutation.signature.filter(|_| self.has_strict_recovery()),
-            proposed_unix_ms: (mutation.proposed_unix_ms)
-                .filter(|_| self.has_strict_recovery())
-                .unwrap_or(self.unix_ms),
-            sent_unix_ms: mutation.sent_unix_ms.filter(|_| self.has_strict_restore()),
-            must_take_effect: mutation.order == MutationOrder::StartOrConflict,
-        };
-        let key =
-            Key::from_integer(request.lease_number.0).add_integer(mutation.request_id.sequence);
+        let lease_number = self.require_open_lease(gateway, mutation.request_id.lease)?;
+        let key = Key::for_outcome(lease_number, mutation.request_id.sequence);
         if let Some(outcome) = self.tables.get(OUTCOMES, &key)? {
-            return Ok(outcome?);
+            return Ok(outcome.map(drop)?);
         }
-        let result = (self.check_start(request.start.max(request.order_index)))
-            .and_then(|()| self.apply_operation(&request, &mutation.operation));
-        let outcome = extract_outcome(result)?;
+        let outcome = extract_outcome(self.apply_new_mutation(gateway, lease_number, mutation))?;
         self.tables.insert(OUTCOMES, &key, &outcome)?;
-        Ok(outcome?)
-    }
-
-    /// A start in the future would make every write of the key until then lose its effect.
-    fn check_start(&self, start: CommitIndex) -> RequestResult<()> {
-        let index = self.get_index();
-        ensure_valid!(start < index, "start must be below {index}, got {start}");
-        Ok(())
+        Ok(outcome.map(drop)?)
     }
 
     fn check_incarnation(&self, incarnation: CatalogIncarnation) -> Result<(), Refusal> {

@@ -7,13 +7,20 @@ mod buckets;
 mod cleanup;
 mod cluster;
 mod epoch;
+mod index_order;
 mod leases;
 mod map_change;
 mod objects;
+mod order;
 mod processes;
+mod rules;
 mod segments;
+mod signed_dates;
 pub(crate) mod structure;
 mod uploads;
+mod version_dates;
+
+pub use version_dates::MAX_CLOCK_SKEW_MS;
 
 use crate::error::{RequestResult, StateResult, extract_outcome};
 use crate::format1::cluster::{find_replay_time, replay_command};
@@ -21,15 +28,17 @@ use crate::format1::{Format1Command, Upgrade};
 use crate::keys::Key;
 use crate::log_command::{InternalCommand, LogCommand};
 use crate::machine::{CachedState, HEADER_ROW, TIME_ROW};
-use crate::records::LeaseNumber;
+use crate::records::{LeaseNumber, MutationRecord};
 use crate::row_ranges::RowChange;
 use crate::state_hash::StateHash;
 use crate::tables::{FINDINGS, GROUP_SUMMARIES, WriteTables};
 use crate::validation::{build_denial, check_not_revoked, require_gateway};
 use coravel_protocol::catalog::CommandOutcome;
-use coravel_protocol::command::{Command, MutationSignature, Operation};
-use coravel_types::{CommitIndex, FeatureLevel, GroupId, HospitalId, Identity, LeaseId};
+use coravel_protocol::command::{Command, Mutation, MutationSignature, Operation};
+use coravel_types::{CommitIndex, FeatureLevel, GatewayId, GroupId, HospitalId, Identity, LeaseId};
 use objects::ObjectWrite;
+use order::RequestOrder;
+use rules::ApplyRules;
 use std::collections::BTreeSet;
 
 pub(crate) struct Batch<'a> {
@@ -49,18 +58,11 @@ struct Request {
     lease: LeaseId,
     lease_number: LeaseNumber,
     start: CommitIndex,
-    /// Orders the mutation among those of its key. Rows store it as their `start`.
-    order_index: CommitIndex,
-    must_take_effect: bool,
-    /// The index of `MutationOrder::Backdated`.
-    backdated_index: Option<CommitIndex>,
-    tags_index: Option<CommitIndex>,
+    order: RequestOrder,
     /// `None` below feature level 5.
     signature: Option<MutationSignature>,
-    /// The leader's wall clock, or the catalog's time below feature level 5.
+    /// The leader's date clock or wall clock, or the catalog's time below feature level 5.
     proposed_unix_ms: u64,
-    /// `None` below feature level 6.
-    sent_unix_ms: Option<u64>,
 }
 
 impl<'a> Batch<'a> {
@@ -146,6 +148,10 @@ impl<'a> Batch<'a> {
         self.state.header.index
     }
 
+    fn get_rules(&self) -> ApplyRules {
+        ApplyRules::from_level(self.state.map.membership.feature_level)
+    }
+
     fn apply_client_command(&mut self, caller: Identity, command: &Command) -> RequestResult<()> {
         self.require_feature_level(command.get_feature_level())?;
         check_not_revoked(&self.state.map, caller)?;
@@ -168,7 +174,39 @@ impl<'a> Batch<'a> {
         }
     }
 
-    fn apply_operation(&mut self, request: &Request, operation: &Operation) -> RequestResult<()> {
+    fn apply_new_mutation(
+        &mut self,
+        gateway: GatewayId,
+        lease_number: LeaseNumber,
+        mutation: &Mutation,
+    ) -> RequestResult<MutationRecord> {
+        let rules = self.get_rules();
+        let proposed_unix_ms = mutation.proposed_unix_ms;
+        let request = Request {
+            hospital: gateway.hospital,
+            lease: mutation.request_id.lease,
+            lease_number,
+            start: mutation.start.index,
+            order: self.build_order(mutation)?,
+            signature: mutation
+                .signature
+                .filter(|_| rules.checks_signed_dates_of_keys),
+            proposed_unix_ms: proposed_unix_ms
+                .filter(|_| rules.uses_leader_wall_clock)
+                .unwrap_or(self.unix_ms),
+        };
+        let date_unix_ms = self.apply_operation(&request, &mutation.operation)?;
+        if request.get_ticket_time().is_none() {
+            return Ok(MutationRecord { date_unix_ms: None });
+        }
+        self.state.header.last_date_unix_ms = Some(request.proposed_unix_ms);
+        Ok(MutationRecord {
+            date_unix_ms: Some(date_unix_ms),
+        })
+    }
+
+    /// Returns the date of the version or part that `operation` stores, or else that of `request`.
+    fn apply_operation(&mut self, request: &Request, operation: &Operation) -> RequestResult<u64> {
         match operation {
             Operation::CreateBucket {
                 bucket,
@@ -180,15 +218,17 @@ impl<'a> Batch<'a> {
                 object,
                 sealed_tags,
                 precondition,
-            } => self.put_object(
-                request,
-                &ObjectWrite {
-                    name,
-                    object,
-                    sealed_tags,
-                    precondition,
-                },
-            ),
+            } => {
+                return self.put_object(
+                    request,
+                    &ObjectWrite {
+                        name,
+                        object,
+                        sealed_tags,
+                        precondition,
+                    },
+                );
+            }
             Operation::DeleteObjects {
                 bucket,
                 keys,
@@ -210,7 +250,7 @@ impl<'a> Batch<'a> {
                 upload,
                 part_number,
                 part,
-            } => self.put_part(request, name, *upload, *part_number, part),
+            } => return self.put_part(request, name, *upload, *part_number, part),
             Operation::CompleteUpload {
                 name,
                 upload,
@@ -225,7 +265,7 @@ impl<'a> Batch<'a> {
                     sealed_tags,
                     precondition,
                 };
-                self.complete_upload(request, &write, *upload, parts)
+                return self.complete_upload(request, &write, *upload, parts);
             }
             Operation::AbortUpload { name, upload } => self.abort_upload(request, name, *upload),
             Operation::SetSetting {
@@ -233,7 +273,8 @@ impl<'a> Batch<'a> {
                 expected_revision,
                 sealed,
             } => self.set_setting(request, name, *expected_revision, sealed),
-        }
+        }?;
+        Ok(request.proposed_unix_ms)
     }
 
     fn apply_internal_command(&mut self, command: &InternalCommand) -> RequestResult<()> {

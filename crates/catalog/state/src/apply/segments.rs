@@ -12,8 +12,8 @@ use crate::tables::{GRACE_QUEUE, GROUP_INDEX, MARKERS, SEGMENTS, SUPERSEDE_QUEUE
 use crate::validation::build_denial;
 use coravel_protocol::command::{Acknowledgement, Refusal, StoredManifest};
 use coravel_types::{
-    Assignment, CommitIndex, FeatureLevel, GroupId, Identity, ManifestSegment, NodeId, SegmentId,
-    Slot, SlotSet, WRITE_QUORUM,
+    Assignment, CommitIndex, GroupId, Identity, ManifestSegment, NodeId, SegmentId, Slot, SlotSet,
+    WRITE_QUORUM,
 };
 
 /// The slot whose projection sizes a group's `live_bytes` counts.
@@ -95,7 +95,7 @@ impl Batch<'_> {
                         && !map.is_revoked(Identity::Node(node))
                 })
         };
-        let accepts_previous_owners = is_committed && self.has_strict_ordering();
+        let accepts_previous_owners = is_committed && self.get_rules().counts_previous_owners;
         let mut slots = SlotSet::default();
         for slot in Slot::ALL {
             let Some(assignment) = map.get_assignment(segment.group, slot) else {
@@ -170,7 +170,7 @@ impl Batch<'_> {
         unnamed: &UnnamedSegments,
     ) -> StateResult<()> {
         if self.superseded_count + unnamed.segments.len() <= MAX_SUPERSEDED_COUNT
-            || !self.has_strict_recovery()
+            || !self.get_rules().queues_superseded_segments
         {
             return self.supersede_unnamed_segments(unnamed);
         }
@@ -202,7 +202,7 @@ impl Batch<'_> {
 
     fn supersede_unnamed_segments(&mut self, unnamed: &UnnamedSegments) -> StateResult<()> {
         self.superseded_count += unnamed.segments.len();
-        let suffix = if unnamed.is_upload && self.has_strict_recovery() {
+        let suffix = if unnamed.is_upload && self.get_rules().flags_discarded_parts {
             PART_SUFFIX
         } else {
             &[]
@@ -233,7 +233,7 @@ impl Batch<'_> {
         for &segment in segments {
             if self.may_have_lost_completion(segment.lease)? {
                 self.make_segment_unknown(segment)?;
-            } else if self.has_strict_recovery() {
+            } else if self.get_rules().flags_discarded_parts {
                 self.start_grace_period(segment, PART_SUFFIX)?;
             } else {
                 self.supersede_segments(&[segment])?;
@@ -243,7 +243,7 @@ impl Batch<'_> {
     }
 
     pub(super) fn may_have_lost_completion(&self, lease: LeaseNumber) -> StateResult<bool> {
-        let is_enabled = self.state.map.membership.feature_level >= FeatureLevel::BATCHED_REPAIR;
+        let is_enabled = self.get_rules().keeps_parts_from_before_restore;
         Ok(
             (is_enabled && lease.0 < self.state.header.incarnation_started_at.0)
                 || self.tables.precedes_rollback_report(lease)?,

@@ -1,6 +1,7 @@
 //! Multipart uploads.
 
-use super::objects::{KeyDates, ObjectWrite, StoredDates};
+use super::objects::ObjectWrite;
+use super::signed_dates::{KeyDates, StoredDates};
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
@@ -35,6 +36,7 @@ impl Batch<'_> {
             sealed_attributes: sealed_attributes.clone(),
             segment_count: 0,
             signature: self.get_storable_date(request),
+            ticket: request.get_ticket_time(),
         };
         self.add_name(request, bucket, &name.key)?;
         let queue_key = build_queue_key(&key, &upload);
@@ -42,6 +44,7 @@ impl Batch<'_> {
         Ok(self.tables.insert(UPLOADS, &key, &upload)?)
     }
 
+    /// Returns the date of the new part.
     pub(super) fn put_part(
         &mut self,
         request: &Request,
@@ -49,12 +52,12 @@ impl Batch<'_> {
         id: UploadId,
         part_number: u16,
         part: &StoredManifest,
-    ) -> RequestResult<()> {
+    ) -> RequestResult<u64> {
         let (upload_key, mut upload) = self.require_upload(request, name, id)?;
         let new_segments = self.check_segments(request, part, 0)?;
         let part_key = Key::for_part(upload.created_at, part_number);
         let current = self.tables.get(PARTS, &part_key)?;
-        let dates = if self.has_strict_restore() {
+        let dates = if self.get_rules().stores_all_signed_dates {
             let stored = StoredDates {
                 last: current.as_ref().and_then(|current| current.signature),
                 before_tags: None,
@@ -78,30 +81,35 @@ impl Batch<'_> {
         )?;
 
         let segments = self.add_segments(new_segments, upload.created_at)?;
+        let summary = request.date_summary(&part.manifest.summary, None);
+        let date_unix_ms = summary.get_date_unix_ms();
         if is_overtaken {
-            return Ok(self.supersede_segments(&segments)?);
+            self.supersede_segments(&segments)?;
+            return Ok(date_unix_ms);
         }
         self.discard_part_segments(&replaced_segments)?;
         upload.segment_count = segment_count as u32;
         self.tables.insert(UPLOADS, &upload_key, &upload)?;
         let record = PartRecord {
-            summary: part.manifest.summary.clone(),
-            start: request.order_index,
+            summary,
+            start: request.get_stamp(),
             segments,
             signature: dates.last,
         };
         self.save_replaced_date(&dates)?;
-        Ok(self.tables.insert(PARTS, &part_key, &record)?)
+        self.tables.insert(PARTS, &part_key, &record)?;
+        Ok(date_unix_ms)
     }
 
     /// As in S3, repeating a completion succeeds without effect while its object is current.
+    /// Returns the date of the object.
     pub(super) fn complete_upload(
         &mut self,
         request: &Request,
         write: &ObjectWrite,
         id: UploadId,
         parts: &[(u16, VersionId)],
-    ) -> RequestResult<()> {
+    ) -> RequestResult<u64> {
         let name = write.name;
         let bucket = self.require_bucket(request, &name.bucket)?;
         let object_key = Key::for_object(bucket.number, &name.key);
@@ -109,7 +117,9 @@ impl Batch<'_> {
         let completion = Some(hash_completion(id, parts));
         let Some(upload) = self.tables.get(UPLOADS, &upload_key)? else {
             return match self.tables.get(OBJECTS, &object_key)? {
-                Some(current) if current.completion == completion => Ok(()),
+                Some(current) if current.completion == completion => {
+                    Ok(current.summary.get_date_unix_ms())
+                }
                 _ => Err(Refusal::NoSuchUpload.into()),
             };
         };
@@ -117,13 +127,13 @@ impl Batch<'_> {
         let change = self.check_key_change(request, bucket, &name.key, *write.precondition)?;
         let new_segments = self.check_segments(request, write.object, segments.len())?;
         self.check_discarded_parts(request, &upload, parts)?;
-        request.check_modified_time(&change, write.object)?;
+        change.check_modified_time(request, write.object)?;
 
         for &(part_number, _) in parts {
             (self.tables).remove(PARTS, &Key::for_part(upload.created_at, part_number))?;
         }
         let unused_segments = self.remove_upload(&upload_key, &upload)?;
-        if self.has_strict_restore() {
+        if self.get_rules().queues_omitted_parts {
             let name_key = Key::for_name(request.hospital, upload.created_at);
             let prefix = name_key.add_integer(OMITTED_PARTS_INDEX);
             self.discard_or_queue_part_segments(&prefix, &unused_segments)?;
@@ -133,9 +143,11 @@ impl Batch<'_> {
         segments.extend(self.add_segments(new_segments, upload.created_at)?);
         let record = ObjectRecord {
             completion,
-            ..write.build_record(change.order, upload.created_at, segments)
+            ..write.build_record(request, &change, upload.created_at, segments)
         };
-        Ok(self.store_object(request, &object_key, change, record)?)
+        let date_unix_ms = record.summary.get_date_unix_ms();
+        self.set_current_version(request, change, Some(record))?;
+        Ok(date_unix_ms)
     }
 
     /// Returns the segments of `parts`, with which the manifest of `object` must begin.
@@ -181,7 +193,7 @@ impl Batch<'_> {
         upload: &UploadRecord,
         kept_parts: &[(u16, VersionId)],
     ) -> RequestResult<()> {
-        if !self.has_strict_ordering() {
+        if !self.get_rules().orders_all_discarded_rows {
             return Ok(());
         }
         let mut kept_versions = kept_parts.iter().map(|(_, version)| *version).peekable();

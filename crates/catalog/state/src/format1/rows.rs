@@ -33,7 +33,7 @@ pub(crate) fn upgrade_value(table_index: u32, key: &[u8], value: &[u8]) -> State
         3 => convert_value::<LeaseNumber>(LEASE_NUMBERS, value),
         4 => convert_value::<LeaseRecord>(LEASES, value),
         5 => convert_value::<OpenLease>(OPEN_LEASES, value),
-        6 => convert_value::<Result<(), Refusal>>(OUTCOMES, value),
+        6 => convert_value::<Result<(), Refusal>>(OUTCOMES.with_value_type(), value),
         7 => convert_value::<BucketRecord>(BUCKETS, value),
         8 => convert_value::<Setting>(SETTINGS, value),
         9 => convert_value::<ObjectRecord>(OBJECTS, value),
@@ -121,7 +121,7 @@ define_frozen! {
         segment_count: u64,
         allow_shared_hosts: bool,
         rebuilding_operators: [Option<OperatorId>; 6],
-    } with { limits: crate::Limits::INITIAL, restored_unix_ms: None, wall_clock_offset_ms: None }
+    } with { limits: crate::Limits::INITIAL, restored_unix_ms: None, wall_clock_offset_ms: None, first_ticket: None, last_date_unix_ms: None }
 
     struct GroupSummary => crate::group_summary::GroupSummary {
         live_count: u64,
@@ -143,12 +143,12 @@ define_frozen! {
     struct BucketRecord => live::BucketRecord {
         number: BucketNumber,
         created_unix_ms: u64,
-    } with { inherited_marker_number: None }
+    } with { inherited_marker_number: None, ticket: None }
 
     struct Setting => coravel_protocol::query::Setting {
         revision: CommitIndex,
         sealed: Bytes,
-    }
+    } with { ticket: None }
 
     struct WriteOrder => live::WriteOrder {
         start: CommitIndex,
@@ -185,7 +185,7 @@ define_frozen! {
         created_unix_ms: u64,
         sealed_attributes: Bytes,
         segment_count: u32,
-    } with { signature: None }
+    } with { signature: None, ticket: None }
 
     struct PartRecord => live::PartRecord {
         summary: ManifestSummary,

@@ -67,10 +67,10 @@ impl View {
         }))
     }
 
-    /// Returns the writer's clock for the object of a live segment, and `None` for an upload.
+    /// Returns the date of the object of a live segment, and `None` for an upload.
     pub fn find_modification_time(&self, id: SegmentId) -> StateResult<Option<u64>> {
         Ok(match self.find_parent(id)? {
-            Some(Parent::Object(object)) => Some(object.summary.modified_unix_ms),
+            Some(Parent::Object(object)) => Some(object.summary.get_date_unix_ms()),
             _ => None,
         })
     }

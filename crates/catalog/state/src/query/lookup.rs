@@ -5,8 +5,8 @@ use crate::keys::Key;
 use crate::records::{
     BucketRecord, LeaseNumber, LeaseRecord, LiveRecord, SegmentKey, SegmentRecord,
 };
-use crate::tables::{BUCKETS, LEASE_NUMBERS, LEASES, RawTable, SEGMENTS, Tables};
-use coravel_protocol::command::Refusal;
+use crate::tables::{BUCKETS, LEASE_NUMBERS, LEASES, OUTCOMES, RawTable, SEGMENTS, Tables};
+use coravel_protocol::command::{Refusal, RequestId};
 use coravel_protocol::query::LiveSegment;
 use coravel_types::{
     HospitalId, LeaseId, Manifest, ManifestSegment, ManifestSummary, SegmentDescriptor, SegmentId,
@@ -42,6 +42,14 @@ impl<T: RawTable> Tables<T> {
 
     pub fn find_lease_number(&self, id: LeaseId) -> StateResult<Option<LeaseNumber>> {
         self.get(LEASE_NUMBERS, &Key::from_bytes(&id.0))
+    }
+
+    pub fn find_mutation_date(&self, id: RequestId) -> StateResult<Option<u64>> {
+        let Some(lease) = self.find_lease_number(id.lease)? else {
+            return Ok(None);
+        };
+        let outcome = self.get(OUTCOMES, &Key::for_outcome(lease, id.sequence))?;
+        Ok(outcome.and_then(|outcome| outcome.ok()?.date_unix_ms))
     }
 
     /// Returns `None` if no lease of this catalog can have written the segment.
