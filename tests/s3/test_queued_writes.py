@@ -26,6 +26,21 @@ def test_request_that_was_signed_before_a_newer_write_is_refused(cluster, raw, s
     assert s3.get_object_tagging(Bucket=bucket, Key="key")["TagSet"] == [{"Key": "state", "Value": "newer"}]
 
 
+@pytest.mark.parametrize(
+    ("name", "values"),
+    [
+        ("x-forwarded-for", ["192.0.2.7:50001", "192.0.2.7:50002"]),
+        ("x-forwarded-for", ["[2001:db8::7]:50001, 10.0.0.1", "2001:db8::7, 10.0.0.2"]),
+        ("forwarded", ['for="192.0.2.7:50001";proto=https', 'for="192.0.2.7:50002";proto=https']),
+    ],
+)
+def test_forwarded_port_and_route_do_not_hide_the_client(cluster, raw, s3, bucket, name, values):
+    queued, path = create_earlier_client(cluster, 60), f"/{bucket}/key"
+    assert raw.send_signed("PUT", path, {name: values[0]}, b"newer").status == 200
+    assert queued.send_signed("PUT", path, {name: values[1]}, b"older").outcome == (503, "ServiceUnavailable")
+    check_object(s3, bucket, "key", b"newer")
+
+
 def test_refusal_outlasts_the_tags_of_another_client(cluster, raw, s3, bucket):
     queued, path = create_earlier_client(cluster, 60), f"/{bucket}/key"
     s3.put_object(Bucket=bucket, Key="key", Body=b"scan")

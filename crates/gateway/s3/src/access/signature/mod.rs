@@ -1,6 +1,7 @@
 //! Verification of request signatures. The gateway is their only parser: s3s never receives one,
 //! so no two layers can disagree on what is signed (journal/gateway.md).
 
+mod client_host;
 #[cfg(test)]
 mod tests;
 mod version2;
@@ -10,6 +11,7 @@ pub(crate) use version4::ChunkVerifier;
 
 use crate::http::{Query, get_header_text};
 use aws_lc_rs::digest;
+use client_host::identify_client_host;
 use coravel_client::SignatureDate;
 use hyper::HeaderMap;
 use hyper::http::request::Parts;
@@ -134,8 +136,7 @@ impl SignedRequest {
         peer_address: IpAddr,
     ) -> Option<SignatureDate> {
         let unix_s = self.date?.unix_timestamp().try_into().ok()?;
-        let forwarded_address = get_header_text(headers, "x-forwarded-for");
-        let address = forwarded_address.map_or_else(|| peer_address.to_string(), str::to_owned);
+        let address = identify_client_host(headers, peer_address);
         let user_agent = get_header_text(headers, "user-agent").unwrap_or_default();
         let product = user_agent.split(' ').next()?;
         let text = [&self.access_key_id, &address, product].join("\n");
