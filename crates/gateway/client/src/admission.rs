@@ -3,7 +3,6 @@
 //! A request waits in one queue before any work. A large transfer moves to a second one before its
 //! first byte. While a request waits mostly for its requester, it has no weight in either.
 
-use crate::requester::record_queue_delay;
 use crate::{Client, Result};
 use coravel_admission::{
     BufferWindow, FairQueue, Overloaded, QueueLimits, QueuePermit, Reservation, Tenant,
@@ -246,7 +245,6 @@ impl RequestPermit {
         if !permit.has_started() {
             self.admission.queue_event_count.fetch_add(1, Relaxed);
             let result = timeout(QUEUE_TIMEOUT, permit.wait_for_start()).await;
-            record_queue_delay(queued_at);
             self.admission.queue_event_count.fetch_add(1, Relaxed);
             result.map_err(|_| Overloaded::QueueTimeout {
                 timeout: QUEUE_TIMEOUT,

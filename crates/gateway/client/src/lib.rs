@@ -36,6 +36,7 @@ pub use coravel_protocol::command::{
     ObjectName, Precondition, Refusal, SettingName, SignatureDate,
 };
 pub use coravel_protocol::query::{BucketEntry, ListPage, ListRange};
+pub use coravel_protocol::ticket::FENCE_TOLERANCE;
 pub use coravel_segment::{
     Checksum, ChecksumAlgorithm, ETag, Keyring, ObjectAttributes, ObjectMetadata,
 };

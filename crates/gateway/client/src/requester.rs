@@ -23,9 +23,6 @@ pub trait Requester: Send + Sync {
     /// Returns the interval in which the latest byte of the request arrived, or would have arrived
     /// if this process had not delayed it.
     fn get_arrival_interval(&self) -> Range<Instant>;
-
-    /// Records that the request has waited in a queue since `queued_at`, with its body unread.
-    fn record_queue_delay(&self, _queued_at: Instant) {}
 }
 
 /// The header of a request that was signed just before it was sent, unlike a presigned URL.
@@ -94,10 +91,6 @@ pub(crate) fn check_requester() -> Result<()> {
         Ok(false) => Err(ClientError::RequesterDisconnected),
         Ok(true) | Err(_) => Ok(()),
     }
-}
-
-pub(crate) fn record_queue_delay(queued_at: Instant) {
-    let _ = REQUESTER.try_with(|requester| requester.record_queue_delay(queued_at));
 }
 
 /// Must be called on the task that started the mutation. Returns `None` without a requester.

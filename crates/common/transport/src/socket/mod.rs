@@ -6,7 +6,8 @@ mod tcp;
 pub(crate) use memory::create_socket_pair;
 pub(crate) use tcp::MAX_LOCAL_ROUND_TRIP;
 pub use tcp::{
-    configure_socket, read_peer_window, read_unread_data_age, select_congestion_control,
+    UnreadData, configure_socket, grow_receive_buffer, inspect_unread_data, read_peer_window,
+    select_congestion_control,
 };
 
 use coravel_runtime::simulator::{RoundTrips, SimulatedSocket, get_simulator};

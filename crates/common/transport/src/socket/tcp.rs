@@ -49,12 +49,28 @@ fn read_tcp_info(socket: &SockRef<'_>) -> Option<libc::tcp_info> {
     unsafe { read_option(socket, libc::SOL_TCP, libc::TCP_INFO) }.ok()
 }
 
-/// Returns how long ago the kernel received the newest unread byte, or `None` if there is none.
-/// `socket` must be non-blocking.
-pub fn read_unread_data_age(socket: SockRef<'_>) -> Option<Duration> {
-    let peeked_size = socket.peek(&mut [mem::MaybeUninit::uninit()]).ok()?;
+/// The bytes in a socket's receive buffer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UnreadData {
+    /// How long ago the kernel received the newest byte.
+    pub age: Duration,
+    /// Whether they fill enough of the buffer that its window may have blocked the sender.
+    pub may_block_sender: bool,
+}
+
+/// Returns `None` if there is no unread byte. `socket` must be non-blocking.
+#[allow(unsafe_code)]
+pub fn inspect_unread_data(socket: SockRef<'_>) -> Option<UnreadData> {
+    let peeked_size = socket.peek(&mut [mem::MaybeUninit::uninit()]).ok();
+    peeked_size.filter(|&size| size > 0)?;
     let age_ms = read_tcp_info(&socket)?.tcpi_last_data_recv;
-    (peeked_size > 0).then(|| Duration::from_millis(age_ms.into()))
+    // SAFETY: the value is an array of integers: SK_MEMINFO_RMEM_ALLOC and SK_MEMINFO_RCVBUF.
+    let sizes = unsafe { read_option::<[u32; 2]>(&socket, libc::SOL_SOCKET, libc::SO_MEMINFO) };
+    Some(UnreadData {
+        age: Duration::from_millis(age_ms.into()),
+        // Linux keeps the window open while half of the buffer is free.
+        may_block_sender: !sizes.is_ok_and(|[used_size, capacity]| used_size < capacity / 3),
+    })
 }
 
 /// Returns the receive window that the peer advertises, in bytes.
@@ -93,7 +109,7 @@ pub(super) fn set_max_pacing_rate(socket: &SockRef<'_>, rate: Option<u64>) -> io
 
 /// Grows the receive buffer to hold `size` unread bytes, as a side effect of `SO_RCVLOWAT`.
 /// `SO_RCVBUF` would stop at `net.core.rmem_max`, and turn the kernel's autotuning off.
-pub(super) fn grow_receive_buffer(socket: &SockRef<'_>, size: u32) -> io::Result<()> {
+pub fn grow_receive_buffer(socket: &SockRef<'_>, size: u32) -> io::Result<()> {
     write_option(socket, libc::SO_RCVLOWAT, size)?;
     write_option(socket, libc::SO_RCVLOWAT, 1)
 }

@@ -1,11 +1,11 @@
 //! When a request's bytes arrived, or would have arrived if the gateway had not stalled (I11).
 //!
-//! During a stall, a request waits in the listener's backlog, in its socket and, once that is full,
-//! in a proxy. The kernel's timestamps do not cover the proxy, so everything that a connection
-//! receives after a stall is dated at the stall's start, until one wait shows that no backlog is left.
-//! They do cover the time that the gateway takes to reach a socket after a stall.
+//! The arrival is the kernel's time of the last byte. After a stall, the rest of a request may have
+//! waited in a proxy, which no timestamp shows. The arrival then stays at the stall's start until
+//! the response.
 
-use coravel_client::ORDERING_TOLERANCE;
+use coravel_client::FENCE_TOLERANCE;
+use coravel_transport::UnreadData;
 use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,12 +13,10 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
-/// A longer gap between two reads of one socket, as when nodes accept no data, is a stall.
-const MAX_READ_GAP: Duration = Duration::from_millis(500);
-/// The backlogs of a stall congest their link, so a shorter wait may be for TCP's retransmissions.
-const MIN_DRAINED_WAIT: Duration = Duration::from_secs(1);
-/// The congestion and TCP's backoff grow with the stall, so the wait must also be this many times as long.
-const DRAINED_WAIT_FACTOR: u32 = 2;
+/// A longer pause may have included the kernel, as in a paused VM, so its timestamps do not count.
+const MAX_PROCESS_PAUSE: Duration = Duration::from_secs(1);
+/// A socket that was empty within this duration is not worth the system calls of an inspection.
+const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(20);
 
 /// Detects the intervals in which the process did not run, or could not accept connections.
 pub(crate) struct StallMonitor(Mutex<StallState>);
@@ -31,9 +29,7 @@ struct StallState {
 impl StallState {
     fn add_stall(&mut self, stall: Range<Instant>) {
         let start = match &self.last_stall {
-            Some(last) if stall.start < last.end + ORDERING_TOLERANCE => {
-                last.start.min(stall.start)
-            }
+            Some(last) if stall.start < last.end + FENCE_TOLERANCE => last.start.min(stall.start),
             _ => stall.start,
         };
         self.last_stall = Some(start..stall.end);
@@ -41,7 +37,7 @@ impl StallState {
 
     /// After a pause, a connection's task may run before the heartbeat's.
     fn detect_pause(&mut self, now: Instant) {
-        if now - self.last_heartbeat_at > ORDERING_TOLERANCE {
+        if now - self.last_heartbeat_at > FENCE_TOLERANCE {
             self.add_stall(self.last_heartbeat_at..now);
             self.last_heartbeat_at = now;
         }
@@ -79,19 +75,28 @@ impl StallMonitor {
     }
 }
 
+/// One read that returned bytes.
+pub(super) struct SocketRead {
+    pub started_at: Instant,
+    /// The state of the socket at `started_at`, or the default without an inspection.
+    pub unread_data: UnreadData,
+    pub has_drained_socket: bool,
+}
+
 /// The arrival time of the bytes that one connection has read last.
 pub(super) struct ArrivalClock {
     monitor: Arc<StallMonitor>,
     /// Set while the request runs on the upload threads, which can stall by themselves.
     upload_monitor: Option<Arc<StallMonitor>>,
     arrived_at: Instant,
-    last_read_at: Instant,
-    /// Set while the socket is empty.
+    /// The time of the acceptance, the last read or the last response.
+    served_at: Instant,
+    /// The start of the last read, if that drained the socket.
+    drained_at: Option<Instant>,
+    /// The first poll since the last read that found no bytes.
     waiting_since: Option<Instant>,
-    /// The start of the stall that may have delayed the next bytes.
+    /// The start of the earliest stall that may have delayed the current request.
     stalled_at: Option<Instant>,
-    /// When the connection was last served after a stall.
-    resumed_at: Instant,
     has_read: bool,
 }
 
@@ -99,22 +104,20 @@ impl ArrivalClock {
     /// Call when the connection is accepted.
     pub fn new(monitor: Arc<StallMonitor>) -> Self {
         let now = Instant::now();
-        // The backlog takes time to drain after a stall.
-        let stall = monitor.find_stall(now - ORDERING_TOLERANCE, now);
         Self {
             monitor,
             upload_monitor: None,
             arrived_at: now,
-            last_read_at: now,
+            served_at: now,
+            drained_at: None,
             waiting_since: None,
-            stalled_at: stall.map(|stall| stall.start),
-            resumed_at: now,
+            stalled_at: None,
             has_read: false,
         }
     }
 
     pub fn get_arrival_interval(&self) -> Range<Instant> {
-        self.arrived_at..self.last_read_at
+        self.arrived_at..self.served_at
     }
 
     /// Counts the stalls of `upload_monitor` too, until the response.
@@ -126,63 +129,51 @@ impl ArrivalClock {
         self.waiting_since.get_or_insert_with(Instant::now);
     }
 
-    /// Returns whether the next bytes may have waited unnoticed: in the listener's backlog, or in a
-    /// socket that seemed empty because the runtime polled it late.
-    pub fn needs_data_age(&self) -> bool {
-        !self.has_read
-            || self
-                .waiting_since
-                .is_some_and(|time| time.elapsed() >= ORDERING_TOLERANCE)
+    /// Returns whether a read that starts at `now` needs `SocketRead::unread_data`.
+    pub fn needs_inspection(&self, now: Instant) -> bool {
+        (self.drained_at).is_none_or(|time| now - time >= ARRIVAL_RESOLUTION)
     }
 
-    /// `data_age` is how long the bytes are known to have been in the socket.
-    pub fn record_read(&mut self, data_age: Duration) {
-        let now = Instant::now();
-        let received_at = now - data_age;
-        let stall = std::iter::once(&self.monitor)
-            .chain(&self.upload_monitor)
-            .filter_map(|monitor| monitor.find_stall(self.last_read_at, now))
-            .reduce(|first, second| first.start.min(second.start)..first.end.max(second.end));
+    pub fn record_read(&mut self, read: SocketRead) {
+        let (
+            now,
+            UnreadData {
+                age,
+                may_block_sender,
+            },
+        ) = (Instant::now(), read.unread_data);
+        let received_at = read.started_at - age;
+        let is_old = now - received_at > FENCE_TOLERANCE;
+        // A blocked sender's first window probe carries data, and renews the kernel's time after
+        // about 250 ms. So the gateway's own record of its stalls dates a full socket.
         let polled_at = self.waiting_since.take().unwrap_or(now);
-        let wait_started_at = stall
-            .as_ref()
-            .map_or(polled_at, |stall| stall.end.max(polled_at));
-        self.stalled_at = if received_at - wait_started_at >= self.get_drained_wait() {
-            None
-        } else {
-            let gap_start = Some(self.last_read_at).filter(|&time| polled_at - time > MAX_READ_GAP);
-            if gap_start.is_some() || stall.is_some() {
-                self.resumed_at = now;
-            }
-            let starts = [self.stalled_at, gap_start, stall.map(|stall| stall.start)];
-            starts.into_iter().flatten().min()
-        };
-        if data_age > ORDERING_TOLERANCE {
-            self.stalled_at = Some(self.stalled_at.unwrap_or(now).min(received_at));
-            self.resumed_at = now;
-        }
-        (self.last_read_at, self.has_read) = (now, true);
-        self.arrived_at = self.stalled_at.unwrap_or(now);
+        let has_read_gap = polled_at - self.served_at > FENCE_TOLERANCE;
+        let pause_starts = (self.list_pauses(received_at, now))
+            .filter(|pause| may_block_sender || pause.end - pause.start > MAX_PROCESS_PAUSE)
+            .map(|pause| pause.start);
+        self.stalled_at = pause_starts
+            .chain(self.stalled_at)
+            .chain(is_old.then_some(received_at))
+            .chain((may_block_sender && has_read_gap).then_some(self.served_at))
+            .min();
+        self.arrived_at = self.stalled_at.unwrap_or(received_at);
+        self.drained_at = read.has_drained_socket.then_some(read.started_at);
+        (self.served_at, self.has_read) = (now, true);
     }
 
-    /// Returns the wait on an empty socket after which no stall has delayed the next bytes. A
-    /// connection has no backlog unless a stall has delayed its last bytes.
-    fn get_drained_wait(&self) -> Duration {
-        match self.stalled_at {
-            Some(stalled_at) if self.has_read => {
-                MIN_DRAINED_WAIT.max((self.resumed_at - stalled_at) * DRAINED_WAIT_FACTOR)
-            }
-            _ => ORDERING_TOLERANCE,
+    /// Lists the pauses that may have delayed the unread bytes, of which the kernel received the
+    /// newest at `received_at`. A new connection may have waited in the listener's backlog.
+    fn list_pauses(
+        &self,
+        received_at: Instant,
+        now: Instant,
+    ) -> impl Iterator<Item = Range<Instant>> {
+        let mut min_end = received_at - FENCE_TOLERANCE;
+        if self.has_read {
+            min_end = min_end.max(self.served_at);
         }
-    }
-
-    /// Records that the socket has not been read since `queued_at`, because of admission.
-    pub fn record_queue_delay(&mut self, queued_at: Instant) {
-        self.waiting_since = None;
-        if queued_at.elapsed() > ORDERING_TOLERANCE / 2 {
-            self.stalled_at.get_or_insert(queued_at);
-            self.resumed_at = Instant::now();
-        }
+        (std::iter::once(&self.monitor).chain(&self.upload_monitor))
+            .filter_map(move |monitor| monitor.find_stall(min_end, now))
     }
 
     /// No earlier stall has delayed a request that follows the response. If the socket
@@ -191,7 +182,7 @@ impl ArrivalClock {
         if has_unread_data {
             return;
         }
-        (self.last_read_at, self.stalled_at) = (Instant::now(), None);
+        (self.served_at, self.stalled_at) = (Instant::now(), None);
         self.upload_monitor = None;
     }
 }
@@ -202,6 +193,11 @@ mod tests {
     use tokio::time::advance;
 
     const SECOND: Duration = Duration::from_secs(1);
+    const SHORT_PAUSE: Duration = Duration::from_millis(300);
+    const FULL_SOCKET: UnreadData = UnreadData {
+        age: Duration::from_millis(40),
+        may_block_sender: true,
+    };
 
     fn start_clock() -> ArrivalClock {
         let monitor = Arc::new(StallMonitor::new());
@@ -209,72 +205,41 @@ mod tests {
         ArrivalClock::new(monitor)
     }
 
-    /// Waits `duration` on an empty socket, reads, and returns the age of the bytes.
-    async fn read_after_wait(clock: &mut ArrivalClock, duration: Duration) -> Duration {
-        clock.record_empty_socket();
-        sleep(duration).await;
-        clock.record_read(Duration::ZERO);
+    /// Reads `unread_data`, and returns the age of the request.
+    fn read_socket(clock: &mut ArrivalClock, unread_data: UnreadData) -> Duration {
+        clock.record_read(SocketRead {
+            started_at: Instant::now(),
+            unread_data,
+            has_drained_socket: true,
+        });
         clock.get_arrival_interval().start.elapsed()
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn bytes_that_follow_a_pause_are_dated_at_its_start() {
-        let mut clock = start_clock();
-        assert_eq!(read_after_wait(&mut clock, SECOND).await, Duration::ZERO);
+    /// Waits `duration` on an empty socket, reads new bytes, and returns the age of the request.
+    async fn read_after_wait(clock: &mut ArrivalClock, duration: Duration) -> Duration {
         clock.record_empty_socket();
-        advance(SECOND).await;
-        let mut accepted = ArrivalClock::new(clock.monitor.clone());
-        for _ in 0..100 {
-            for clock in [&mut clock, &mut accepted] {
-                assert!(read_after_wait(clock, ORDERING_TOLERANCE / 10).await >= SECOND);
-            }
-        }
-        assert!(read_after_wait(&mut clock, SECOND).await >= 2 * SECOND);
-        assert_eq!(
-            read_after_wait(&mut clock, 3 * SECOND).await,
-            Duration::ZERO
-        );
-        accepted.record_response(false);
-        assert_eq!(
-            read_after_wait(&mut accepted, Duration::ZERO).await,
-            Duration::ZERO
-        );
+        sleep(duration).await;
+        read_socket(clock, UnreadData::default())
     }
 
     #[tokio::test(start_paused = true)]
-    async fn short_waits_never_advance_the_date_of_a_pause() {
-        let (mut clock, paused_at) = (start_clock(), Instant::now());
-        advance(SECOND).await;
-        for _ in 0..3000 {
-            read_after_wait(&mut clock, HEARTBEAT_INTERVAL).await;
-        }
-        assert_eq!(clock.get_arrival_interval().start, paused_at);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn retransmission_timeouts_after_a_pause_keep_its_date() {
+    async fn outage_inside_a_backlog_keeps_the_date_of_the_pause() {
         for is_accepted_later in [false, true] {
             let (mut clock, paused_at) = (start_clock(), Instant::now());
-            advance(20 * SECOND).await;
+            advance(2 * SECOND).await;
             if is_accepted_later {
                 clock = ArrivalClock::new(clock.monitor.clone());
             }
-            read_after_wait(&mut clock, Duration::ZERO).await;
-            for backoff_count in 0..8 {
-                read_after_wait(&mut clock, (SECOND / 5) * (1 << backoff_count)).await;
+            for wait_ms in [0, 20, 200, 3000, 60_000, 0] {
+                read_after_wait(&mut clock, Duration::from_millis(wait_ms)).await;
                 assert_eq!(clock.get_arrival_interval().start, paused_at);
             }
+            clock.record_response(true);
+            read_after_wait(&mut clock, SECOND).await;
+            assert_eq!(clock.get_arrival_interval().start, paused_at);
+            clock.record_response(false);
+            assert!(read_after_wait(&mut clock, Duration::ZERO).await.is_zero());
         }
-    }
-
-    #[tokio::test(start_paused = true)]
-    #[should_panic = "known issue"]
-    async fn outage_inside_a_backlog_keeps_the_date_of_the_pause() {
-        let mut clock = start_clock();
-        advance(SECOND).await;
-        read_after_wait(&mut clock, Duration::ZERO).await;
-        let age = read_after_wait(&mut clock, 3 * SECOND).await;
-        assert!(age >= SECOND, "known issue: age={age:?}");
     }
 
     #[tokio::test(start_paused = true)]
@@ -285,65 +250,71 @@ mod tests {
         advance(20 * SECOND).await;
         let mut accepted = ArrivalClock::new(clock.monitor.clone());
         for clock in [&mut clock, &mut accepted] {
-            assert_eq!(
-                read_after_wait(clock, ORDERING_TOLERANCE).await,
-                Duration::ZERO
-            );
+            assert!(read_after_wait(clock, SHORT_PAUSE).await.is_zero());
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn bytes_that_waited_in_a_socket_are_dated_by_the_kernel() {
         let mut clock = start_clock();
-        for _ in ["in the backlog", "on an idle connection"] {
+        for (age, expected_age) in [
+            (2 * SECOND, 3 * SECOND),
+            (FENCE_TOLERANCE, Duration::ZERO),
+            (2 * SECOND, 3 * SECOND),
+        ] {
             clock.record_empty_socket();
             sleep(3 * SECOND).await;
-            assert!(clock.needs_data_age());
-            clock.record_read(2 * SECOND);
-            // The rest of the body waited in a proxy.
-            assert_eq!(
-                read_after_wait(&mut clock, Duration::ZERO).await,
-                2 * SECOND
-            );
+            assert!(clock.needs_inspection(Instant::now()));
+            let unread_data = UnreadData {
+                age,
+                may_block_sender: false,
+            };
+            assert_eq!(read_socket(&mut clock, unread_data), age);
+            assert_eq!(read_after_wait(&mut clock, SECOND).await, expected_age);
             clock.record_response(false);
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn bytes_that_follow_backpressure_are_dated_at_its_start() {
-        let mut clock = start_clock();
-        sleep(MAX_READ_GAP).await;
-        assert_eq!(
-            read_after_wait(&mut clock, Duration::ZERO).await,
-            Duration::ZERO
-        );
-        sleep(SECOND).await;
-        for _ in 0..2 {
-            assert_eq!(read_after_wait(&mut clock, Duration::ZERO).await, SECOND);
+    async fn short_stall_dates_only_a_request_whose_sender_it_may_have_blocked() {
+        for is_pause in [false, true] {
+            for (unread_data, expected_age) in [
+                (UnreadData::default(), Duration::ZERO),
+                (FULL_SOCKET, SHORT_PAUSE),
+            ] {
+                let mut clock = start_clock();
+                read_after_wait(&mut clock, Duration::ZERO).await;
+                if is_pause {
+                    clock.record_empty_socket();
+                    advance(SHORT_PAUSE).await;
+                } else {
+                    sleep(SHORT_PAUSE).await;
+                }
+                assert_eq!(read_socket(&mut clock, unread_data), expected_age);
+                assert_eq!(
+                    read_after_wait(&mut clock, Duration::ZERO).await,
+                    expected_age
+                );
+            }
         }
     }
 
     #[tokio::test(start_paused = true)]
-    async fn bytes_that_follow_a_queue_delay_are_dated_at_its_start() {
-        let (mut clock, queued_at) = (start_clock(), Instant::now());
+    async fn burst_that_fills_an_idle_socket_is_no_stall() {
+        let mut clock = start_clock();
         clock.record_empty_socket();
-        sleep(MAX_READ_GAP / 2).await;
-        clock.record_queue_delay(queued_at);
-        read_after_wait(&mut clock, Duration::ZERO).await;
-        assert_eq!(clock.get_arrival_interval().start, queued_at);
-        read_after_wait(&mut clock, MIN_DRAINED_WAIT / 2).await;
-        assert_eq!(clock.get_arrival_interval().start, queued_at);
-        let age = read_after_wait(&mut clock, MIN_DRAINED_WAIT).await;
-        assert_eq!(age, Duration::ZERO);
+        sleep(3 * SECOND).await;
+        assert_eq!(read_socket(&mut clock, FULL_SOCKET), FULL_SOCKET.age);
+        assert!(read_after_wait(&mut clock, SECOND).await.is_zero());
     }
 
     #[tokio::test(start_paused = true)]
     async fn stall_of_the_upload_threads_delays_only_their_requests() {
         let mut clock = start_clock();
         clock.record_upload_class(Arc::new(StallMonitor::new()));
-        assert_eq!(read_after_wait(&mut clock, SECOND).await, SECOND);
+        assert_eq!(read_after_wait(&mut clock, 2 * SECOND).await, 2 * SECOND);
         clock.record_response(false);
-        assert_eq!(read_after_wait(&mut clock, SECOND).await, Duration::ZERO);
+        assert!(read_after_wait(&mut clock, 2 * SECOND).await.is_zero());
     }
 
     #[tokio::test(start_paused = true)]
@@ -355,6 +326,6 @@ mod tests {
             monitor.record_stall(started_at);
         }
         let mut clock = ArrivalClock::new(monitor);
-        assert_eq!(read_after_wait(&mut clock, Duration::ZERO).await, SECOND);
+        assert_eq!(read_socket(&mut clock, FULL_SOCKET), SECOND);
     }
 }

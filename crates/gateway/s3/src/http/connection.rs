@@ -13,7 +13,7 @@ use arc_swap::ArcSwap;
 use coravel_client::{Requester, run_for_requester};
 use coravel_runtime::{CpuClass, Executors, switch_cpu_class};
 use coravel_service::isolate_panics;
-use coravel_transport::{configure_socket, read_unread_data_age, select_congestion_control};
+use coravel_transport::{configure_socket, inspect_unread_data, select_congestion_control};
 use hyper::Request;
 use hyper::body::Body;
 use hyper::header::{CONNECTION, HeaderValue};
@@ -87,7 +87,7 @@ impl HttpRequester {
     fn record_response(&self) {
         // SAFETY: only the connection's service calls this, which ends before the socket closes.
         let socket = unsafe { BorrowedFd::borrow_raw(self.descriptor) };
-        let has_unread_data = read_unread_data_age((&socket).into()).is_some();
+        let has_unread_data = inspect_unread_data((&socket).into()).is_some();
         self.arrival.lock().record_response(has_unread_data);
     }
 }
@@ -111,10 +111,6 @@ impl Requester for HttpRequester {
 
     fn get_arrival_interval(&self) -> Range<Instant> {
         self.arrival.lock().get_arrival_interval()
-    }
-
-    fn record_queue_delay(&self, queued_at: Instant) {
-        self.arrival.lock().record_queue_delay(queued_at);
     }
 }
 
@@ -194,15 +190,13 @@ impl HttpServer {
         self: Arc<Self>,
         socket: std::net::TcpStream,
         address: SocketAddr,
-        mut arrival: ArrivalClock,
+        arrival: ArrivalClock,
         abort: CancellationToken,
     ) {
         let mut slot = self.connection_limit.try_acquire_slot();
         if slot.is_none() {
             self.metrics.refused_connections.inc();
-            let queued_at = Instant::now();
             slot = self.connection_limit.reclaim_slot().await;
-            arrival.record_queue_delay(queued_at);
         }
         let Some(_slot) = slot else { return };
         self.metrics.connections.inc();
@@ -235,6 +229,7 @@ impl HttpServer {
             guard: RateGuard::new(&self.limits, requester.permit.clone()),
             arrival: &requester.arrival,
             is_write_blocked: &requester.is_write_blocked,
+            read_size: 0,
         };
         let needs_linger = match &self.tls_config {
             None => self.serve_http(guarded, &requester, address).await?,

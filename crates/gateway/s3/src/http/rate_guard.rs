@@ -1,10 +1,10 @@
 //! A lower bound on the rate at which a client sends or receives.
 
-use super::arrival::ArrivalClock;
+use super::arrival::{ArrivalClock, SocketRead};
 use super::wait_sampler::WaitSampler;
 use crate::LimitsConfig;
 use coravel_client::{RequestPermit, Reservation};
-use coravel_transport::{read_peer_window, read_unread_data_age};
+use coravel_transport::{grow_receive_buffer, inspect_unread_data, read_peer_window};
 use parking_lot::Mutex;
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -17,6 +17,11 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep};
 
+/// The default receive buffer fills within a short stall even at 1 Mbit/s, and the upload then
+/// counts as having arrived at that stall. The kernel grows the buffer only for fast senders.
+const UPLOAD_BUFFER_SIZE: u32 = 1 << 20;
+/// Only a connection that has delivered this many bytes gets `UPLOAD_BUFFER_SIZE`.
+const MIN_UPLOAD_SIZE: u64 = 128 << 10;
 /// Bounds the waiting time that a client gains by advertising a large window.
 const MAX_CREDITED_WINDOW_SIZE: u32 = 32 << 20;
 /// Linux reopens a full window when a 16th of the buffer is free, and advertises about half of it.
@@ -138,6 +143,7 @@ pub(super) struct GuardedSocket<'a> {
     pub guard: RateGuard,
     pub arrival: &'a Mutex<ArrivalClock>,
     pub is_write_blocked: &'a AtomicBool,
+    pub read_size: u64,
 }
 
 impl AsyncRead for GuardedSocket<'_> {
@@ -146,16 +152,24 @@ impl AsyncRead for GuardedSocket<'_> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let filled_size = buffer.filled().len();
-        let needs_data_age = self.arrival.lock().needs_data_age();
-        let data_age = needs_data_age.then(|| read_unread_data_age((&*self.socket).into()));
+        let (free_size, started_at) = (buffer.remaining(), Instant::now());
+        let needs_inspection = self.arrival.lock().needs_inspection(started_at);
+        let unread_data = needs_inspection.then(|| inspect_unread_data((&*self.socket).into()));
         let result = Pin::new(&mut *self.socket).poll_read(context, buffer);
+        let size = (free_size - buffer.remaining()) as u64;
         if result.is_pending() {
             self.arrival.lock().record_empty_socket();
-        } else if buffer.filled().len() > filled_size {
-            self.arrival
-                .lock()
-                .record_read(data_age.flatten().unwrap_or_default());
+        } else if size > 0 {
+            self.arrival.lock().record_read(SocketRead {
+                started_at,
+                unread_data: unread_data.flatten().unwrap_or_default(),
+                has_drained_socket: buffer.remaining() > 0,
+            });
+            if (self.read_size..self.read_size + size).contains(&MIN_UPLOAD_SIZE) {
+                // A smaller buffer can only cause a refusal after a stall.
+                grow_receive_buffer(&(&*self.socket).into(), UPLOAD_BUFFER_SIZE).ok();
+            }
+            self.read_size += size;
         }
         result
     }
