@@ -1,8 +1,15 @@
 //! The catalog's time, which measures grace periods and never advances faster than real time (I15).
 
 use coravel_catalog_state::StateMachine;
+use coravel_protocol::history::BranchId;
+use coravel_protocol::ticket::TicketTime;
 use coravel_runtime::read_wall_clock_ms;
 use std::time::Instant;
+
+/// Covers an election. A longer outage does not count, so that it ends no grace period.
+const MAX_COUNTED_OUTAGE_MS: u64 = 30_000;
+/// The monotonic clocks of two hosts differ in speed by at most one part in this many.
+const DRIFT_DIVISOR: u64 = 1000;
 
 /// Continues from the last applied command on the monotonic clock. Only a new catalog starts at the
 /// wall clock, so neither a clock jump nor a leader with a wrong clock ends a grace period early.
@@ -23,6 +30,17 @@ impl CatalogClock {
         }
     }
 
+    /// Adds time that has passed since the last command.
+    pub fn add_elapsed_ms(mut self, elapsed_ms: u64) -> Self {
+        self.start_unix_ms += elapsed_ms;
+        self
+    }
+
+    pub fn get_ticket_time(self) -> TicketTime {
+        let elapsed_us = self.started_at.elapsed().as_micros() as u64;
+        TicketTime(TicketTime::from_unix_ms(self.start_unix_ms).0 + elapsed_us)
+    }
+
     pub fn get_unix_ms(self) -> u64 {
         self.start_unix_ms + self.started_at.elapsed().as_millis() as u64
     }
@@ -30,5 +48,45 @@ impl CatalogClock {
     /// Returns the wall clock without its steps since `resume_from`.
     pub fn get_monotonic_wall_clock_ms(self) -> u64 {
         self.get_unix_ms() - self.start_unix_ms + self.start_wall_clock_ms
+    }
+}
+
+/// Follows the catalog's time on a replica between commands. It never leads the clock of the leader
+/// that logged them, because each command was observed after that leader had read its clock.
+#[derive(Clone, Copy, Debug)]
+pub struct TimeEstimate {
+    branch: Option<BranchId>,
+    /// The time of the last command.
+    last_unix_ms: u64,
+    /// The command of `branch` that was observed with the least delay, and when.
+    anchor: (u64, Instant),
+}
+
+impl TimeEstimate {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            branch: None,
+            last_unix_ms: 0,
+            anchor: (0, now),
+        }
+    }
+
+    pub fn observe_command(&mut self, branch: Option<BranchId>, unix_ms: u64, now: Instant) {
+        if branch != self.branch || self.extrapolate_anchor(now) < unix_ms {
+            self.anchor = (unix_ms, now);
+        }
+        (self.branch, self.last_unix_ms) = (branch, unix_ms);
+    }
+
+    /// Returns the time since the last command, up to `MAX_COUNTED_OUTAGE_MS`.
+    pub fn get_elapsed_ms(self, now: Instant) -> u64 {
+        let unix_ms = self.extrapolate_anchor(now);
+        (unix_ms.saturating_sub(self.last_unix_ms)).min(MAX_COUNTED_OUTAGE_MS)
+    }
+
+    fn extrapolate_anchor(self, now: Instant) -> u64 {
+        let (unix_ms, observed_at) = self.anchor;
+        let elapsed_ms = now.saturating_duration_since(observed_at).as_millis() as u64;
+        unix_ms + elapsed_ms - elapsed_ms / DRIFT_DIVISOR
     }
 }

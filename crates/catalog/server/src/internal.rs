@@ -82,6 +82,10 @@ pub enum PeerRequest {
     /// Reply: `u64`, the replica's Unix time in milliseconds.
     #[n(14)]
     GetWallClock,
+    /// Leader; from feature level 7. Reply: `Option<u64>`, a date that no mutation precedes unless
+    /// it has committed.
+    #[n(130)]
+    GetReadDate,
     /// To the leader from `FeatureLevel::STRICT_ORDERING`, and from it too from
     /// `FeatureLevel::STRICT_RECOVERY`. Reply: `()`.
     #[n(30)]

@@ -9,6 +9,7 @@ mod backup;
 mod clock;
 mod config;
 mod consensus;
+mod date_clock;
 mod error;
 mod integrity;
 mod internal;
@@ -17,6 +18,7 @@ mod replica;
 mod run;
 mod service;
 mod storage;
+mod ticket_queue;
 
 pub use admin::CatalogAdmin;
 pub use backup::{RestoreOptions, RestoreSummary, restore_data_dir};

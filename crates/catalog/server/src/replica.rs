@@ -7,7 +7,7 @@ use crate::error::build_unavailable;
 use crate::integrity::{HashComparer, MapConfirmation};
 use crate::internal::{Addresses, Dialer, InternalRequest, PeerRequest};
 use crate::metrics::CatalogMetrics;
-use crate::service::{ClusterFeed, DiskSpace, Leadership, ProposalQueue, ReadQueue};
+use crate::service::{ClusterFeed, DiskSpace, Leadership, ProposalQueue, ReadQueue, ReplicaClocks};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::{RestartState, groups::has_host_majority};
 use coravel_catalog_raft::storage::{DataDir, LogStore};
@@ -103,6 +103,7 @@ pub struct Replica {
     /// Whether an entry of the log has been uncommitted for `STALL_TIMEOUT`.
     pub is_commit_stalled: AtomicBool,
     pub leadership: watch::Sender<Option<Arc<Leadership>>>,
+    pub clocks: ReplicaClocks,
     pub proposals: ProposalQueue,
     pub reads: ReadQueue,
     /// Serializes membership changes.

@@ -47,4 +47,4 @@ pub use row_ranges::{RowHashes, RowRanges};
 pub use snapshot::{Snapshot, SnapshotSummary, has_snapshot_magic, verify_snapshot};
 pub use state_file::check_file_version;
 pub use state_hash::StateHash;
-pub use validation::validate_command;
+pub use validation::{validate_command, validate_ticket_request};

@@ -79,6 +79,11 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
     }
 }
 
+pub fn validate_ticket_request(map: &ClusterMap, gateway: GatewayId) -> Validation {
+    check_not_revoked(map, Identity::Gateway(gateway))?;
+    check_feature_level(map, FeatureLevel::TICKETS_AND_LEASES)
+}
+
 pub(crate) fn check_feature_level(map: &ClusterMap, required: FeatureLevel) -> Validation {
     let level = map.membership.feature_level;
     ensure_valid!(

@@ -4,7 +4,7 @@ use crate::catalog_client::decode_outcome;
 use crate::replica_router::Route;
 use crate::{CatalogClient, CatalogError};
 use coravel_protocol::catalog::{CatalogRequest, DatedOutcome};
-use coravel_protocol::command::{Command, Mutation, MutationOrder, Refusal};
+use coravel_protocol::command::{Command, Mutation, Refusal};
 use coravel_protocol::query::TypedQuery;
 use coravel_protocol::ticket::{TICKET_TIMEOUT, TicketGrant, TicketOrder, TicketScope};
 use coravel_runtime::Priority;
@@ -17,8 +17,8 @@ use tokio::time::{Instant, sleep, timeout};
 /// Several renewals can fail within `TICKET_TIMEOUT`.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A ticket that delays later mutations of its scope. Dropping it releases it, unless a mutation
-/// has done so.
+/// A ticket that delays later mutations of its scope. Dropping it releases it, unless its
+/// mutation has succeeded.
 pub struct HeldTicket {
     catalog: CatalogClient,
     grant: TicketGrant,
@@ -116,16 +116,7 @@ impl HeldTicket {
                 result => break result,
             }
         };
-        let is_kept =
-            matches!(mutation.order, MutationOrder::Ticket(order) if order.is_kept_on_refusal);
-        if result.is_ok() {
-            self.is_open.store(false, Relaxed);
-        } else if let Err(CatalogError::Refused(refusal)) = &result
-            && refusal.is_outcome_recorded()
-            && !is_kept
-        {
-            self.is_open.store(false, Relaxed);
-        }
+        self.is_open.store(result.is_err(), Relaxed);
         Ok(result?.date_unix_ms.unwrap_or(self.grant.date_unix_ms))
     }
 }

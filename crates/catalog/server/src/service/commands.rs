@@ -1,6 +1,7 @@
 //! Checks a command before it is proposed.
 
 use super::map_changes::run_planned_command;
+use super::tickets::commit_in_ticket_order;
 use super::{leadership::get_leadership, reads::wait_for_commits};
 use crate::clock::CatalogClock;
 use crate::replica::Replica;
@@ -8,15 +9,16 @@ use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{InternalCommand, LogCommand, is_planned_command, validate_command};
 use coravel_pki::{find_operator_keys, list_public_keys};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
-use coravel_protocol::command::{AdminCommand, Command, Refusal};
-use coravel_types::{CertificateChain, FeatureLevel, Identity, OperatorId};
+use coravel_protocol::command::{AdminCommand, Command, MutationOrder, Refusal};
+use coravel_types::{CertificateChain, Identity, OperatorId};
 
 pub async fn run_command(
     replica: &Replica,
     caller: Identity,
-    mut command: Command,
+    command: Command,
 ) -> Result<CommandOutcome, CatalogFailure> {
-    let clock = get_leadership(replica)?.clock;
+    let leadership = get_leadership(replica)?;
+    let clock = leadership.clock;
     let validation = validate_command(&replica.state.get_map(), caller, &command);
     if let Err(refusal) = validation.and_then(|()| verify_signatures(replica, caller, &command)) {
         // The map may be that of a deposed leader, so the refusal counts only on a current one.
@@ -40,11 +42,17 @@ pub async fn run_command(
     if is_planned_command(&command) {
         return Box::pin(run_planned_command(replica, caller, command)).await;
     }
-    if let Command::Mutate(mutation) = &mut command {
-        let level = replica.state.get_map().membership.feature_level;
-        mutation.proposed_unix_ms =
-            (level >= FeatureLevel::STRICT_RECOVERY).then(|| clock.get_monotonic_wall_clock_ms());
-    }
+    let command = match (command, caller) {
+        (Command::Mutate(mut mutation), Identity::Gateway(gateway)) => {
+            if let MutationOrder::Ticket(order) = mutation.order {
+                return commit_in_ticket_order(replica, &leadership, gateway, mutation, order)
+                    .await;
+            }
+            mutation.proposed_unix_ms = Some(clock.get_monotonic_wall_clock_ms());
+            Command::Mutate(mutation)
+        }
+        (command, _) => command,
+    };
     let command = LogCommand::Client {
         caller,
         command,

@@ -1,7 +1,7 @@
 //! Serves the requests of other replicas and the administrator's requests about replicas.
 
 use super::dispatch::{build_role_failure, send_reply};
-use super::{feed, leadership, map_changes, reads};
+use super::{dates, feed, leadership, map_changes, reads};
 use crate::consensus::{
     accepts_handover, admit_replica, answer_probe, build_log_report, build_unacknowledged_append,
     send_export, serve_raft_message,
@@ -124,6 +124,7 @@ async fn serve_peer_request(
             send_reply(stream, ()).await
         }
         PeerRequest::GetWallClock => send_reply(stream, read_wall_clock_ms()).await,
+        PeerRequest::GetReadDate => send_reply(stream, dates::find_leader_date(replica)).await,
         PeerRequest::GetStateHash { index } => {
             let reply = answer_hash_request(&replica.state, replica.applied.clone(), index).await;
             send_reply(stream, reply).await

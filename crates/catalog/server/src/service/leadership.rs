@@ -3,6 +3,7 @@
 use super::commands::run_internal_commands;
 use super::lost_writes::{PositionReports, add_loss_problems};
 use super::map_changes::MapLocks;
+use super::tickets::Tickets;
 use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
 use crate::clock::CatalogClock;
 use crate::consensus::{list_hosts, list_replicas, reconcile_membership, watch_host_replacement};
@@ -48,6 +49,7 @@ pub struct Leadership {
     node_change: Notify,
     pub map_locks: MapLocks,
     pub clock: CatalogClock,
+    pub tickets: Tickets,
     started_at: Instant,
     pub position_reports: PositionReports,
     pub ended: CancellationToken,
@@ -189,7 +191,12 @@ async fn prepare_leadership(
     {
         return Err(build_unavailable("too few catalog hosts have joined").into());
     }
-    start_branch(replica, CatalogClock::resume_from(&replica.state), branch).await
+    start_branch(
+        replica,
+        replica.clocks.resume_catalog_clock(&replica.state),
+        branch,
+    )
+    .await
 }
 
 /// Returns whether it has started a branch, which the feature level may not allow yet.
@@ -229,7 +236,8 @@ async fn run_monitor(replica: &Replica) {
         monitor: Arc::new(Mutex::new(monitor)),
         node_change: Notify::new(),
         map_locks: MapLocks::default(),
-        clock: CatalogClock::resume_from(&replica.state),
+        clock: replica.clocks.resume_catalog_clock(&replica.state),
+        tickets: Tickets::new(branch.id, &replica.state),
         started_at: Instant::now(),
         position_reports: Default::default(),
         ended: CancellationToken::new(),

@@ -2,6 +2,7 @@
 
 mod admission;
 mod commands;
+mod dates;
 mod disk_space;
 mod dispatch;
 mod feed;
@@ -13,8 +14,10 @@ mod map_changes;
 mod proposals;
 mod reads;
 mod status_metrics;
+mod tickets;
 mod tunnels;
 
+pub use dates::{ReplicaClocks, track_clocks};
 pub use disk_space::{DiskSpace, watch_disk_space};
 pub use dispatch::{send_reply, serve_listener};
 pub use feed::{ClusterFeed, apply_map, follow_map};

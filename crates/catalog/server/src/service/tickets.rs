@@ -1,0 +1,156 @@
+//! Issues tickets, and logs their mutations in ticket order (I11).
+
+use super::leadership::{Leadership, get_leadership};
+use crate::error::build_unavailable;
+use crate::replica::Replica;
+use crate::ticket_queue::{Resource, TicketQueue};
+use coravel_catalog_state::{LogCommand, StateMachine, validate_ticket_request};
+use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
+use coravel_protocol::command::{Command, Mutation, Refusal};
+use coravel_protocol::history::BranchId;
+use coravel_protocol::ticket::{Ticket, TicketGrant, TicketOrder, TicketScope, TicketTime};
+use coravel_types::{GatewayId, Identity};
+use parking_lot::Mutex;
+use std::time::{Duration, Instant};
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+/// A mutation is refused with `QueueTimeout` after this wait, and its gateway sends it again. It is
+/// below `TICKET_TIMEOUT`, so the ticket of a waiting mutation stays open.
+const MAX_QUEUE_DURATION: Duration = Duration::from_secs(2);
+/// A new leader that lacks the wall clocks of a majority issues no ticket for this long. It then
+/// dates tickets by its own clock.
+const SAMPLING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The tickets of one leadership.
+pub struct Tickets {
+    branch: BranchId,
+    created_at: Instant,
+    queue: Mutex<TicketQueue<oneshot::Sender<()>>>,
+}
+
+impl Tickets {
+    /// `state` includes every command of earlier leaders.
+    pub fn new(branch: BranchId, state: &StateMachine) -> Self {
+        let last_time = TicketTime::after_unix_ms(state.get_unix_ms().unwrap_or(0));
+        let created_at = Instant::now();
+        Self {
+            branch,
+            created_at,
+            queue: Mutex::new(TicketQueue::new(last_time, created_at)),
+        }
+    }
+
+    pub fn renew_ticket(&self, gateway: GatewayId, ticket: Ticket) {
+        if ticket.branch == self.branch {
+            let mut queue = self.queue.lock();
+            queue.renew_ticket(gateway, ticket.time, Instant::now());
+        }
+    }
+
+    pub fn release_ticket(&self, gateway: GatewayId, ticket: Ticket) {
+        if ticket.branch == self.branch {
+            self.queue.lock().release_ticket(gateway, ticket.time);
+        }
+    }
+
+    /// Returns `QueueTimeout` if a lower ticket still covers `resources` after `MAX_QUEUE_DURATION`.
+    async fn wait_for_predecessors(
+        &self,
+        gateway: GatewayId,
+        time: TicketTime,
+        resources: &[Resource],
+    ) -> CommandOutcome {
+        let deadline = Instant::now() + MAX_QUEUE_DURATION;
+        loop {
+            let (now, mut release) = (Instant::now(), None);
+            let create_watcher = || {
+                let (sender, receiver) = oneshot::channel();
+                release = Some(receiver);
+                sender
+            };
+            let expires_at =
+                (self.queue.lock()).poll_mutation(gateway, time, resources, now, create_watcher);
+            let Some((expires_at, release)) = expires_at.zip(release) else {
+                return Ok(());
+            };
+            if now >= deadline {
+                return Err(Refusal::QueueTimeout);
+            }
+            drop(timeout(expires_at.min(deadline) - now, release).await);
+        }
+    }
+}
+
+/// Needs no quorum: the state machine refuses the ticket of a deposed leader.
+pub fn issue_ticket(
+    replica: &Replica,
+    gateway: GatewayId,
+    scope: &TicketScope,
+) -> Result<Result<TicketGrant, Refusal>, CatalogFailure> {
+    let leadership = get_leadership(replica)?;
+    let (tickets, map) = (&leadership.tickets, replica.state.get_map());
+    if let Err(refusal) = validate_ticket_request(&map, gateway) {
+        return Ok(Err(refusal));
+    }
+    let position = replica.state.get_branch_position();
+    if position.and_then(|position| position.branch) != Some(tickets.branch) {
+        return Err(build_unavailable("the leader has not started its branch"));
+    }
+    if !replica.clocks.has_sampled_majority() && tickets.created_at.elapsed() < SAMPLING_TIMEOUT {
+        return Err(build_unavailable(
+            "the leader has not read the voters' clocks",
+        ));
+    }
+    let resources = Resource::list_for_scope(gateway.hospital, scope);
+    let catalog_time = leadership.clock.get_ticket_time();
+    let time =
+        (tickets.queue.lock()).issue_ticket(gateway, resources, catalog_time, Instant::now());
+    Ok(Ok(TicketGrant {
+        ticket: Ticket {
+            branch: tickets.branch,
+            time,
+        },
+        position: replica.state.get_position(),
+        map_version: map.version,
+        date_unix_ms: replica.clocks.get_date_unix_ms(),
+    }))
+}
+
+/// Dates and commits a valid `mutation`, after the mutations of the lower tickets that cover it.
+pub async fn commit_in_ticket_order(
+    replica: &Replica,
+    leadership: &Leadership,
+    gateway: GatewayId,
+    mut mutation: Box<Mutation>,
+    order: TicketOrder,
+) -> Result<CommandOutcome, CatalogFailure> {
+    let (tickets, ticket) = (&leadership.tickets, order.ticket);
+    // Another branch's ticket is logged too, because its request ID may have an outcome.
+    if ticket.branch == tickets.branch {
+        let resources = Resource::list_for_operation(gateway.hospital, &mutation.operation);
+        let wait = tickets.wait_for_predecessors(gateway, ticket.time, &resources);
+        match leadership.ended.run_until_cancelled(wait).await {
+            None => return Err(build_unavailable("the leader changed")),
+            Some(Err(refusal)) => return Ok(Err(refusal)),
+            Some(Ok(())) => {}
+        }
+    }
+    let date = replica.clocks.date_mutation();
+    mutation.proposed_unix_ms = Some(date.get_unix_ms());
+    let last_ticket_ms = tickets.queue.lock().get_last_time().to_unix_ms();
+    let command = LogCommand::Client {
+        caller: Identity::Gateway(gateway),
+        command: Command::Mutate(mutation),
+        unix_ms: leadership.clock.get_unix_ms().max(last_ticket_ms),
+    };
+    let commit = replica.proposals.enqueue_commands(&[command], Some(date))?;
+    if !order.is_kept_on_refusal {
+        tickets.release_ticket(gateway, ticket);
+    }
+    let outcome: CommandOutcome = commit.await?.into_iter().collect();
+    if order.is_kept_on_refusal && outcome.is_ok() {
+        tickets.release_ticket(gateway, ticket);
+    }
+    Ok(outcome)
+}

@@ -1,0 +1,211 @@
+//! The leader's open tickets, which make it log conflicting mutations in ticket order.
+//!
+//! The queue only prevents refusals: the state machine checks every mutation's fence. So it is
+//! kept in memory, and a ticket that it has dropped stays valid. This module does no I/O.
+
+use coravel_protocol::command::{Operation, SettingName};
+use coravel_protocol::ticket::{MAX_TICKET_AGE, TICKET_TIMEOUT, TicketScope, TicketTime};
+use coravel_types::{GatewayId, HospitalId, UploadId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+use std::time::Instant;
+
+/// Bounds the memory of one hospital's open tickets. Its further tickets delay no mutation.
+const MAX_RESOURCES_PER_HOSPITAL: usize = 1 << 17;
+
+#[derive(Hash)]
+enum ResourceName<'a> {
+    Key(&'a str, &'a str),
+    Part(UploadId, u16),
+    Upload(UploadId),
+    Setting(&'a SettingName),
+    Bucket(&'a str),
+}
+
+/// The hash of something that a mutation can write or discard. A collision only causes a delay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Resource(u64);
+
+impl Resource {
+    fn new(hospital: HospitalId, name: ResourceName) -> Self {
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        Self(HASHER.hash_one((hospital, name)))
+    }
+
+    pub fn list_for_scope(hospital: HospitalId, scope: &TicketScope) -> Vec<Self> {
+        use ResourceName::*;
+        let hash_name = |name| Self::new(hospital, name);
+        match scope {
+            TicketScope::Keys { bucket, keys } => {
+                let names = keys.iter().map(|key| Key(bucket, key));
+                names.map(hash_name).collect()
+            }
+            &TicketScope::Part {
+                upload,
+                part_number,
+            } => vec![hash_name(Part(upload, part_number))],
+            TicketScope::Upload(upload) => vec![hash_name(Upload(*upload))],
+            TicketScope::Completion(name, upload) => {
+                let key = Key(&name.bucket, &name.key);
+                vec![hash_name(key), hash_name(Upload(*upload))]
+            }
+            TicketScope::Setting(name) => vec![hash_name(Setting(name))],
+            TicketScope::Bucket(bucket) => vec![hash_name(Bucket(bucket))],
+        }
+    }
+
+    /// Returns the resources whose mutations `operation` would refuse if it committed before them:
+    /// its own, and the upload and bucket whose removal discards what it writes.
+    pub fn list_for_operation(hospital: HospitalId, operation: &Operation) -> Vec<Self> {
+        let (upload, bucket) = match operation {
+            Operation::PutPart { name, upload, .. } => (Some(*upload), Some(&name.bucket)),
+            Operation::CreateUpload { name, .. } => (None, Some(&name.bucket)),
+            Operation::SetSetting { name, .. } => (None, name.bucket.as_ref()),
+            _ => (None, None),
+        };
+        let parents = [
+            upload.map(ResourceName::Upload),
+            bucket.map(|bucket| ResourceName::Bucket(bucket)),
+        ];
+        let mut resources = Self::list_for_scope(hospital, &TicketScope::for_operation(operation));
+        resources.extend(
+            parents
+                .into_iter()
+                .flatten()
+                .map(|name| Self::new(hospital, name)),
+        );
+        resources
+    }
+}
+
+struct OpenTicket<W> {
+    gateway: GatewayId,
+    resources: Vec<Resource>,
+    issued_at: Instant,
+    expires_at: Instant,
+    watchers: Vec<W>,
+}
+
+/// A `W` belongs to a waiting mutation. It is dropped when the ticket that it watches is closed.
+pub struct TicketQueue<W> {
+    last_time: TicketTime,
+    tickets: BTreeMap<TicketTime, OpenTicket<W>>,
+    by_resource: BTreeSet<(Resource, TicketTime)>,
+    resource_counts: BTreeMap<HospitalId, usize>,
+    next_sweep_at: Instant,
+}
+
+impl<W> TicketQueue<W> {
+    /// Every ticket exceeds `last_time`.
+    pub fn new(last_time: TicketTime, now: Instant) -> Self {
+        Self {
+            last_time,
+            tickets: BTreeMap::new(),
+            by_resource: BTreeSet::new(),
+            resource_counts: BTreeMap::new(),
+            next_sweep_at: now,
+        }
+    }
+
+    pub fn get_last_time(&self) -> TicketTime {
+        self.last_time
+    }
+
+    pub fn issue_ticket(
+        &mut self,
+        gateway: GatewayId,
+        resources: Vec<Resource>,
+        catalog_time: TicketTime,
+        now: Instant,
+    ) -> TicketTime {
+        self.remove_expired_tickets(now);
+        let time = catalog_time.max(TicketTime(self.last_time.0 + 1));
+        self.last_time = time;
+        let count = self.resource_counts.entry(gateway.hospital).or_default();
+        if resources.is_empty() || *count + resources.len() > MAX_RESOURCES_PER_HOSPITAL {
+            return time;
+        }
+        *count += resources.len();
+        let entries = resources.iter().map(|&resource| (resource, time));
+        self.by_resource.extend(entries);
+        let ticket = OpenTicket {
+            gateway,
+            resources,
+            issued_at: now,
+            expires_at: now + TICKET_TIMEOUT,
+            watchers: Vec::new(),
+        };
+        self.tickets.insert(time, ticket);
+        time
+    }
+
+    /// Restarts the timeout of a ticket whose mutation is being prepared.
+    pub fn renew_ticket(&mut self, gateway: GatewayId, time: TicketTime, now: Instant) {
+        if let Some(ticket) = self.find_own_ticket(gateway, time) {
+            let expires_at = (now + TICKET_TIMEOUT).min(ticket.issued_at + MAX_TICKET_AGE);
+            ticket.expires_at = expires_at.max(ticket.expires_at);
+        }
+    }
+
+    pub fn release_ticket(&mut self, gateway: GatewayId, time: TicketTime) {
+        if self.find_own_ticket(gateway, time).is_some() {
+            self.remove_ticket(time);
+        }
+    }
+
+    /// Returns `None` if a mutation with the ticket `time` that writes `resources` may be logged.
+    /// Otherwise watches its nearest predecessor, and returns when that expires. Restarts the
+    /// timeout of `time` at any age, so that waiting mutations keep their order.
+    pub fn poll_mutation(
+        &mut self,
+        gateway: GatewayId,
+        time: TicketTime,
+        resources: &[Resource],
+        now: Instant,
+        create_watcher: impl FnOnce() -> W,
+    ) -> Option<Instant> {
+        if let Some(ticket) = self.find_own_ticket(gateway, time) {
+            ticket.expires_at = now + TICKET_TIMEOUT;
+        }
+        let find_predecessor = |&resource| {
+            let range = (resource, TicketTime(0))..(resource, time);
+            let mut times = self.by_resource.range(range).map(|&(_, time)| time);
+            times.rfind(|time| self.tickets[time].expires_at > now)
+        };
+        let predecessor = resources.iter().filter_map(find_predecessor).max()?;
+        let predecessor = self.tickets.get_mut(&predecessor)?;
+        predecessor.watchers.push(create_watcher());
+        Some(predecessor.expires_at)
+    }
+
+    fn find_own_ticket(
+        &mut self,
+        gateway: GatewayId,
+        time: TicketTime,
+    ) -> Option<&mut OpenTicket<W>> {
+        let ticket = self.tickets.get_mut(&time);
+        ticket.filter(|ticket| ticket.gateway == gateway)
+    }
+
+    fn remove_ticket(&mut self, time: TicketTime) {
+        let ticket = self.tickets.remove(&time).expect("the ticket is open");
+        for &resource in &ticket.resources {
+            self.by_resource.remove(&(resource, time));
+        }
+        let count = self.resource_counts.entry(ticket.gateway.hospital);
+        count.and_modify(|count| *count -= ticket.resources.len());
+    }
+
+    fn remove_expired_tickets(&mut self, now: Instant) {
+        if now < self.next_sweep_at {
+            return;
+        }
+        self.next_sweep_at = now + TICKET_TIMEOUT;
+        let tickets = self.tickets.iter();
+        let expired = tickets.filter(|(_, ticket)| ticket.expires_at <= now);
+        for time in Vec::from_iter(expired.map(|(&time, _)| time)) {
+            self.remove_ticket(time);
+        }
+    }
+}
