@@ -99,6 +99,22 @@ pub enum CatalogRequest {
         #[n(1)]
         is_unfenced: bool,
     },
+    /// Leader; from feature level 7. Reply: `()`, followed by a `CatalogReply<QueryOutcome>` once a
+    /// settled head includes the state that the query has read.
+    #[n(150)]
+    SettledQuery {
+        #[n(0)]
+        query: Query,
+        #[n(1)]
+        fence: IncarnationFence,
+        /// Whether the leader issues a head at once.
+        #[n(2)]
+        is_urgent: bool,
+    },
+    /// Any replica; needs no lease. Releases before 0.7.0 refuse it. Reply:
+    /// `BTreeMap<CatalogHostId, String>`, the catalog addresses in the replica's cluster map.
+    #[n(151)]
+    GetCatalogAddresses,
 }
 
 impl CatalogRequest {
@@ -109,6 +125,7 @@ impl CatalogRequest {
             | Self::DatedQuery(_, fence)
             | Self::AcquireTicket(_, fence)
             | Self::Command(_, fence)
+            | Self::SettledQuery { fence, .. }
             | Self::GetCommitHistory(fence) => fence.as_ref(),
             _ => None,
         }

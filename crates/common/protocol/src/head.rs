@@ -276,6 +276,10 @@ pub struct HeadRequest {
     /// The last settled head that the leader knows.
     #[n(1)]
     pub settled: Option<Head>,
+    /// Whether the leader has a lease or needs none. Otherwise the node soon reopens the stream,
+    /// starting at another host, which may lead another catalog.
+    #[n(2)]
+    pub has_lease: bool,
 }
 
 #[derive(Clone, Debug, Encode, Decode)]

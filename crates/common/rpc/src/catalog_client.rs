@@ -481,6 +481,13 @@ impl CatalogClient {
         address: &str,
     ) -> Result<(), AttemptError> {
         let mut stream = self.open_stream(host, address).await?;
+        (stream.send_message(&CatalogRequest::GetCatalogAddresses)).await?;
+        if let CatalogReply::Ok(addresses) = stream.receive_message().await? {
+            self.router.lock().add_addresses(&addresses);
+            return Ok(());
+        }
+        // A replica of release 0.6.0 provides them only with the whole map.
+        let mut stream = self.open_stream(host, address).await?;
         let request = CatalogRequest::WatchCluster {
             known_version: None,
         };

@@ -1,7 +1,9 @@
 //! Asks nodes whether a restore has superseded the catalog that this process uses. Old replicas
-//! that reach no restored host cannot know that.
+//! that reach no restored host cannot know that. Only feature level 6 needs this module: from level
+//! 7 on, such replicas have no lease.
 
 use crate::NodeClient;
+use coravel_protocol::head::has_catalog_lease;
 use coravel_protocol::node::NodeRequest;
 use coravel_transport::{PermanentRevocations, StreamOptions};
 use coravel_types::{
@@ -103,7 +105,7 @@ impl NodeClient {
     /// decide that.
     pub async fn check_incarnation(&self, reply_timeout: Duration) -> bool {
         let map = self.get_view().get_map();
-        if map.membership.feature_level < FeatureLevel::STRICT_RECOVERY || map.groups.is_empty() {
+        if has_catalog_lease(map.membership.feature_level) || map.groups.is_empty() {
             return true;
         }
         let incarnation = map.version.incarnation;

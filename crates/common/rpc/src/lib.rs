@@ -8,6 +8,7 @@ mod map_watcher;
 mod node_client;
 mod replica_router;
 mod revocations;
+mod settlement;
 mod tickets;
 
 pub use acknowledgements::Acknowledgements;
@@ -15,4 +16,5 @@ pub use catalog_client::{CatalogClient, CatalogError};
 pub use cluster_view::{CertificationError, CertifiedNode, ClusterView, StaleMap};
 pub use incarnation_check::RestoreReports;
 pub use node_client::{NodeClient, NodeError, receive_reply};
+pub use settlement::Urgency;
 pub use tickets::HeldTicket;

@@ -42,7 +42,10 @@ impl DurableRecord {
                 record.paths.reverse();
             }
         } else if intact_count == 1 {
-            tracing::warn!(path = %record.paths[0].display(), "restoring a record's copy");
+            // An old copy is the normal result of `write_single_copy`.
+            if read_copy(&record.paths[0]).is_err() {
+                tracing::warn!(path = %record.paths[0].display(), "restoring a record's copy");
+            }
             if let Err(error) = write_copy(&record.paths, &record.content) {
                 tracing::error!(%error, "cannot restore a record's copy");
             }
@@ -98,6 +101,12 @@ impl DurableRecord {
     /// Replaces the payload durably. After an error or a crash the record has the old or the new
     /// payload.
     pub fn write_payload(&mut self, payload: &[u8]) -> io::Result<()> {
+        self.write_single_copy(payload)?;
+        write_copy(&self.paths, &self.content)
+    }
+
+    /// Like `write_payload` with one fsync, but the loss of that copy restores the previous payload.
+    pub fn write_single_copy(&mut self, payload: &[u8]) -> io::Result<()> {
         let content = Content {
             sequence: self.content.sequence + 1,
             payload: payload.to_vec(),
@@ -105,7 +114,37 @@ impl DurableRecord {
         write_copy(&self.paths, &content)?;
         self.content = content;
         self.paths.reverse();
-        write_copy(&self.paths, &self.content)
+        Ok(())
+    }
+}
+
+/// One copy in the format of a `DurableRecord`, which a crash during a write destroys. All methods
+/// block.
+pub struct PaddedFile(PathBuf);
+
+impl PaddedFile {
+    pub fn new(path: PathBuf) -> Self {
+        Self(path)
+    }
+
+    pub fn read_payload(&self) -> io::Result<Vec<u8>> {
+        Ok(read_copy(&self.0)?.payload)
+    }
+
+    /// Replaces the payload durably.
+    pub fn write_payload(&self, payload: &[u8]) -> io::Result<()> {
+        let (sequence, payload) = (0, payload.to_vec());
+        let paths = [self.0.clone(), self.0.clone()];
+        write_copy(&paths, &Content { sequence, payload })
+    }
+
+    /// Creates and pads the file as a write of `payload_size` bytes would, if the disk has space.
+    pub fn reserve_space(&self, payload_size: usize) {
+        let file = private_file::open_file(&self.0, File::options().create(true).write(true));
+        let result = file.and_then(|file| pad_file(&file, compute_padded_size(payload_size)));
+        if let Err(error) = result {
+            tracing::debug!(path = %self.0.display(), %error, "cannot reserve space");
+        }
     }
 }
 
@@ -185,9 +224,9 @@ fn read_copy(path: &Path) -> io::Result<Content> {
 /// Writes the first copy. If that creates it, it gets the owner of the second, also under root.
 fn write_copy([path, other_path]: &[PathBuf; 2], content: &Content) -> io::Result<()> {
     let mut bytes = encode_content(content);
-    let padded_size = (2 * bytes.len()).next_multiple_of(MIN_FILE_SIZE);
+    let padded_size = compute_padded_size(bytes.len());
     let result = match private_file::open_file(path, File::options().write(true)) {
-        Ok(file) => overwrite_file(&file, &bytes, padded_size as u64),
+        Ok(file) => overwrite_file(&file, &bytes, padded_size),
         Err(error) if error.kind() == ErrorKind::NotFound => {
             bytes.resize(padded_size, 0);
             let owner = fs::symlink_metadata(other_path).ok().map(|it| it.uid());
@@ -198,14 +237,23 @@ fn write_copy([path, other_path]: &[PathBuf; 2], content: &Content) -> io::Resul
     result.map_err(|error| add_path_to_error(path, error))
 }
 
-fn overwrite_file(file: &File, bytes: &[u8], padded_size: u64) -> io::Result<()> {
+fn compute_padded_size(content_size: usize) -> usize {
+    (2 * content_size).max(1).next_multiple_of(MIN_FILE_SIZE)
+}
+
+fn overwrite_file(file: &File, bytes: &[u8], padded_size: usize) -> io::Result<()> {
     file.write_all_at(bytes, 0)?;
     file.sync_data()?;
+    // The padding serves later writes, so a full disk does not fail this one.
+    drop(pad_file(file, padded_size));
+    Ok(())
+}
+
+fn pad_file(file: &File, padded_size: usize) -> io::Result<()> {
     let file_size = file.metadata()?.len();
-    if file_size < padded_size {
-        // The padding serves later writes, so a full disk does not fail this one.
-        let padding = vec![0; (padded_size - file_size) as usize];
-        drop((file.write_all_at(&padding, file_size)).and_then(|()| file.sync_data()));
+    if let padding_size @ 1.. = padded_size.saturating_sub(file_size as usize) {
+        file.write_all_at(&vec![0; padding_size], file_size)?;
+        file.sync_data()?;
     }
     Ok(())
 }

@@ -20,6 +20,8 @@ pub enum ProblemKind {
     AuditLog,
     FailedDisk,
     FullDisk,
+    /// A node cannot write the head that renews the catalog's lease.
+    HeadStore,
     UnreachableNodes,
     /// Too few nodes confirm a gateway's catalog, or other nodes report a node's as superseded.
     UnconfirmedCatalog,
@@ -28,7 +30,10 @@ pub enum ProblemKind {
 impl ProblemKind {
     /// A process that still serves reads stays ready.
     fn allows_readiness(self) -> bool {
-        matches!(self, Self::FullDisk | Self::UnreachableNodes)
+        matches!(
+            self,
+            Self::FullDisk | Self::HeadStore | Self::UnreachableNodes
+        )
     }
 }
 

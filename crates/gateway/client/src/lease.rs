@@ -259,6 +259,9 @@ impl LeaseManager {
                 && (can_abandon || lease.abandoned_segments.lock().is_empty())
         };
         if !self.current.borrow().as_ref().is_some_and(is_usable) {
+            if leases.is_empty() {
+                catalog.settle_registration().await?;
+            }
             let lease = Arc::new(Lease::new(self.hospital, incarnation));
             self.renew_lease(&lease).await?;
             leases.push(lease.clone());

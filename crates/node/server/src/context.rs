@@ -2,17 +2,18 @@
 
 use crate::NodeConfig;
 use crate::checkpoint::Checkpointer;
-use crate::collector::check_commit_history;
 use crate::error::MaintenanceError;
 use crate::metrics::NodeMetrics;
 use crate::moving_groups::MovingGroups;
 use crate::planner::Planner;
 use crate::reconciler::PendingRepair;
 use crate::release::ReleaseFence;
+use crate::restore_checks::{RestoreChecks, check_commit_history};
 use crate::safety_record::SafetyRecord;
 use crate::uncommitted::UncommittedSegments;
 use crate::uploads::ActiveUploads;
 use coravel_chain::{Chain, MapWaiter};
+use coravel_protocol::head::has_catalog_lease;
 use coravel_protocol::query::{GetPosition, GetVerdicts, Verdict};
 use coravel_repair::Repairer;
 use coravel_rpc::ClusterView;
@@ -44,9 +45,7 @@ pub struct NodeContext {
     pub uncommitted: UncommittedSegments,
     pub checkpointer: Checkpointer,
     pub safety_record: SafetyRecord,
-    /// The expiry time and the result of the last `NodeClient::confirm_incarnation`.
-    pub last_incarnation_check: tokio::sync::Mutex<Option<(tokio::time::Instant, bool)>>,
-    pub restore_reports: tokio::sync::Mutex<coravel_rpc::RestoreReports>,
+    pub restore_checks: RestoreChecks,
     /// Dead index entries that watermarks have passed. Each stays until its deletion has ended.
     pub pending_deletions: Mutex<VecDeque<SegmentId>>,
     pub release_fence: ReleaseFence,
@@ -157,7 +156,18 @@ impl NodeContext {
         })
     }
 
-    /// Deletes projections, for a `reason` that I13 permits. Returns the number that existed.
+    /// Returns whether the catalog has a lease, so that its commits can be settled.
+    pub async fn has_catalog_lease(&self) -> Result<bool, MaintenanceError> {
+        if self.view.get_map().version == MapVersion::default() {
+            self.wait_for_current_map().await?;
+        }
+        Ok(has_catalog_lease(
+            self.view.get_map().membership.feature_level,
+        ))
+    }
+
+    /// Deletes projections, for a `reason` that I13 permits and that the caller has settled. Returns
+    /// the number that existed.
     /// A group whose deletion fails is logged and skipped.
     pub async fn delete_projections(
         &self,

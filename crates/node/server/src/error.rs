@@ -34,6 +34,8 @@ pub enum NodeRunError {
     Store(#[from] StoreError),
     #[error("cannot use the safety record, which holds the revocations: {0}")]
     SafetyRecord(io::Error),
+    #[error("cannot use the record of the catalog's head: {0}")]
+    HeadRecord(io::Error),
     #[error("a task of the node ended unexpectedly: {0}")]
     Task(#[from] tokio::task::JoinError),
 }

@@ -1,8 +1,8 @@
 //! The storage node: serves, reconciles, collects and scrubs projections.
 //!
 //! [`run_node`] serves requests (`requests`) and runs one task for each of these jobs:
-//! `registration`, `reconciler` (whose decisions are in `planner`), `checkpoint`, `reporter`,
-//! `moving_groups`, `disk_monitor`, `collector`, `release`, `uncommitted` and `scrub`.
+//! `registration`, `reconciler` (whose decisions are in `planner`), `checkpoint`, `reporter`, `heads`,
+//! `settlement`, `moving_groups`, `disk_monitor`, `collector`, `release`, `uncommitted` and `scrub`.
 //! `docs/node.md` describes them.
 
 mod checkpoint;
@@ -11,6 +11,7 @@ mod config;
 mod context;
 mod disk_monitor;
 mod error;
+mod heads;
 mod metrics;
 mod migration;
 mod mount_check;
@@ -21,9 +22,11 @@ mod registration;
 mod release;
 mod reporter;
 mod requests;
+mod restore_checks;
 mod safety_record;
 mod scrub;
 mod service;
+mod settlement;
 mod uncommitted;
 mod uploads;
 

@@ -5,6 +5,7 @@ use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
 use crate::planner::{Listing, ListingScope, Planner, RepairFailure};
 use crate::scrub::reverify_unrecoverable_segments;
+use crate::settlement::wait_for_settled_assignment;
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::query::{
     GetVerdicts, GroupChanges, GroupPage, IndexEntry, ListGroupChanges, LiveSegment, Verdict,
@@ -307,9 +308,10 @@ impl RepairHost for NodeContext {
         priority: Priority,
     ) -> Result<Vec<LiveSegment>, StoreError> {
         if let Some(first) = segments.first() {
-            self.release_fence
-                .wait_for_deletion(first.descriptor.id.group)
-                .await;
+            let group = first.descriptor.id.group;
+            let settlement = wait_for_settled_assignment(self, group, slot).await;
+            settlement.map_err(|error| StoreError::Io(std::io::Error::other(error)))?;
+            self.release_fence.wait_for_deletion(group).await;
         }
         let class = match priority {
             Priority::Foreground => WorkClass::Read,

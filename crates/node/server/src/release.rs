@@ -3,20 +3,24 @@
 //! The release is one replica's word, and the new owner may have skipped a segment on another's. So
 //! a live projection is deleted only once the new owner has confirmed that it stores it.
 //!
-//! A restored map may name an owner that has since given its group away. So the node also offers
-//! each other group that it stores without being its source, and deletes nothing of those.
+//! At feature level 6, a restored map may name an owner that has since given its group away. So the
+//! node also offers each other group that it stores without being its source, and deletes nothing
+//! of those.
 
 use crate::checkpoint::{GroupRecord, infer_group_record};
 use crate::collector::{delete_confirmed_dead, select_dead};
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
+use crate::settlement::settle_map;
+use coravel_protocol::head::has_catalog_lease;
 use coravel_protocol::node::{NodeRequest, StoredProjections};
 use coravel_protocol::query::Verdict;
-use coravel_rpc::{NodeClient, NodeError};
+use coravel_rpc::{NodeClient, NodeError, Urgency};
 use coravel_runtime::Backoff;
 use coravel_transport::StreamOptions;
 use coravel_types::{
-    Assignment, CatalogIncarnation, ClusterMap, GroupId, NodeId, ProjectionHeader, SegmentId, Slot,
+    Assignment, CatalogIncarnation, ClusterMap, CommitIndex, GroupId, MapVersion, NodeId,
+    ProjectionHeader, SegmentId, Slot,
 };
 use futures::StreamExt;
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,15 +74,37 @@ fn is_released(
         && map.list_sources(group, slot).all(|source| source != node)
 }
 
+/// Returns the assignment after which `map` can release the node from `group`. A catalog with a lease
+/// has every settled assignment, also after a restore, so any of its maps can.
+fn find_group_record(
+    context: &NodeContext,
+    map: &ClusterMap,
+    group: GroupId,
+) -> Option<GroupRecord> {
+    if has_catalog_lease(map.membership.feature_level) {
+        return Some(GroupRecord {
+            incarnation: map.version.incarnation,
+            epoch: CommitIndex(0),
+            watermark: CommitIndex(0),
+        });
+    }
+    let record = context
+        .checkpointer
+        .state
+        .lock()
+        .groups
+        .get(&group)
+        .copied();
+    record.or_else(|| infer_group_record(context, map))
+}
+
 /// Returns the stored groups that `map` neither assigns to the node nor releases it from.
 pub fn list_unassigned_groups(context: &NodeContext, map: &ClusterMap) -> Vec<GroupId> {
     let Some(slot) = context.store.get_slot() else {
         return Vec::new();
     };
-    let records = context.checkpointer.state.lock().groups.clone();
-    let inferred_record = infer_group_record(context, map);
     let is_unassigned = |&group: &GroupId| {
-        let record = records.get(&group).copied().or(inferred_record);
+        let record = find_group_record(context, map, group);
         map.list_sources(group, slot).all(|it| it != context.id)
             && !record.is_some_and(|it| is_released(map, context.id, slot, group, it))
     };
@@ -118,19 +144,18 @@ async fn release_groups(context: &NodeContext, confirmed_groups: &mut ConfirmedG
     };
     let map = context.view.get_map();
     let incarnation = map.version.incarnation;
-    let records = context.checkpointer.state.lock().groups.clone();
     let mut releases: Vec<_> = (context.maintenance_store.list_groups().into_iter())
         .filter(|&group| map.list_sources(group, slot).all(|it| it != context.id))
         .filter_map(|group| {
             let successor = map.get_assignment(group, slot)?;
-            let record = records.get(&group).copied();
-            let record = record.or_else(|| infer_group_record(context, &map));
+            let record = find_group_record(context, &map, group);
             Some(Release {
                 context,
                 slot,
                 group,
                 record: record.filter(|&it| is_released(&map, context.id, slot, group, it)),
                 successor,
+                map_version: map.version,
             })
         })
         .collect();
@@ -207,6 +232,8 @@ struct Release<'a> {
     /// A confirmation counts under this assignment only. Otherwise two nodes that exchange a group
     /// could each delete on the word of the other.
     successor: Assignment,
+    /// The map that has the release. It is settled before the first deletion.
+    map_version: MapVersion,
 }
 
 impl Release<'_> {
@@ -292,10 +319,15 @@ impl Release<'_> {
             group,
             record,
             successor,
+            map_version,
         } = *self;
         let Some(record) = record else {
             return Ok(0);
         };
+        if context.has_catalog_lease().await? && !context.safety_record.is_map_settled(map_version)
+        {
+            settle_map(context, Urgency::Background).await?;
+        }
         context.wait_for_current_map().await?;
         context
             .release_fence
@@ -320,7 +352,7 @@ impl Release<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use coravel_types::{CommitIndex, OperatorId, SLOT_COUNT};
+    use coravel_types::{OperatorId, SLOT_COUNT};
 
     #[test]
     fn only_a_later_assignment_of_the_same_incarnation_releases() {

@@ -195,6 +195,12 @@ impl Checkpointer {
             }));
     }
 
+    pub fn limit_watermarks(&self, max_index: CommitIndex) {
+        for record in self.state.lock().groups.values_mut() {
+            record.watermark = record.watermark.min(max_index);
+        }
+    }
+
     pub fn clear_watermark(&self, group: GroupId) {
         if let Some(record) = self.state.lock().groups.get_mut(&group) {
             record.watermark = CommitIndex(0);

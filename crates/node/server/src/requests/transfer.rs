@@ -2,8 +2,9 @@
 
 use super::admission::TransferPermit;
 use super::authorization::deny_request;
-use super::{IDLE_TIMEOUT, RequestError, send_reply};
+use super::{IDLE_TIMEOUT, RequestError, report_unavailable, send_reply};
 use crate::context::NodeContext;
+use crate::settlement::wait_for_settled_assignment;
 use coravel_chain::convert_store_error;
 use coravel_protocol::node::{MAX_DATA_MESSAGE_SIZE, NodeFailure};
 use coravel_transport::{Stream, TransportError};
@@ -19,6 +20,8 @@ pub async fn receive_projection(
 ) -> Result<(), RequestError> {
     let peer = stream.get_peer();
     let _upload = context.uploads.track_upload(header.segment);
+    let settlement = wait_for_settled_assignment(context, header.segment.group, header.slot);
+    settlement.await.map_err(report_unavailable)?;
     context
         .release_fence
         .wait_for_deletion(header.segment.group)

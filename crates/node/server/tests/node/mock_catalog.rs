@@ -33,6 +33,11 @@ pub struct CatalogState {
     pub history_request_count: usize,
     pub registration_count: usize,
     pub listed_entry_count: usize,
+    /// Settled queries wait while this is set.
+    pub is_unsettled: bool,
+    pub settled_query_count: usize,
+    /// The last stream of heads of each node, which a test can take.
+    pub head_streams: BTreeMap<NodeId, Stream>,
 }
 
 impl CatalogState {
@@ -222,6 +227,18 @@ impl MockCatalog {
                         }
                     });
                 }
+            }
+            CatalogRequest::SettledQuery { query, .. } => {
+                let outcome = self.update_state(|state| state.answer_query(query));
+                stream.send_message(&CatalogReply::Ok(())).await?;
+                self.update_state(|state| state.settled_query_count += 1);
+                drop((self.0.subscribe().wait_for(|state| !state.is_unsettled)).await);
+                stream.send_message(&CatalogReply::Ok(outcome)).await
+            }
+            CatalogRequest::ExchangeHeads => {
+                stream.send_message(&CatalogReply::Ok(())).await?;
+                self.update_state(|state| state.head_streams.insert(node, stream));
+                Ok(())
             }
             CatalogRequest::WatchCluster { .. } => self.send_maps(stream).await,
             request => panic!("a node sent {request:?}"),

@@ -1,0 +1,110 @@
+//! How a node detects a restored or rolled-back catalog at feature level 6. From level 7 on the
+//! catalog's lease replaces this module, and each of its checks passes without a request.
+
+use crate::context::NodeContext;
+use crate::error::MaintenanceError;
+use crate::reconciler::handle_rollback;
+use coravel_protocol::head::has_catalog_lease;
+use coravel_rpc::{NodeClient, RestoreReports};
+use coravel_service::{ProblemKind, Readiness};
+use coravel_types::{FeatureLevel, Identity};
+use std::convert::Infallible;
+use std::time::Duration;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const INCARNATION_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
+/// Deletions within this time share one confirmation of the incarnation.
+const INCARNATION_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct RestoreChecks {
+    /// The expiry time and the result of the last `NodeClient::confirm_incarnation`.
+    last_check: Mutex<Option<(Instant, bool)>>,
+    reports: Mutex<RestoreReports>,
+}
+
+/// Records a rollback unless the catalog still has the last commit that the node has seen.
+pub async fn check_commit_history(context: &NodeContext) -> Result<(), MaintenanceError> {
+    let record = &context.safety_record;
+    let seen_position = record.get_seen_position();
+    // A node without a map does not know the level, and may have seen a commit before its restart.
+    if seen_position.is_some() && context.view.get_map().version == Default::default() {
+        context.wait_for_current_map().await?;
+    }
+    let level = context.view.get_map().membership.feature_level;
+    if level < FeatureLevel::STRICT_ORDERING || has_catalog_lease(level) {
+        return Ok(());
+    }
+    let history = context.view.get_catalog().get_commit_history().await?;
+    if seen_position.is_some_and(|position| history.has_lost_position(position)) {
+        handle_rollback(context, history.incarnation);
+    }
+    record.replace_seen_position(seen_position, history.get_last_position());
+    Ok(())
+}
+
+/// Keeps the seen commit recent, and durable once it follows one of the node's own segments.
+pub async fn follow_commit_history(context: &NodeContext) -> Infallible {
+    let mut recorded_count = 0;
+    loop {
+        let listed_count = context.metrics.listed_segments.get();
+        match check_commit_history(context).await {
+            Ok(()) if listed_count != recorded_count => {
+                context.safety_record.write_changes().await;
+                recorded_count = listed_count;
+            }
+            Ok(()) => {}
+            Err(error) => tracing::debug!(%error, "cannot check the catalog's history"),
+        }
+        sleep(HISTORY_CHECK_INTERVAL).await;
+    }
+}
+
+/// Returns whether other operators' nodes know of no restore that supersedes this node's catalog.
+pub async fn confirm_incarnation(context: &NodeContext) -> bool {
+    match context.has_catalog_lease().await {
+        Ok(false) => {}
+        result => return result.is_ok(),
+    }
+    let mut last_check = context.restore_checks.last_check.lock().await;
+    let start = Instant::now();
+    if let Some((_, is_confirmed)) = last_check.filter(|&(expiry, _)| start < expiry) {
+        return is_confirmed;
+    }
+    let nodes = NodeClient::new(context.view.clone());
+    let reports = &mut *context.restore_checks.reports.lock().await;
+    let is_confirmed =
+        (nodes.confirm_incarnation(context.id, INCARNATION_CHECK_TIMEOUT, reports)).await;
+    let validity = match is_confirmed {
+        true => INCARNATION_CHECK_INTERVAL,
+        // Timeouts then delay a caller for at most half of the time.
+        false => start.elapsed(),
+    };
+    *last_check = Some((Instant::now() + validity, is_confirmed));
+    is_confirmed
+}
+
+pub async fn wait_for_confirmed_incarnation(context: &NodeContext, readiness: &Readiness) {
+    while !confirm_incarnation(context).await {
+        let reports = context.restore_checks.reports.lock().await;
+        let names = reports
+            .list_witnesses()
+            .map(|it| Identity::Node(it).to_string());
+        let witnesses = Vec::from_iter(names).join(", ");
+        drop(reports);
+        let problem = (!witnesses.is_empty()).then(|| {
+            format!("it deletes nothing: according to {witnesses}, a restore has superseded this catalog")
+        });
+        tracing::warn!(
+            problem,
+            "keeping dead projections until nodes of three other operators confirm the \
+             catalog's incarnation, and none disputes it"
+        );
+        readiness.set_problem(ProblemKind::UnconfirmedCatalog, problem);
+        sleep(RETRY_DELAY).await;
+    }
+    readiness.set_problem(ProblemKind::UnconfirmedCatalog, None);
+}
