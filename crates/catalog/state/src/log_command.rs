@@ -36,6 +36,18 @@ pub enum LogCommand {
     Format1(#[n(0)] Format1Command),
 }
 
+impl LogCommand {
+    pub fn can_raise_feature_level(&self) -> bool {
+        match self {
+            Self::Client { command, .. } => matches!(command, Command::FinalizeUpgrade { .. }),
+            Self::Internal { command, .. } => {
+                matches!(command, InternalCommand::RaiseFeatureLevel(_))
+            }
+            Self::Format1(_) => false,
+        }
+    }
+}
+
 /// A decision of the leader. Each is idempotent, does bounded work, and names the state that it
 /// was based on, so that a delayed one has no wrong effect.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

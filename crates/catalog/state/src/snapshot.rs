@@ -5,6 +5,7 @@
 //! rows in key order, each a size-prefixed key and value. Integers are little-endian `u32`s.
 
 use crate::branches::Branches;
+use crate::epoch_record::{EPOCH_ROW, EpochRecord};
 use crate::error::{StateError, StateResult};
 use crate::fault::FaultLatch;
 use crate::format1;
@@ -83,6 +84,7 @@ pub struct SnapshotSummary {
     pub started_at: CommitIndex,
     pub lineage: Lineage,
     pub branches: Branches,
+    pub epoch_record: Option<EpochRecord>,
     pub raft_metadata: Option<Vec<u8>>,
 }
 
@@ -93,7 +95,7 @@ impl SnapshotSummary {
         let is_format1 = stream.read_preamble()?;
         let table_index = stream.read_frame(&mut payload)?;
         let (mut header, mut lineage, mut raft_metadata) = (None, None, None);
-        let mut branches = Branches::default();
+        let (mut branches, mut epoch_record) = (Branches::default(), None);
         let mut rows = payload.as_slice();
         while table_index as usize == META.get_index() && !rows.is_empty() {
             let (key, value) = (take_field(&mut rows)?, take_field(&mut rows)?);
@@ -108,6 +110,8 @@ impl SnapshotSummary {
                 lineage = Some(LINEAGE_ROW.0.decode_value(value)?);
             } else if is_row(BRANCHES_ROW.1) {
                 branches = BRANCHES_ROW.0.decode_value(value)?;
+            } else if is_row(EPOCH_ROW.1) {
+                epoch_record = Some(EPOCH_ROW.0.decode_value(value)?);
             } else if is_row(RAFT_METADATA_ROW.1) {
                 raft_metadata = Some(RAFT_METADATA_ROW.0.decode_value(value)?.into());
             }
@@ -120,6 +124,7 @@ impl SnapshotSummary {
             started_at: header.incarnation_started_at,
             lineage: lineage.unwrap_or_else(|| Lineage::from_header(&header)),
             branches,
+            epoch_record,
             raft_metadata,
         })
     }

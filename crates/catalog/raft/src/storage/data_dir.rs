@@ -308,8 +308,9 @@ impl DataDir {
         id: ReplicaId,
         voters: BTreeSet<ReplicaId>,
     ) -> Result<(), ReplicaError> {
-        let metadata = encode_value(&AppliedState::from_voters(voters));
-        state.apply_batch(&[], &metadata, Durability::Immediate)?;
+        let mut applied = AppliedState::from_voters(voters);
+        applied.start_chain(state);
+        state.apply_batch(&[], &encode_value(&applied), Durability::Immediate)?;
         self.save_record(&ReplicaRecord::new(id, Some(group)))
     }
 }

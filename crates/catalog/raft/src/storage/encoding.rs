@@ -3,12 +3,12 @@
 //! A value states its own format version, so one log can hold entries of several, and an upgrade
 //! rewrites no log and no archive.
 
-use super::{AppliedState, ReplicaRecord};
+use super::{AppliedState, LogRecord, ReplicaRecord};
 use crate::restart::Epoch;
 use crate::types::{CommandBatch, Entry, RaftGroupId, ReplicaId, Vote};
 use coravel_catalog_state::{Format1Command, LogCommand};
 use coravel_types::tagged::{self, DecodeError, Named};
-use minicbor::Encoder;
+use minicbor::{Decoder, Encoder};
 use openraft::EntryPayload;
 
 /// The format version as a varint with a redundant zero byte. A version 1 value has no prefix: it
@@ -49,7 +49,7 @@ impl StoredValue for Entry {
     }
 
     fn decode_tagged(bytes: &[u8]) -> Result<Self, DecodeError> {
-        tagged::decode_value(bytes).map(|Named(entry)| entry)
+        LogRecord::decode_tagged(bytes).map(|record| record.entry)
     }
 
     fn decode_format1(bytes: &[u8]) -> postcard::Result<Self> {
@@ -60,6 +60,36 @@ impl StoredValue for Entry {
             *batch = CommandBatch::encode_commands(&commands);
         }
         Ok(entry)
+    }
+}
+
+/// The entry, and then `previous_hash` if there is one.
+impl StoredValue for LogRecord {
+    fn append_tagged(&self, output: &mut Vec<u8>) {
+        self.entry.append_tagged(output);
+        if let Some(hash) = &self.previous_hash {
+            tagged::append_value(hash, output);
+        }
+    }
+
+    fn decode_tagged(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut decoder = Decoder::new(bytes);
+        let Named(entry) = decoder.decode()?;
+        let previous_hash = match &bytes[decoder.position()..] {
+            [] => None,
+            remainder => Some(tagged::decode_value(remainder)?),
+        };
+        Ok(Self {
+            entry,
+            previous_hash,
+        })
+    }
+
+    fn decode_format1(bytes: &[u8]) -> postcard::Result<Self> {
+        Ok(Self {
+            entry: Entry::decode_format1(bytes)?,
+            previous_hash: None,
+        })
     }
 }
 
@@ -99,7 +129,7 @@ impl StoredValue for AppliedState {
         Ok(Self {
             last_applied,
             membership,
-            term_starts: Default::default(),
+            ..Self::default()
         })
     }
 }

@@ -3,13 +3,14 @@
 //! A file is named after its first index, and holds a format marker and one record per entry.
 //! Every file but the last is complete and durable, and the end marker says how much of the last is.
 
+use super::chain::{ChainHash, LogRecord};
 use super::log_end::{MarkerWriter, sync_marker};
 use super::log_scan::{EntryRange, LogDamage, LogFile, scan_log};
 use super::record::{
     RecordPosition, append_record, decode_record, evict_cached_pages, replace_file, sync_directory,
 };
 use crate::error::{PathContext, ReplicaError};
-use crate::types::{Entry, decode_value};
+use crate::types::{Entry, StoredValue, decode_value};
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};
 use std::io::ErrorKind;
@@ -35,25 +36,35 @@ pub struct LogExtent {
 }
 
 impl LogExtent {
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn read_entries(&self) -> Result<Vec<Entry>, ReplicaError> {
+        let records = self.read_records()?.into_iter();
+        Ok(records.map(|record| record.entry).collect())
+    }
+
+    pub fn read_records(&self) -> Result<Vec<LogRecord>, ReplicaError> {
         let mut bytes = vec![0; (self.end_offset - self.start.offset) as usize];
         self.file
             .read_exact_at(&mut bytes, self.start.offset)
             .with_path(&self.path)?;
         let mut remainder = &bytes[..];
-        let mut entries = Vec::new();
+        let mut records = Vec::new();
         while !remainder.is_empty() {
-            let entry: Entry;
+            let record: LogRecord;
             let position = self.start.add_offset(bytes.len() - remainder.len());
-            (entry, remainder) = decode_record(remainder, position, &self.path)?;
-            let (actual, expected) = (entry.log_id.index, self.first_index + entries.len() as u64);
+            (record, remainder) = decode_record(remainder, position, &self.path)?;
+            let actual = record.entry.log_id.index;
+            let expected = self.first_index + records.len() as u64;
             if actual != expected {
                 let reason = format!("found entry {actual}, expected entry {expected}");
                 return Err(ReplicaError::from_corruption(&self.path, reason));
             }
-            entries.push(entry);
+            records.push(record);
         }
-        Ok(entries)
+        Ok(records)
     }
 }
 
@@ -188,6 +199,11 @@ impl LogFiles {
         }
     }
 
+    /// Returns the indexes of the readable entries, in ascending ranges.
+    pub fn list_readable_ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        (self.files.iter()).map(|file| file.first_index..file.get_next_index())
+    }
+
     pub fn get_size(&self) -> u64 {
         self.files.iter().map(LogFile::get_size).sum()
     }
@@ -267,9 +283,37 @@ impl LogFiles {
 
     /// Durably appends consecutive `entries`, which follow the last entry if there is one.
     pub fn append_entries(&mut self, entries: &[Entry]) -> Result<(), ReplicaError> {
-        let Some(first_index) = entries.first().map(|entry| entry.log_id.index) else {
-            return Ok(());
-        };
+        (entries.first()).map_or(Ok(()), |first| {
+            self.append_records(first.log_id.index, entries)
+        })
+    }
+
+    /// Like `append_entries`, and stores the chain's value before each entry. `hash` is that before
+    /// the first. Returns the value after the last.
+    pub fn append_chained_entries(
+        &mut self,
+        entries: &[Entry],
+        mut hash: ChainHash,
+    ) -> Result<ChainHash, ReplicaError> {
+        let records = Vec::from_iter(entries.iter().map(|entry| {
+            let previous_hash = Some(hash);
+            hash = hash.add_entry(entry);
+            LogRecord {
+                entry: entry.clone(),
+                previous_hash,
+            }
+        }));
+        if let Some(first) = entries.first() {
+            self.append_records(first.log_id.index, &records)?;
+        }
+        Ok(hash)
+    }
+
+    fn append_records(
+        &mut self,
+        first_index: u64,
+        records: &[impl StoredValue],
+    ) -> Result<(), ReplicaError> {
         let expected = self
             .files
             .back()
@@ -291,9 +335,9 @@ impl LogFiles {
         let writer = self.take_writer()?;
         let file = self.files.back_mut().expect("the log has a file");
         let mut bytes = Vec::new();
-        let mut offsets = Vec::with_capacity(entries.len());
-        for entry in entries {
-            append_record(&mut bytes, file.get_end_position(), entry);
+        let mut offsets = Vec::with_capacity(records.len());
+        for record in records {
+            append_record(&mut bytes, file.get_end_position(), record);
             offsets.push(file.get_size() + bytes.len() as u64);
         }
         writer

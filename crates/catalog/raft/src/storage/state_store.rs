@@ -3,17 +3,17 @@
 //! What openraft calls building a snapshot is only a checkpoint here: it makes the applied state
 //! durable and copies nothing. A snapshot for another replica is a read transaction.
 
-use super::run_blocking;
+use super::{ChainHash, run_blocking};
 use crate::ReplicaError;
 use crate::restart::Epoch;
 use crate::types::{
     Entry, LogId, ReplicaId, Snapshot, SnapshotMeta, StoredMembership, TypeConfig,
     build_membership, decode_value, encode_value,
 };
-use coravel_catalog_state::{Durability, StateMachine};
+use coravel_catalog_state::{Durability, LogCommand, StateMachine};
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_protocol::history::{CommitHistory, TermStarts};
-use coravel_types::tagged;
+use coravel_types::{FeatureLevel, tagged};
 use futures::{Stream, TryStreamExt};
 use minicbor::{Decode, Encode};
 use openraft::storage::{EntryResponder, RaftStateMachine};
@@ -37,6 +37,9 @@ pub struct AppliedState {
     /// Releases before 0.4.0 drop it, so it is always a suffix of the terms.
     #[cbor(n(2), default)]
     pub term_starts: TermStarts,
+    /// The chain's value after `last_applied`. `None` below feature level 7.
+    #[n(3)]
+    pub chain_hash: Option<ChainHash>,
 }
 
 impl AppliedState {
@@ -46,8 +49,19 @@ impl AppliedState {
         Self {
             last_applied: log_id,
             membership: StoredMembership::new(log_id, build_membership(voters)),
-            term_starts: TermStarts::default(),
+            ..Self::default()
         }
+    }
+
+    /// Starts the chain if `state`, which ends at `last_applied`, has reached its feature level.
+    /// Returns whether that has changed `self`.
+    pub fn start_chain(&mut self, state: &StateMachine) -> bool {
+        let is_due = self.chain_hash.is_none()
+            && state.get_map().membership.feature_level >= FeatureLevel::TICKETS_AND_LEASES;
+        if is_due {
+            self.chain_hash = Some(ChainHash::from_state_hash(state.get_state_hash().1));
+        }
+        is_due
     }
 
     pub fn decode(metadata: Option<&[u8]>) -> Result<Self, ReplicaError> {
@@ -78,8 +92,31 @@ impl AppliedState {
     }
 }
 
-/// Applies `entries` in one transaction, and returns the outcomes of each entry's commands.
+/// Applies `entries`, and returns the outcomes of each entry's commands.
 pub fn apply_entries(
+    state: &StateMachine,
+    applied: &mut AppliedState,
+    entries: &[Entry],
+) -> Result<Vec<Vec<CommandOutcome>>, ReplicaError> {
+    // The state may be that of a snapshot from between the two transactions below.
+    applied.start_chain(state);
+    let mut outcomes = Vec::with_capacity(entries.len());
+    while outcomes.len() < entries.len() {
+        outcomes.extend(apply_transaction(
+            state,
+            applied,
+            &entries[outcomes.len()..],
+        )?);
+        if applied.start_chain(state) {
+            state.apply_batch(&[], &encode_value(applied), Durability::Deferred)?;
+        }
+    }
+    Ok(outcomes)
+}
+
+/// Applies `entries` in one transaction. It ends early after an entry that may start the chain, so
+/// that every replica starts it from the same state.
+fn apply_transaction(
     state: &StateMachine,
     applied: &mut AppliedState,
     entries: &[Entry],
@@ -87,7 +124,7 @@ pub fn apply_entries(
     let mut commands = Vec::new();
     let mut command_counts = Vec::with_capacity(entries.len());
     for entry in entries {
-        let log_id = entry.log_id;
+        let (log_id, first_command) = (entry.log_id, commands.len());
         let previous = applied.last_applied.replace(log_id);
         if previous.is_none_or(|previous| previous.leader_id.term != log_id.leader_id.term) {
             (applied.term_starts).add_term(log_id.leader_id.term, log_id.index);
@@ -104,6 +141,11 @@ pub fn apply_entries(
                 0
             }
         });
+        if let Some(hash) = &mut applied.chain_hash {
+            *hash = hash.add_entry(entry);
+        } else if (commands[first_command..].iter()).any(LogCommand::can_raise_feature_level) {
+            break;
+        }
     }
     let outcomes = state.apply_batch(&commands, &encode_value(applied), Durability::Deferred)?;
     let mut outcomes = outcomes.into_iter();

@@ -6,8 +6,10 @@ use super::snapshot_writer::{create_generation, remove_old_generations};
 use crate::error::RequestError;
 use crate::replica::Replica;
 use crate::service::wait_for_commits;
-use coravel_catalog_raft::storage::{LogFiles, create_directory, run_blocking};
-use coravel_catalog_raft::types::LogId;
+use coravel_catalog_raft::storage::{
+    AppliedState, ChainHash, LogFiles, create_directory, run_blocking,
+};
+use coravel_catalog_raft::types::{Entry, LogId};
 use coravel_catalog_raft::{PathContext, ReplicaError};
 use coravel_runtime::{find_backup_defect, read_wall_clock_ms};
 use coravel_types::{CatalogIncarnation, FeatureLevel};
@@ -28,6 +30,8 @@ const MIN_SCRUB_INTERVAL_MULTIPLE: u32 = 10;
 struct OpenGeneration {
     generation: Generation,
     log: LogFiles,
+    /// The chain's value after `log`. `None` in a generation from before feature level 7.
+    chain_hash: Option<ChainHash>,
     opened_at: Instant,
     /// The generation's age at `opened_at`.
     initial_age: Duration,
@@ -58,9 +62,10 @@ impl OpenGeneration {
         let copy = generation.clone();
         let open_log = move || {
             let mut log = copy.open_intact_log()?;
-            log.sync_entries().map(|()| log)
+            let chain_hash = copy.verify_chain(&log)?;
+            log.sync_entries().map(|()| (log, chain_hash))
         };
-        let mut log = run_blocking(open_log).await?;
+        let (mut log, chain_hash) = run_blocking(open_log).await?;
         if replica.state.get_map().membership.feature_level >= FeatureLevel::STRICT_RESTORE {
             // Not random: after a rollback, a file must replace its predecessor in an incremental copy.
             log.set_initial_salt(generation.created_unix_ms ^ generation.named_incarnation.0);
@@ -71,6 +76,7 @@ impl OpenGeneration {
             scrub: JoinSet::from_iter([scrub_generation(generation.clone(), interval)]),
             generation,
             log,
+            chain_hash,
             opened_at: Instant::now(),
             initial_age,
         })
@@ -82,6 +88,35 @@ impl OpenGeneration {
 
     fn get_next_index(&self) -> u64 {
         self.log.get_indexes().end.max(self.generation.next_index)
+    }
+
+    fn append_entries(&mut self, entries: &[Entry]) -> Result<(), ReplicaError> {
+        match &mut self.chain_hash {
+            Some(hash) => *hash = self.log.append_chained_entries(entries, *hash)?,
+            None => self.log.append_entries(entries)?,
+        }
+        Ok(())
+    }
+
+    /// Returns whether the generation and the replica's later entries give the chain of the replica's
+    /// state, or `None` if its log lacks those entries. Two histories can end with equal entries.
+    async fn leads_to_state(&self, replica: &Replica) -> Result<Option<bool>, ReplicaError> {
+        let Some(mut hash) = self.chain_hash else {
+            return Ok(Some(true));
+        };
+        let state = replica.state.clone();
+        let metadata = run_blocking(move || state.get_raft_metadata()).await?;
+        let applied = AppliedState::decode(metadata.as_deref())?;
+        let mut indexes = self.get_next_index()..applied.last_applied.next_index();
+        while !indexes.is_empty() {
+            let entries = replica.log.read_entries(indexes.clone()).await?;
+            if entries.is_empty() {
+                return Ok(None);
+            }
+            indexes.start += entries.len() as u64;
+            hash = entries.iter().fold(hash, ChainHash::add_entry);
+        }
+        Ok(Some(applied.chain_hash == Some(hash)))
     }
 
     /// Completes the appends, and fails if files are damaged or the file system was unmounted.
@@ -186,7 +221,11 @@ impl Archiver {
             }
         }
         let snapshot_interval = self.replica.config.archive.snapshot_interval;
-        let is_recent = (self.current.as_ref()).is_some_and(|it| it.get_age() < snapshot_interval);
+        let level = self.replica.state.get_map().membership.feature_level;
+        let is_recent = self.current.as_ref().is_some_and(|open| {
+            open.get_age() < snapshot_interval
+                && (open.chain_hash.is_some() || level < FeatureLevel::TICKETS_AND_LEASES)
+        });
         if !is_recent && self.creation.is_empty() && Instant::now() >= self.creation_retry_time {
             self.creation_next_index = self.replica.applied.borrow().next_index();
             let (replica, path) = (self.replica.clone(), self.path.clone());
@@ -269,25 +308,27 @@ async fn resume_generation(
     let is_applied = replica.applied.borrow().index() >= Some(log_id.index);
     let indexes = log_id.index..log_id.index + 1;
     match replica.log.read_entries(indexes).await?.pop() {
-        None if is_applied => Ok(None),
+        None if is_applied => return Ok(None),
         Some(entry) if entry.log_id == log_id && archived_entry.is_none_or(|it| it == entry) => {
             // A generation from the future is due at once.
             let age_ms = read_wall_clock_ms().checked_sub(latest.created_unix_ms);
             let age = age_ms.map_or(Duration::MAX, Duration::from_millis);
-            Ok(Some(
-                OpenGeneration::open(replica, latest.clone(), age).await?,
-            ))
+            let open = OpenGeneration::open(replica, latest.clone(), age).await?;
+            // The state cannot confirm an entry that it has not applied.
+            match open.leads_to_state(replica).await? {
+                Some(true) => return Ok(Some(open)),
+                Some(false) if is_applied => {}
+                Some(false) | None => return Ok(None),
+            }
         }
-        _ => {
-            tracing::error!(
-                path = ?latest.path,
-                "the archive holds commits that the catalog has lost; keeping its generations"
-            );
-            run_blocking(move || generations.iter().try_for_each(Generation::mark_diverged))
-                .await?;
-            Ok(None)
-        }
+        _ => {}
     }
+    tracing::error!(
+        path = ?latest.path,
+        "the archive holds commits that the catalog has lost; keeping its generations"
+    );
+    run_blocking(move || generations.iter().try_for_each(Generation::mark_diverged)).await?;
+    Ok(None)
 }
 
 fn read_resumable_end(generation: &Generation) -> Result<Option<GenerationEnd>, ReplicaError> {
@@ -326,7 +367,7 @@ async fn append_applied_entries(
         if entries.is_empty() {
             return Ok(None);
         }
-        open = run_blocking(move || open.log.append_entries(&entries).map(|()| open)).await?;
+        open = run_blocking(move || open.append_entries(&entries).map(|()| open)).await?;
     }
     Ok(Some(open))
 }

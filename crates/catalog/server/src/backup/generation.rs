@@ -1,7 +1,9 @@
 //! The names and contents of an archive's generations.
 
+use super::chain_graph::{ChainPosition, Run};
+use super::sources::REPLAY_BATCH_BYTES;
 use coravel_catalog_raft::storage::{
-    AppliedState, LogDamage, LogFiles, PendingFile, evict_cached_pages,
+    AppliedState, ChainHash, LogDamage, LogFiles, PendingFile, evict_cached_pages,
 };
 use coravel_catalog_raft::types::{Entry, LogId, ReplicaId};
 use coravel_catalog_raft::{PathContext, ReplicaError};
@@ -38,6 +40,8 @@ pub struct Generation {
     pub is_version_1: bool,
     /// The last entry that another generation has shown to belong to another log.
     pub last_foreign_index: Option<u64>,
+    /// Whether this one has no hash chain, and its host has a later one with a chain.
+    pub has_chained_successor: bool,
 }
 
 /// The replicas that can have led the log entry `next_index`. A restore gives every replica a random
@@ -48,14 +52,15 @@ struct KnownReplicas {
 }
 
 impl KnownReplicas {
-    fn from_summary(summary: &SnapshotSummary) -> Result<Self, ReplicaError> {
+    /// Returns `None` if a hash chain binds the entries instead.
+    fn from_summary(summary: &SnapshotSummary) -> Result<Option<Self>, ReplicaError> {
         let applied = AppliedState::decode(summary.raft_metadata.as_deref())?;
         let members = applied.membership.nodes().map(|(&id, _)| id);
         let leader = applied.last_applied.map(|it| it.leader_id.node_id);
-        Ok(Self {
+        Ok(applied.chain_hash.is_none().then(|| Self {
             ids: members.chain(leader).collect(),
             next_index: applied.last_applied.next_index(),
-        })
+        }))
     }
 
     /// Returns false if the leader of `entry` is unknown. A gap before it can hide a membership, so
@@ -90,6 +95,7 @@ impl Generation {
             path: archive_path.join(name),
             is_version_1: false,
             last_foreign_index: None,
+            has_chained_successor: false,
             created_unix_ms,
             named_incarnation: incarnation,
             next_index,
@@ -110,6 +116,7 @@ impl Generation {
             next_index: next_index.parse().ok()?,
             is_version_1: stem.is_none(),
             last_foreign_index: None,
+            has_chained_successor: false,
             path,
         })
     }
@@ -124,11 +131,67 @@ impl Generation {
             next_index: get_last_log_id(&summary)?.next_index(),
             is_version_1: summary.is_format1,
             last_foreign_index: None,
+            has_chained_successor: false,
         })
     }
 
     pub fn read_summary(&self) -> Result<SnapshotSummary, ReplicaError> {
         read_summary(&get_snapshot_path(&self.path))
+    }
+
+    /// Returns the first log index that the snapshot lacks, and the chain's value there. A
+    /// generation from before feature level 7 has no chain.
+    pub fn read_chain_start(&self) -> Result<(u64, Option<ChainHash>), ReplicaError> {
+        let applied = AppliedState::decode(self.read_summary()?.raft_metadata.as_deref())?;
+        Ok((applied.last_applied.next_index(), applied.chain_hash))
+    }
+
+    /// Adds the runs of linked records in `log` to `runs`. Returns the chain's value after the last
+    /// record, or an error if some record does not link to the snapshot or to its predecessor.
+    pub fn scan_chain(
+        &self,
+        log: &LogFiles,
+        runs: &mut Vec<Run>,
+    ) -> Result<Option<ChainHash>, ReplicaError> {
+        // The callers that need the snapshot report its damage.
+        let mut end = self.read_chain_start().ok();
+        let mut result = Ok(());
+        for mut indexes in log.list_readable_ranges() {
+            while let Some(extent) = log.locate_entries(indexes.clone(), REPLAY_BATCH_BYTES)? {
+                for record in extent.read_records()? {
+                    let (index, previous_hash) = (indexes.start, record.previous_hash);
+                    if end.is_some_and(|end| end != (index, previous_hash)) {
+                        let reason = format!("entry {index} does not link to the preceding one");
+                        let error = ReplicaError::from_corruption(extent.get_path(), reason);
+                        result = result.and(Err(error));
+                    }
+                    indexes.start += 1;
+                    let hash = previous_hash.map(|hash| hash.add_entry(&record.entry));
+                    end = Some((indexes.start, hash));
+                    let Some((previous_hash, hash)) = previous_hash.zip(hash) else {
+                        continue;
+                    };
+                    let position = ChainPosition::new(index, previous_hash);
+                    let mut run = (runs.pop_if(|run| run.get_end() == position))
+                        .unwrap_or_else(|| Run::from_position(position));
+                    run.add_record(hash);
+                    runs.push(run);
+                }
+            }
+        }
+        result.map(|()| end.and_then(|(_, hash)| hash))
+    }
+
+    /// Returns the chain's value after the intact `log`, or `None` if there is no chain.
+    pub fn verify_chain(&self, log: &LogFiles) -> Result<Option<ChainHash>, ReplicaError> {
+        match self.read_chain_start()? {
+            (_, None) => Ok(None),
+            (_, Some(_)) => self.scan_chain(log, &mut Vec::new()),
+        }
+    }
+
+    pub fn is_in_archive_of(&self, other: &Self) -> bool {
+        self.path.parent() == other.path.parent()
     }
 
     /// Returns `None` if the name has no incarnation and the snapshot is unreadable.
@@ -152,7 +215,7 @@ impl Generation {
         // The callers that need the snapshot report its damage.
         let mut replicas = (self.read_summary())
             .and_then(|it| KnownReplicas::from_summary(&it))
-            .ok();
+            .unwrap_or_default();
         LogFiles::open_damaged(&get_log_path(&self.path), !self.is_version_1, |entry| {
             Some(entry.log_id.index) > self.last_foreign_index
                 && replicas.as_mut().is_none_or(|it| it.check_entry(entry))
@@ -197,12 +260,20 @@ impl Generation {
 
     /// Verifies every file as the device returns it, and returns their total size.
     pub fn verify_files(&self) -> Result<u64, ReplicaError> {
+        evict_cached_pages(&get_snapshot_path(&self.path))?;
+        let snapshot_size = self.verify_snapshot_file()?;
+        let log = self.open_intact_log()?;
+        self.verify_chain(&log)?;
+        Ok(snapshot_size + log.get_size())
+    }
+
+    /// Returns its size.
+    pub fn verify_snapshot_file(&self) -> Result<u64, ReplicaError> {
         let path = get_snapshot_path(&self.path);
-        evict_cached_pages(&path)?;
         let file = File::open(&path).with_path(&path)?;
         verify_snapshot(BufReader::new(&file))
             .map_err(|error| ReplicaError::from_corruption(&path, error))?;
-        Ok(file.metadata().with_path(&path)?.len() + self.open_intact_log()?.get_size())
+        Ok(file.metadata().with_path(&path)?.len())
     }
 
     pub fn read_end(&self) -> Result<Option<GenerationEnd>, ReplicaError> {

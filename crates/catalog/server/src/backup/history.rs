@@ -1,11 +1,12 @@
-//! Separates the generations of one incarnation into the histories that a rollback has left.
+//! What archived files say about the history to which they belong.
 
-use super::generation::{Generation, GenerationEnd};
-use super::sources::Sources;
-use coravel_catalog_state::{Branches, Lineage, SnapshotSummary};
-use coravel_protocol::command::CatalogPosition;
+use coravel_catalog_raft::ReplicaError;
+use coravel_catalog_raft::types::Entry;
+use coravel_catalog_state::{Branches, InternalCommand, Lineage, LogCommand, SnapshotSummary};
+use coravel_protocol::command::{CatalogPosition, Command};
 use coravel_protocol::history::BranchId;
 use coravel_types::CommitIndex;
+use openraft::EntryPayload;
 
 /// What a snapshot and the logs after it say about their commits.
 #[derive(Clone)]
@@ -16,11 +17,17 @@ pub struct ArchivedHistory {
     pub end: CatalogPosition,
     /// The incarnation's first commit.
     pub started_at: CommitIndex,
+    /// The counter of the last lease epoch, or 0.
+    pub epoch_counter: u64,
+    epoch_revision: u64,
 }
 
 impl ArchivedHistory {
     pub fn from_summary(summary: SnapshotSummary) -> Self {
+        let epoch_record = summary.epoch_record.unwrap_or_default();
         Self {
+            epoch_counter: epoch_record.epoch.counter,
+            epoch_revision: epoch_record.revision,
             lineage: summary.lineage,
             branches: summary.branches,
             end: summary.position,
@@ -28,10 +35,50 @@ impl ArchivedHistory {
         }
     }
 
-    /// Returns `None` if the files are unreadable, which the restore reports.
-    pub fn read_generation(generation: &Generation) -> Option<Self> {
-        let sources = Sources::from_generations(vec![generation.clone()]);
-        sources.read_history().ok()?
+    pub fn add_entry(&mut self, entry: &Entry) -> Result<(), ReplicaError> {
+        let mut commands = Vec::new();
+        if let EntryPayload::Normal(batch) = &entry.payload {
+            (batch.decode_commands(&mut commands)).map_err(ReplicaError::from_cause)?;
+        }
+        for command in commands {
+            self.end.index.0 += 1;
+            match command {
+                LogCommand::Internal {
+                    command: InternalCommand::StartBranch(branch),
+                    ..
+                } => self.branches.add_branch(self.end.index, branch),
+                LogCommand::Internal {
+                    command: InternalCommand::SetEpochRecord(record),
+                    ..
+                } if record.revision == self.epoch_revision + 1 => {
+                    self.epoch_counter = record.epoch.counter;
+                    self.epoch_revision = record.revision;
+                }
+                LogCommand::Client {
+                    command: Command::AcceptLoss(incarnation),
+                    ..
+                } if incarnation.0 != 0 && incarnation != self.end.incarnation => {
+                    self.lineage.accept_loss(incarnation);
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether the histories have a common ancestor, so that their epochs are comparable.
+    pub fn is_related_to(&self, other: &Self) -> bool {
+        let [own, other] = [self, other].map(|history| {
+            let mut incarnations = history.lineage.list_incarnations();
+            incarnations.insert(history.end.incarnation);
+            incarnations
+        });
+        !own.is_disjoint(&other)
+    }
+
+    /// Commits from before feature level 5 have no branch.
+    pub fn has_branch(&self) -> bool {
+        self.branches.get_last_branch().id != BranchId::default()
     }
 
     /// Returns false for a restore that was abandoned before it served.
@@ -47,87 +94,4 @@ impl ArchivedHistory {
     pub fn is_prefix_of(&self, other: &Self) -> bool {
         self.end.index <= other.end.index && !self.conflicts_with_branches(&other.branches)
     }
-}
-
-/// Returns the generations of each history that no other one extends. A generation from before a
-/// rollback's target, or an unreadable one, is in several.
-pub fn split_histories(generations: Vec<Generation>) -> Vec<Vec<Generation>> {
-    let histories = Vec::from_iter(generations.iter().map(ArchivedHistory::read_generation));
-    let mut candidates = Vec::from_iter(histories.iter().flatten());
-    candidates.sort_by_key(|history| history.end.index);
-    let mut groups = Vec::new();
-    while let Some(longest) = candidates.pop() {
-        candidates.retain(|history| !history.is_prefix_of(longest));
-        let members = (generations.iter().zip(&histories))
-            .filter(|(_, history)| history.as_ref().is_none_or(|it| it.is_prefix_of(longest)));
-        groups.extend(split_unlinked_generations(members));
-    }
-    if groups.is_empty() {
-        groups.push(generations);
-    }
-    groups
-}
-
-/// A generation, with what can show that it shares its history with another.
-struct LinkableGeneration<'a> {
-    generation: &'a Generation,
-    end: Option<GenerationEnd>,
-    has_branch: bool,
-    is_intact: bool,
-}
-
-impl LinkableGeneration<'_> {
-    fn contains_end_of(&self, other: &Self) -> bool {
-        (other.end.as_ref()).is_some_and(|end| self.generation.contains_end(end).unwrap_or(false))
-    }
-
-    fn is_linked_to(&self, other: &Self) -> bool {
-        let (first, second) = (self.generation, other.generation);
-        let time_order = first.created_unix_ms.cmp(&second.created_unix_ms);
-        let is_in_sequence = first.path.parent() == second.path.parent()
-            // A renamed generation has no time.
-            && first.created_unix_ms.min(second.created_unix_ms) > 0
-            && time_order.is_ne()
-            && time_order != second.next_index.cmp(&first.next_index);
-        (self.has_branch && other.has_branch)
-            || is_in_sequence
-            || self.contains_end_of(other)
-            || other.contains_end_of(self)
-    }
-}
-
-/// Commits from before feature level 5 have no branch, so only overlapping logs, or one host's
-/// sequence of generations, show that they belong to one history. Returns the sets of `members`
-/// that such links connect. Damage can hide a link, so a set without an intact generation joins the
-/// most recent one.
-fn split_unlinked_generations<'a>(
-    members: impl Iterator<Item = (&'a Generation, &'a Option<ArchivedHistory>)>,
-) -> Vec<Vec<Generation>> {
-    let members = Vec::from_iter(members);
-    let has_branch = |it: &ArchivedHistory| it.branches.get_last_branch().id != BranchId::default();
-    if members.iter().flat_map(|it| it.1).all(has_branch) {
-        return vec![members.iter().map(|it| it.0.clone()).collect()];
-    }
-    let mut sets = Vec::<Vec<LinkableGeneration>>::new();
-    for (generation, history) in members {
-        let member = LinkableGeneration {
-            generation,
-            end: generation.read_end().ok().flatten(),
-            has_branch: history.as_ref().is_some_and(has_branch),
-            is_intact: history.is_some()
-                && (generation.open_log()).is_ok_and(|(_, damage)| damage.is_empty()),
-        };
-        let linked_sets = sets.extract_if(.., |set| set.iter().any(|it| it.is_linked_to(&member)));
-        let mut set = Vec::from_iter(linked_sets.flatten());
-        set.push(member);
-        sets.push(set);
-    }
-    let damaged_sets = sets.extract_if(.., |set| set.iter().all(|it| !it.is_intact));
-    let mut last_set = Vec::from_iter(damaged_sets.flatten());
-    sets.sort_by_key(|set| set.iter().map(|it| it.generation.created_unix_ms).max());
-    last_set.extend(sets.pop().into_iter().flatten());
-    sets.push(last_set);
-    let list_generations =
-        |set: &Vec<LinkableGeneration>| set.iter().map(|it| it.generation.clone()).collect();
-    sets.iter().map(list_generations).collect()
 }

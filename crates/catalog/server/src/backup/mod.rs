@@ -5,12 +5,15 @@
 
 mod age;
 mod archiver;
+mod chain_graph;
+mod chained;
 mod generation;
 mod history;
 mod restore;
 mod selection;
 mod snapshot_writer;
 mod sources;
+mod unchained;
 
 pub use age::{BackupAge, track_backup_age};
 pub use archiver::run_archiver;

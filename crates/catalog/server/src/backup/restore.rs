@@ -2,6 +2,7 @@
 
 use super::selection::{ArchivedIncarnation, BackupFiles, Recency, list_incarnations};
 use super::sources::Sources;
+use super::unchained::check_logs_agree;
 use crate::clock::CatalogClock;
 use crate::internal::Addresses;
 use crate::storage::verify_slot_grants;
@@ -72,28 +73,24 @@ pub fn restore_data_dir(
 ) -> Result<RestoreSummary, ReplicaError> {
     check_host_is_listed(host, catalog_addresses)?;
     let (sources, selection, recency, others, backup_files) = open_sources(&options.paths)?;
-    sources.check_logs_agree()?;
     let directory = DataDir::open_empty(data_dir)?;
     let _lock = directory.acquire_lock()?;
     let restore = || {
         let staging_directory = directory.create_staging_directory()?;
-        let mut damage = sources.damage.clone();
+        let mut damage = sources.end.damage.clone();
         let (state, snapshot_path) = import_snapshot(&staging_directory, &sources, &mut damage)?;
         damage.extend(backup_files.damage.iter().cloned());
         let mut applied = AppliedState::decode(state.get_raft_metadata()?.as_deref())?;
         let first_index = applied.last_applied.next_index();
         let end_index = sources.find_readable_end(first_index);
-        let lost_entries = sources.find_lost_entries(end_index);
+        let lost_entries = sources.end.find_lost_entries(end_index);
         if let (Some(lost_entries), false) = (lost_entries, options.accepts_loss) {
             return Err(ReplicaError::IncompleteBackup {
                 lost_entries,
                 damage,
             });
         }
-        while let Some(extent) = sources.locate_entries(applied.last_applied.next_index())? {
-            apply_entries(&state, &mut applied, &extent.read_entries()?)?;
-            state.apply_batch(&[], &encode_value(&applied), Durability::Immediate)?;
-        }
+        replay_logs(&state, &mut applied, &sources)?;
         let next_index = applied.last_applied.next_index();
         if next_index != end_index {
             let reason =
@@ -143,6 +140,30 @@ pub fn restore_data_dir(
     result
 }
 
+fn replay_logs(
+    state: &StateMachine,
+    applied: &mut AppliedState,
+    sources: &Sources,
+) -> Result<(), ReplicaError> {
+    while let Some(extent) = sources.locate_entries(applied.last_applied.next_index()..u64::MAX)? {
+        let (mut entries, mut chain_hash) = (Vec::new(), applied.chain_hash);
+        for record in extent.read_records()? {
+            if let Some((actual, expected)) = record.previous_hash.zip(chain_hash)
+                && actual != expected
+            {
+                let index = record.entry.log_id.index;
+                let reason = format!("entry {index} follows {actual:?}, expected {expected:?}");
+                return Err(ReplicaError::from_corruption(extent.get_path(), reason));
+            }
+            chain_hash = chain_hash.map(|hash| hash.add_entry(&record.entry));
+            entries.push(record.entry);
+        }
+        apply_entries(state, applied, &entries)?;
+        state.apply_batch(&[], &encode_value(applied), Durability::Immediate)?;
+    }
+    Ok(())
+}
+
 /// Returns the sources to restore, their description and recency, and the other incarnations
 /// and the backup files under `paths`.
 fn open_sources(
@@ -175,6 +196,9 @@ fn open_sources(
     let selected = incarnations.pop().ok_or(ReplicaError::NoBackup {
         path: PathBuf::new(),
     })?;
+    if !selected.is_chained {
+        check_logs_agree(&selected.sources)?;
+    }
     let (description, recency) = (selected.describe_commits(), selected.get_recency());
     Ok((
         selected.sources,

@@ -1,8 +1,10 @@
 //! Finds the generations under a restore's paths, and selects the incarnation to restore.
 
+use super::chained::link_generations;
 use super::generation::{Generation, PENDING_NAME, get_log_path, get_snapshot_path, read_summary};
-use super::history::{ArchivedHistory, split_histories};
-use super::sources::{Sources, exclude_foreign_entries};
+use super::history::ArchivedHistory;
+use super::sources::Sources;
+use super::unchained;
 use coravel_catalog_raft::{PathContext, ReplicaError};
 use coravel_catalog_state::{Branches, Lineage, has_snapshot_magic};
 use coravel_protocol::command::CatalogPosition;
@@ -20,10 +22,13 @@ pub type Recency = (u64, u64);
 pub struct ArchivedIncarnation {
     pub sources: Sources,
     /// `None` if every snapshot is unreadable.
-    history: Option<ArchivedHistory>,
-    created_unix_ms: u64,
+    pub history: Option<ArchivedHistory>,
+    /// The time of its latest generation.
+    pub created_unix_ms: u64,
+    /// Whether a hash chain links the entries of `sources`.
+    pub is_chained: bool,
     /// Whether the incarnation lost commits of these generations, and then reused their indexes.
-    is_diverged: bool,
+    pub is_diverged: bool,
 }
 
 impl ArchivedIncarnation {
@@ -94,6 +99,7 @@ impl BackupFiles {
                     sources: Sources::default(),
                     history: Some(ArchivedHistory::from_summary(summary)),
                     created_unix_ms: 0,
+                    is_chained: false,
                     is_diverged: false,
                 };
                 self.files.insert(path.to_owned(), file);
@@ -125,43 +131,34 @@ impl BackupFiles {
     }
 }
 
-/// Returns the incarnations and the backup files under `paths`. The last incarnation is the most
-/// recent of those that no other one includes.
+/// Returns the incarnations and the backup files under `paths`. Of those that no other one includes,
+/// the last has the highest lease epoch, and then is the most recent.
 pub fn list_incarnations(
     paths: &[PathBuf],
 ) -> Result<(Vec<ArchivedIncarnation>, BackupFiles), ReplicaError> {
     let (mut incarnations, mut backup_files) = (Vec::new(), BackupFiles::default());
-    for ((_, is_diverged), mut generations) in group_generations(paths, &mut backup_files)? {
-        exclude_foreign_entries(&mut generations);
-        let get_date = |set: &[Generation]| set.iter().map(|it| it.created_unix_ms).max();
-        let last_unix_ms = get_date(&generations);
-        let sets = split_histories(generations);
-        // Renamed generations have no date, so no other set's date may outrank them.
-        let are_dated = sets.iter().all(|set| get_date(set) > Some(0));
-        for generations in sets {
-            let created_unix_ms = get_date(&generations)
-                .filter(|_| are_dated)
-                .or(last_unix_ms);
-            let sources = Sources::from_generations(generations);
-            incarnations.push(ArchivedIncarnation {
-                history: sources.read_history()?,
-                sources,
-                created_unix_ms: created_unix_ms.unwrap_or_default(),
-                is_diverged,
-            });
-        }
+    let mut groups = group_generations(paths, &mut backup_files)?;
+    for generations in groups.values_mut() {
+        incarnations.extend(take_linked_histories(generations)?);
     }
+    unchained::add_histories(groups, &mut incarnations)?;
     let histories = Vec::from_iter(
         incarnations
             .iter()
             .filter_map(|it| Some((it.history.clone()?, it.get_recency()))),
     );
+    let latest = histories.iter().max_by_key(|(_, recency)| recency);
     incarnations.sort_by_key(|incarnation| {
         let is_included = (histories.iter())
             .any(|(it, recency)| incarnation.is_included_in(&it.lineage, &it.branches, *recency));
+        // An archive can also hold the generations of a removed cluster.
+        let epoch_counter = (incarnation.history.as_ref().zip(latest))
+            .filter(|(history, (latest, _))| history.is_related_to(latest))
+            .map(|(history, _)| history.epoch_counter);
         (
             incarnation.history.is_some(),
             !is_included,
+            epoch_counter,
             incarnation.get_recency(),
             incarnation.history.as_ref().map(|it| it.end.index),
         )
@@ -169,14 +166,36 @@ pub fn list_incarnations(
     Ok((incarnations, backup_files))
 }
 
-/// By incarnation and `Generation::is_diverged`.
-type GenerationGroups = BTreeMap<(Option<CatalogIncarnation>, bool), Vec<Generation>>;
+/// Removes the generations with a hash chain, and returns their histories. If none of their snapshots
+/// is intact they stay, because a generation from before the finalization may replace it.
+fn take_linked_histories(
+    generations: &mut Vec<Generation>,
+) -> Result<Vec<ArchivedIncarnation>, ReplicaError> {
+    let is_unchained =
+        |generation: &Generation| matches!(generation.read_chain_start(), Ok((_, None)));
+    let (mut unchained, chained): (Vec<_>, Vec<_>) =
+        generations.iter().cloned().partition(is_unchained);
+    if !chained.iter().any(|it| it.read_chain_start().is_ok()) {
+        return Ok(Vec::new());
+    }
+    let histories = link_generations(&chained)?;
+    if !histories.is_empty() {
+        for generation in &mut unchained {
+            generation.has_chained_successor = chained.iter().any(|later| {
+                later.is_in_archive_of(generation) && later.next_index >= generation.next_index
+            });
+        }
+        *generations = unchained;
+    }
+    Ok(histories)
+}
 
+/// Returns each generation under `paths` once, by incarnation.
 fn group_generations(
     paths: &[PathBuf],
     backup_files: &mut BackupFiles,
-) -> Result<GenerationGroups, ReplicaError> {
-    let mut groups = GenerationGroups::new();
+) -> Result<BTreeMap<Option<CatalogIncarnation>, Vec<Generation>>, ReplicaError> {
+    let mut groups = BTreeMap::<_, Vec<Generation>>::new();
     for path in paths {
         let canonical_path = fs::canonicalize(path).with_path(path)?;
         let generations = find_generations(&canonical_path, backup_files)?;
@@ -190,68 +209,13 @@ fn group_generations(
             );
         }
         for generation in generations {
-            let is_diverged = match generation.is_diverged() {
-                // The restore reports an unreadable generation as damage.
-                Err(_) if generation.read_summary().is_err() => false,
-                result => result?,
-            };
-            let key = (generation.read_incarnation(), is_diverged);
-            let group = groups.entry(key).or_default();
+            let group = groups.entry(generation.read_incarnation()).or_default();
             if group.iter().all(|other| other.path != generation.path) {
                 group.push(generation);
             }
         }
     }
-    for incarnation in Vec::from_iter(groups.keys().filter(|key| key.1).map(|key| key.0)) {
-        let mut unmarked = groups.remove(&(incarnation, false)).unwrap_or_default();
-        move_diverged_archives(
-            &mut unmarked,
-            groups.entry((incarnation, true)).or_default(),
-        );
-        if !unmarked.is_empty() {
-            groups.insert((incarnation, false), unmarked);
-        }
-    }
-    // A name without an incarnation is that of a catalog that has never been restored.
-    let is_unrestored = |it: &Generation| it.read_summary().is_ok_and(|it| !it.is_restored);
-    let unrestored_groups = groups.iter().filter(|(_, it)| it.iter().any(is_unrestored));
-    if let [key] = Vec::from_iter(unrestored_groups.map(|(key, _)| *key))[..]
-        && let Some(unidentified) = groups.remove(&(None, key.1))
-    {
-        groups.entry(key).or_default().extend(unidentified);
-    }
     Ok(groups)
-}
-
-/// A host that has not run since a rollback has marked nothing. Its archive belongs to `diverged`
-/// if either ends within the other. The restore reports the files that are unreadable here.
-fn move_diverged_archives(unmarked: &mut Vec<Generation>, diverged: &mut Vec<Generation>) {
-    let ends_within = |first: &[Generation], second: &[Generation]| {
-        let ends = first
-            .iter()
-            .filter_map(|it| Some((it, it.read_end().ok()??)));
-        let end = ends.max_by_key(|(_, (log_id, _))| log_id.index);
-        end.is_some_and(|(last, end)| {
-            // The end of a snapshot has only a log ID, which a rollback reuses.
-            let has_same_branch = |other| {
-                let [last, other] = [last, other].map(ArchivedHistory::read_generation);
-                (last.zip(other)).is_none_or(|(last, other)| last.is_prefix_of(&other))
-            };
-            (second.iter()).any(|it| it.contains_end(&end).unwrap_or(false) && has_same_branch(it))
-        })
-    };
-    let marked = diverged.clone();
-    unmarked.sort_by(|first, second| first.path.cmp(&second.path));
-    let is_same_archive =
-        |first: &Generation, second: &Generation| first.path.parent() == second.path.parent();
-    for archive in std::mem::take(unmarked).chunk_by(is_same_archive) {
-        let is_diverged = !marked.iter().any(|it| is_same_archive(it, &archive[0]))
-            && (ends_within(archive, &marked) || ends_within(&marked, archive));
-        match is_diverged {
-            true => diverged.extend_from_slice(archive),
-            false => unmarked.extend_from_slice(archive),
-        }
-    }
 }
 
 /// Searches every directory under `root`, whatever its name.

@@ -1,16 +1,17 @@
 //! Damaged, frozen and missing archives (I16).
 
+use crate::archive_identity::start_at_level;
 use crate::backups::{start_with_archive, wait_for_archive};
 use crate::cluster::{Cluster, GATEWAY, HOSTS, copy_directory, wait_until};
 use coravel_catalog::{ReplicaError, RestoreOptions, RestoreSummary, restore_data_dir};
-use coravel_catalog_raft::storage::LogFiles;
+use coravel_catalog_raft::storage::{LogFiles, LogRecord};
 use coravel_catalog_raft::types::{CommandBatch, LogId, ReplicaId};
 use coravel_catalog_state::{InternalCommand, LogCommand};
 use coravel_protocol::catalog::CatalogRequest;
 use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::GetPosition;
 use coravel_protocol::status::ClusterStatus;
-use coravel_types::{CatalogHostId, CommitIndex, Identity};
+use coravel_types::{CatalogHostId, CommitIndex, FeatureLevel, Identity};
 use openraft::EntryPayload;
 use std::path::{Path, PathBuf};
 use std::{fs, process::Command, time::Duration};
@@ -248,8 +249,16 @@ pub async fn wait_for_generation_after(archive: &Path, generation: &Path) -> Pat
 }
 
 /// Returns a cluster, the archive of its host 1, and the only generation in that.
-async fn start_with_generation() -> (Cluster, PathBuf, PathBuf) {
-    let cluster = start_with_archive(NEVER).await;
+pub async fn start_with_generation() -> (Cluster, PathBuf, PathBuf) {
+    wait_for_first_generation(start_with_archive(NEVER).await).await
+}
+
+/// Like `start_with_generation`, at feature level 6.
+pub async fn start_with_unchained_generation() -> (Cluster, PathBuf, PathBuf) {
+    wait_for_first_generation(start_at_level(FeatureLevel::STRICT_RESTORE).await).await
+}
+
+async fn wait_for_first_generation(cluster: Cluster) -> (Cluster, PathBuf, PathBuf) {
     wait_for_archive(&cluster, 1).await;
     commit_and_archive(&cluster, "before", &[1]).await;
     let archive = cluster.get_path("archive/host-1");
@@ -382,9 +391,8 @@ async fn archives_with_damage_at_different_entries_of_one_log_file_are_combined(
 /// Returns a log file whose only entry starts another branch. Its log ID is that of the first entry
 /// of `generation`, after `edit_log_id`.
 fn build_foreign_log(generation: &Path, salt: Option<u64>, edit_log_id: fn(&mut LogId)) -> Vec<u8> {
-    let log = LogFiles::open(&generation.join("log")).unwrap();
-    let mut entry = log.read_entry(log.get_indexes().start).unwrap().unwrap();
-    edit_log_id(&mut entry.log_id);
+    let mut record = read_records(generation).remove(0);
+    edit_log_id(&mut record.entry.log_id);
     let command = InternalCommand::StartBranch(Branch {
         id: BranchId(1),
         started_unix_ms: u64::MAX,
@@ -393,30 +401,45 @@ fn build_foreign_log(generation: &Path, salt: Option<u64>, edit_log_id: fn(&mut 
         command,
         unix_ms: 0,
     }];
-    entry.payload = EntryPayload::Normal(CommandBatch::encode_commands(&commands));
+    record.entry.payload = EntryPayload::Normal(CommandBatch::encode_commands(&commands));
     let directory = tempfile::tempdir().unwrap();
-    let mut foreign_log = LogFiles::open(directory.path()).unwrap();
-    if let Some(salt) = salt {
-        foreign_log.set_initial_salt(salt);
-    }
-    foreign_log.append_entries(&[entry]).unwrap();
-    fs::read(list_paths(directory.path()).pop().unwrap()).unwrap()
+    write_log(directory.path(), salt, &[record]);
+    fs::read(list_paths(&directory.path().join("log")).pop().unwrap()).unwrap()
 }
 
-/// Rewrites the log of `generation` in the format of feature level 5.
-fn remove_salts(generation: &Path) {
+pub fn read_records(generation: &Path) -> Vec<LogRecord> {
+    let log = LogFiles::open(&generation.join("log")).unwrap();
+    let extent = log.locate_entries(log.get_indexes(), u64::MAX).unwrap();
+    extent.unwrap().read_records().unwrap()
+}
+
+/// Replaces the log of `generation`. Each record keeps its `previous_hash`.
+pub fn write_log(generation: &Path, salt: Option<u64>, records: &[LogRecord]) {
     let path = generation.join("log");
-    let log = LogFiles::open(&path).unwrap();
-    let read_entry = |index| log.read_entry(index).unwrap().unwrap();
-    let entries = Vec::from_iter(log.get_indexes().map(read_entry));
-    fs::remove_dir_all(&path).unwrap();
+    if path.exists() {
+        fs::remove_dir_all(&path).unwrap();
+    }
     let mut log = LogFiles::open(&path).unwrap();
-    log.append_entries(&entries).unwrap();
+    if let Some(salt) = salt {
+        log.set_initial_salt(salt);
+    }
+    for record in records {
+        let entries = std::slice::from_ref(&record.entry);
+        match record.previous_hash {
+            Some(hash) => drop(log.append_chained_entries(entries, hash).unwrap()),
+            None => log.append_entries(entries).unwrap(),
+        }
+    }
+}
+
+/// Rewrites the log of `generation` with the checksums of feature level 5.
+fn remove_salts(generation: &Path) {
+    write_log(generation, None, &read_records(generation));
 }
 
 #[tokio::test]
 async fn first_block_of_another_log_changes_no_restore() {
-    let (mut cluster, damaged, generation) = start_with_generation().await;
+    let (mut cluster, damaged, generation) = start_with_unchained_generation().await;
     commit_and_archive(&cluster, "after", &[1]).await;
     cluster.crash_hosts(&HOSTS).await;
     remove_salts(&generation);
@@ -450,13 +473,13 @@ async fn first_block_of_another_log_changes_no_restore() {
 
 #[tokio::test]
 async fn foreign_block_without_later_entries_changes_no_restore() {
-    check_foreign_block_without_later_entries(|_| 1).await;
+    check_foreign_block_without_later_entries(start_with_generation().await, |_| 1).await;
+    check_foreign_block_without_later_entries(start_with_unchained_generation().await, |_| 1).await;
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn foreign_block_in_a_log_without_salts_changes_no_restore() {
-    check_foreign_block_without_later_entries(|generation| {
+    check_foreign_block_without_later_entries(start_with_generation().await, |generation| {
         remove_salts(generation);
         1
     })
@@ -464,12 +487,34 @@ async fn foreign_block_in_a_log_without_salts_changes_no_restore() {
 }
 
 #[tokio::test]
-#[should_panic = "known issue"]
 async fn foreign_block_from_before_a_rollback_changes_no_restore() {
-    check_foreign_block_without_later_entries(read_salt).await;
+    check_foreign_block_without_later_entries(start_with_generation().await, read_salt).await;
 }
 
-fn read_salt(generation: &Path) -> u64 {
+/// Such a file equals the damaged log of a real rollback.
+#[tokio::test]
+async fn foreign_block_without_a_chain_is_reported_as_another_history() {
+    let (mut cluster, damaged, generation) = start_with_unchained_generation().await;
+    cluster.crash_hosts(&HOSTS).await;
+    let intact = cluster.get_path("intact");
+    copy_directory(&generation, &intact);
+    let block = build_foreign_log(&intact, Some(read_salt(&generation)), |_| {});
+    let path = list_paths(&generation.join("log")).pop().unwrap();
+    fs::write(&path, [block, vec![0xff; 4]].concat()).unwrap();
+    let error = restore_paths(&cluster, &[&damaged, &intact], false).unwrap_err();
+    assert!(
+        error.to_string().contains(path.to_str().unwrap()),
+        "{error}"
+    );
+    let summary = restore_paths(&cluster, &[&damaged, &intact], true).unwrap();
+    assert_eq!(
+        (summary.replayed_entry_count, summary.omissions.len()),
+        (1, 1)
+    );
+    restore_paths(&cluster, &[&intact], false).unwrap();
+}
+
+pub fn read_salt(generation: &Path) -> u64 {
     let path = list_paths(&generation.join("log")).pop().unwrap();
     let (_, salt) = path
         .file_stem()
@@ -482,8 +527,10 @@ fn read_salt(generation: &Path) -> u64 {
 }
 
 /// `edit_generation` returns the salt of the foreign block.
-async fn check_foreign_block_without_later_entries(edit_generation: fn(&Path) -> u64) {
-    let (mut cluster, damaged, generation) = start_with_generation().await;
+async fn check_foreign_block_without_later_entries(
+    (mut cluster, damaged, generation): (Cluster, PathBuf, PathBuf),
+    edit_generation: fn(&Path) -> u64,
+) {
     commit_and_archive(&cluster, "after", &[1]).await;
     cluster.crash_hosts(&HOSTS).await;
     let foreign_salt = edit_generation(&generation);
@@ -498,7 +545,7 @@ async fn check_foreign_block_without_later_entries(edit_generation: fn(&Path) ->
             let summary = restore_paths(&cluster, &[&damaged, &intact], accepts_loss).unwrap();
             assert_eq!(
                 summary.restored_position, expected.restored_position,
-                "known issue if the file has no salt, or {salt:?}"
+                "salt={salt:?}"
             );
         }
     }
@@ -506,15 +553,21 @@ async fn check_foreign_block_without_later_entries(edit_generation: fn(&Path) ->
 
 #[tokio::test]
 async fn log_file_beyond_the_end_marker_is_not_replayed() {
-    let (mut cluster, _, generation) = start_with_generation().await;
+    check_log_file_beyond_the_end_marker(start_with_generation().await).await;
+    check_log_file_beyond_the_end_marker(start_with_unchained_generation().await).await;
+}
+
+async fn check_log_file_beyond_the_end_marker(
+    (mut cluster, _, generation): (Cluster, PathBuf, PathBuf),
+) {
     cluster.crash_hosts(&HOSTS).await;
     let log = LogFiles::open(&generation.join("log")).unwrap();
     let (first_index, end_index) = (log.get_indexes().start, log.get_indexes().end);
     let copy_generation = |name: &str, indexes: std::ops::Range<u64>| {
         let copy = cluster.get_path(name);
-        let entries = Vec::from_iter(indexes.map(|it| log.read_entry(it).unwrap().unwrap()));
-        let mut copied_log = LogFiles::open(&copy.join("log")).unwrap();
-        copied_log.append_entries(&entries).unwrap();
+        let mut records = read_records(&generation);
+        records.retain(|record| indexes.contains(&record.entry.log_id.index));
+        write_log(&copy, None, &records);
         fs::copy(generation.join("snapshot"), copy.join("snapshot")).unwrap();
         copy
     };

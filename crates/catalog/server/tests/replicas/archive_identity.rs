@@ -278,13 +278,13 @@ async fn unmarked_histories_are_distinguished_without_an_overlap_of_their_logs()
     }
 }
 
-/// Starts a catalog at feature level 4, whose leaders start no branch.
-async fn start_without_branches() -> Cluster {
+/// Starts a catalog with an archive at feature level `level`.
+pub async fn start_at_level(level: FeatureLevel) -> Cluster {
     let mut cluster = create_with_archive(NEVER);
     let voters = HOSTS.map(|host| ReplicaId::from_founding_host(CatalogHostId(host)));
     let commands = [
         InternalCommand::StartIncarnation(CatalogIncarnation(7)),
-        InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_ORDERING),
+        InternalCommand::RaiseFeatureLevel(level),
         InternalCommand::SetCatalogAddresses(cluster.addresses.clone()),
     ];
     let unix_ms = coravel_runtime::read_wall_clock_ms();
@@ -303,7 +303,7 @@ async fn start_without_branches() -> Cluster {
 
 #[tokio::test]
 async fn archives_without_branches_are_combined_only_if_their_logs_overlap() {
-    let mut cluster = start_without_branches().await;
+    let mut cluster = start_at_level(FeatureLevel::STRICT_ORDERING).await;
     commit_and_archive(&cluster, "first", &HOSTS).await;
     cluster.crash_hosts(&[4]).await;
     let index = commit_and_archive(&cluster, "second", &[1]).await;

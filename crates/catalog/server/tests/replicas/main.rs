@@ -1,6 +1,7 @@
 //! Tests of five catalog replicas on real sockets and disks.
 
 mod abandoned_restores;
+mod archive_chain;
 mod archive_faults;
 mod archive_identity;
 mod backups;
