@@ -140,6 +140,10 @@ pub enum InternalCommand {
     /// a lost head. Refused with `Conflict` unless the revision follows the current one.
     #[n(140)]
     SetEpochRecord(#[n(0)] Box<EpochRecord>),
+    /// From `FeatureLevel::TICKETS_AND_LEASES`. `ChangeMap` to the placement map of a lost head. It
+    /// may remove sources, which the lost commits have released.
+    #[n(160)]
+    AdoptMap(#[n(0)] Box<MapChange>),
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

@@ -13,6 +13,19 @@ pub(crate) fn load_map(tables: &ReadTables) -> StateResult<ClusterMap> {
     Ok(map)
 }
 
+/// Returns whether `expected` is one of the versions that the stored deltas still describe.
+pub(crate) fn has_stored_version(tables: &ReadTables, expected: &ClusterMap) -> StateResult<bool> {
+    let mut map = ClusterMap::default();
+    for (_, delta) in tables.list_all_rows(MAP_DELTAS)? {
+        (map.apply_delta(delta)).map_err(|error| MAP_DELTAS.build_corruption_error(error))?;
+        // A rollback reuses version numbers.
+        if map.version == expected.version {
+            return Ok(map == *expected);
+        }
+    }
+    Ok(false)
+}
+
 pub(crate) fn store_map(
     tables: &mut WriteTables,
     older: &ClusterMap,

@@ -3,10 +3,11 @@
 use crate::Acknowledgements;
 use crate::replica_router::{Relay, ReplicaRouter, Route};
 use coravel_protocol::catalog::{
-    Acknowledgement, CatalogFailure, CatalogReply, CatalogRequest, ClusterUpdate, IncarnationFence,
-    IncludedPositions, QueryOutcome,
+    Acknowledgement, CatalogFailure, CatalogReply, CatalogRequest, ClusterUpdate, CommandOutcome,
+    IncarnationFence, IncludedPositions, QueryOutcome,
 };
 use coravel_protocol::command::{CatalogPosition, Command, Refusal};
+use coravel_protocol::head::LeaseStatus;
 use coravel_protocol::history::{BranchPosition, CommitHistory};
 use coravel_protocol::query::{GetPosition, TypedQuery};
 use coravel_protocol::status::{
@@ -244,6 +245,25 @@ impl CatalogClient {
             .send_idempotent(Route::Leader, &CatalogRequest::GetStatus)
             .await?
             .0)
+    }
+
+    pub async fn get_lease_status(&self) -> Result<LeaseStatus, CatalogError> {
+        let request = CatalogRequest::GetLeaseStatus;
+        Ok(self.send_idempotent(Route::Leader, &request).await?.0)
+    }
+
+    /// Sends `CatalogRequest::AcceptLostHead`.
+    pub async fn accept_lost_head(
+        &self,
+        position: Option<CatalogPosition>,
+        is_unfenced: bool,
+    ) -> Result<(), CatalogError> {
+        let request = CatalogRequest::AcceptLostHead {
+            position,
+            is_unfenced,
+        };
+        let reply = self.send_idempotent::<CommandOutcome>(Route::Leader, &request);
+        reply.await?.0.map_err(CatalogError::Refused)
     }
 
     pub async fn list_affected_objects(

@@ -12,10 +12,11 @@ use coravel_catalog::{
     restore_data_dir,
 };
 use coravel_pki::Credentials;
-use coravel_protocol::command::Command;
+use coravel_protocol::command::{CatalogPosition, Command};
+use coravel_protocol::head::LeaseStatus;
 use coravel_runtime::Executors;
 use coravel_transport::Endpoint;
-use coravel_types::{CatalogHostId, CatalogIncarnation, HostAndPort, Identity};
+use coravel_types::{CatalogHostId, CatalogIncarnation, CommitIndex, HostAndPort, Identity};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -64,12 +65,21 @@ enum CatalogCommand {
         #[command(flatten)]
         admin: AdminArguments,
     },
-    /// Accept that a restore lost commits, so that `status` no longer reports them
+    /// Accept that a restore lost commits. With --through the restored catalog starts to serve, and
+    /// without it `status` no longer reports them
     AcceptLoss {
         /// The earlier incarnation that `status` names
-        incarnation: u64,
-        /// Accept an incarnation that only an archive has, such as an abandoned restore
+        #[arg(required_unless_present = "unfenced")]
+        incarnation: Option<u64>,
+        /// The last lost commit that `status` names. The catalog adopts the nodes' placement map
+        #[arg(long, value_name = "INDEX", requires = "incarnation")]
+        through: Option<u64>,
+        /// Serve although too few nodes answer. Asserts that no other catalog runs, and may forget
+        /// where groups are stored
         #[arg(long)]
+        unfenced: bool,
+        /// Accept an incarnation that only an archive has, such as an abandoned restore
+        #[arg(long, conflicts_with_all = ["through", "unfenced"])]
         force: bool,
         #[command(flatten)]
         admin: AdminArguments,
@@ -127,17 +137,28 @@ impl CatalogArguments {
             }
             CatalogCommand::AcceptLoss {
                 incarnation,
+                through,
+                unfenced,
                 force,
                 admin,
             } => {
                 let administrator = admin.create_administrator()?;
-                let incarnation = CatalogIncarnation(incarnation);
-                if !force {
-                    check_known_incarnation(&administrator, incarnation).await?;
+                match (
+                    incarnation.map(CatalogIncarnation),
+                    through.map(CommitIndex),
+                ) {
+                    (Some(incarnation), None) if unfenced => {
+                        bail!("--unfenced with incarnation {incarnation} needs --through INDEX")
+                    }
+                    (Some(incarnation), None) => {
+                        accept_incarnation_loss(&administrator, incarnation, force).await?
+                    }
+                    (incarnation, index) => {
+                        let position = (incarnation.zip(index))
+                            .map(|(incarnation, index)| CatalogPosition { incarnation, index });
+                        accept_lost_head(&administrator, position, unfenced).await?
+                    }
                 }
-                let command = Command::AcceptLoss(incarnation);
-                administrator.get_catalog().run_command(command).await?;
-                format!("Accepted the loss of commits of incarnation {incarnation}.")
             }
             CatalogCommand::Backup { output, admin } => {
                 OutputFile::check_path(&output, OutputKind::Other)?;
@@ -156,6 +177,52 @@ impl CatalogArguments {
         };
         Ok(print_line(message)?)
     }
+}
+
+async fn accept_lost_head(
+    administrator: &Administrator,
+    position: Option<CatalogPosition>,
+    is_unfenced: bool,
+) -> Result<String> {
+    (administrator
+        .get_catalog()
+        .accept_lost_head(position, is_unfenced))
+    .await?;
+    let acceptance = position.map_or(String::new(), |CatalogPosition { incarnation, index }| {
+        format!("Accepted the loss of commits through {index} of incarnation {incarnation}.\n")
+    });
+    let progress = if is_unfenced {
+        "The catalog serves without having fenced the nodes."
+    } else {
+        "The catalog serves once it has fenced the nodes, and any earlier lease has expired."
+    };
+    Ok(format!("{acceptance}{progress}"))
+}
+
+async fn accept_incarnation_loss(
+    administrator: &Administrator,
+    incarnation: CatalogIncarnation,
+    is_forced: bool,
+) -> Result<String> {
+    let catalog = administrator.get_catalog();
+    // The requests below would time out. A catalog of release 0.6.0 refuses this one.
+    if let Ok(LeaseStatus {
+        problem: Some(problem),
+        lost_head: Some(_),
+        ..
+    }) = catalog.get_lease_status().await
+    {
+        bail!("{problem}");
+    }
+    if !is_forced {
+        check_known_incarnation(administrator, incarnation).await?;
+    }
+    catalog
+        .run_command(Command::AcceptLoss(incarnation))
+        .await?;
+    Ok(format!(
+        "Accepted the loss of commits of incarnation {incarnation}."
+    ))
 }
 
 /// Fails unless `incarnation` is an ancestor, or is named in the status.

@@ -10,6 +10,7 @@ use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{ClusterHealth, PlanOutcome, RowRanges, StateError, StateMachine};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
+use coravel_protocol::head::PlacementMap;
 use coravel_types::{CatalogHostId, Identity, OperatorId, Revocation};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -77,6 +78,18 @@ pub async fn replace_host(
         state.plan_host_replacement(old, new, address, health)
     };
     change_map(replica, &leadership, scope, plan).await
+}
+
+/// Commits the placement map of a lost head. It is idempotent, and needs no lease.
+#[expect(dead_code, reason = "the lease will call it")]
+pub async fn adopt_placement(
+    replica: &Replica,
+    leadership: &Leadership,
+    placement: &PlacementMap,
+) -> Result<CommandOutcome, CatalogFailure> {
+    let placement = placement.clone();
+    let plan = move |state: &StateMachine, _: &_| state.plan_adoption(&placement);
+    change_map(replica, leadership, HealthScope::default(), plan).await
 }
 
 async fn change_map(

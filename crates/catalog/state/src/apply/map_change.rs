@@ -6,15 +6,32 @@ use super::Batch;
 use crate::error::{RequestResult, ensure_valid};
 use crate::log_command::MapChange;
 use coravel_protocol::command::Refusal;
-use coravel_types::{ClusterMap, CommitIndex, GroupId, Identity, Slot};
+use coravel_types::{ClusterMap, CommitIndex, FeatureLevel, GroupId, Identity, Slot};
 
 impl Batch<'_> {
     pub(super) fn change_map(&mut self, change: &MapChange) -> RequestResult<()> {
+        self.apply_map_change(change, |base, map, position| {
+            check_sources(base, map, position, change.allow_shared_hosts)
+        })
+    }
+
+    /// Each step of the lost history has passed `check_sources`, but their sum need not.
+    pub(super) fn adopt_map(&mut self, change: &MapChange) -> RequestResult<()> {
+        self.require_feature_level(FeatureLevel::TICKETS_AND_LEASES)?;
+        self.apply_map_change(change, |_, map, position| {
+            check_registrations(map, position)
+        })
+    }
+
+    fn apply_map_change(
+        &mut self,
+        change: &MapChange,
+        check_assignment: impl Fn(&ClusterMap, &ClusterMap, (GroupId, Slot)) -> Result<(), Refusal>,
+    ) -> RequestResult<()> {
         let (base, index) = (self.state.map.clone(), self.get_index());
         if change.delta.base != base.version {
             return Err(Refusal::Conflict.into());
         }
-        let allow_shared_hosts = change.allow_shared_hosts;
         self.update_map(|map| {
             let result = map.apply_delta(change.delta.clone());
             ensure_valid!(result.is_ok(), "the map change skips a group");
@@ -22,14 +39,15 @@ impl Batch<'_> {
             check_membership(&base, map)?;
             for (group, _) in map.list_groups() {
                 for slot in Slot::ALL {
-                    check_assignment(&base, map, (group, slot), allow_shared_hosts)?;
+                    check_owner(map, (group, slot))?;
+                    check_assignment(&base, map, (group, slot))?;
                 }
             }
             set_epochs(&base, map, index);
             Ok(())
         })?;
         let header = &mut self.state.header;
-        header.allow_shared_hosts = allow_shared_hosts;
+        header.allow_shared_hosts = change.allow_shared_hosts;
         for slot in Slot::ALL.map(Slot::to_index) {
             let holder = self.state.map.membership.slot_operators[slot];
             if base.membership.slot_operators[slot].is_some_and(|old| Some(old) != holder) {
@@ -85,17 +103,31 @@ fn check_membership(base: &ClusterMap, map: &ClusterMap) -> Result<(), Refusal> 
     Ok(())
 }
 
-fn check_assignment(
-    base: &ClusterMap,
-    map: &ClusterMap,
-    (group, slot): (GroupId, Slot),
-    allow_shared_hosts: bool,
-) -> Result<(), Refusal> {
+fn check_owner(map: &ClusterMap, (group, slot): (GroupId, Slot)) -> Result<(), Refusal> {
     let owner = map.groups[usize::from(group.0)][slot.to_index()].owner;
     ensure_valid!(
         map.membership.slot_operators[slot.to_index()] == Some(owner.operator),
         "the map change leaves slot {slot} of group {group} with another operator's node {owner}"
     );
+    Ok(())
+}
+
+fn check_registrations(map: &ClusterMap, (group, slot): (GroupId, Slot)) -> Result<(), Refusal> {
+    for node in map.list_sources(group, slot) {
+        ensure_valid!(
+            map.nodes.contains_key(&node),
+            "the map change gives group {group} to the unregistered node {node}"
+        );
+    }
+    Ok(())
+}
+
+fn check_sources(
+    base: &ClusterMap,
+    map: &ClusterMap,
+    (group, slot): (GroupId, Slot),
+    allow_shared_hosts: bool,
+) -> Result<(), Refusal> {
     if base
         .list_sources(group, slot)
         .eq(map.list_sources(group, slot))
@@ -109,12 +141,8 @@ fn check_assignment(
             "the map change removes node {node} from group {group} without a release"
         );
     }
-    for node in map.list_sources(group, slot) {
-        ensure_valid!(
-            map.nodes.contains_key(&node),
-            "the map change gives group {group} to the unregistered node {node}"
-        );
-    }
+    check_registrations(map, (group, slot))?;
+    let owner = map.groups[usize::from(group.0)][slot.to_index()].owner;
     let host = &map.nodes[&owner].registration.host;
     ensure_valid!(
         allow_shared_hosts

@@ -309,6 +309,7 @@ impl<'a> Batch<'a> {
                 Ok(self.abort_abandoned_uploads(*through_unix_ms)?)
             }
             InternalCommand::ChangeMap(change) => self.change_map(change),
+            InternalCommand::AdoptMap(change) => self.adopt_map(change),
             InternalCommand::SetLimits(limits) => {
                 self.state.header.limits = *limits;
                 Ok(())

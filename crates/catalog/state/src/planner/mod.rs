@@ -3,6 +3,7 @@
 //! Only the resulting [`MapChange`] enters the log, so a release may change any rule or limit here
 //! without making replicas diverge.
 
+mod adoption;
 mod capacity;
 mod consequences;
 mod health;
@@ -14,10 +15,12 @@ pub use health::ClusterHealth;
 use crate::error::{RequestResult, StateError, ensure_valid, extract_outcome};
 use crate::log_command::{InternalCommand, MapChange};
 use crate::machine::{StateMachine, View};
+use crate::map_store::has_stored_version;
 use crate::placement::Placement;
 use crate::records::Header;
 use crate::validation::{require_node, validate_command};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
+use coravel_protocol::head::{PlacementMap, has_catalog_lease};
 use coravel_types::{
     CatalogHostId, ClusterMap, CommitIndex, FeatureLevel, Identity, SignedRevocation,
 };
@@ -69,6 +72,24 @@ impl StateMachine {
         self.plan_change(|draft| Ok(draft.replace_catalog_host(old, new, address, health)?))
     }
 
+    /// Decides the adoption of `placement`, which the highest head names. The catalog's history
+    /// lacks that head.
+    pub fn plan_adoption(&self, placement: &PlacementMap) -> Result<PlanOutcome, StateError> {
+        let view = self.get_view();
+        // The current map then also has the later releases and approvals, which no head names.
+        if has_stored_version(&view.tables, &placement.map)? {
+            return Ok(Ok(None));
+        }
+        let mut draft = Draft::new(&view);
+        let epoch = draft.get_placement().epoch;
+        let map = adoption::merge_maps(&view.state.map, &placement.map, epoch);
+        Ok(map.map(|map| {
+            draft.map = map;
+            draft.header.allow_shared_hosts = placement.allow_shared_hosts;
+            draft.into_change().map(InternalCommand::AdoptMap)
+        }))
+    }
+
     fn plan_change(
         &self,
         edit: impl FnOnce(&mut Draft) -> RequestResult<()>,
@@ -79,10 +100,17 @@ impl StateMachine {
     }
 }
 
+/// Returns whether a restore may have lost assignments, so that nodes store groups of which the map
+/// does not know. A catalog with a lease adopts the nodes' placement map instead.
+pub(crate) fn may_lack_assignments(view: &View) -> bool {
+    view.state.header.incarnation_started_at > CommitIndex(1)
+        && !has_catalog_lease(view.state.map.membership.feature_level)
+}
+
 /// Returns whether nodes may store groups from before a restore, and list them in the map.
 pub(crate) fn tracks_unassigned_groups(view: &View) -> bool {
     view.state.map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY
-        && view.state.header.incarnation_started_at > CommitIndex(1)
+        && may_lack_assignments(view)
 }
 
 /// A copy of the map under edit. After a refusal it may be half edited, and must be discarded.
@@ -107,12 +135,16 @@ impl<'a> Draft<'a> {
     }
 
     pub fn into_command(self) -> Option<InternalCommand> {
+        self.into_change().map(InternalCommand::ChangeMap)
+    }
+
+    fn into_change(self) -> Option<Box<MapChange>> {
         let base = &*self.view.state.map;
         (self.map != *base).then(|| {
-            InternalCommand::ChangeMap(Box::new(MapChange {
+            Box::new(MapChange {
                 delta: base.compute_delta(&self.map),
                 allow_shared_hosts: self.header.allow_shared_hosts,
-            }))
+            })
         })
     }
 

@@ -1,6 +1,7 @@
 //! Tests of the state machine and the monitor through their public interface.
 
 mod access;
+mod adoption;
 mod affected_objects;
 mod dates;
 mod fixture;
