@@ -18,3 +18,18 @@ another promise forbids.
 In the first, the catalog is down and nobody is revoked. In the second, the catalog and the administrator cannot reach the node, and the gateway is revoked.
 The revoked gateway can send the same messages as in the first run, since it needs nothing from the catalog there. So the node acts the same
 in both: any timeout, lease or token that ends the second download ends the first. Passing revocations between nodes helps only where one of them is reachable, which this case excludes.
+
+**A bound on the rest.** The argument above excludes an immediate refusal, not a late one, and no promise covers a download in a long catalog outage: a new read needs a lookup.
+
+| Option | Result |
+|---|---|
+| Refuse after 10 minutes without the map stream | If three operators lose only the catalog, every read fails, although P5 promises it and the gateway reaches both sides |
+| A token with an expiry time in each read | A signature check and a clock comparison on the read path; a wrong node clock refuses reads. A gateway whose key is revoked shares its successor's identity |
+| Ask other nodes | Fails for a node that only gateways reach |
+| **Gateways relay a signed list for the node's nonce** | Nothing on the read path but one monotonic time comparison per message. Any valid gateway also delivers the revocation itself, within 10 s |
+
+The age counts from the nonce's creation, so a delayed list gains nothing. It restarts with the process: a stored time would need a trusted wall clock.
+The rule waits for feature level 7, because older gateways relay nothing.
+
+**Tests.** `revocation_age` in the node's tests. `isolated_nodes_serve_revoked` demanded the impossible refusal within 10 s. It now sets `max_revocation_age` to 8 s, and checks both
+that a valid gateway still reads and that the revoked one's download ends.

@@ -27,6 +27,7 @@ FIXED_CASES = {
     "full_catalog_with_long_keys",
     "handover_limit",
     "incomplete_list_warning",
+    "isolated_nodes_serve_revoked",
     "isolated_target_with_wrong_bytes",
     "leader_clock_step",
     "mark_in_during_scrub",

@@ -3,6 +3,7 @@
 use crate::command::{CatalogPosition, Command, Refusal};
 use crate::history::BranchPosition;
 use crate::query::Query;
+use crate::revocation::RevocationNonce;
 use crate::status::{AffectedObjectCursor, ClusterHints, FaultReport};
 use crate::ticket::{Ticket, TicketScope};
 use coravel_types::{CatalogHostId, CatalogIncarnation, ClusterMap, MapDelta, MapVersion};
@@ -70,6 +71,10 @@ pub enum CatalogRequest {
     /// follow are the bytes of a connection to the leader. Releases before 0.6.0 refuse it.
     #[n(24)]
     OpenTunnel(#[n(0)] CatalogHostId),
+    /// Any replica; gateways only; linearizable; from `FeatureLevel::TICKETS_AND_LEASES`. Reply:
+    /// `SignedRevocationList`.
+    #[n(180)]
+    SignRevocationList(#[n(0)] RevocationNonce),
     /// Leader; gateways only; from feature level 7. Reply: `Result<TicketGrant, Refusal>`.
     #[n(130)]
     AcquireTicket(#[n(0)] TicketScope, #[n(1)] IncarnationFence),

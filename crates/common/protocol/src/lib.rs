@@ -10,6 +10,7 @@ pub mod history;
 pub mod node;
 pub mod process;
 pub mod query;
+pub mod revocation;
 pub mod roster;
 pub mod status;
 pub mod ticket;

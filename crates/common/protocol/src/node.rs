@@ -103,6 +103,10 @@ pub enum NodeRequest {
     /// refuse it. Reply, once the node applies the revocation: `()`.
     #[n(20)]
     Revoke(#[n(0)] Box<SignedRevocation>),
+    /// Gateways; from `FeatureLevel::TICKETS_AND_LEASES`. Reply: `RevocationChallenge`. The gateway
+    /// then sends a `SignedRevocationList`. Second reply, once the node applies it: `()`.
+    #[n(180)]
+    RelayRevocations,
     /// Every role; from `FeatureLevel::STRICT_RECOVERY`. Reply: `bool`, whether the node knows that
     /// a restore has superseded the incarnation.
     #[n(30)]

@@ -10,6 +10,7 @@ use coravel_protocol::command::{CatalogPosition, Command, Refusal};
 use coravel_protocol::head::LeaseStatus;
 use coravel_protocol::history::{BranchPosition, CommitHistory};
 use coravel_protocol::query::{GetPosition, TypedQuery};
+use coravel_protocol::revocation::{RevocationNonce, SignedRevocationList};
 use coravel_protocol::status::{
     AffectedObjectCursor, AffectedObjectPage, ClusterStatus, FaultReport,
 };
@@ -283,6 +284,14 @@ impl CatalogClient {
     pub async fn list_findings(&self) -> Result<Vec<(NodeId, SegmentId)>, CatalogError> {
         let request = CatalogRequest::ListFindings;
         Ok(self.send_idempotent(Route::Leader, &request).await?.0)
+    }
+
+    pub(crate) async fn fetch_revocation_list(
+        &self,
+        nonce: RevocationNonce,
+    ) -> Result<SignedRevocationList, CatalogError> {
+        let request = CatalogRequest::SignRevocationList(nonce);
+        Ok(self.send_idempotent(Route::Any, &request).await?.0)
     }
 
     /// Returns a stream to the leader on which the node sends `NodeReport`s.

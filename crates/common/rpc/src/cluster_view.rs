@@ -16,7 +16,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -125,6 +125,11 @@ impl ClusterView {
 
     pub fn get_hints(&self) -> Arc<ClusterHints> {
         self.0.hints.borrow().clone()
+    }
+
+    /// Returns when a replica last sent an update, or else when the view started.
+    pub fn get_last_update_time(&self) -> Instant {
+        self.0.watcher.get_last_update_time()
     }
 
     /// Returns a receiver for which the current map counts as seen.

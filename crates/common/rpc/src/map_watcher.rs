@@ -8,6 +8,7 @@ use coravel_types::{
     ClusterMap, DeltaMismatch, FeatureLevel, FeatureRange, Identity, MapDelta, MapVersion,
     UnsupportedLevel,
 };
+use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -37,6 +38,7 @@ pub(crate) struct MapWatcher {
     hints: watch::Sender<Arc<ClusterHints>>,
     level_error: OnceLock<UnsupportedLevel>,
     overdue_version: Notify,
+    last_update_time: Mutex<Instant>,
 }
 
 impl MapWatcher {
@@ -47,6 +49,7 @@ impl MapWatcher {
             hints: watch::Sender::default(),
             level_error: OnceLock::new(),
             overdue_version: Notify::new(),
+            last_update_time: Mutex::new(Instant::now()),
         }
     }
 
@@ -60,6 +63,10 @@ impl MapWatcher {
 
     pub fn get_level_error(&self) -> Option<UnsupportedLevel> {
         self.level_error.get().copied()
+    }
+
+    pub fn get_last_update_time(&self) -> Instant {
+        *self.last_update_time.lock()
     }
 
     /// Hedges the stream on another replica. The call is not stored: repeat it while waiting.
@@ -165,6 +172,7 @@ impl MapWatcher {
             }
             ClusterUpdate::Hints(hints) => drop(self.hints.send_replace(Arc::new(hints))),
         }
+        *self.last_update_time.lock() = Instant::now();
         Ok(())
     }
 

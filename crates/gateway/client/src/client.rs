@@ -197,6 +197,7 @@ impl Client {
             .run_until_cancelled_owned(auditor.run_audits(suspicions, decode_failures));
         executors.spawn(Priority::Background, audits);
         let nodes = NodeClient::new(state.monitor.get_view().clone());
+        state.monitor.spawn_task(nodes.clone().relay_revocations());
         let first_check = state.first_incarnation_check.clone();
         let confirmed_at = state.incarnation_confirmed_at.clone();
         state.monitor.spawn_task(async move {

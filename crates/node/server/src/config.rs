@@ -3,8 +3,8 @@
 use coravel_repair::RepairConfig;
 use coravel_store::StoreConfig;
 use coravel_types::HostAndPort;
-use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, IgnoredAny};
+use serde::{Deserialize, Deserializer, Serialize};
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::path::PathBuf;
@@ -44,6 +44,13 @@ pub struct NodeConfig {
     /// The read rate of the background scrub.
     #[serde(default = "get_default_scrub_rate")]
     pub scrub_bytes_per_second: NonZeroU64,
+    /// How long the node serves gateways without receiving the catalog's revocations.
+    #[serde(
+        default = "get_default_max_revocation_age",
+        serialize_with = "humantime_serde::serialize",
+        deserialize_with = "deserialize_max_revocation_age"
+    )]
+    pub max_revocation_age: Duration,
     #[serde(default)]
     pub repair: RepairConfig,
 }
@@ -65,6 +72,7 @@ impl NodeConfig {
             sweep_interval: get_default_sweep_interval(),
             scrub_interval: get_default_scrub_interval(),
             scrub_bytes_per_second: get_default_scrub_rate(),
+            max_revocation_age: get_default_max_revocation_age(),
             repair: RepairConfig::default(),
         }
     }
@@ -84,6 +92,22 @@ fn get_default_sweep_interval() -> Duration {
 
 fn get_default_scrub_interval() -> Duration {
     Duration::from_hours(7 * 24)
+}
+
+fn get_default_max_revocation_age() -> Duration {
+    Duration::from_mins(10)
+}
+
+fn deserialize_max_revocation_age<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Duration, D::Error> {
+    // A replica sends an update every second.
+    const MIN_AGE: Duration = Duration::from_secs(3);
+    let age = humantime_serde::deserialize(deserializer)?;
+    if age < MIN_AGE {
+        return Err(D::Error::custom(format!("expected at least {MIN_AGE:?}")));
+    }
+    Ok(age)
 }
 
 fn get_default_scrub_rate() -> NonZeroU64 {

@@ -8,6 +8,7 @@ use crate::moving_groups::MovingGroups;
 use crate::planner::Planner;
 use crate::reconciler::PendingRepair;
 use crate::release::ReleaseFence;
+use crate::requests::RevocationRelayTime;
 use crate::restore_checks::{RestoreChecks, check_commit_history};
 use crate::safety_record::SafetyRecord;
 use crate::uncommitted::UncommittedSegments;
@@ -48,6 +49,7 @@ pub struct NodeContext {
     pub restore_checks: RestoreChecks,
     /// Dead index entries that watermarks have passed. Each stays until its deletion has ended.
     pub pending_deletions: Mutex<VecDeque<SegmentId>>,
+    pub revocation_relay_time: RevocationRelayTime,
     pub release_fence: ReleaseFence,
     pub offered_group_count: AtomicU32,
     pub offered_bytes: Mutex<Vec<(GroupId, u64)>>,

@@ -13,6 +13,7 @@ mod lost_writes;
 mod map_changes;
 mod proposals;
 mod reads;
+mod revocation_list;
 mod status_metrics;
 mod tickets;
 mod tunnels;

@@ -2,6 +2,7 @@
 //!
 //! Identities come from certificates, and slots from grants that the Trust's root key signed.
 
+use super::revocation_age::check_revocation_age;
 use crate::context::NodeContext;
 use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_types::{
@@ -25,7 +26,12 @@ pub async fn authorize_request(
             | NodeRequest::FindProjections { .. },
             Identity::Admin,
         )
+        | (NodeRequest::RelayRevocations, Identity::Gateway(_))
         | (NodeRequest::GetForegroundLoad, Identity::Node(_)) => Ok(()),
+        _ if let Err(failure) = check_revocation_age(context, caller) => Err(failure),
+        (NodeRequest::RelayRevocations, _) => {
+            Err(deny_request(format!("{caller} is not a gateway")))
+        }
         (
             &NodeRequest::PutProjection {
                 header,

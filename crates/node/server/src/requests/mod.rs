@@ -3,6 +3,7 @@
 mod admission;
 mod authorization;
 mod presence;
+mod revocation_age;
 mod transfer;
 
 use crate::context::NodeContext;
@@ -18,6 +19,8 @@ use coravel_store::StoreError;
 use coravel_transport::{FairQuota, PermanentRevocations, QuotaPermit, Stream, TransportError};
 use coravel_types::{DiskHealth, Identity, SignedRevocation};
 use minicbor::Encode;
+pub use revocation_age::RevocationRelayTime;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{error::Elapsed, timeout};
@@ -28,6 +31,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_CHECKS: usize = 32;
 const MAX_CONCURRENT_SCRUBS: usize = 2;
+const MAX_CONCURRENT_RELAYS: usize = 32;
 /// Covers a projection of the default segment size, so that an upload does not wait for credit.
 const LARGE_UPLOAD_WINDOW: u32 = 5 << 20;
 /// Further concurrent uploads keep the transport's initial window, which bounds their memory.
@@ -71,6 +75,7 @@ pub struct RequestServer {
     large_windows: FairQuota,
     checks: FairQuota,
     scrubs: FairQuota,
+    relays: FairQuota,
     /// Tracks the transfers that a shutdown waits for, and is closed by it.
     transfers: TaskTracker,
 }
@@ -85,6 +90,7 @@ impl RequestServer {
             large_windows: FairQuota::new(MAX_LARGE_WINDOW_UPLOADS),
             checks: FairQuota::new(MAX_CONCURRENT_CHECKS),
             scrubs: FairQuota::new(MAX_CONCURRENT_SCRUBS),
+            relays: FairQuota::new(MAX_CONCURRENT_RELAYS),
             transfers: TaskTracker::new(),
             context,
         }
@@ -207,8 +213,12 @@ impl RequestServer {
             }
             NodeRequest::Scrub => self.serve_scrub(stream).await,
             NodeRequest::Revoke(signed) => {
-                Box::pin(apply_revocation(context, *signed)).await?;
+                Box::pin(apply_revocations(context, [*signed].into())).await?;
                 send_reply(stream, ()).await
+            }
+            NodeRequest::RelayRevocations => {
+                let _permit = acquire_permit(&self.relays, caller)?;
+                Box::pin(revocation_age::receive_revocation_list(context, stream)).await
             }
             NodeRequest::IsSuperseded(incarnation) => {
                 let superseded = context.view.get_endpoint().get_superseded_incarnations();
@@ -270,24 +280,25 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::FindProjections { .. } => "find_projections",
         NodeRequest::Scrub => "scrub",
         NodeRequest::Revoke(_) => "revoke",
+        NodeRequest::RelayRevocations => "relay_revocations",
         NodeRequest::IsSuperseded(_) => "is_superseded",
         NodeRequest::FindSlotGrant(_) => "find_slot_grant",
         NodeRequest::GetForegroundLoad => "get_foreground_load",
     }
 }
 
-async fn apply_revocation(
+async fn apply_revocations(
     context: &NodeContext,
-    signed: SignedRevocation,
+    signed: BTreeSet<SignedRevocation>,
 ) -> Result<(), NodeFailure> {
     let endpoint = context.view.get_endpoint();
-    (endpoint
-        .get_credentials()
-        .get_trust_anchor()
-        .verify_revocation(&signed))
-    .map_err(authorization::deny_request)?;
+    let credentials = endpoint.get_credentials();
+    for revocation in signed.difference(&endpoint.get_permanent_revocations().signed) {
+        let result = credentials.get_trust_anchor().verify_revocation(revocation);
+        result.map_err(authorization::deny_request)?;
+    }
     let revocations = PermanentRevocations {
-        signed: [signed].into(),
+        signed,
         ..PermanentRevocations::default()
     };
     endpoint.add_permanent_revocations(&revocations);

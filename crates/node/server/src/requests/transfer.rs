@@ -2,6 +2,7 @@
 
 use super::admission::TransferPermit;
 use super::authorization::deny_request;
+use super::revocation_age::check_revocation_age;
 use super::{IDLE_TIMEOUT, RequestError, report_unavailable, send_reply};
 use crate::context::NodeContext;
 use crate::settlement::wait_for_settled_assignment;
@@ -65,6 +66,7 @@ pub async fn send_projection(
     permit.set_caller_bound(true);
     send_reply(stream, reader.get_digests()).await?;
     while let Some(blocks) = next_blocks.take() {
+        check_revocation_age(context, stream.get_peer()).map_err(RequestError::Interrupted)?;
         if matches!(stream.get_peer(), Identity::Node(_)) {
             context
                 .chain

@@ -8,3 +8,4 @@ mod mock_catalog;
 mod reconciliation;
 mod requests;
 mod restored_map;
+mod revocation_age;
