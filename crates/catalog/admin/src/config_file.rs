@@ -142,9 +142,30 @@ fn resolve_path(path: &str, directory: &Path) -> Result<Value, &'static str> {
     Ok(directory.join(path).to_string_lossy().as_ref().into())
 }
 
+/// Refuses a number such as 1.500, whose point can be a decimal point or a thousands separator.
+fn check_decimal_point(text: &str) -> Result<(), &'static str> {
+    let mut numbers = text.split(|character: char| !character.is_ascii_digit() && character != '.');
+    let is_ambiguous = |(whole, fraction): (&str, &str)| {
+        (1..=3).contains(&whole.len()) && !whole.starts_with('0') && fraction.len() == 3
+    };
+    if numbers.any(|number| number.split_once('.').is_some_and(is_ambiguous)) {
+        return Err(
+            "the point can be a thousands separator; remove it, or write a fraction \
+                    with more or fewer than three digits",
+        );
+    }
+    Ok(())
+}
+
 /// Parses a byte count with an optional unit. The result is below 2^63.
 pub fn parse_size(text: &str) -> Result<u64, &'static str> {
-    match text.trim().parse::<ByteSize>() {
+    let text = text.trim();
+    check_decimal_point(text)?;
+    let unit = text.trim_start_matches(|character: char| !character.is_alphabetic());
+    if text.contains('.') && ["", "b", "B"].contains(&unit) {
+        return Err("expected a size in whole bytes, without a point");
+    }
+    match text.parse::<ByteSize>() {
         Ok(size) if i64::try_from(size.as_u64()).is_ok() => Ok(size.as_u64()),
         Ok(_) => Err("expected a size below 8 EiB"),
         Err(_) => Err(r#"expected a size such as 4096, "512MiB" or "1.5TB""#),
@@ -228,6 +249,22 @@ mod tests {
             let expected = format!("node.capacity_bytes = {value:?}: expected a size");
             assert!(message.contains(&expected), "{message}");
         }
+    }
+
+    #[test]
+    fn point_that_can_be_a_thousands_separator_is_refused() {
+        for value in ["500.000", "500.000 MB", "1.500TB"] {
+            let message = parse_size(value).unwrap_err();
+            assert!(
+                message.contains("thousands separator"),
+                "{value}: {message}"
+            );
+        }
+        for value in ["1.5", "4096.5 B", "1.000.000", "1.000.000 kB"] {
+            parse_size(value).unwrap_err();
+        }
+        assert_eq!(parse_size("0.125GB"), Ok(125_000_000));
+        assert_eq!(parse_size("1.1250GB"), Ok(1_125_000_000));
     }
 
     #[test]
