@@ -181,3 +181,10 @@ def test_self_copy_may_request_only_encryption(s3, bucket):
     s3.copy_object(**name, CopySource=name, ServerSideEncryption="AES256")
     response = s3.get_object(**name)
     assert (response["Body"].read(), response["Metadata"]) == (b"scan", {"modality": "CT"})
+
+
+@pytest.mark.parametrize("element", [{"Tags": []}, {"Bucket": {}}, {"Location": {}}])
+def test_empty_element_of_create_bucket_requests_no_feature(s3, bucket, element):
+    name = f"{bucket}-2"
+    s3.create_bucket(Bucket=name, CreateBucketConfiguration={"LocationConstraint": "eu-west-2"} | element)
+    assert name in [entry["Name"] for entry in s3.list_buckets()["Buckets"]]

@@ -10,9 +10,10 @@ const CHILD_NAMES: &[(&str, &[&str])] = &[
     ("AccessControlPolicy", &["AccessControlList", "Owner"]),
     ("CompleteMultipartUpload", &["Part"]),
     ("CORSConfiguration", &["CORSRule"]),
-    ("CreateBucketConfiguration", &["Bucket", "Location", "LocationConstraint"]),
+    ("CreateBucketConfiguration", &["Bucket", "Location", "LocationConstraint", "Tags"]),
     ("Delete", &["Object", "Quiet"]),
     ("Tagging", &["TagSet"]),
+    ("Tags", &[]),
     ("TagSet", &["Tag"]),
 ];
 const MAX_ELEMENT_DEPTH: usize = 16;
@@ -45,13 +46,6 @@ pub(super) fn prepare_request_document(document: &[u8]) -> S3Result<Vec<u8>> {
             "CDATA sections are not supported; use character references"
         ));
     }
-    // s3s skips this element of CreateBucket.
-    if document.array_windows().any(|bytes| bytes == b"<Tags") {
-        return Err(s3_error!(
-            NotImplemented,
-            "tags of a bucket are not supported"
-        ));
-    }
     let mut output = Vec::with_capacity(document.len());
     for piece in document.split_inclusive(|&byte| byte == b';') {
         let start = piece.iter().rposition(|&byte| byte == b'&').unwrap_or(0);
@@ -67,8 +61,14 @@ pub(super) fn prepare_request_document(document: &[u8]) -> S3Result<Vec<u8>> {
     // s3s compares the size with Content-Length.
     output.resize(document.len(), b' ');
     let mut path = Vec::new();
-    check_element_names(&mut Deserializer::new(&output), &mut path)
-        .map_err(|error| s3_error!(MalformedXML, "{error} at {:?}", path.join("/")))?;
+    check_element_names(&mut Deserializer::new(&output), &mut path).map_err(|error| match path
+        .join("/")
+    {
+        path if path == "CreateBucketConfiguration/Tags/Tag" => {
+            s3_error!(NotImplemented, "tags of a bucket are not supported")
+        }
+        path => s3_error!(MalformedXML, "{error} at {path:?}"),
+    })?;
     Ok(output)
 }
 

@@ -20,7 +20,9 @@ pub(super) async fn create_bucket(
 ) -> Reply<CreateBucketOutput> {
     let input = request.input;
     let configuration = input.create_bucket_configuration.unwrap_or_default();
-    if configuration.bucket.is_some() || configuration.location.is_some() {
+    if configuration.bucket.unwrap_or_default() != BucketInfo::default()
+        || configuration.location.unwrap_or_default() != LocationInfo::default()
+    {
         return Err(s3_error!(
             NotImplemented,
             "directory buckets are not supported"
