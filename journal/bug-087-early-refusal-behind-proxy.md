@@ -18,3 +18,8 @@ that version. `InterimStream` now replaces the first eight bytes with `HTTP/1.1`
 other proxy was run.
 
 **Cost:** a client that cannot read a body without a length gets the status but not the error's XML.
+
+**That cost, removed.** The AWS Common Runtime is such a client (`crt_client_loses_refusal_body`). It does not wait for `100 Continue`, and only a client that
+withholds its body can desynchronize a proxy. So the length is now omitted only if no byte has followed the header, in hyper's input or in the socket.
+Polling the body would have told the same, but makes hyper send `100 Continue`. Choosing by `User-Agent` would miss programs that set their own.
+Test: `test_refusal_has_a_length_if_the_client_does_not_wait_for_100_continue`.

@@ -61,3 +61,14 @@ def test_refusal_before_100_continue_ends_with_the_connection(each_cluster, head
     with expect_error("PreconditionFailed"):
         s3.put_object(Bucket=bucket, Key="k", Body=b"refused", IfMatch='"outdated"')
     check_object(s3, bucket, "k", b"original")
+
+
+@pytest.mark.parametrize("size", [4, 60_000_000])
+def test_refusal_has_a_length_if_the_client_does_not_wait_for_100_continue(each_cluster, size):
+    """The AWS Common Runtime sends its body at once, and reads a response without a length as empty."""
+    raw, bucket = RawClient(each_cluster), each_cluster.create_bucket()
+    with raw.open_connection() as connection:
+        connection.sendall(encode_put(raw, f"/{bucket}/k", size, {"x-amz-unknown": "1"}) + b"scan")
+        response = read_response(connection)
+    assert response.outcome == (501, "NotImplemented")
+    assert int(response.headers["content-length"]) > 0

@@ -84,10 +84,14 @@ struct HttpRequester {
 
 impl HttpRequester {
     #[allow(unsafe_code)]
-    fn record_response(&self) {
+    fn has_unread_data(&self) -> bool {
         // SAFETY: only the connection's service calls this, which ends before the socket closes.
         let socket = unsafe { BorrowedFd::borrow_raw(self.descriptor) };
-        let has_unread_data = inspect_unread_data((&socket).into()).is_some();
+        inspect_unread_data((&socket).into()).is_some()
+    }
+
+    fn record_response(&self) {
+        let has_unread_data = self.has_unread_data();
         self.arrival.lock().record_response(has_unread_data);
     }
 }
@@ -303,7 +307,12 @@ impl HttpServer {
                     .headers_mut()
                     .insert(CONNECTION, HeaderValue::from_static("close"));
             }
-            if response.body().is_close_delimited {
+            // Only a client that withholds its body needs a response without a length.
+            let is_close_delimited = response.body().is_close_delimited
+                && interim_response.is_input_at_header_end()
+                && !requester.has_unread_data();
+            response.body_mut().is_close_delimited = is_close_delimited;
+            if is_close_delimited {
                 interim_response.start_close_delimited(&mut response).await;
             }
             response.body_mut().activity = Some(activity);

@@ -5,7 +5,8 @@
 //!
 //! The other is a refusal without a length. A client that is refused before `100 Continue` omits the
 //! body, so a proxy would take its next request for that body. A proxy drops `Connection: close`,
-//! but must close the client's connection after a response that has no length.
+//! but must close the client's connection after a response that has no length. The AWS Common
+//! Runtime reads no such response's body. It sends its own without waiting, and so gets a length.
 
 use hyper::body::Body;
 use hyper::header::EXPECT;
@@ -34,6 +35,8 @@ pub(super) struct InterimResponse {
     completion: Notify,
     /// Replaces the next bytes that hyper writes.
     replacement_bytes: Mutex<&'static [u8]>,
+    /// The last bytes that hyper has read.
+    input_suffix: Mutex<[u8; 3]>,
 }
 
 impl InterimResponse {
@@ -41,6 +44,18 @@ impl InterimResponse {
     pub async fn send_omitted_continue(&self, request: &Request<impl Body>) {
         if request.body().is_end_stream() && expects_continue(request) {
             self.send_bytes(CONTINUE_RESPONSE).await;
+        }
+    }
+
+    /// Returns whether hyper may have read a request's header and nothing after it.
+    pub fn is_input_at_header_end(&self) -> bool {
+        matches!(&*self.input_suffix.lock(), b"\n\r\n" | [_, b'\n', b'\n'])
+    }
+
+    fn record_input(&self, bytes: &[u8]) {
+        let mut suffix = self.input_suffix.lock();
+        for &byte in &bytes[bytes.len().saturating_sub(suffix.len())..] {
+            *suffix = [suffix[1], suffix[2], byte];
         }
     }
 
@@ -72,7 +87,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for InterimStream<'_, S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let start = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        self.response.record_input(&buffer.filled()[start..]);
+        Poll::Ready(Ok(()))
     }
 }
 
