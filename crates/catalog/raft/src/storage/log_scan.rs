@@ -1,9 +1,10 @@
 //! Indexes the files of a log directory, and distinguishes an interrupted append from damage.
 
+use super::chain::LogRecord;
 use super::log_end::{StoredEnd, get_marker_path, is_media_error, read_marker};
 use super::record::{HEADER_SIZE, RecordPosition, check_magic_version, split_record};
 use crate::error::{PathContext, ReplicaError};
-use crate::types::{Entry, decode_value};
+use crate::types::decode_value;
 use rustix::io::Errno;
 use std::collections::VecDeque;
 use std::io::Read;
@@ -141,51 +142,69 @@ pub struct LogScan {
 }
 
 impl LogScan {
-    /// Adds the intact records that follow the last damage in each file. Another archive may supply
-    /// the entries in between.
+    /// Adds intact records that follow the first damage in each file. Another archive may supply the
+    /// entries in between.
     pub fn index_records_after_damage(&mut self) {
         for file in std::mem::take(&mut self.files) {
             let damage = self.damage.iter().find(|it| it.path == file.path);
-            let run = damage.and_then(|it| find_last_run(&file, it));
+            let runs = damage.and_then(|it| find_runs(&file, it));
             self.files.push_back(file);
-            self.files.extend(run);
+            self.files.extend(runs.into_iter().flatten());
         }
     }
 }
 
-/// Returns the consecutive records that end both at the end of `file` and at that of its `damage`.
+/// Returns the runs of consecutive records within the lost entries of `damage`, in index order.
 ///
-/// Without a salt, a checksum does not bind a record to its file. So any other run may be a part of
-/// another log that a lost or misdirected write has left.
-fn find_last_run(file: &LogFile, damage: &LogDamage) -> Option<LogFile> {
+/// A run may be a part of another log that a lost or misdirected write has left. The caller can
+/// tell that from a hash chain. Without one, a run must end both at the end of `file` and at that
+/// of its `damage`.
+fn find_runs(file: &LogFile, damage: &LogDamage) -> Option<Vec<LogFile>> {
     let end_index = damage.lost_entries.end_index?;
     let (range_offset, bytes) = read_readable_suffix(&file.path, file.get_size())?;
     let get_offset = |remainder: &[u8]| range_offset + (bytes.len() - remainder.len()) as u64;
     let get_position = |remainder: &[u8]| file.get_position(get_offset(remainder));
-    let (mut run, mut remainder) = (None::<LogFile>, &bytes[..]);
+    let (mut runs, mut remainder) = (Vec::<(LogFile, bool)>::new(), &bytes[..]);
     while damage.reason == FOREIGN_RECORD_REASON
         && let Some((_, following)) = split_record(remainder, get_position(remainder))
     {
         remainder = following;
     }
     while !remainder.is_empty() {
-        let record =
-            split_record(remainder, get_position(remainder)).and_then(|(payload, following)| {
-                Some((decode_value::<Entry>(payload).ok()?.log_id.index, following))
-            });
-        let Some((index, following)) = record.filter(|it| it.0 > file.get_next_index()) else {
-            (run, remainder) = (None, &remainder[1..]);
+        let offset = get_offset(remainder);
+        let record = split_record(remainder, get_position(remainder))
+            .and_then(|(payload, following)| {
+                Some((decode_value::<LogRecord>(payload).ok()?, following))
+            })
+            .filter(|(record, _)| record.entry.log_id.index > file.get_next_index());
+        let Some((record, following)) = record else {
+            remainder = &remainder[1..];
             continue;
         };
-        run.take_if(|it| it.get_next_index() != index);
-        let run = run.get_or_insert_with(|| LogFile {
-            offsets: vec![get_offset(remainder)],
-            ..LogFile::new(file.path.clone(), index, file.salt)
-        });
+        let index = record.entry.log_id.index;
+        let (mut run, is_chained) = runs
+            .pop_if(|(run, _)| (run.get_next_index(), run.get_size()) == (index, offset))
+            .unwrap_or_else(|| {
+                let run = LogFile {
+                    offsets: vec![offset],
+                    ..LogFile::new(file.path.clone(), index, file.salt)
+                };
+                (run, record.previous_hash.is_some())
+            });
         run.offsets.push(get_offset(following));
+        runs.push((run, is_chained));
         remainder = following;
     }
-    run.filter(|it| it.get_next_index() == end_index)
+    let mut selected = Vec::<LogFile>::new();
+    for (run, is_chained) in runs.into_iter().rev() {
+        let max_index = selected.last().map_or(end_index, |later| later.first_index);
+        let is_last = (run.get_next_index(), run.get_size()) == (end_index, get_offset(&[]));
+        if is_last || (is_chained && run.get_next_index() <= max_index) {
+            selected.push(run);
+        }
+    }
+    selected.reverse();
+    Some(selected)
 }
 
 /// Returns the offset and the bytes that follow both `min_offset` and the last unreadable block.

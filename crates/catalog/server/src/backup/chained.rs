@@ -17,6 +17,7 @@ struct ScannedGeneration {
     runs: Vec<Run>,
     /// Whether the log has no damage, and all of its records are linked.
     is_log_intact: bool,
+    is_diverged: bool,
 }
 
 impl ScannedGeneration {
@@ -34,6 +35,8 @@ impl ScannedGeneration {
         let is_log_intact = log.end.damage.is_empty();
         (log.end.damage).extend(start.err().map(|error| error.to_string()));
         Self {
+            // An unreadable directory is reported through its snapshot.
+            is_diverged: generation.is_diverged().unwrap_or(false),
             generation,
             log,
             snapshot: position.map(Run::from_position),
@@ -103,6 +106,16 @@ pub fn link_generations(
     loop {
         let candidates = list_candidates(&generations)?;
         let selected = select_candidates(&candidates);
+        let (restarted, others): (Vec<_>, Vec<_>) = (generations.iter())
+            .partition(|scanned| is_hidden_rollback(scanned, &selected, &candidates, &generations));
+        if !restarted.is_empty() {
+            let mut histories = Vec::new();
+            for part in [others, restarted] {
+                let part = Vec::from_iter(part.iter().map(|scanned| scanned.generation.clone()));
+                histories.extend(link_generations(&part)?);
+            }
+            return Ok(histories);
+        }
         let mut unverified = Vec::from_iter(selected.iter().map(|it| it.generation_indexes[0]));
         unverified.retain(|&index| !generations[index].is_snapshot_verified);
         let histories = Vec::from_iter(
@@ -179,6 +192,37 @@ fn select_candidates<'a, 'b>(candidates: &'a [Candidate<'b>]) -> Vec<&'a Candida
         selected.push(longest);
     }
     selected
+}
+
+/// Returns whether `scanned` started after a rollback, and has no commit yet that the lost history
+/// lacks. Only the files `diverged` in its host's earlier generations then show the rollback.
+fn is_hidden_rollback(
+    scanned: &ScannedGeneration,
+    selected: &[&Candidate],
+    candidates: &[Candidate],
+    generations: &[ScannedGeneration],
+) -> bool {
+    let generation = &scanned.generation;
+    let lost = (generations.iter())
+        .filter(|other| other.is_diverged && other.generation.is_in_archive_of(generation))
+        .max_by_key(|other| other.generation.created_unix_ms)
+        .filter(|lost| lost.generation.created_unix_ms < generation.created_unix_ms);
+    let includes_end = |longer: &Candidate, scanned: &ScannedGeneration| {
+        scanned.get_last_position().is_some_and(|position| {
+            candidates.iter().any(|candidate| {
+                candidate.path.contains_position(position)
+                    && candidate.history.is_prefix_of(&longer.history)
+            })
+        })
+    };
+    let histories = Vec::from_iter(
+        selected
+            .iter()
+            .filter(|longer| includes_end(longer, scanned)),
+    );
+    lost.is_some_and(|lost| {
+        !histories.is_empty() && histories.iter().all(|longer| includes_end(longer, lost))
+    })
 }
 
 /// Every generation that belongs to no other history bounds the end of `candidate`, so that unlinked

@@ -148,3 +148,49 @@ async fn finalization_starts_a_generation_that_the_previous_one_can_replace() {
         assert_eq!(replaced.damage.len(), 1);
     }
 }
+
+#[tokio::test]
+async fn archives_that_each_have_every_second_record_are_combined() {
+    let (mut cluster, _, generation) = start_with_generation().await;
+    cluster.crash_hosts(&HOSTS).await;
+    let expected = restore_paths(&cluster, &[&generation], false).unwrap();
+    assert!(expected.replayed_entry_count >= 4);
+    let copies = [0, 1].map(|parity| {
+        let copy = cluster.get_path(&format!("copy{parity}"));
+        copy_directory(&generation, &copy);
+        let path = list_paths(&copy.join("log")).pop().unwrap();
+        let mut bytes = fs::read(&path).unwrap();
+        let (mut offset, mut record_index) = (b"CVRLOG03".len(), 0);
+        while let Some(size) = bytes[offset..].first_chunk() {
+            offset += 8 + u32::from_le_bytes(*size) as usize;
+            bytes[offset - 1] ^= u8::from(record_index % 2 == parity);
+            record_index += 1;
+        }
+        fs::write(path, bytes).unwrap();
+        copy
+    });
+    restore_paths(&cluster, &[&copies[1]], false).unwrap_err();
+    let summary = restore_paths(&cluster, &[&copies[0], &copies[1]], false).unwrap();
+    assert_eq!(summary.restored_position, expected.restored_position);
+}
+
+#[tokio::test]
+async fn rollback_is_reported_before_the_archive_has_a_later_commit() {
+    let (mut cluster, archive, lost) = start_with_generation().await;
+    cluster.crash_hosts(&HOSTS).await;
+    let restarted = archive.join(format!("1{}", lost.file_name().unwrap().display()));
+    copy_directory(&lost, &restarted);
+    write_log(&restarted, None, &read_records(&lost)[..1]);
+    restore_paths(&cluster, &[&archive], false).unwrap();
+    fs::write(lost.join("diverged"), "").unwrap();
+    let error = restore_paths(&cluster, &[&archive], false).unwrap_err();
+    assert!(
+        matches!(error, ReplicaError::OmittedCommits { .. }),
+        "{error}"
+    );
+    let summary = restore_paths(&cluster, &[&archive], true).unwrap();
+    assert_eq!(
+        (summary.replayed_entry_count, summary.omissions.len()),
+        (1, 1)
+    );
+}
