@@ -39,6 +39,19 @@ tests:
           - {labels: '{alertname="CoravelClusterNotReadable"}', value: 1}
           - {labels: '{alertname="CoravelRedundancyLagging"}', value: 1}
 
+  - name: unverified segments raise only their own alert, after 10 minutes
+    interval: 1m
+    input_series:
+      - {series: 'coravel_cluster_readable{instance="a"}', values: 0x15}
+      - {series: 'coravel_cluster_unreadable_segments{instance="a"}', values: 0x15}
+      - {series: 'coravel_cluster_unverified_segments{instance="a"}', values: 7x15}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="CoravelSegmentsUnverified"}', value: 1}
+
   - name: one of two nodes has seen a catalog that lost commits
     interval: 1m
     input_series:

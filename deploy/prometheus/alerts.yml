@@ -102,7 +102,7 @@ groups:
           summary: "Fewer than five operators accept writes."
           runbook: runbook.md#operator
       - alert: CoravelClusterNotReadable
-        expr: max(coravel_cluster_readable) == 0
+        expr: max(coravel_cluster_readable) == 0 unless max(coravel_cluster_unreadable_segments) == 0
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -168,6 +168,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} segments lack four usable projections."
+          runbook: runbook.md#unrecoverable-objects
+      - alert: CoravelSegmentsUnverified
+        expr: max(coravel_cluster_unverified_segments) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} segments are not verified to be readable."
           runbook: runbook.md#unrecoverable-objects
       - alert: CoravelOperatorFailsAudit
         expr: max by (operator) (coravel_cluster_operator_audit_failures) > 0

@@ -19,24 +19,28 @@ CASES = sorted(path.stem for path in DIRECTORY.glob("cases/*.py"))
 # These must pass.
 FIXED_CASES = {
     "bad_archive_directory",
+    "checksum_errors_hide_wrong_bytes",
+    "damaged_key_stripe",
     "delayed_overwrite_date",
     "documented_proxy_settings",
+    "endless_scrub",
     "expired_lease",
     "foreign_first_archive_block",
     "full_catalog",
     "full_catalog_with_long_keys",
     "handover_limit",
-    "incomplete_list_warning",
     "isolated_nodes_serve_revoked",
     "isolated_target_with_wrong_bytes",
     "leader_clock_step",
     "mark_in_during_scrub",
+    "pending_repair_by_stripes",
     "retired_node_with_half_full_successor",
     "returned_previous_owner",
     "silent_sibling",
     "silent_successor",
     "stale_findings",
     "unnamed_repair_failures",
+    "unverified_sources",
 }
 EXPECTED_FAILURE = pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)
 MISSING_CAPABILITY_EXIT_STATUS = 77

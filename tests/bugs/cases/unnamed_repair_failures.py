@@ -7,7 +7,7 @@ from harness import log_message, run_case, wait_until
 from restore_support import IS_CONTROL, RestoreCluster, check_precondition
 from wrong_bytes_support import list_unrecoverable_objects, provoke_repair_failures
 
-# More than the 16 failed repairs and the 128 missing segments that a node's report names.
+# More than the 16 failed repairs and the 128 missing segments that a report of release 0.6.0 names.
 OBJECT_COUNT = 10 if IS_CONTROL else 150
 
 
@@ -18,7 +18,7 @@ def find_bug():
         listed_count, warnings = list_unrecoverable_objects(cluster)
         log_message(f"{OBJECT_COUNT=} {listed_count=} {elapsed_s=} {warnings=}")
         check_precondition(len(cluster.list_failed_reads(objects)) == OBJECT_COUNT, "a GET succeeded")
-        return listed_count < OBJECT_COUNT
+        return listed_count < OBJECT_COUNT or "may be incomplete" in warnings
 
 
 run_case(find_bug)

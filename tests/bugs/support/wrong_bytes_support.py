@@ -1,18 +1,20 @@
 """Helpers of the scripts in which nodes store wrong bytes with valid checksums."""
 
+import http.client
 import random
 import re
 import shutil
 import struct
 import subprocess
 
-from harness import wait_until
-from known_support import list_extents
+from harness import MIB, log_message, wait_until
+from known_support import create_cluster, generate_body, list_extents, put_objects, require_redundancy
 from restore_support import check_precondition
 
 EMPTIED_NODE = "op0-node0"
 # Adding the generator polynomial of CRC64-NVME leaves a block's checksum unchanged.
 POLYNOMIAL = (0x9A6C9329AC4BC9B5 << 1 | 1).to_bytes(9, "little")
+CHECKSUM_ERROR = b"123456789"
 
 
 def corrupt_blocks(path):
@@ -48,11 +50,12 @@ def provoke_repair_failures(cluster, object_count):
     return objects
 
 
-def list_unrecoverable_objects(cluster):
+def list_unrecoverable_objects(cluster, includes_unverified=True):
     """Return the number of objects that `status --unrecoverable` lists, and its standard error."""
     command = [cluster.binary, "status", "--unrecoverable", "--config", cluster.description["admin_config"]]
     result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=True)
-    return result.stdout.count("s3://"), result.stderr
+    lines = [line for line in result.stdout.splitlines() if includes_unverified or not line.endswith("(unverified)")]
+    return len(lines), result.stderr
 
 
 def corrupt_stripes(cluster, name, stripes, position, pattern=POLYNOMIAL):
@@ -71,3 +74,27 @@ def corrupt_stripes(cluster, name, stripes, position, pattern=POLYNOMIAL):
                     file.write(
                         bytes(old ^ mask for old, mask in zip(content[offset : offset + 9], pattern, strict=False))
                     )
+
+
+def is_object_readable(cluster, key, size):
+    try:
+        return cluster.create_client().send_request("GET", f"/scans/{key}")[1] == generate_body(key, size)
+    except (OSError, http.client.HTTPException):
+        return False
+
+
+def omits_unreadable_objects(name, corrupt_projections):
+    """Return whether the status misses an object that `corrupt_projections` makes unreadable, before any repair."""
+    keys, size = [f"study{index}" for index in range(4)], 4 * MIB
+    with create_cluster(name, settings={"node.repair.max_helper_bytes_per_second": 10_000}) as cluster:
+        check_precondition(len(put_objects(cluster, keys, size, 2)) == len(keys), "a PUT failed")
+        require_redundancy(cluster)
+        corrupt_projections(cluster)
+        cluster.run_admin_command("scrub", "start")
+        elapsed_s = wait_until(lambda: cluster.get_status()["repair"]["pending_count"] == 3 * len(keys), 60)
+        check_precondition(elapsed_s is not None, "the scrub has not found the damage after 60 s")
+        listed_count, _ = list_unrecoverable_objects(cluster)
+        is_readable = cluster.get_status()["readable"]
+        log_message(f"{listed_count=} {is_readable=}")
+        check_precondition(not any(is_object_readable(cluster, key, size) for key in keys), "a GET succeeded")
+        return is_readable or listed_count < len(keys)

@@ -3,7 +3,6 @@
 //! The command line and development clusters both deploy through this crate.
 
 mod administrator;
-mod affected_objects;
 mod config;
 mod config_file;
 mod error;
@@ -13,7 +12,6 @@ mod records;
 mod trust;
 
 pub use administrator::{Administrator, choose_group_count};
-pub use affected_objects::confirm_affected_objects;
 pub use config::{AdminConfig, CatalogAddresses, Role, RuntimeConfig, ServiceConfig};
 pub use config_file::{ConfigFile, parse_size};
 pub use error::DeploymentError;

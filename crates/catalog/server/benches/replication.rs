@@ -221,6 +221,7 @@ async fn simulate_node(node: NodeId, client: CatalogClient, map: Arc<ClusterMap>
             offered_group_count: 0,
             offered_bytes: Vec::new(),
             moving_groups: Vec::new(),
+            gaps: Some(Vec::new()),
             max_feature_level: Default::default(),
             seen_indexes: Vec::new(),
         };

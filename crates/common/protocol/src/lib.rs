@@ -5,6 +5,7 @@
 
 pub mod catalog;
 pub mod command;
+pub mod gaps;
 pub mod head;
 pub mod history;
 pub mod node;

@@ -115,7 +115,7 @@ pub enum NodeRequest {
     /// grant to the operator that any of the node's maps has had.
     #[n(31)]
     FindSlotGrant(#[n(0)] OperatorId),
-    /// Administrators, for the list of unrecoverable objects. Reply: `StoredProjections`.
+    /// Administrators of release 0.6.0, for the list of unrecoverable objects. Reply: `StoredProjections`.
     #[n(32)]
     FindProjections {
         #[n(0)]

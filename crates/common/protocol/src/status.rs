@@ -1,5 +1,6 @@
 //! Soft state: reports and summaries that never enter the Raft log.
 
+use crate::gaps::GroupGaps;
 use crate::process::ProcessSummary;
 use crate::query::IndexCursor;
 use coravel_types::{
@@ -35,7 +36,6 @@ pub struct NodeReport {
     /// Some of the segments counted in `repair.unrecoverable_count`.
     #[n(7)]
     pub unrecoverable_segments: Vec<SegmentId>,
-    /// In every other group of `groups`, the node has listed nothing above its watermark.
     #[n(8)]
     pub incomplete_groups: Vec<IncompleteGroup>,
     /// Random for each start of the process. It reveals two processes with one identity.
@@ -61,9 +61,15 @@ pub struct NodeReport {
     /// The highest feature level that the node has seen in a map.
     #[cbor(n(15), default)]
     pub max_feature_level: FeatureLevel,
+    /// In every other group of `groups`, the node has listed nothing above its watermark. Release
+    /// 0.6.0 neither sends nor reads this field. It uses `unrecoverable_segments`,
+    /// `incomplete_groups`, `moving_groups` and `unattempted_segments`, which are empty from
+    /// `FeatureLevel::TICKETS_AND_LEASES`.
+    #[cbor(n(16), decode_with = "coravel_types::tagged::decode_strictly")]
+    pub gaps: Option<Vec<GroupGaps>>,
 }
 
-/// What a source of a slot that has previous owners holds of the live segments that it may have
+/// For release 0.6.0. What a source of a moving slot holds of the live segments that it may have
 /// acknowledged: those through `epoch` for a previous owner, and the later ones for the owner.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct MovingGroup {
@@ -83,7 +89,7 @@ pub struct MovingGroup {
     pub lost_range: Option<(CommitIndex, CommitIndex)>,
 }
 
-/// A group in which the node lacks, or may lack, a segment that it has listed or has yet to list.
+/// For release 0.6.0. A group in which the node lacks, or may lack, a segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct IncompleteGroup {
     #[n(0)]
@@ -94,44 +100,12 @@ pub struct IncompleteGroup {
     pub listed_through: Option<CommitIndex>,
     #[n(2)]
     pub missing_segments: Vec<SegmentId>,
-    /// Replaces the two fields above if the node knows its missing segments and does not name them.
-    #[n(3)]
-    #[serde(default)]
-    pub gap_summary: Option<GapSummary>,
+    // Field 3 is reserved.
     /// The highest commit index of a segment that the node's slot has acknowledged, and that the node
     /// has found missing since the group was last complete.
     #[n(4)]
     #[serde(default)]
     pub last_lost_at: Option<CommitIndex>,
-}
-
-/// The node holds every live segment of a group through `listed_through`, except `missing`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct GapSummary {
-    #[n(0)]
-    pub listed_through: CommitIndex,
-    #[n(1)]
-    pub missing: SegmentSetDigest,
-}
-
-/// Identifies a set of segments, whatever the order of their insertion.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct SegmentSetDigest {
-    #[n(0)]
-    pub count: u64,
-    /// The wrapping sum of XXH3-64 of each ID.
-    #[n(1)]
-    pub hash: u64,
-}
-
-impl SegmentSetDigest {
-    #[must_use]
-    pub fn add_segment(self, id: SegmentId) -> Self {
-        Self {
-            count: self.count.saturating_add(1),
-            hash: (self.hash).wrapping_add(twox_hash::XxHash3_64::oneshot(&id.to_bytes())),
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -163,7 +137,7 @@ pub struct RepairProgress {
     #[n(4)]
     pub bytes_per_second: u64,
     /// In a node's report, pending segments that do not have four usable helpers at present. In the
-    /// status, at least the live segments with fewer than four reachable projections.
+    /// status, at least `unreadable_segment_count`.
     #[n(5)]
     pub unrecoverable_count: u64,
 }
@@ -264,7 +238,7 @@ pub struct ClusterStatus {
     pub object_count: u64,
     #[n(8)]
     pub segment_count: u64,
-    /// True only if every live segment is known to have four reachable projections.
+    /// True only if no live segment is unreadable or unverified.
     #[n(9)]
     pub readable: bool,
     /// Element `n` counts the live segments that are known to have `n` reachable projections.
@@ -279,6 +253,14 @@ pub struct ClusterStatus {
     #[n(13)]
     #[serde(flatten)]
     pub processes: ProcessSummary,
+    /// Live segments that are known not to be readable from the nodes that are up.
+    #[cbor(n(14), default)]
+    #[serde(default)]
+    pub unreadable_segment_count: u64,
+    /// Live segments that are neither known to be readable nor known not to be.
+    #[cbor(n(15), default)]
+    #[serde(default)]
+    pub unverified_segment_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -354,34 +336,41 @@ pub struct AffectedObjectPage {
     /// `None` on the last page.
     #[n(1)]
     pub next_cursor: Option<AffectedObjectCursor>,
-    /// For each of `objects`, the segments whose confirmation would show that it is readable. Empty
-    /// for an object that is known not to be.
+    /// For each of `objects`, an unverified segment, or none if the object is known to be
+    /// unrecoverable.
     #[cbor(n(2), default)]
-    pub unconfirmed_segments: Vec<Vec<UnconfirmedSegment>>,
+    pub unverified_segments: Vec<Vec<UnverifiedSegment>>,
     /// The nodes whose `offered_group_count` is not 0. They may store what the owners lack.
     #[cbor(n(3), default)]
     pub offering_nodes: Vec<NodeId>,
-    /// The nodes whose `repair.unrecoverable_count` exceeds the length of `unrecoverable_segments`.
-    /// The pages omit an object whose damage only such an unnamed failure shows.
+    /// Only from release 0.6.0: nodes with failed repairs whose objects the pages may omit.
     #[cbor(n(4), default)]
     pub nodes_with_unnamed_failures: Vec<NodeId>,
 }
 
-/// A segment that may have four reachable projections, although the reports do not show them.
+/// A segment that may be readable. Its private fields make the command of release 0.6.0 list its
+/// object with a warning.
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
-pub struct UnconfirmedSegment {
+pub struct UnverifiedSegment {
     #[n(0)]
     pub id: SegmentId,
-    /// The slots in which it is known to be reachable.
     #[n(1)]
-    pub reachable_slots: SlotSet,
-    /// The nodes of other slots that are up, and may store it.
+    reachable_slots: SlotSet,
     #[n(2)]
-    pub sources: Vec<(NodeId, Slot)>,
-    /// A repair lacked helpers after one of them failed. A node may store wrong bytes without
-    /// knowing it, so `sources` cannot confirm that the segment is readable.
+    sources: Vec<(NodeId, Slot)>,
     #[cbor(n(3), default)]
-    pub has_source_failure: bool,
+    has_source_failure: bool,
+}
+
+impl UnverifiedSegment {
+    pub fn new(id: SegmentId) -> Self {
+        Self {
+            id,
+            reachable_slots: Slot::ALL.into_iter().collect(),
+            sources: Vec::new(),
+            has_source_failure: true,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

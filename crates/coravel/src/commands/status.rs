@@ -4,13 +4,13 @@ use super::admin::AdminArguments;
 use crate::terminal::{ProgressBar, format_bytes, print_diagnostic, print_line};
 use anyhow::Result;
 use clap::Args;
-use coravel_admin::{Administrator, confirm_affected_objects};
+use coravel_admin::Administrator;
 use coravel_protocol::process::{ProcessSummary, ReleaseStatus};
 use coravel_protocol::status::{
     AffectedObject, AffectedObjectCursor, CatalogStatus, ClusterStatus, NodeStatus, OperatorStatus,
 };
-use coravel_rpc::NodeClient;
 use coravel_types::{DiskHealth, NodeId, ROW_COUNT};
+use serde::Serialize;
 use std::collections::BTreeSet;
 use std::io::{self, IsTerminal, Write};
 use std::time::Duration;
@@ -32,7 +32,7 @@ pub struct StatusArguments {
     /// Also list every node
     #[arg(long)]
     nodes: bool,
-    /// Only list every object that has a segment with fewer than four reachable projections
+    /// Only list every object that is unrecoverable, or not verified to be readable
     #[arg(long, conflicts_with_all = ["watch", "nodes"])]
     unrecoverable: bool,
     #[command(flatten)]
@@ -79,41 +79,49 @@ impl StatusArguments {
         if self.nodes {
             sections.push(format_nodes(&status.nodes));
         }
-        if status.repair.unrecoverable_count > 0 {
+        if status.repair.unrecoverable_count > 0 || !status.readable {
             sections.push(format_unrecoverable(status));
         }
         Ok(sections.join("\n\n"))
     }
 }
 
+#[derive(Serialize)]
+struct ListedObject<'a> {
+    #[serde(flatten)]
+    object: &'a AffectedObject,
+    unverified: bool,
+}
+
 /// Holds one page in memory.
 async fn print_affected_objects(administrator: &Administrator, is_json: bool) -> Result<()> {
     let mut next_cursor = Some(AffectedObjectCursor::default());
-    let (client, mut unknown_count) = (NodeClient::new(administrator.open_view().await?), 0);
+    let mut unverified_count = 0;
     let mut offering_nodes = BTreeSet::new();
     let mut nodes_with_unnamed_failures = BTreeSet::<NodeId>::new();
     while let Some(cursor) = next_cursor {
         let page = (administrator.get_catalog().list_affected_objects(cursor)).await?;
         next_cursor = page.next_cursor;
         nodes_with_unnamed_failures.extend(&page.nodes_with_unnamed_failures);
-        let page_offering_nodes = page.offering_nodes.clone();
-        let (objects, count) = confirm_affected_objects(&client, page).await;
-        if !objects.is_empty() {
-            offering_nodes.extend(page_offering_nodes);
+        if !page.objects.is_empty() {
+            offering_nodes.extend(page.offering_nodes);
         }
-        unknown_count += count;
-        for object in &objects {
-            print_line(match is_json {
-                true => serde_json::to_string(object)?,
-                false => format_object(object),
+        for (index, object) in page.objects.iter().enumerate() {
+            let unverified = (page.unverified_segments.get(index)).is_some_and(|it| !it.is_empty());
+            unverified_count += usize::from(unverified);
+            print_line(match (is_json, unverified) {
+                (true, _) => serde_json::to_string(&ListedObject { object, unverified })?,
+                (false, true) => format!("{} (unverified)", format_object(object)),
+                (false, false) => format_object(object),
             })?;
         }
     }
-    if unknown_count > 0 {
+    if unverified_count > 0 {
         print_diagnostic(format_args!(
-            "warning: {unknown_count} of these objects may be readable, because a node did not \
-             answer or only a failed repair marks them: read each, and check it with \
-             `coravel object inspect`, before you delete it"
+            "warning: {unverified_count} of these objects may be readable, and are marked as \
+             unverified: a node has yet to list them, their repair is pending, or only a failed \
+             repair marks them. Read each, and check it with `coravel object inspect`, before you \
+             delete it"
         ));
     }
     if !offering_nodes.is_empty() {
@@ -152,14 +160,25 @@ fn format_summary(status: &ClusterStatus) -> String {
 }
 
 fn count_unreadable_segments(status: &ClusterStatus) -> u64 {
-    (status.segments_by_reachable_projections[..ROW_COUNT].iter()).sum()
+    match status.unreadable_segment_count + status.unverified_segment_count {
+        // A leader of release 0.6.0 sends neither count.
+        0 => (status.segments_by_reachable_projections[..ROW_COUNT].iter()).sum(),
+        _ => status.unreadable_segment_count,
+    }
 }
 
 fn format_reads(status: &ClusterStatus) -> String {
-    let count = count_unreadable_segments(status);
-    match status.readable {
-        true => "served".to_owned(),
-        false => format!("FAILING for {count} of {} segments", status.segment_count),
+    let total = status.segment_count;
+    match (
+        count_unreadable_segments(status),
+        status.unverified_segment_count,
+    ) {
+        (0, 0) => "served".to_owned(),
+        (0, unverified) => format!("UNVERIFIED for {unverified} of {total} segments"),
+        (count, 0) => format!("FAILING for {count} of {total} segments"),
+        (count, unverified) => {
+            format!("FAILING for {count} of {total} segments, and UNVERIFIED for {unverified}")
+        }
     }
 }
 
@@ -349,15 +368,22 @@ fn format_nodes(nodes: &[NodeStatus]) -> String {
 
 fn format_unrecoverable(status: &ClusterStatus) -> String {
     let count = status.repair.unrecoverable_count;
-    let mut text = match count > count_unreadable_segments(status) {
-        true => format!(
+    let mut text = if count == 0 {
+        format!(
+            "{} segments are not verified to be readable. \
+             `coravel status --unrecoverable` lists their objects.",
+            status.unverified_segment_count
+        )
+    } else if count > count_unreadable_segments(status) {
+        format!(
             "The repairs of {count} segments have fewer than four usable helpers. \
              `coravel status --unrecoverable` lists the objects that may be unreadable."
-        ),
-        false => format!(
+        )
+    } else {
+        format!(
             "{count} segments have fewer than four reachable projections. \
              `coravel status --unrecoverable` lists all of their objects."
-        ),
+        )
     };
     for object in &status.unrecoverable_objects {
         text += &format!("\n  {}", format_object(object));

@@ -4,7 +4,6 @@ use crate::NodeConfig;
 use crate::checkpoint::Checkpointer;
 use crate::error::MaintenanceError;
 use crate::metrics::NodeMetrics;
-use crate::moving_groups::MovingGroups;
 use crate::planner::Planner;
 use crate::reconciler::PendingRepair;
 use crate::release::ReleaseFence;
@@ -53,7 +52,6 @@ pub struct NodeContext {
     pub release_fence: ReleaseFence,
     pub offered_group_count: AtomicU32,
     pub offered_bytes: Mutex<Vec<(GroupId, u64)>>,
-    pub moving_groups: Mutex<MovingGroups>,
     /// Change it only through `update_planner`.
     pub planner: Mutex<Planner<PendingRepair>>,
     pub wakeups: Wakeups,
@@ -67,6 +65,7 @@ pub struct Wakeups {
     pub listing: Notify,
     pub verdicts: Notify,
     pub deferral: Notify,
+    pub verification: Notify,
     pub report: Notify,
     pub checkpoint: Notify,
     pub sweep: Notify,
@@ -83,6 +82,7 @@ impl NodeContext {
         for (is_set, wakeup) in [
             (signals.needs_listing, &self.wakeups.listing),
             (signals.needs_verdicts, &self.wakeups.verdicts),
+            (signals.needs_verification, &self.wakeups.verification),
             (signals.has_deferred, &self.wakeups.deferral),
             (signals.needs_report, &self.wakeups.report),
             (signals.needs_checkpoint, &self.wakeups.checkpoint),

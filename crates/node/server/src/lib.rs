@@ -2,7 +2,7 @@
 //!
 //! [`run_node`] serves requests (`requests`) and runs one task for each of these jobs:
 //! `registration`, `reconciler` (whose decisions are in `planner`), `checkpoint`, `reporter`, `heads`,
-//! `settlement`, `moving_groups`, `disk_monitor`, `collector`, `release`, `uncommitted` and `scrub`.
+//! `settlement`, `disk_monitor`, `collector`, `release`, `uncommitted` and `scrub`.
 //! `docs/node.md` describes them.
 
 mod checkpoint;
@@ -15,7 +15,6 @@ mod heads;
 mod metrics;
 mod migration;
 mod mount_check;
-mod moving_groups;
 mod planner;
 mod reconciler;
 mod registration;

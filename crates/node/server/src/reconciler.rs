@@ -3,10 +3,11 @@
 use crate::collector::queue_deletions;
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::error::MaintenanceError;
-use crate::planner::{Listing, ListingScope, Planner, RepairFailure};
+use crate::planner::{GroupRole, Listing, ListingScope, Planner, RepairFailure};
 use crate::scrub::reverify_unrecoverable_segments;
 use crate::settlement::wait_for_settled_assignment;
 use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::gaps::CopyState;
 use coravel_protocol::query::{
     GetVerdicts, GroupChanges, GroupPage, IndexEntry, ListGroupChanges, LiveSegment, Verdict,
 };
@@ -24,8 +25,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Follows a page whose segments had to be deferred.
-const DEFERRAL_DELAY: Duration = Duration::from_secs(1);
+/// Between the pages that only extend the record, which leaves the catalog's time to repairs.
+const LOOKAHEAD_DELAY: Duration = Duration::from_millis(50);
 /// Between passes over the deferred segments.
 const PASS_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(10));
 const VERDICT_INTERVAL: Duration = Duration::from_secs(1);
@@ -86,52 +87,106 @@ async fn follow_map(context: &NodeContext) -> StoreError {
 }
 
 fn apply_map(context: &NodeContext, map: &ClusterMap, slot: Option<Slot>) {
-    let epochs: BTreeMap<_, _> = (map.list_groups())
-        .filter_map(|(group, assignments)| Some((group, assignments[slot?.to_index()])))
-        .filter(|(_, assignment)| assignment.owner == context.id)
-        .map(|(group, assignment)| (group, assignment.epoch))
-        .collect();
+    let roles = map.list_groups().filter_map(|(group, assignments)| {
+        let (slot, assignment) = slot.map(|slot| (slot, assignments[slot.to_index()]))?;
+        let role = GroupRole {
+            epoch: assignment.epoch,
+            is_owner: assignment.owner == context.id,
+        };
+        let is_source = role.is_owner || map.get_previous_owners(group, slot).contains(&context.id);
+        is_source.then_some((group, role))
+    });
+    let roles = roles.collect();
     context.update_planner(|planner| {
         let saved = context.checkpointer.state.lock();
-        planner.apply_map(map.version, slot, &epochs, |group, epoch| {
+        planner.apply_map(map.version, slot, &roles, |group, epoch| {
             saved.get_watermark(map.version.incarnation, group, epoch)
         });
     });
 }
 
-/// Lists every group once per `POLL_INTERVAL`, and groups that are behind whenever there is
-/// capacity.
+/// Once per `POLL_INTERVAL`, lists every group and one page of failed gaps. In between, fills the
+/// window, and extends the records that are behind.
 async fn follow_index(context: &Arc<NodeContext>) -> Infallible {
-    let mut next_poll = Instant::now();
+    let [mut next_poll, mut next_retry, mut next_lookahead] = [Instant::now(); 3];
     let mut is_failing = false;
     loop {
-        if context.planner.lock().is_deferring() {
-            sleep(DEFERRAL_DELAY).await;
-        }
-        let is_poll_due = Instant::now() >= next_poll;
-        let scope = match is_poll_due {
-            true => ListingScope::AllGroups,
-            false => ListingScope::GroupsBehind,
-        };
-        let Some(listing) = context.update_planner(|planner| planner.plan_listing(scope)) else {
+        let now = Instant::now();
+        let has_capacity = context.planner.lock().has_capacity();
+        let may_look_ahead = has_capacity || now >= next_lookahead;
+        let scopes = [
+            (ListingScope::AllGroups, now >= next_poll),
+            (ListingScope::FailedGaps, now >= next_retry),
+            (ListingScope::DueGaps, true),
+            (ListingScope::GroupsBehind, may_look_ahead),
+        ];
+        let planned = context.update_planner(|planner| {
+            let mut scopes = scopes.into_iter().filter(|&(_, is_due)| is_due);
+            scopes.find_map(|(scope, _)| Some((scope, planner.plan_listing(scope)?)))
+        });
+        let Some((scope, listing)) = planned else {
             let wakeup = context.wakeups.listing.notified();
-            match is_poll_due {
-                true => wakeup.await,
-                false => drop(timeout_at(next_poll, wakeup).await),
+            if !may_look_ahead {
+                drop(timeout_at(next_lookahead, wakeup).await);
+            } else if now < next_poll {
+                drop(timeout_at(next_poll, wakeup).await);
+            } else {
+                wakeup.await;
             }
             continue;
         };
         match run_listing(context, &listing).await {
             Ok(()) => is_failing = false,
             Err(error) => {
+                context.update_planner(Planner::cancel_listing);
                 if !std::mem::replace(&mut is_failing, true) {
                     tracing::warn!(%error, "cannot reconcile; retrying");
                 }
                 sleep(RETRY_DELAY).await;
             }
         }
-        if is_poll_due {
-            next_poll = Instant::now() + POLL_INTERVAL;
+        match scope {
+            ListingScope::AllGroups => next_poll = Instant::now() + POLL_INTERVAL,
+            ListingScope::FailedGaps => next_retry = Instant::now() + POLL_INTERVAL,
+            ListingScope::GroupsBehind => next_lookahead = Instant::now() + LOOKAHEAD_DELAY,
+            ListingScope::DueGaps => {}
+        }
+    }
+}
+
+/// Like `fetch_changes`, but continues each page that ends inside its first commit.
+async fn fetch_whole_commits(
+    context: &NodeContext,
+    query: &ListGroupChanges,
+) -> Result<GroupChanges, MaintenanceError> {
+    let mut changes = fetch_changes(context, query.clone()).await?;
+    let starts = BTreeMap::from_iter(query.cursors.iter().copied());
+    loop {
+        let is_partial = |page: &&mut GroupPage| {
+            let end = page.next_cursor;
+            let start = starts.get(&page.group).filter(|_| end.partial.is_some());
+            start.is_some_and(|start| end.complete_through <= start.complete_through)
+        };
+        let pages = changes.pages.iter_mut().filter(is_partial);
+        let mut pages = BTreeMap::from_iter(pages.map(|page| (page.group, page)));
+        if pages.is_empty() {
+            return Ok(changes);
+        }
+        let continuation = ListGroupChanges {
+            cursors: pages
+                .values()
+                .map(|page| (page.group, page.next_cursor))
+                .collect(),
+            ..*query
+        };
+        for mut next in fetch_changes(context, continuation).await?.pages {
+            if let Some(page) = pages.remove(&next.group) {
+                page.entries.append(&mut next.entries);
+                (page.next_cursor, page.is_truncated) = (next.next_cursor, next.is_truncated);
+            }
+        }
+        if !pages.is_empty() {
+            return Err(MaintenanceError::StaleMap);
         }
     }
 }
@@ -191,7 +246,7 @@ async fn run_listing(
     context: &Arc<NodeContext>,
     listing: &Listing,
 ) -> Result<(), MaintenanceError> {
-    let changes = fetch_changes(context, listing.query.clone()).await?;
+    let changes = fetch_whole_commits(context, &listing.query).await?;
     if changes.position.incarnation != listing.query.incarnation {
         return Err(MaintenanceError::StaleMap);
     }
@@ -218,11 +273,15 @@ async fn run_listing(
     }
     context.metrics.listed_segments.inc_by(live.len() as u64);
     (context.uncommitted).remove_segments(live.iter().map(|segment| segment.descriptor.id));
-    let missing = find_missing(&context.store, listing.slot, live).await?;
+    let missing = stat_missing(&context.store, listing.slot, live).await?;
+    let missing = missing
+        .map(|(segment, copy)| (segment.descriptor.id, copy))
+        .collect();
     context.update_planner(|planner| {
-        planner.apply_listing(listing, &changes, &missing, |segment| {
+        planner.apply_listing(listing, &changes, missing, |segment| {
             start_repair(context, segment)
         });
+        dead.retain(|segment| planner.get_watermark(segment.group).is_some());
         // Under the planner's lock, so that a checkpoint with the new watermarks sees them.
         queue_deletions(context, &dead);
     });
@@ -236,12 +295,7 @@ pub fn handle_rollback(context: &NodeContext, incarnation: coravel_types::Catalo
         %incarnation,
         "the catalog has lost commits; deleting nothing until it is restored from a backup"
     );
-    context.update_planner(|planner| {
-        let groups: Vec<_> = planner.list_owned_groups().collect();
-        for progress in groups {
-            planner.rewind_group(progress.group, CommitIndex(0));
-        }
-    });
+    context.update_planner(|planner| planner.discard_commits(CommitIndex(0)));
     (context.safety_record).set_rolled_back_incarnation(incarnation);
     context.wakeups.checkpoint.notify_one();
 }
@@ -252,24 +306,32 @@ pub async fn find_missing(
     slot: Slot,
     segments: Vec<LiveSegment>,
 ) -> Result<Vec<LiveSegment>, StoreError> {
-    if segments.is_empty() {
-        return Ok(segments);
-    }
-    let headers = segments
-        .iter()
-        .map(|segment| segment.descriptor.to_header(slot));
-    let presences = store.stat_projections(headers.collect()).await?;
-    let missing = (segments.into_iter().zip(presences))
-        .filter_map(|(segment, presence)| (presence != Presence::Stored).then_some(segment));
-    Ok(missing.collect())
+    let missing = stat_missing(store, slot, segments).await?;
+    Ok(missing.map(|(segment, _)| segment).collect())
 }
 
-pub fn add_damaged_segment(context: &Arc<NodeContext>, segment: LiveSegment) {
-    if let Some(slot) = context.store.get_slot() {
-        (context.moving_groups.lock()).record_missing_segment(slot, &segment);
+/// Like `find_missing`, with the state of each copy.
+async fn stat_missing(
+    store: &ProjectionStore,
+    slot: Slot,
+    segments: Vec<LiveSegment>,
+) -> Result<impl Iterator<Item = (LiveSegment, CopyState)> + use<>, StoreError> {
+    let mut presences = Vec::new();
+    if !segments.is_empty() {
+        let headers = segments.iter().map(|it| it.descriptor.to_header(slot));
+        presences = store.stat_projections(headers.collect()).await?;
     }
+    let segments = segments.into_iter().zip(presences);
+    Ok(segments.filter_map(|(segment, presence)| match presence {
+        Presence::Stored => None,
+        Presence::Absent => Some((segment, CopyState::Absent)),
+        Presence::Damaged => Some((segment, CopyState::Suspect)),
+    }))
+}
+
+pub fn add_damaged_segment(context: &Arc<NodeContext>, segment: LiveSegment, copy: CopyState) {
     context.update_planner(|planner| {
-        planner.add_damaged_segment(segment, |segment| start_repair(context, segment));
+        planner.add_damaged_segment(segment, copy, |segment| start_repair(context, segment));
         // The planner has no groups before the first map.
         let group = segment.descriptor.id.group;
         if planner.get_watermark(group).is_none() {
@@ -332,12 +394,9 @@ impl RepairHost for NodeContext {
         self.update_planner(|planner| match outcome {
             RepairOutcome::Stored => planner.remove_pending(segment),
             RepairOutcome::Unrecoverable { has_source_failure } => {
-                if has_source_failure {
-                    planner.record_source_failure(segment);
-                }
-                planner.record_failure(segment, RepairFailure::Unrecoverable)
+                planner.record_failure(segment, RepairFailure::Unrecoverable, has_source_failure)
             }
-            RepairOutcome::Failed => planner.record_failure(segment, RepairFailure::Other),
+            RepairOutcome::Failed => planner.record_failure(segment, RepairFailure::Other, false),
         });
     }
 }
@@ -418,7 +477,7 @@ async fn handle_damage(context: &Arc<NodeContext>) -> Infallible {
             Ok(verdicts) => {
                 for (_, verdict) in verdicts {
                     if let Verdict::Live(segment) = verdict {
-                        add_damaged_segment(context, segment);
+                        add_damaged_segment(context, segment, CopyState::Suspect);
                     }
                 }
             }
@@ -428,9 +487,8 @@ async fn handle_damage(context: &Arc<NodeContext>) -> Infallible {
                 .extend(segments.iter().map(|segment| segment.group)),
         }
         for group in reports.groups {
-            context.moving_groups.lock().restart_check(group);
             context.update_planner(|planner| {
-                planner.rewind_group(group, CommitIndex(0));
+                planner.rewind_group(group);
                 // The planner has no groups before the first map.
                 context.checkpointer.clear_watermark(group);
             });
@@ -478,8 +536,8 @@ async fn repair_covered_segments(
         Verdict::Live(live) if live.committed_at <= get_watermark(segment) => Some(live),
         _ => None,
     });
-    for segment in find_missing(&context.store, slot, covered.collect()).await? {
-        add_damaged_segment(context, segment);
+    for (segment, copy) in stat_missing(&context.store, slot, covered.collect()).await? {
+        add_damaged_segment(context, segment, copy);
     }
     Ok(())
 }

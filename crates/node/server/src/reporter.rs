@@ -1,11 +1,13 @@
 //! The stream of reports to the catalog leader.
 
 use crate::context::NodeContext;
+use crate::planner::ReportedRanges;
 use crate::registration::wait_until_registered;
+use coravel_protocol::gaps::EditBudget;
 use coravel_protocol::status::{NodeReport, RepairProgress};
 use coravel_service::{ProblemKind, Readiness};
 use coravel_transport::Stream;
-use coravel_types::DiskHealth;
+use coravel_types::{DiskHealth, FeatureLevel};
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -48,9 +50,10 @@ async fn report_on_stream(
     rate: &mut RateEstimator,
 ) {
     let endpoint = context.view.get_endpoint();
+    let mut ranges = ReportedRanges::default();
     // This stream outlasts the certificate, without which nobody can connect to the node.
     while std::time::SystemTime::now() <= endpoint.get_credentials().get_expiry() {
-        let report = build_report(context, boot_id, rate);
+        let report = build_report(context, boot_id, rate, &mut ranges);
         if !matches!(
             timeout(SEND_TIMEOUT, stream.send_message(&report)).await,
             Ok(Ok(()))
@@ -77,12 +80,18 @@ async fn report_on_stream(
     }
 }
 
-fn build_report(context: &NodeContext, boot_id: u64, rate: &mut RateEstimator) -> NodeReport {
+fn build_report(
+    context: &NodeContext,
+    boot_id: u64,
+    rate: &mut RateEstimator,
+    ranges: &mut ReportedRanges,
+) -> NodeReport {
+    let feature_level = context.view.get_map().membership.feature_level;
     let disk = context.get_disk_status();
     let repairer = &context.repairer;
     let planner = context.planner.lock();
     let backlog = planner.summarize_backlog();
-    NodeReport {
+    let mut report = NodeReport {
         boot_id,
         offered_group_count: (context.offered_group_count)
             .load(std::sync::atomic::Ordering::Relaxed),
@@ -109,12 +118,16 @@ fn build_report(context: &NodeContext, boot_id: u64, rate: &mut RateEstimator) -
             bytes_per_second: rate.estimate_rate(Instant::now(), repairer.get_received_bytes()),
             ..backlog
         },
-        unrecoverable_segments: planner.sample_unrecoverable_segments(),
-        unattempted_segments: planner.sample_unattempted_segments(),
-        incomplete_groups: planner.list_incomplete_groups(),
-        moving_groups: (context.moving_groups.lock())
-            .list_groups(planner.get_map_version().incarnation),
+        gaps: Some(planner.build_group_gaps(ranges, EditBudget::PER_REPORT)),
+        unrecoverable_segments: Vec::new(),
+        unattempted_segments: Vec::new(),
+        incomplete_groups: Vec::new(),
+        moving_groups: Vec::new(),
+    };
+    if feature_level < FeatureLevel::TICKETS_AND_LEASES {
+        planner.add_legacy_gaps(&mut report);
     }
+    report
 }
 
 /// The samples of a counter within `RATE_WINDOW`, and the last one before it.

@@ -4,7 +4,10 @@ use crate::checkpoint::{ScrubPosition, wait_until_due};
 use crate::collector::sweep_orphans;
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
+use crate::planner::Planner;
 use crate::reconciler::{add_damaged_segment, find_missing};
+use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::gaps::CopyState;
 use coravel_protocol::node::ScrubSummary;
 use coravel_protocol::query::{IndexCursor, IndexEntry, ListGroupChanges, LiveSegment, Verdict};
 use coravel_store::{Presence, StoreError};
@@ -27,6 +30,8 @@ const MAX_TRACKED_DAMAGE_COUNT: usize = 16_384;
 /// remaining repairs has failed. A repair that other work starves has not failed.
 const REPAIR_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const REVERIFICATION_INTERVAL: Duration = Duration::from_secs(5);
+/// Applies while new copies await their first verification.
+const MIN_REVERIFICATION_INTERVAL: Duration = Duration::from_millis(250);
 /// A spinning disk serves nothing for seconds while it tries a bad sector.
 const MAX_REVERIFICATION_DELAY: Duration = Duration::from_mins(10);
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -42,6 +47,9 @@ struct Scrub<'a> {
     damaged: Vec<LiveSegment>,
     /// The number of damaged projections at the current group's start, if this pass has seen it.
     earlier_damaged_count: Option<u64>,
+    /// The catalog's position at the first page of the current group. Later commits are left to
+    /// the next pass, so that writes cannot prolong this one.
+    group_end: Option<(GroupId, CatalogPosition)>,
 }
 
 /// Runs the rate-limited scrub, which resumes after a restart.
@@ -117,9 +125,9 @@ pub async fn check_stored_projection(
     let is_stored = store.stat_segments(vec![segment]).await? == [Presence::Stored];
     if is_stored
         && let [(_, Verdict::Live(live))] = context.fetch_verdicts(&[segment]).await?[..]
-        && !verify_projection(context, live.descriptor).await?
+        && let Some(copy) = verify_projection(context, live.descriptor).await?
     {
-        add_damaged_segment(context, live);
+        add_damaged_segment(context, live, copy);
     }
     Ok(is_stored)
 }
@@ -131,11 +139,20 @@ struct VerificationFailures {
 }
 
 /// Ends the repairs that lack helpers and whose local copy is intact: its read errors have ended, a
-/// full disk refused its rewrite during recovery, or a scrub has cleared its damage mark.
+/// full disk refused its rewrite during recovery, or a scrub has cleared its damage mark. Records
+/// the state of the other copies.
 pub async fn reverify_unrecoverable_segments(context: &NodeContext) -> Infallible {
     let mut failures = BTreeMap::new();
     loop {
-        sleep(REVERIFICATION_INTERVAL).await;
+        let wakeup = context.wakeups.verification.notified();
+        drop(
+            timeout(
+                REVERIFICATION_INTERVAL - MIN_REVERIFICATION_INTERVAL,
+                wakeup,
+            )
+            .await,
+        );
+        sleep(MIN_REVERIFICATION_INTERVAL).await;
         if let Err(error) = run_reverification_pass(context, &mut failures).await {
             tracing::debug!(%error, "cannot verify the copies of unrecoverable segments");
         }
@@ -148,19 +165,23 @@ async fn run_reverification_pass(
     failures: &mut BTreeMap<SegmentId, VerificationFailures>,
 ) -> Result<(), MaintenanceError> {
     let store = &context.maintenance_store;
-    let segments = context.planner.lock().get_unrecoverable_segments();
-    failures.retain(|segment, _| segments.contains(segment));
-    let Some(slot) = store.get_slot().filter(|_| !segments.is_empty()) else {
+    let copies = context.planner.lock().list_copies_to_verify();
+    failures.retain(|segment, _| copies.contains_key(segment));
+    let record_copy =
+        |segment, copy| context.update_planner(|it| it.record_verification(segment, copy));
+    let Some(slot) = store.get_slot().filter(|_| !copies.is_empty()) else {
+        context.update_planner(Planner::rotate_parked_segments);
         return Ok(());
     };
     let presences = store
-        .stat_segments(segments.iter().copied().collect())
+        .stat_segments(copies.keys().copied().collect())
         .await?;
     let mut candidates = Vec::new();
-    for (segment, presence) in segments.into_iter().zip(presences) {
-        let is_delayed = (failures.get(&segment)).is_some_and(|it| it.retry_at > Instant::now());
+    for ((segment, copy), presence) in copies.into_iter().zip(presences) {
+        let is_delayed = copy != CopyState::Suspect
+            && (failures.get(&segment)).is_some_and(|it| it.retry_at > Instant::now());
         match presence {
-            Presence::Absent => {}
+            Presence::Absent => record_copy(segment, CopyState::Absent),
             Presence::Damaged if is_delayed => {}
             Presence::Damaged | Presence::Stored => candidates.push(segment),
         }
@@ -169,31 +190,35 @@ async fn run_reverification_pass(
         let Verdict::Live(live) = verdict else {
             continue;
         };
-        match verify_digest(context, live.descriptor).await {
-            Ok(()) => {
+        let copy = match verify_projection(context, live.descriptor).await {
+            Ok(Some(copy)) => copy,
+            Ok(None) => {
                 if find_missing(store, slot, vec![live]).await?.is_empty() {
                     context.update_planner(|planner| planner.remove_pending(segment));
                 }
+                continue;
             }
-            Err(error)
-                if error.is_damage()
-                    || matches!(error, StoreError::NotFound | StoreError::Io(_)) =>
-            {
-                let now = Instant::now();
-                let first_failure_at =
-                    (failures.get(&segment)).map_or(now, |it| it.first_failure_at);
-                let retry_at = now + (now - first_failure_at).min(MAX_REVERIFICATION_DELAY);
-                failures.insert(
-                    segment,
-                    VerificationFailures {
-                        first_failure_at,
-                        retry_at,
-                    },
-                );
-            }
+            Err(StoreError::Io(_)) => CopyState::Damaged,
             Err(error) => return Err(error.into()),
-        }
+        };
+        record_copy(segment, copy);
+        let now = Instant::now();
+        let first_failure_at = failures.get(&segment).map_or(now, |it| it.first_failure_at);
+        // An intact copy is rewritten as soon as the disk has space.
+        let delay = match copy {
+            CopyState::Undurable => Duration::ZERO,
+            _ => (now - first_failure_at).min(MAX_REVERIFICATION_DELAY),
+        };
+        let retry_at = now + delay.max(REVERIFICATION_INTERVAL - MIN_REVERIFICATION_INTERVAL);
+        failures.insert(
+            segment,
+            VerificationFailures {
+                first_failure_at,
+                retry_at,
+            },
+        );
     }
+    context.update_planner(Planner::rotate_parked_segments);
     Ok(())
 }
 
@@ -206,16 +231,17 @@ async fn verify_digest(
     reader.verify_digest(descriptor).await
 }
 
-/// Returns whether the projection is on the device and matches `descriptor`.
+/// Returns `None` if the projection is durable and matches `descriptor`.
 async fn verify_projection(
     context: &NodeContext,
     descriptor: SegmentDescriptor,
-) -> Result<bool, StoreError> {
+) -> Result<Option<CopyState>, StoreError> {
     match verify_digest(context, descriptor).await {
-        Ok(()) => Ok(true),
-        // A full disk can refuse the write that clears a damage mark.
-        Err(StoreError::NotFound | StoreError::DiskFull) => Ok(false),
-        Err(error) if error.is_damage() => Ok(false),
+        Ok(()) => Ok(None),
+        Err(StoreError::NotFound) => Ok(Some(CopyState::Absent)),
+        // The only write is the one that clears the damage mark of a verified copy.
+        Err(StoreError::DiskFull) => Ok(Some(CopyState::Undurable)),
+        Err(error) if error.is_damage() => Ok(Some(CopyState::Damaged)),
         Err(error) => Err(error),
     }
 }
@@ -233,6 +259,7 @@ impl<'a> Scrub<'a> {
             summary: ScrubSummary::default(),
             damaged: Vec::new(),
             earlier_damaged_count: None,
+            group_end: None,
         }
     }
 
@@ -284,7 +311,16 @@ impl<'a> Scrub<'a> {
             self.earlier_damaged_count = Some(self.summary.damaged_count);
         }
         self.context.store.close_extents(position.group);
-        let page = changes.pages.pop();
+        let mut page = changes.pages.pop();
+        let group_end = self.group_end.filter(|(group, end)| {
+            (*group, end.incarnation) == (position.group, position.incarnation)
+        });
+        let (_, end) = *self
+            .group_end
+            .insert(group_end.unwrap_or((position.group, changes.position)));
+        if let Some(page) = &mut page {
+            page.is_truncated &= page.next_cursor.complete_through < end.index;
+        }
         for entry in page.iter().flat_map(|page| &page.entries) {
             if let IndexEntry::Live(segment) = entry {
                 self.scrub_segment(slot, *segment).await?;
@@ -318,16 +354,16 @@ impl<'a> Scrub<'a> {
         if matches!(result, Err(StoreError::Io(_))) {
             let missing = find_missing(&self.context.maintenance_store, slot, vec![segment]).await;
             if missing.is_ok_and(|segments| !segments.is_empty()) {
-                result = Ok(false);
+                result = Ok(Some(CopyState::Damaged));
             }
         }
         match result {
-            Ok(true) => {
+            Ok(None) => {
                 self.summary.checked_bytes += size;
                 self.context.metrics.scrubbed_bytes.inc_by(size);
             }
-            Ok(false) => {
-                add_damaged_segment(self.context, segment);
+            Ok(Some(copy)) => {
+                add_damaged_segment(self.context, segment, copy);
                 self.summary.damaged_count += 1;
                 if self.damaged.len() < MAX_TRACKED_DAMAGE_COUNT {
                     self.damaged.push(segment);
@@ -352,15 +388,14 @@ impl<'a> Scrub<'a> {
         let context = self.context;
         let untracked_count =
             self.summary.damaged_count - self.summary.unrepaired_count - self.damaged.len() as u64;
-        let ids = self.damaged.iter().map(|segment| segment.descriptor.id);
-        (context.planner.lock()).expect_outcomes(ids.clone().collect());
+        context.update_planner(|planner| planner.request_attempts(&self.damaged));
         // A parked repair's backoff can be as long as `REPAIR_STALL_TIMEOUT`.
-        for id in ids {
-            context.repairer.request_retry(id);
+        for segment in &self.damaged {
+            context.repairer.request_retry(segment.descriptor.id);
         }
         let mut progress = (context.repairer.get_restored_bytes(), Instant::now());
         let untracked_backlog = loop {
-            let backlog_count = self.forget_covered_segments().min(untracked_count);
+            let backlog_count = self.remove_restored_segments().min(untracked_count);
             let restored_bytes = context.repairer.get_restored_bytes();
             if restored_bytes != progress.0 || self.awaits_any_outcome() {
                 progress = (restored_bytes, Instant::now());
@@ -380,16 +415,14 @@ impl<'a> Scrub<'a> {
 
     fn awaits_any_outcome(&self) -> bool {
         let planner = self.context.planner.lock();
-        (self.damaged.iter()).any(|segment| planner.awaits_outcome(segment.descriptor.id))
+        (self.damaged.iter()).any(|segment| planner.awaits_attempt(segment))
     }
 
-    /// Forgets the damaged segments that a watermark covers again. Returns the node's backlog.
-    fn forget_covered_segments(&mut self) -> u64 {
+    /// Removes the segments that the node no longer lacks from `damaged`. Returns its backlog.
+    fn remove_restored_segments(&mut self) -> u64 {
         let planner = self.context.planner.lock();
-        self.damaged.retain(|segment| {
-            let watermark = planner.get_watermark(segment.descriptor.id.group);
-            watermark.is_some_and(|watermark| watermark < segment.committed_at)
-        });
+        self.damaged
+            .retain(|segment| planner.lacks_segment(segment));
         planner.summarize_backlog().pending_count
     }
 }

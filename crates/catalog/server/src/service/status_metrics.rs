@@ -23,6 +23,8 @@ type GaugeDefinition<T> = (&'static str, &'static str, fn(&T) -> u64);
 const CLUSTER_GAUGES: &[GaugeDefinition<ClusterStatus>] = &[
     ("writable", "1 if five operators accept writes", |it| it.writable.into()),
     ("readable", "1 if every live segment has four reachable projections", |it| it.readable.into()),
+    ("unreadable_segments", "Live segments that are known not to be readable", |it| it.unreadable_segment_count),
+    ("unverified_segments", "Live segments that may or may not be readable", |it| it.unverified_segment_count),
     ("redundancy_lag_seconds", "Age of the oldest commit that is not on all six owners", |it| it.redundancy_lag_seconds.ceil() as u64),
     ("full_redundancy", "1 if every live segment is on all six owners", |it| it.full_redundancy.into()),
     ("feature_level", "The feature level in force", |it| it.processes.feature_level.0.into()),

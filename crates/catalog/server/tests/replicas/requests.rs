@@ -351,6 +351,7 @@ async fn closed_report_stream_marks_the_node_down_through_a_follower() {
         offered_group_count: 0,
         offered_bytes: Vec::new(),
         moving_groups: Vec::new(),
+        gaps: Some(Vec::new()),
         max_feature_level: Default::default(),
         seen_indexes: Vec::new(),
     };

@@ -59,17 +59,8 @@ impl Monitor {
             unavailable_nodes: self.summarize_disks().unavailable_nodes,
             ..self.summarize_observations(now)
         };
-        for (&id, node) in &self.nodes {
-            if is_new && !node.is_up() && !node.is_disconnected {
-                return None;
-            }
-            let incomplete_groups = (node.groups.iter()).filter(|owned| {
-                // A node that is behind cannot name what it lacks above its watermark.
-                let index = (owned.listed_through).map_or(view.state.header.index, |_| owned.epoch);
-                !owned.is_complete_through(index, &view.state)
-            });
-            let owners = incomplete_groups.map(|owned| (owned.group, id));
-            health.incomplete_owners.extend(owners);
+        if is_new && (self.nodes.values()).any(|node| !node.is_up() && !node.is_disconnected) {
+            return None;
         }
         health.group_coverages = (view.state.map.list_groups())
             .map(|(group, _)| (group, self.build_group_coverage(&view, group)))

@@ -1,183 +1,338 @@
-//! Which projections of a placement group are known to be on nodes that are up.
+//! Intersects the records of a placement group's sources, to find which segments are readable.
 
 use super::Monitor;
+use super::node_gaps::{GroupRecord, NamedGap};
 use super::node_state::NodeObservation;
+use crate::error::StateResult;
 use crate::machine::View;
-use coravel_protocol::query::LiveSegment;
-use coravel_protocol::status::{MovingGroup, UnconfirmedSegment};
+use coravel_protocol::gaps::{CopyState, IndexPosition};
+use coravel_protocol::query::{IndexCursor, LiveSegment};
 use coravel_types::{
-    CommitIndex, GroupId, NodeId, ROW_COUNT, SLOT_COUNT, SegmentId, Slot, SlotSet,
+    Assignment, CommitIndex, GroupId, ROW_COUNT, SLOT_COUNT, Slot, SlotSet, WRITE_QUORUM,
 };
-use std::collections::BTreeSet;
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
 const NEVER: CommitIndex = CommitIndex(u64::MAX);
+const ROWS_PER_SCAN: usize = 64;
+/// A revocation is refused if a group has more rows than this that need a check.
+const MAX_SHORTAGE_ROW_COUNT: usize = 1024;
 
-/// Why a node's repair found fewer than four usable helpers. The greater one is stronger evidence.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum RepairFailure {
-    HelpersUnreachable,
-    SourceFailed,
+/// The worse one is greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Readability {
+    /// Four slots have intact projections on nodes that are up.
+    Readable,
+    /// Neither of the others is known.
+    Unverified,
+    Unrecoverable,
 }
 
-/// The evidence about one slot of one group.
-#[derive(Clone, Debug)]
-struct SlotCoverage {
-    /// The owner holds the segments through this index, except `missing_segments`.
-    listed_through: CommitIndex,
-    missing_segments: BTreeSet<SegmentId>,
-    /// The owner holds the later segments that it acknowledged.
-    acknowledged_after: CommitIndex,
-    /// Previous owners hold the segments through this index that they acknowledged, except in
-    /// `lost_range`.
-    moved_at: CommitIndex,
-    lost_range: Option<RangeInclusive<CommitIndex>>,
-    /// A previous owner holds every segment through this index.
-    previous_complete_through: CommitIndex,
-    /// The owner's check of the segments that follow the move.
-    owner_check: Option<MovingGroup>,
-    /// The owner, if its disk works.
-    owner: Option<NodeId>,
-    /// Those whose disk works.
-    previous_owners: Vec<NodeId>,
+/// What a source or a slot has of a segment. The more useful one is greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Holding {
+    Absent,
+    Damaged,
+    Suspect,
+    /// The node has yet to list the segment.
+    Unknown,
+    /// `Stored` if the slot has acknowledged the segment, and otherwise `Unknown`.
+    IfAcknowledged,
+    Undurable,
+    Stored,
 }
 
-impl SlotCoverage {
-    fn is_on_owner(&self, slot: Slot, segment: &LiveSegment) -> bool {
-        let index = segment.committed_at;
-        let is_acknowledged = segment.acknowledged_slots.contains(slot);
-        (index <= self.listed_through || (is_acknowledged && index > self.acknowledged_after))
-            && !self.missing_segments.contains(&segment.descriptor.id)
-    }
-
-    fn is_reachable(&self, slot: Slot, segment: &LiveSegment) -> bool {
-        let index = segment.committed_at;
-        let is_acknowledged = segment.acknowledged_slots.contains(slot);
-        let is_lost = (self.lost_range.as_ref()).is_some_and(|range| range.contains(&index));
-        let is_checked = self.owner_check.is_some_and(|check| {
-            let is_lost =
-                (check.lost_range).is_some_and(|(first, last)| (first..=last).contains(&index));
-            let is_listed = index <= check.listed_through;
-            index > check.epoch
-                && (index <= check.complete_through || (is_acknowledged && is_listed && !is_lost))
-                && !self.missing_segments.contains(&segment.descriptor.id)
-        });
-        self.is_on_owner(slot, segment)
-            || is_checked
-            || index <= self.previous_complete_through
-            || (is_acknowledged && index <= self.moved_at && !is_lost)
-    }
-
-    /// Returns whether the slot's sources together hold every segment through `index`.
-    fn is_complete_through(&self, index: CommitIndex) -> bool {
-        let mut limit = self.previous_complete_through;
-        if self.missing_segments.is_empty() {
-            limit = limit.max(self.listed_through);
-            if let Some(check) = self.owner_check.filter(|check| limit >= check.epoch) {
-                limit = limit.max(check.complete_through);
-            }
+impl From<CopyState> for Holding {
+    fn from(copy: CopyState) -> Self {
+        match copy {
+            CopyState::Absent => Self::Absent,
+            CopyState::Suspect => Self::Suspect,
+            CopyState::Damaged => Self::Damaged,
+            CopyState::Undurable => Self::Undurable,
         }
-        limit >= index
     }
 }
 
-#[derive(Clone, Debug)]
-pub struct GroupCoverage([SlotCoverage; SLOT_COUNT]);
+/// What all slots have of a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Evidence {
+    holdings: [Holding; SLOT_COUNT],
+    pub has_source_failure: bool,
+}
 
-impl GroupCoverage {
-    /// Returns those of `slots` whose current owner holds `segment`.
-    pub fn select_holding_slots(&self, slots: SlotSet, segment: &LiveSegment) -> SlotSet {
-        let is_holding = |&slot: &Slot| self.0[slot.to_index()].is_on_owner(slot, segment);
-        slots.iter().filter(is_holding).collect()
+impl Evidence {
+    fn select_slots(self, predicate: impl Fn(Holding) -> bool) -> SlotSet {
+        let slots = Slot::ALL.into_iter();
+        slots
+            .filter(|slot| predicate(self.holdings[slot.to_index()]))
+            .collect()
     }
 
-    /// Returns the index through which the owners of all `slots` have listed the group.
-    pub fn get_listed_index(&self, slots: SlotSet) -> CommitIndex {
-        let indexes = slots.iter().map(|it| self.0[it.to_index()].listed_through);
-        indexes.min().unwrap_or_default()
-    }
-
-    pub fn count_reachable_projections(&self, segment: &LiveSegment) -> usize {
-        (Slot::ALL.into_iter().zip(&self.0))
-            .filter(|(slot, coverage)| coverage.is_reachable(*slot, segment))
+    fn count_slots(self, predicate: impl Fn(Holding) -> bool) -> usize {
+        self.holdings
+            .into_iter()
+            .filter(|&holding| predicate(holding))
             .count()
     }
 
-    /// Returns `None` if fewer than four slots can have `segment` within reach. After a failed
-    /// repair, no slot counts as reachable without a confirmation.
-    pub(super) fn list_possible_sources(
-        &self,
-        segment: &LiveSegment,
-        repair_failure: Option<RepairFailure>,
-    ) -> Option<UnconfirmedSegment> {
-        let id = segment.descriptor.id;
-        let (mut reachable_slots, mut sources) = (SlotSet::default(), Vec::new());
-        for (slot, coverage) in Slot::ALL.into_iter().zip(&self.0) {
-            if repair_failure.is_none() && coverage.is_reachable(slot, segment) {
-                reachable_slots.insert(slot);
-            } else {
-                let owner = (coverage.owner).filter(|_| !coverage.missing_segments.contains(&id));
-                let nodes = owner.iter().chain(&coverage.previous_owners);
-                sources.extend(nodes.map(|&node| (node, slot)));
+    /// Returns whether the results are the same for all segments, whoever acknowledged them.
+    pub fn is_exact(self) -> bool {
+        !self.holdings.contains(&Holding::IfAcknowledged)
+    }
+
+    fn apply_acknowledgements(mut self, slots: SlotSet) -> Self {
+        for (slot, holding) in Slot::ALL.into_iter().zip(&mut self.holdings) {
+            if *holding == Holding::IfAcknowledged {
+                *holding = match slots.contains(slot) {
+                    true => Holding::Stored,
+                    false => Holding::Unknown,
+                };
             }
         }
-        let slots: SlotSet =
-            (reachable_slots.iter().chain(sources.iter().map(|it| it.1))).collect();
-        (slots.count_slots() >= ROW_COUNT).then_some(UnconfirmedSegment {
-            id,
-            reachable_slots,
-            sources,
-            has_source_failure: repair_failure == Some(RepairFailure::SourceFailed),
+        self
+    }
+
+    /// Returns a lower bound. All but one of the slots acknowledge each commit.
+    pub fn count_reachable_projections(self) -> usize {
+        let unlisted_count = self.count_slots(|holding| holding == Holding::IfAcknowledged);
+        self.count_slots(|holding| holding >= Holding::Undurable)
+            + unlisted_count.saturating_sub(SLOT_COUNT - WRITE_QUORUM)
+    }
+
+    /// A copy with damage never counts as readable, whichever of its stripes are intact: the others
+    /// may have wrong bytes under valid checksums, and a gateway needs its key stripe.
+    pub fn get_readability(self) -> Readability {
+        // A damaged copy lacks at least one stripe.
+        let max_count = self.count_slots(|holding| holding != Holding::Absent)
+            - usize::from(self.holdings.contains(&Holding::Damaged));
+        let has_quorum = self.count_reachable_projections() >= ROW_COUNT;
+        let is_listed = self.is_exact() && !self.holdings.contains(&Holding::Unknown);
+        if max_count < ROW_COUNT || (self.has_source_failure && is_listed && !has_quorum) {
+            Readability::Unrecoverable
+        } else if has_quorum && !self.has_source_failure {
+            Readability::Readable
+        } else {
+            Readability::Unverified
+        }
+    }
+}
+
+/// The live segments of one group that have the same evidence.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Interval {
+    pub span: Range<IndexPosition>,
+    pub evidence: Evidence,
+}
+
+/// Returns the evidence of `segment`, if one of the sorted `intervals` contains it.
+pub(super) fn find_evidence(intervals: &[Interval], segment: &LiveSegment) -> Option<Evidence> {
+    let position = IndexPosition::from_segment(segment);
+    let interval = intervals.get(intervals.partition_point(|it| it.span.end <= position))?;
+    (interval.span.start <= position).then(|| {
+        interval
+            .evidence
+            .apply_acknowledgements(segment.acknowledged_slots)
+    })
+}
+
+/// One step of a scan of the segments in some intervals.
+pub(super) struct IntervalPage {
+    pub segments: Vec<(LiveSegment, Evidence)>,
+    /// At least 1.
+    pub row_count: usize,
+    /// `None` after the last interval.
+    pub next_cursor: Option<IndexCursor>,
+}
+
+/// Reads a few rows from `cursor` on, and skips the commits between the sorted `intervals`.
+pub(super) fn scan_intervals(
+    view: &View,
+    group: GroupId,
+    intervals: &[Interval],
+    cursor: IndexCursor,
+) -> StateResult<IntervalPage> {
+    let skip_to_interval = |cursor: IndexCursor| {
+        let position = IndexPosition::from_commit_end(cursor.complete_through);
+        let next = intervals.get(intervals.partition_point(|it| it.span.end <= position))?;
+        let complete_through = next.span.start.get_previous_index();
+        Some(match complete_through > cursor.complete_through {
+            true => IndexCursor {
+                complete_through,
+                partial: None,
+            },
+            false => cursor,
         })
+    };
+    let mut page = IntervalPage {
+        segments: Vec::new(),
+        row_count: 1,
+        next_cursor: None,
+    };
+    if let Some(cursor) = skip_to_interval(cursor) {
+        let scan = view.scan_live_segments(group, cursor, ROWS_PER_SCAN)?;
+        let segments = scan.segments.into_iter();
+        page.segments
+            .extend(segments.filter_map(|it| Some((it, find_evidence(intervals, &it)?))));
+        page.row_count = scan.row_count.max(1);
+        page.next_cursor = scan.next_cursor.and_then(skip_to_interval);
+    }
+    Ok(page)
+}
+
+/// An owner or a previous owner whose disk works.
+#[derive(Clone, Debug)]
+struct Source {
+    slot: Slot,
+    is_owner: bool,
+    record: GroupRecord,
+    /// The node holds the segments after this index that it has acknowledged and not listed.
+    acknowledged_after: CommitIndex,
+    /// The node has no segment after this index.
+    last_index: CommitIndex,
+}
+
+impl Source {
+    /// Also returns whether the segment's repair has had a source failure.
+    fn find_holding(&self, position: IndexPosition) -> (Holding, bool) {
+        let record = &self.record;
+        if position.index > self.last_index {
+            return (Holding::Absent, false);
+        } else if position.index > record.listed_through {
+            let holding = match position.index > self.acknowledged_after {
+                true => Holding::IfAcknowledged,
+                false => Holding::Unknown,
+            };
+            return (holding, record.has_omitted_failure);
+        }
+        let range = (record.ranges).get(record.ranges.partition_point(|it| it.end <= position));
+        match range.filter(|range| range.start <= position) {
+            Some(range) => (range.copy.into(), range.has_source_failure),
+            None => (Holding::Stored, false),
+        }
     }
 
-    pub fn list_missing_segments(&self) -> BTreeSet<SegmentId> {
-        let segments = self.0.iter().flat_map(|slot| &slot.missing_segments);
-        segments.copied().collect()
+    /// Yields the positions at which the result of `find_holding` can change.
+    fn list_boundaries(&self) -> impl Iterator<Item = IndexPosition> {
+        let indexes = [
+            self.last_index,
+            self.record.listed_through,
+            self.acknowledged_after,
+        ];
+        let ranges = self.record.ranges.iter().flat_map(|it| [it.start, it.end]);
+        ranges.chain(indexes.map(IndexPosition::from_commit_end))
+    }
+}
+
+/// The records of one group's sources.
+#[derive(Clone, Debug)]
+pub struct GroupCoverage {
+    group: GroupId,
+    sources: Vec<Source>,
+}
+
+impl GroupCoverage {
+    /// Divides the group's index, through its last live segment, into intervals.
+    pub(super) fn list_intervals(&self, view: &View) -> StateResult<Vec<Interval>> {
+        let end = IndexPosition::from_commit_end(view.state.groups.get(self.group).last_live_at);
+        let mut boundaries = vec![IndexPosition::from_commit_end(CommitIndex(0)), end];
+        let mut named_gaps = BTreeMap::<_, Vec<NamedGap>>::new();
+        for (index, source) in self.sources.iter().enumerate() {
+            boundaries.extend(source.list_boundaries());
+            for &gap in &source.record.named_gaps {
+                if let Some(segment) = view.find_live_segment(gap.segment)? {
+                    let position = IndexPosition::from_segment(&segment);
+                    boundaries.extend([position, position.get_successor()]);
+                    named_gaps.entry((position, index)).or_default().push(gap);
+                }
+            }
+        }
+        boundaries.retain(|&position| position <= end);
+        boundaries.sort();
+        boundaries.dedup();
+        let mut intervals: Vec<Interval> = Vec::new();
+        for (&start, &end) in boundaries.iter().zip(&boundaries[1..]) {
+            let mut evidence = Evidence {
+                holdings: [Holding::Absent; _],
+                has_source_failure: false,
+            };
+            for (index, source) in self.sources.iter().enumerate() {
+                let (mut holding, mut has_source_failure) = source.find_holding(start);
+                for gap in named_gaps.get(&(start, index)).into_iter().flatten() {
+                    holding = holding.min(gap.copy.into());
+                    has_source_failure |= gap.has_source_failure;
+                }
+                let best = &mut evidence.holdings[source.slot.to_index()];
+                *best = holding.max(*best);
+                evidence.has_source_failure |= has_source_failure;
+            }
+            match intervals
+                .last_mut()
+                .filter(|last| last.evidence == evidence)
+            {
+                Some(last) => last.span.end = end,
+                None => intervals.push(Interval {
+                    span: start..end,
+                    evidence,
+                }),
+            }
+        }
+        Ok(intervals)
     }
 
-    /// Returns a count for every segment of a group that is too large to examine: the slots whose
-    /// sources are all up and report no loss, minus one that may not have acknowledged the segment,
-    /// or the slots that are known to be complete if those are more.
-    pub fn estimate_reachable_count(&self, last_live_at: CommitIndex) -> usize {
-        let is_serving = |slot: &&SlotCoverage| match slot.moved_at.0 {
-            0 => slot.acknowledged_after <= slot.listed_through && slot.missing_segments.is_empty(),
-            _ if slot.lost_range.is_some() => false,
-            _ => slot.acknowledged_after != NEVER || slot.moved_at >= last_live_at,
-        };
-        let complete_slots = (self.0.iter()).filter(|slot| slot.is_complete_through(last_live_at));
-        let serving_count = self.0.iter().filter(is_serving).count();
-        serving_count.saturating_sub(1).max(complete_slots.count())
-    }
-
-    /// Returns the number of slots in which any segment may be reachable.
-    pub fn count_serving_slots(&self) -> usize {
-        let is_serving = |slot: &&SlotCoverage| {
-            slot.acknowledged_after != NEVER
-                || slot.moved_at.max(slot.previous_complete_through).0 > 0
-        };
-        self.0.iter().filter(is_serving).count()
+    /// If a segment is not known to be readable from durable projections on the current owners of
+    /// `slots`, returns those of them that are known to have it.
+    pub(crate) fn find_shortage(
+        &self,
+        view: &View,
+        slots: SlotSet,
+    ) -> StateResult<Option<SlotSet>> {
+        let mut owners = self.clone();
+        owners
+            .sources
+            .retain(|source| source.is_owner && slots.contains(source.slot));
+        let mut intervals = owners.list_intervals(view)?;
+        for holding in intervals
+            .iter_mut()
+            .flat_map(|it| &mut it.evidence.holdings)
+        {
+            if *holding == Holding::Undurable {
+                *holding = Holding::Suspect;
+            }
+        }
+        let is_unsafe = |evidence: &Evidence| evidence.get_readability() != Readability::Readable;
+        intervals.retain(|interval| is_unsafe(&interval.evidence));
+        let list_holders = |evidence: Evidence| evidence.select_slots(|it| it == Holding::Stored);
+        let mut next_cursor = intervals.first().map(|_| IndexCursor::default());
+        let mut row_count = 0;
+        while let Some(cursor) = next_cursor {
+            if row_count >= MAX_SHORTAGE_ROW_COUNT {
+                return Ok(intervals.last().map(|last| list_holders(last.evidence)));
+            }
+            let page = scan_intervals(view, self.group, &intervals, cursor)?;
+            if let Some(evidence) = page.segments.into_iter().map(|it| it.1).find(is_unsafe) {
+                return Ok(Some(list_holders(evidence)));
+            }
+            (next_cursor, row_count) = (page.next_cursor, row_count + page.row_count);
+        }
+        Ok(None)
     }
 }
 
 /// A summary of a group's coverage that needs no allocation and no table.
 #[derive(Clone, Copy)]
 pub(super) struct GroupBounds {
-    /// The owners that are up and whose missing segments are all known.
+    /// The owners that are up and not behind.
     pub current_count: u8,
     /// How many of those lack a segment.
     lacking_count: u8,
     /// Those owners have all listed the group through this index.
-    pub listed_through: CommitIndex,
+    listed_through: CommitIndex,
+    has_source_failure: bool,
     /// The lowest watermark of all six owners. An unknown one is 0.
     pub watermark: CommitIndex,
 }
 
 impl GroupBounds {
-    pub fn has_missing_segments(self) -> bool {
-        self.lacking_count > 0
-    }
-
     /// Returns a lower bound for every segment of the group. Five owners acknowledge each commit,
     /// so one that is not listed yet lacks at most one more projection.
     pub fn get_min_reachable_count(self, last_live_at: CommitIndex) -> usize {
@@ -185,6 +340,10 @@ impl GroupBounds {
         (self.current_count)
             .saturating_sub(self.lacking_count + unlisted_count)
             .into()
+    }
+
+    pub fn proves_readability(self, last_live_at: CommitIndex) -> bool {
+        self.get_min_reachable_count(last_live_at) >= ROW_COUNT && !self.has_source_failure
     }
 }
 
@@ -195,6 +354,7 @@ impl Monitor {
             current_count: 0,
             lacking_count: 0,
             listed_through: NEVER,
+            has_source_failure: false,
             watermark: NEVER,
         };
         let mut groups = vec![initial_bounds; view.state.map.groups.len()];
@@ -202,10 +362,15 @@ impl Monitor {
             for owned in &node.groups {
                 let bounds = &mut groups[usize::from(owned.group.0)];
                 bounds.watermark = bounds.watermark.min(owned.watermark.unwrap_or_default());
+                let record = owned
+                    .watermark
+                    .and_then(|_| node.gaps.find_record(owned.group));
+                bounds.has_source_failure |= record.is_some_and(GroupRecord::has_source_failure);
                 if let Some(listed_through) = owned.listed_through {
                     bounds.current_count += 1;
                     bounds.listed_through = bounds.listed_through.min(listed_through);
-                    let is_lacking = node.list_missing_segments(owned.group).next().is_some();
+                    let is_lacking = record.is_some_and(GroupRecord::has_gaps)
+                        || node.list_findings(owned.group).next().is_some();
                     bounds.lacking_count += u8::from(is_lacking);
                 }
             }
@@ -214,73 +379,69 @@ impl Monitor {
     }
 
     pub(super) fn build_group_coverage(&self, view: &View, group: GroupId) -> GroupCoverage {
-        GroupCoverage(Slot::ALL.map(|slot| self.build_slot_coverage(view, group, slot)))
-    }
-
-    fn build_slot_coverage(&self, view: &View, group: GroupId, slot: Slot) -> SlotCoverage {
-        let map = &view.state.map;
-        let mut coverage = SlotCoverage {
-            listed_through: CommitIndex(0),
-            missing_segments: BTreeSet::new(),
-            acknowledged_after: NEVER,
-            moved_at: CommitIndex(0),
-            lost_range: None,
-            previous_complete_through: CommitIndex(0),
-            owner_check: None,
-            owner: None,
-            previous_owners: Vec::new(),
-        };
-        let Some(assignment) = map.get_assignment(group, slot) else {
-            return coverage;
-        };
+        let (map, mut sources) = (&view.state.map, Vec::new());
         let find_working_node = |id| self.nodes.get(id).filter(|node| node.has_working_disk());
-        let previous_owners = map.get_previous_owners(group, slot);
-        coverage.owner = find_working_node(&assignment.owner).map(|_| assignment.owner);
-        coverage.previous_owners = (previous_owners.iter())
-            .filter(|id| **id != assignment.owner && find_working_node(id).is_some())
-            .copied()
-            .collect();
-        if let Some(node) = find_working_node(&assignment.owner)
-            && let Some(owned) = node.find_group(group)
-        {
-            coverage.listed_through = owned.listed_through.or(owned.watermark).unwrap_or_default();
-            coverage.missing_segments = node.list_missing_segments(group).collect();
-            // A node that is behind may have lost what it acknowledged before it last started.
-            let trusted_after = owned.listed_through.or(node.reporting_since);
-            let lost_through = node.get_unnamed_loss_index(group).unwrap_or_default();
-            coverage.acknowledged_after = trusted_after
-                .unwrap_or(NEVER)
-                .max(assignment.epoch)
-                .max(lost_through);
-            coverage.owner_check = node.find_moving_group(group, assignment.epoch);
+        for slot in Slot::ALL {
+            let Some(assignment) = map.get_assignment(group, slot) else {
+                continue;
+            };
+            let owner = self
+                .nodes
+                .get(&assignment.owner)
+                .filter(|node| node.has_working_disk());
+            sources.extend(owner.map(|node| build_owner(node, group, slot, assignment)));
+            let previous_owners = map.get_previous_owners(group, slot);
+            let others = previous_owners.iter().filter(|&&id| id != assignment.owner);
+            for node in others.filter_map(find_working_node) {
+                let record = node.find_record(group).unwrap_or_default();
+                // The map does not say which of several previous owners acknowledged a segment.
+                let is_trusted =
+                    previous_owners.len() == 1 && record.epoch.0 > 0 && !record.is_behind;
+                sources.push(Source {
+                    slot,
+                    is_owner: false,
+                    acknowledged_after: if is_trusted {
+                        record.last_lost_at
+                    } else {
+                        NEVER
+                    },
+                    last_index: assignment.epoch,
+                    record,
+                });
+            }
         }
-        // Damage that a previous owner has not found shows only in the owner's failed repairs.
-        let owner = self.nodes.get(&assignment.owner);
-        if owner.is_some_and(NodeObservation::has_unnamed_unrecoverable_segments) {
-            return coverage;
-        }
-        // The map does not say which of several previous owners holds a segment.
-        let is_source = |id| find_working_node(id).is_some_and(NodeObservation::has_projections);
-        if !previous_owners.is_empty() && previous_owners.iter().all(is_source) {
-            coverage.moved_at = assignment.epoch;
-        }
-        let checks: Vec<_> = (previous_owners.iter().filter(|id| **id != assignment.owner))
-            .map(|id| find_working_node(id)?.find_moving_group(group, assignment.epoch))
-            .collect();
-        let complete_indexes = checks.iter().flatten().map(|check| check.complete_through);
-        coverage.previous_complete_through =
-            (complete_indexes.max().unwrap_or_default()).min(assignment.epoch);
-        // Each lacks what the others acknowledged, so only what all of them lack is lost.
-        coverage.lost_range = (checks
-            .iter()
-            .map(|check| check.and_then(|it| it.lost_range)))
-        .reduce(|left, right| {
-            left.zip(right)
-                .map(|(it, other)| (it.0.max(other.0), it.1.min(other.1)))
-        })
-        .flatten()
-        .map(|(first, last)| first..=last)
-        .filter(|range| !range.is_empty());
-        coverage
+        GroupCoverage { group, sources }
+    }
+}
+
+fn build_owner(
+    node: &NodeObservation,
+    group: GroupId,
+    slot: Slot,
+    assignment: Assignment,
+) -> Source {
+    let owned = node.find_group(group);
+    let record = owned.and_then(|owned| owned.watermark.and_then(|_| node.find_record(group)));
+    let mut record = record.unwrap_or_default();
+    // A gateway's finding overrides the node's claim.
+    record
+        .named_gaps
+        .extend(node.list_findings(group).map(|segment| NamedGap {
+            segment,
+            copy: CopyState::Damaged,
+            has_source_failure: false,
+        }));
+    // A node that is behind may have lost what it acknowledged before it last started.
+    let trusted_after = owned
+        .and_then(|it| it.listed_through)
+        .or(node.reporting_since);
+    Source {
+        slot,
+        is_owner: true,
+        acknowledged_after: (trusted_after.unwrap_or(NEVER))
+            .max(assignment.epoch)
+            .max(record.last_lost_at),
+        last_index: NEVER,
+        record,
     }
 }

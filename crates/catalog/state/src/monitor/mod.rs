@@ -1,11 +1,13 @@
 //! The leader's soft state. Each term starts with only the stored audit findings, and what the
 //! leader does not know is not complete.
 
+mod affected_objects;
 mod cluster_health;
 mod config;
 mod coverage;
 mod due_commands;
 mod lag;
+mod node_gaps;
 mod node_state;
 mod reachability;
 mod status;
@@ -18,22 +20,20 @@ use crate::error::{RequestResult, StateError, extract_outcome};
 use crate::machine::{StateMachine, View};
 use crate::validation::{build_denial, check_not_revoked};
 use coravel_protocol::catalog::CommandOutcome;
-use coravel_protocol::status::{
-    FaultReport, Finding, MAX_MISSING_SEGMENT_COUNT, MAX_SEEN_INCARNATION_COUNT, NodeReport,
-};
+use coravel_protocol::status::{FaultReport, Finding, MAX_SEEN_INCARNATION_COUNT, NodeReport};
 use coravel_types::{
-    ClusterMap, CommitIndex, DiskHealth, GatewayId, HospitalId, Identity, LeaseId, MapVersion,
-    NodeId, OperatorId, SegmentId,
+    ClusterMap, CommitIndex, DiskHealth, GatewayId, GroupId, HospitalId, Identity, LeaseId,
+    MapVersion, NodeId, OperatorId, SegmentId,
 };
 use lag::CommitTimes;
 use node_state::{NodeObservation, OwnedGroup};
+use reachability::IntervalCount;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const MAX_FINDINGS_PER_NODE: usize = 256;
 const MAX_LISTED_FINDING_COUNT: usize = 256;
-const MAX_UNRECOVERABLE_SEGMENTS_PER_NODE: usize = 16;
 /// A node that cannot reach the leader reports that every 10 s.
 const CUT_OFF_REPORT_TIMEOUT: Duration = Duration::from_secs(30);
 /// One absent operator stops no request, and must not restart the monitor's timers (I17).
@@ -58,6 +58,8 @@ pub struct Monitor {
     audit_failure_counts: BTreeMap<OperatorId, u64>,
     cut_off_report_times: BTreeMap<OperatorId, Instant>,
     commit_times: CommitTimes,
+    /// The counts of the segments that the last status could not classify without their rows.
+    verifications: BTreeMap<GroupId, IntervalCount>,
     /// When each operator of a restored catalog was last rebalanced.
     rebalance_times: BTreeMap<OperatorId, Instant>,
 }
@@ -80,6 +82,7 @@ impl Monitor {
             audit_failure_counts: BTreeMap::new(),
             cut_off_report_times: BTreeMap::new(),
             commit_times: CommitTimes::default(),
+            verifications: BTreeMap::new(),
             rebalance_times: BTreeMap::new(),
         };
         (monitor.commit_times).record_index(machine.get_position().index, now);
@@ -93,6 +96,7 @@ impl Monitor {
         let stream = ReportStreamId(self.stream_count);
         let observation = (self.nodes.entry(node)).or_insert_with(|| NodeObservation::new(now));
         observation.stream = Some(stream);
+        observation.gaps = Default::default();
         observation.forget_report();
         stream
     }
@@ -103,6 +107,7 @@ impl Monitor {
                 observation.last_heard_at = now;
             }
             observation.stream = None;
+            observation.gaps = Default::default();
             observation.is_disconnected = true;
             observation.forget_report();
         }
@@ -145,6 +150,7 @@ impl Monitor {
         }
         let index = view.state.header.index;
         normalize_report(&mut report, map.groups.len(), index);
+        (observation.gaps).apply_report(&mut report, map.groups.len(), index);
         observation.record_boot_id(report.boot_id, now);
         observation.reporting_since.get_or_insert(index);
         let was_heard = observation.get_silence(now) < report_timeout;
@@ -276,6 +282,7 @@ impl Monitor {
                         epoch: assignment.epoch,
                         watermark: None,
                         listed_through: None,
+                        is_refilling: false,
                     });
                 }
             }
@@ -321,31 +328,7 @@ fn normalize_report(report: &mut NodeReport, group_count: usize, commit_index: C
     for progress in &mut report.groups {
         progress.complete_through = progress.complete_through.min(commit_index);
     }
-    limit_length(&mut report.incomplete_groups, group_count);
-    report.incomplete_groups.sort_unstable_by_key(|it| it.group);
-    let mut remaining_count = MAX_MISSING_SEGMENT_COUNT;
-    for incomplete in &mut report.incomplete_groups {
-        let segments = &mut incomplete.missing_segments;
-        incomplete.listed_through = (incomplete.listed_through)
-            .filter(|_| segments.len() <= remaining_count)
-            .map(|index| index.min(commit_index));
-        segments.retain(|segment| segment.group == incomplete.group);
-        limit_length(segments, remaining_count);
-        remaining_count -= segments.len();
-    }
     limit_length(&mut report.offered_bytes, group_count);
     report.offered_bytes.sort_unstable();
     report.offered_bytes.dedup_by_key(|&mut (group, _)| group);
-    limit_length(&mut report.moving_groups, group_count);
-    report.moving_groups.sort_unstable_by_key(|it| it.group);
-    for moving in &mut report.moving_groups {
-        moving.listed_through = moving.listed_through.min(commit_index);
-        moving.complete_through = moving.complete_through.min(commit_index);
-    }
-    for segments in [
-        &mut report.unrecoverable_segments,
-        &mut report.unattempted_segments,
-    ] {
-        limit_length(segments, MAX_UNRECOVERABLE_SEGMENTS_PER_NODE);
-    }
 }

@@ -1,14 +1,16 @@
 //! What the leader has observed of one node.
 
 use super::ReportStreamId;
+use super::node_gaps::{GroupRecord, NodeGaps};
 use crate::machine::CachedState;
 use coravel_protocol::command::Refusal;
-use coravel_protocol::status::{
-    GapSummary, IncompleteGroup, MovingGroup, NodeReport, SegmentSetDigest,
-};
+use coravel_protocol::status::{GroupProgress, NodeReport};
 use coravel_types::{ClusterMap, CommitIndex, DiskHealth, GroupId, NodeId, SegmentId};
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
+
+/// A node that lacks more projections is not expected to have a given one.
+const MAX_ROUTINE_GAP_COUNT: u64 = 128;
 
 /// A group that the node owns in the current map.
 pub(super) struct OwnedGroup {
@@ -16,9 +18,11 @@ pub(super) struct OwnedGroup {
     pub epoch: CommitIndex,
     /// From the node's last report, if that names the current epoch.
     pub watermark: Option<CommitIndex>,
-    /// The node lacks no live segment through this index but those that it names. `None` without a
+    /// The node lacks no live segment through this index but its recorded gaps. `None` without a
     /// watermark, and while the node is behind.
     pub listed_through: Option<CommitIndex>,
+    /// Whether the node is behind, or has many gaps.
+    pub is_refilling: bool,
 }
 
 impl OwnedGroup {
@@ -37,7 +41,9 @@ pub(super) struct NodeObservation {
     pub last_heard_at: Instant,
     /// The last report, while the node is up. Its groups are sorted.
     pub report: Option<NodeReport>,
-    /// Whether it is of the current catalog incarnation, and of the registered, working disk.
+    /// From the reports on `stream`. It counts only together with `report`.
+    pub gaps: NodeGaps,
+    /// Whether `report` is of the current catalog incarnation, and of the registered, working disk.
     is_report_current: bool,
     /// The commit index at the first report since the node was last down.
     pub reporting_since: Option<CommitIndex>,
@@ -66,6 +72,7 @@ impl NodeObservation {
             is_disconnected: false,
             last_heard_at: now,
             report: None,
+            gaps: NodeGaps::default(),
             is_report_current: false,
             reporting_since: None,
             boot_ids: [None; 2],
@@ -106,48 +113,26 @@ impl NodeObservation {
         }
     }
 
-    pub fn has_projections(&self) -> bool {
-        (self.report.as_ref()).is_some_and(|report| report.used_bytes > 0)
-    }
-
     pub fn has_offered_groups(&self) -> bool {
         (self.report.as_ref()).is_some_and(|report| report.offered_group_count > 0)
     }
 
-    pub fn has_unnamed_unrecoverable_segments(&self) -> bool {
-        self.report.as_ref().is_some_and(|report| {
-            report.repair.unrecoverable_count > report.unrecoverable_segments.len() as u64
+    /// Yields the segments of `group` that a gateway found absent or wrong.
+    pub fn list_findings(&self, group: GroupId) -> impl Iterator<Item = SegmentId> {
+        let findings = self.findings.iter().copied();
+        findings.filter(move |segment| segment.group == group)
+    }
+
+    /// Returns what the node has reported about `group`, under any epoch.
+    pub fn find_record(&self, group: GroupId) -> Option<GroupRecord> {
+        let report = self.report.as_ref().filter(|_| self.is_report_current)?;
+        self.gaps.find_record(group).cloned().or_else(|| {
+            let progress = find_progress(report, group)?;
+            Some(GroupRecord {
+                is_behind: false,
+                ..GroupRecord::from_watermark(progress.epoch, progress.complete_through)
+            })
         })
-    }
-
-    /// Yields the segments of `group` that the node or a gateway found absent or damaged.
-    pub fn list_missing_segments(&self, group: GroupId) -> impl Iterator<Item = SegmentId> {
-        let incomplete = (self.report.as_ref()).and_then(|it| find_incomplete_group(it, group));
-        let reported = incomplete.into_iter().flat_map(|it| &it.missing_segments);
-        let found = self.findings.iter().filter(move |it| it.group == group);
-        reported.chain(found).copied()
-    }
-
-    /// Returns the index through which the node may have lost segments of `group` that it has
-    /// acknowledged and does not name.
-    pub fn get_unnamed_loss_index(&self, group: GroupId) -> Option<CommitIndex> {
-        let incomplete = find_incomplete_group(self.report.as_ref()?, group)?;
-        (incomplete.last_lost_at).filter(|_| incomplete.listed_through.is_none())
-    }
-
-    /// Returns `None` unless all that the node lacks in `group` is known.
-    pub fn summarize_gaps(&self, group: GroupId) -> Option<GapSummary> {
-        let owned = self.find_group(group).filter(|it| it.watermark.is_some())?;
-        let mut summary = match owned.listed_through {
-            Some(listed_through) => GapSummary {
-                listed_through,
-                missing: SegmentSetDigest::default(),
-            },
-            None => find_incomplete_group(self.report.as_ref()?, group)?.gap_summary?,
-        };
-        summary.missing = (self.list_missing_segments(group))
-            .fold(summary.missing, SegmentSetDigest::add_segment);
-        Some(summary)
     }
 
     pub fn get_silence(&self, now: Instant) -> Duration {
@@ -161,13 +146,6 @@ impl NodeObservation {
         position.ok().map(|position| &self.groups[position])
     }
 
-    pub fn find_moving_group(&self, group: GroupId, epoch: CommitIndex) -> Option<MovingGroup> {
-        let report = self.report.as_ref().filter(|_| self.is_report_current)?;
-        let groups = &report.moving_groups;
-        let position = groups.binary_search_by_key(&group, |it| it.group).ok()?;
-        Some(groups[position]).filter(|it| it.epoch == epoch)
-    }
-
     /// Returns whether the node is known to hold every live segment committed through `index`.
     pub fn is_complete_through(&self, index: CommitIndex, state: &CachedState) -> bool {
         (self.groups.iter()).all(|owned| owned.is_complete_through(index, state))
@@ -178,7 +156,7 @@ impl NodeObservation {
         self.reporting_since = None;
         self.healthy_since = None;
         for owned in &mut self.groups {
-            (owned.watermark, owned.listed_through) = (None, None);
+            (owned.watermark, owned.listed_through, owned.is_refilling) = (None, None, false);
         }
     }
 
@@ -191,21 +169,22 @@ impl NodeObservation {
                 && report.disk_health != DiskHealth::Failed
         });
         self.is_report_current = report.is_some();
-        let reported_groups = report.map_or(&[][..], |report| &report.groups);
+        let mut missing_count = 0u64;
         for owned in &mut self.groups {
-            let position = reported_groups.binary_search_by_key(&owned.group, |item| item.group);
-            owned.watermark = (position.ok().map(|position| reported_groups[position]))
-                .filter(|progress| progress.epoch == owned.epoch)
-                .map(|progress| progress.complete_through);
-            let incomplete = report.and_then(|report| find_incomplete_group(report, owned.group));
-            owned.listed_through = (owned.watermark)
-                .and_then(|watermark| incomplete.map_or(Some(watermark), |it| it.listed_through));
+            let progress = report.and_then(|report| find_progress(report, owned.group));
+            let progress = progress.filter(|progress| progress.epoch == owned.epoch);
+            owned.watermark = progress.map(|progress| progress.complete_through);
+            (owned.listed_through, owned.is_refilling) = (owned.watermark, false);
+            if let Some(record) = progress.and_then(|_| self.gaps.find_record(owned.group)) {
+                missing_count = missing_count.saturating_add(record.missing_count);
+                owned.listed_through = (!record.is_behind).then_some(record.listed_through);
+                owned.is_refilling = record.is_behind || missing_count > MAX_ROUTINE_GAP_COUNT;
+            }
         }
     }
 }
 
-fn find_incomplete_group(report: &NodeReport, group: GroupId) -> Option<&IncompleteGroup> {
-    let groups = &report.incomplete_groups;
-    let position = groups.binary_search_by_key(&group, |it| it.group).ok()?;
-    Some(&groups[position])
+fn find_progress(report: &NodeReport, group: GroupId) -> Option<GroupProgress> {
+    let position = report.groups.binary_search_by_key(&group, |it| it.group);
+    Some(report.groups[position.ok()?])
 }

@@ -2,7 +2,6 @@
 
 use super::Monitor;
 use super::node_state::{NodeObservation, OwnedGroup};
-use super::reachability::count_unreadable_segments;
 use crate::error::StateError;
 use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
@@ -14,9 +13,6 @@ use coravel_types::{
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-/// The status names this many affected objects, if it finds them within so many index rows.
-const MAX_NAMED_OBJECT_COUNT: usize = 16;
-const MAX_NAMING_ROW_COUNT: usize = 1024;
 const DUPLICATE_REPORT_PERIOD: Duration = Duration::from_mins(15);
 const DUPLICATE_MESSAGE: &str = "two processes have run as this node in the last 15 minutes: \
     stop the copy, or issue it a certificate with an unused index";
@@ -75,7 +71,7 @@ impl Monitor {
             }
             let is_behind = |index: &CommitIndex| {
                 (node.groups.iter()).any(|owned| {
-                    owned.listed_through.is_none() && owned.watermark.is_some_and(|it| it < *index)
+                    owned.is_refilling && owned.watermark.is_some_and(|it| it < *index)
                 })
             };
             (hints.refilling_nodes).extend(
@@ -121,21 +117,12 @@ impl Monitor {
             true => Duration::ZERO,
             false => self.compute_redundancy_lag(&view, &groups, now, wall_clock_ms)?,
         };
-        let segment_counts = self.count_segments(&view, &groups)?;
-        let unreadable_count = count_unreadable_segments(&segment_counts);
+        let counts = self.count_segments(&view, &groups)?;
         let mut repair = self.sum_repair_progress(&view);
-        repair.unrecoverable_count = repair.unrecoverable_count.max(unreadable_count);
+        repair.unrecoverable_count = repair.unrecoverable_count.max(counts.unrecoverable_count);
         let mut unrecoverable_objects = Vec::new();
         if repair.unrecoverable_count > 0 {
-            let (row_limit, object_limit) = (MAX_NAMING_ROW_COUNT, MAX_NAMED_OBJECT_COUNT);
-            let start = AffectedObjectCursor::default();
-            let page =
-                self.read_affected_objects(&view, &groups, start, row_limit, object_limit)?;
-            let objects = page.objects.into_iter().zip(page.unconfirmed_segments);
-            let known = objects.filter(|(_, unconfirmed)| {
-                unconfirmed.is_empty() || unconfirmed.iter().any(|it| it.has_source_failure)
-            });
-            unrecoverable_objects.extend(known.map(|(object, _)| object).take(object_limit));
+            unrecoverable_objects = self.sample_unrecoverable_objects(&view, &groups)?;
         }
         let mut processes = view.summarize_processes(wall_clock_ms)?;
         for (&id, node) in &self.nodes {
@@ -166,8 +153,10 @@ impl Monitor {
             object_count: header.object_count,
             segment_count: header.segment_count,
             processes,
-            readable: unreadable_count == 0,
-            segments_by_reachable_projections: segment_counts,
+            readable: counts.unrecoverable_count + counts.unverified_count == 0,
+            unreadable_segment_count: counts.unrecoverable_count,
+            unverified_segment_count: counts.unverified_count,
+            segments_by_reachable_projections: counts.by_projections,
             redundancy_lag_seconds: lag.as_millis() as f64 / 1000.0,
             repair_blocking_nodes: (self.nodes.iter())
                 .filter(|(_, node)| is_repair_blocked(node))

@@ -6,15 +6,11 @@ use crate::keys::Key;
 use crate::machine::View;
 use crate::tables::LEASES;
 use coravel_protocol::command::Refusal;
-use coravel_protocol::query::IndexCursor;
 use coravel_types::{
     CatalogHostId, ClusterMap, GatewayId, GroupId, Identity, NodeId, READ_QUORUM, Revocation, Slot,
     SlotSet,
 };
 use std::collections::BTreeSet;
-
-/// A group with more index rows than this above its owners' listings counts at its lower bound.
-const MAX_UNLISTED_ROW_COUNT: usize = 1024;
 
 /// Judges `revocations` as one step.
 pub(super) fn check_revocations(
@@ -117,13 +113,12 @@ fn check_groups_stay_readable(
     health: &ClusterHealth,
 ) -> RequestResult<()> {
     let map = &*view.state.map;
-    // Previous owners do not count, because they do not report what they store.
+    // Previous owners do not count, because they neither receive new segments nor repair.
     let is_slot_usable = |group: GroupId, slot: Slot| {
         map.get_owner(group, slot).is_some_and(|owner| {
             !covered_nodes.contains(&owner)
                 && !health.unavailable_nodes.contains(&owner)
                 && !map.is_revoked(Identity::Node(owner))
-                && !health.incomplete_owners.contains(&(group, owner))
         })
     };
     let grants = (covered_nodes.iter()).filter_map(|node| map.get_grant(node.operator));
@@ -156,7 +151,7 @@ fn check_groups_stay_readable(
     Err(super::build_invalid(reason).into())
 }
 
-/// If a segment of `group` may be in fewer than `READ_QUORUM` of `slots`, returns those.
+/// If a segment of `group` is not known to be readable from `slots`, returns those that have it.
 fn find_slot_shortage(
     view: &View,
     health: &ClusterHealth,
@@ -166,30 +161,6 @@ fn find_slot_shortage(
     if slots.count_slots() < READ_QUORUM {
         return Ok(Some(slots));
     }
-    let Some(coverage) = health.group_coverages.get(&group) else {
-        return Ok(None);
-    };
-    let mut segments = Vec::new();
-    for id in coverage.list_missing_segments() {
-        segments.extend(view.find_live_segment(id)?);
-    }
-    // A segment that is not listed yet lacks at most one acknowledgement.
-    let complete_through = coverage.get_listed_index(slots);
-    let last_live_at = view.state.groups.get(group).last_live_at;
-    if slots.count_slots() == READ_QUORUM && complete_through < last_live_at {
-        let cursor = IndexCursor {
-            complete_through,
-            partial: None,
-        };
-        let scan = view.scan_live_segments(group, cursor, MAX_UNLISTED_ROW_COUNT)?;
-        if scan.next_cursor.is_some() {
-            let has_listed = |&slot: &Slot| {
-                coverage.get_listed_index(SlotSet::from_iter([slot])) >= last_live_at
-            };
-            return Ok(Some(slots.iter().filter(has_listed).collect()));
-        }
-        segments.extend(scan.segments);
-    }
-    let mut holders = (segments.iter()).map(|it| coverage.select_holding_slots(slots, it));
-    Ok(holders.find(|slots| slots.count_slots() < READ_QUORUM))
+    let coverage = health.group_coverages.get(&group);
+    coverage.map_or(Ok(None), |coverage| coverage.find_shortage(view, slots))
 }

@@ -19,8 +19,6 @@ pub struct ClusterHealth {
     pub stable_nodes: BTreeSet<NodeId>,
     /// Limits the moves of a rebalancing, as it does those of a mark-out. `None` stands for 100.
     pub max_fill_percent: Option<u8>,
-    /// Owners that may lack segments of the group from before their assignment, or unnamed ones.
-    pub incomplete_owners: BTreeSet<(GroupId, NodeId)>,
     /// The owners of a group without an entry hold all of its segments.
     pub group_coverages: BTreeMap<GroupId, GroupCoverage>,
     /// The hosts of Raft's voters; two sets during a change. A replaced host may still be one.

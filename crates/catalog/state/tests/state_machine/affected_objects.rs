@@ -1,4 +1,5 @@
-//! The effect of failed repairs and offered groups on the list of affected objects.
+//! The effect of offered groups, and of failed repairs in reports of release 0.6.0, on the list of
+//! affected objects.
 
 use crate::fixture::build_report;
 use crate::monitor::Leader;
@@ -27,19 +28,17 @@ fn report_failed_repairs(has_source_failures: &[bool], down_slots: &[usize]) -> 
 }
 
 #[test]
-fn failed_repair_requires_a_confirmation_by_every_source() {
+fn failed_repair_makes_a_stored_object_unverified_only_after_a_source_failure() {
     for failures in [&[false][..], &[true], &[false, true], &[true, false]] {
         let mut leader = report_failed_repairs(failures, &[]);
         let has_source_failure = failures.contains(&true);
         let named_count = leader.get_status().unrecoverable_objects.len();
         assert_eq!(named_count, usize::from(has_source_failure), "{failures:?}");
-        let page = read_first_page(&mut leader);
-        let [segment] = &page.unconfirmed_segments[0][..] else {
-            panic!("failures={failures:?} page={page:?}");
-        };
-        assert_eq!(segment.reachable_slots, SlotSet::default());
-        assert_eq!(segment.sources.len(), SLOT_COUNT);
-        assert_eq!(segment.has_source_failure, has_source_failure);
+        let expected = has_source_failure.then(|| ("a".to_owned(), true));
+        assert_eq!(
+            leader.list_affected_objects(),
+            expected.into_iter().collect()
+        );
     }
 }
 
@@ -47,7 +46,7 @@ fn failed_repair_requires_a_confirmation_by_every_source() {
 fn unattempted_repair_does_not_hide_an_object_with_three_sources() {
     let mut leader = report_failed_repairs(&[false], &[3, 4, 5]);
     assert_eq!(leader.get_status().unrecoverable_objects.len(), 1);
-    assert_eq!(read_first_page(&mut leader).unconfirmed_segments, [[]]);
+    assert_eq!(read_first_page(&mut leader).unverified_segments, [[]]);
 }
 
 #[test]
@@ -61,26 +60,28 @@ fn page_names_the_nodes_that_offer_groups() {
 }
 
 #[test]
-fn page_names_the_nodes_with_unnamed_repair_failures() {
+fn unnamed_repair_failures_make_every_segment_above_the_watermark_unverified() {
     let mut leader = Leader::new();
-    let segment = crate::harness::get_first_segment(&leader.harness.put_object("a"));
-    let node = leader.harness.get_owner(0, 0);
-    for (unrecoverable_count, named_count, expected) in [
-        (1, 1, None),
-        (2, 1, Some(node)),
-        (16, 16, None),
-        (17, 17, Some(node)),
-    ] {
-        leader.send_report(node, |report| {
+    let watermark = leader.harness.machine.get_position().index;
+    let named = crate::harness::get_first_segment(&leader.harness.put_object("named"));
+    leader.harness.put_object("unnamed");
+    leader.send_reports_except(&[]);
+    for (unrecoverable_count, named_count, expected) in
+        [(1, 1, 1), (2, 1, 2), (16, 16, 1), (17, 17, 2)]
+    {
+        leader.send_report(leader.harness.get_owner(0, 0), |report| {
+            report.groups[0].complete_through = watermark;
+            report.incomplete_groups.push(IncompleteGroup {
+                group: GroupId(0),
+                listed_through: None,
+                missing_segments: Vec::new(),
+                last_lost_at: None,
+            });
             report.repair.unrecoverable_count = unrecoverable_count;
-            report.unrecoverable_segments = vec![segment; named_count];
+            report.unrecoverable_segments = vec![named; named_count];
         });
-        let nodes = read_first_page(&mut leader).nodes_with_unnamed_failures;
-        assert_eq!(
-            nodes,
-            expected.as_slice(),
-            "unrecoverable_count={unrecoverable_count}"
-        );
+        assert_eq!(leader.count_affected_segments(), (0, expected));
+        assert_eq!(leader.list_affected_objects().len() as u64, expected);
     }
 }
 
@@ -101,7 +102,6 @@ fn acknowledgement_does_not_count_for_a_node_that_has_lost_unnamed_segments() {
         group: GroupId(0),
         listed_through: None,
         missing_segments: Vec::new(),
-        gap_summary: None,
         last_lost_at,
     });
     (leader.monitor).handle_report(machine, node, stream, report, leader.now);

@@ -121,6 +121,7 @@ pub fn build_empty_report(map: &ClusterMap, node: NodeId) -> NodeReport {
         offered_group_count: 0,
         offered_bytes: Vec::new(),
         moving_groups: Vec::new(),
+        gaps: None,
         max_feature_level: FeatureLevel::default(),
         seen_indexes: Vec::new(),
     }

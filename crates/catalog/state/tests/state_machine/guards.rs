@@ -213,7 +213,7 @@ fn data_moves_only_to_nodes_that_are_up_and_large_enough() {
     );
 }
 
-fn check_operator_revocation(leader: &mut Leader, operator: u32) -> Outcome {
+pub fn check_operator_revocation(leader: &mut Leader, operator: u32) -> Outcome {
     let health = (leader.monitor).compute_health(&leader.harness.machine, leader.now);
     let revocation = Revocation::Operator(OperatorId(operator));
     check_revocation(&leader.harness, revocation, &health.unwrap())
@@ -231,7 +231,6 @@ fn revocation_does_not_count_a_refilling_owner() {
             listed_through: None,
             missing_segments: Vec::new(),
             last_lost_at: None,
-            gap_summary: None,
         });
     });
     assert_invalid(check_operator_revocation(&mut leader, 2), "slots [3, 4, 5]");
@@ -251,7 +250,6 @@ fn revocation_counts_the_projections_of_each_missing_segment() {
                 listed_through: Some(report.groups[0].complete_through),
                 missing_segments: vec![segments[segment]],
                 last_lost_at: None,
-                gap_summary: None,
             });
             report.groups[0].complete_through = complete_through;
         });

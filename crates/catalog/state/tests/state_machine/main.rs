@@ -7,6 +7,7 @@ mod dates;
 mod fixture;
 mod format1;
 mod fuzzing;
+mod gaps;
 mod garbage;
 mod guards;
 mod harness;

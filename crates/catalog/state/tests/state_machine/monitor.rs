@@ -159,7 +159,6 @@ fn incomplete_group_lowers_no_other_groups_hinted_watermark() {
             listed_through: None,
             missing_segments: Vec::new(),
             last_lost_at: None,
-            gap_summary: None,
         });
     });
     let (hints, machine) = (leader.get_hints(), &leader.harness.machine);

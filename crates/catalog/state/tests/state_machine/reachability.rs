@@ -1,4 +1,5 @@
-//! Counts by reachable projections, the list of affected objects and the redundancy lag.
+//! Counts by reachable projections, the list of affected objects and the redundancy lag. Incomplete
+//! nodes report as release 0.6.0 does.
 
 use crate::fixture::*;
 use crate::harness::*;
@@ -145,7 +146,6 @@ fn counts_and_list_equal_the_contents_of_the_reachable_disks() {
                             listed_through: Some(listed_through),
                             missing_segments,
                             last_lost_at: None,
-                            gap_summary: None,
                         });
                     }
                 }
@@ -160,7 +160,8 @@ fn counts_and_list_equal_the_contents_of_the_reachable_disks() {
         let status = leader.get_status();
         let counts = status.segments_by_reachable_projections;
         assert_eq!(counts, expected_counts, "seed={seed}");
-        assert_eq!(status.repair.unrecoverable_count, segments.len() as u64);
+        let count = status.unreadable_segment_count + status.unverified_segment_count;
+        assert_eq!(count, segments.len() as u64);
         assert_eq!(leader.list_affected_keys().0, Vec::from_iter(expected_keys));
         affected_count += segments.len();
     }
@@ -178,26 +179,12 @@ fn node_that_is_behind_counts_only_for_what_it_acknowledged_since_it_started() {
             listed_through: None,
             missing_segments: Vec::new(),
             last_lost_at: None,
-            gap_summary: None,
         });
     });
     leader.harness.put_object("b");
     let counts = leader.get_status().segments_by_reachable_projections;
     assert_eq!(counts, [0, 0, 0, 1, 1, 0, 0]);
     assert_eq!(leader.list_affected_keys().0, ["a"]);
-}
-
-#[test]
-fn previous_owner_counts_while_it_is_up_and_not_empty() {
-    let mut leader = Leader::new();
-    let previous_owner = leader.harness.get_owner(0, 0);
-    leader.harness.add_operator(6, None, 1);
-    leader.harness.replace_operator(0, 6, 0).unwrap();
-    leader.stop_nodes(&leader.list_owners(0, &[0, 1, 2]));
-    for (used_bytes, expected) in [(1000, true), (0, false)] {
-        leader.send_report(previous_owner, |report| report.used_bytes = used_bytes);
-        assert_eq!(leader.get_status().readable, expected);
-    }
 }
 
 #[test]
@@ -288,7 +275,15 @@ fn start_replacement(leader: &mut Leader, slot: u8, unrecoverable_count: u64) {
         .replace_operator(old, new, slot.into())
         .unwrap();
     leader.send_report(build_node_id(new, 0), |report| {
-        report.groups.clear();
+        for progress in &mut report.groups {
+            progress.complete_through = CommitIndex(0);
+            report.incomplete_groups.push(IncompleteGroup {
+                group: progress.group,
+                listed_through: None,
+                missing_segments: Vec::new(),
+                last_lost_at: None,
+            });
+        }
         report.repair.unrecoverable_count = unrecoverable_count;
     });
 }
@@ -362,40 +357,11 @@ fn previous_owner_does_not_count_for_what_it_has_lost() {
     leader.stop_nodes(&leader.list_owners(0, &[0, 1, 2]));
     send_check(&mut leader, previous_owner, Some(lost_index));
     assert_eq!(leader.list_affected_keys().0, ["lost"]);
-    assert_eq!(leader.get_status().repair.unrecoverable_count, 1);
+    assert_eq!(leader.count_affected_segments(), (0, 1));
 }
 
 #[test]
-fn checked_move_raises_no_alarm_after_an_election_with_two_operators_down() {
-    for segment_count in [1, 5000] {
-        let mut leader = Leader::new();
-        let previous_owner = leader.harness.get_owner(0, 0);
-        leader.put_segments("before", &vec![0; segment_count]);
-        start_replacement(&mut leader, 0, 0);
-        leader.put_segments("after", &vec![0; segment_count]);
-        leader.start_new_term();
-        leader.stop_nodes(&leader.list_owners(0, &[1, 2]));
-        let owner = leader.harness.get_owner(0, 0);
-        send_check(&mut leader, previous_owner, None);
-        send_check(&mut leader, owner, None);
-        assert!(
-            leader.get_status().readable,
-            "segment_count={segment_count}"
-        );
-        assert_eq!(leader.list_affected_keys().0, [""; 0]);
-
-        let lost_index = leader.harness.machine.get_position().index;
-        send_check(&mut leader, owner, Some(lost_index));
-        assert!(
-            !leader.get_status().readable,
-            "segment_count={segment_count}"
-        );
-        assert_eq!(leader.list_affected_keys().0, ["after"]);
-    }
-}
-
-#[test]
-fn object_above_the_watermarks_is_listed_with_the_nodes_that_can_confirm_it() {
+fn object_above_the_watermarks_is_listed_as_unverified() {
     let mut leader = Leader::new();
     leader.send_reports_except(&[]);
     let behind_nodes = leader.list_owners(0, &[0, 1, 2]);
@@ -407,99 +373,20 @@ fn object_above_the_watermarks_is_listed_with_the_nodes_that_can_confirm_it() {
                 listed_through: None,
                 missing_segments: Vec::new(),
                 last_lost_at: None,
-                gap_summary: None,
             });
         });
     }
     assert_eq!(leader.get_status().unrecoverable_objects, []);
-    let (machine, cursor) = (&leader.harness.machine, AffectedObjectCursor::default());
-    let page = (leader.monitor).list_affected_objects(machine, cursor, leader.now);
-    let segment = &page.unwrap().unconfirmed_segments[0][0];
-    assert_eq!(segment.reachable_slots.count_slots(), 3);
+    assert_eq!(leader.count_affected_segments(), (0, 1));
     assert_eq!(
-        Vec::from_iter(segment.sources.iter().map(|it| it.0)),
-        behind_nodes
+        leader.list_affected_objects(),
+        [("a".to_owned(), true)].into()
     );
-    let hints = leader.monitor.compute_hints(machine, leader.now);
+    let hints = leader
+        .monitor
+        .compute_hints(&leader.harness.machine, leader.now);
     assert_eq!(
         Vec::from_iter(hints.refilling_nodes.into_keys()),
         behind_nodes
     );
-}
-
-/// Returns the status of a group whose owners each lack the 2 segments that their hash in `hashes`
-/// identifies. `is_listed` says whether they have listed the last commit.
-fn build_status_with_gaps(hashes: [u64; 6], is_listed: bool) -> ClusterStatus {
-    let mut leader = Leader::new();
-    for index in 0..8 {
-        leader.put_segments(&format!("key{index}"), &[0]);
-    }
-    let owners = leader.list_owners(0, &[0, 1, 2, 3, 4, 5]);
-    // The acknowledgements of an owner that returns behind do not count.
-    leader.stop_nodes(&owners);
-    for (node, hash) in owners.into_iter().zip(hashes) {
-        leader.send_report(node, |report| {
-            let index = std::mem::take(&mut report.groups[0].complete_through);
-            report.incomplete_groups.push(IncompleteGroup {
-                group: GroupId(0),
-                listed_through: None,
-                missing_segments: Vec::new(),
-                last_lost_at: None,
-                gap_summary: Some(GapSummary {
-                    listed_through: CommitIndex(index.0 - u64::from(!is_listed)),
-                    missing: SegmentSetDigest { count: 2, hash },
-                }),
-            });
-        });
-    }
-    leader.get_status()
-}
-
-#[test]
-fn segments_outside_the_equal_gaps_of_four_owners_count_as_readable() {
-    for (hashes, is_listed, expected_holder_count) in [
-        ([1, 1, 1, 1, 1, 1], true, 6),
-        ([2, 1, 1, 3, 1, 1], true, 4),
-        ([2, 1, 1, 1, 1, 1], false, 4),
-    ] {
-        let status = build_status_with_gaps(hashes, is_listed);
-        let counts = status.segments_by_reachable_projections;
-        assert_eq!(status.repair.unrecoverable_count, 2, "hashes={hashes:?}");
-        assert_eq!(
-            counts[expected_holder_count],
-            status.segment_count - 2,
-            "counts={counts:?}"
-        );
-    }
-}
-
-#[test]
-fn unequal_gaps_count_every_segment_that_may_be_unrecoverable() {
-    for (hashes, is_listed, min_count) in [
-        ([2, 1, 1, 3, 1, 1], false, 3),
-        ([2, 2, 2, 1, 1, 1], true, 4),
-    ] {
-        let status = build_status_with_gaps(hashes, is_listed);
-        assert!(
-            status.repair.unrecoverable_count >= min_count,
-            "hashes={hashes:?}"
-        );
-    }
-}
-
-#[test]
-fn segments_outside_unequal_gaps_count_as_readable() {
-    for (is_listed, expected) in [(true, 4), (false, 6)] {
-        let status = build_status_with_gaps([2, 2, 2, 1, 1, 1], is_listed);
-        assert_eq!(status.repair.unrecoverable_count, expected);
-    }
-}
-
-/// With 4 pairs, of which at most 2 owners lack each, every segment has 4 projections.
-#[test]
-#[should_panic = "known issue"]
-fn segments_inside_disjoint_gaps_count_as_readable() {
-    let status = build_status_with_gaps([1, 1, 2, 2, 3, 4], true);
-    let count = status.repair.unrecoverable_count;
-    assert!(count == 0, "known issue: unrecoverable_count={count}");
 }

@@ -156,9 +156,7 @@ impl HeadExchange<'_> {
         let settled = settled.filter(|settled| settled.incarnation == head.position.incarnation);
         let index = settled.map_or(CommitIndex(0), |settled| settled.index);
         self.context.update_planner(|planner| {
-            for progress in Vec::from_iter(planner.list_owned_groups()) {
-                planner.rewind_group(progress.group, index);
-            }
+            planner.discard_commits(index);
             // The planner has no groups before the first map.
             self.context.checkpointer.limit_watermarks(index);
         });

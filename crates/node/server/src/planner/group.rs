@@ -1,133 +1,106 @@
-//! The reconciliation state of one owned placement group.
+//! The reconciliation state of one placement group of which the node is a source.
 
-use coravel_protocol::query::{GroupPage, IndexCursor, IndexEntry};
-use coravel_protocol::status::SegmentSetDigest;
-use coravel_types::{CommitIndex, SegmentId};
-use std::collections::BTreeSet;
+use super::record::{Backlog, GapRecord, Schedule};
+use coravel_protocol::gaps::IndexPosition;
+use coravel_protocol::query::GroupPage;
+use coravel_types::CommitIndex;
 
-/// A number of projections and their total size.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Backlog {
-    pub count: u64,
-    pub bytes: u64,
+/// The node's role in one group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GroupRole {
+    /// Of the current owner's assignment.
+    pub epoch: CommitIndex,
+    /// A previous owner keeps its record through `epoch`, and repairs nothing.
+    pub is_owner: bool,
 }
 
 pub struct GroupState {
-    pub epoch: CommitIndex,
-    /// Every live segment before the cursor is stored, pending or deferred.
-    pub cursor: IndexCursor,
+    pub role: GroupRole,
+    /// Every live segment through this index is stored or in `record`.
+    pub listed_through: CommitIndex,
+    pub record: GapRecord,
     /// Whether a listing has been applied since the process started (I14).
     pub is_reconciled: bool,
-    /// Whether the index is known or presumed to have entries after the cursor.
+    /// Whether the index is known or presumed to have entries after `listed_through`.
     pub is_behind: bool,
-    pub pending: BTreeSet<(CommitIndex, SegmentId)>,
-    /// See `IncompleteGroup::last_lost_at`.
-    pub last_lost_at: Option<CommitIndex>,
-    /// The index just before the earliest deferred segment: one that failed when the pending set
-    /// had no capacity to keep it. A later pass from this index finds it again.
-    pub deferred_floor: Option<CommitIndex>,
-    /// Whether the cursor is in another pass over deferred segments, which have failed with the
-    /// present helpers.
-    pub is_retrying: bool,
-    /// Whether a helper has returned since the last such pass started.
-    has_returned_helper: bool,
-    /// The next pass waits for the active segments up to this index, and not for later commits.
-    pass_end: Option<CommitIndex>,
-    pub deferred: Backlog,
-    pub deferred_digest: SegmentSetDigest,
-    /// Whether damage was left to the next pass, so that `deferred_digest` may lack a segment.
-    pub has_uncounted_damage: bool,
-    pub deferred_unrecoverable_count: u64,
-    /// The same count at the end of the previous pass, while the next pass is in progress.
-    previous_unrecoverable_count: u64,
-    /// An estimate of the live segments after the cursor.
+    /// See `GroupGaps::last_lost_at`.
+    pub last_lost_at: CommitIndex,
+    /// An estimate of the live segments after `listed_through`.
     pub unlisted: Backlog,
-    /// Live segments before the cursor, if this pass started at index 0.
+    /// Live segments through `listed_through`, if the listing started at index 0.
     listed_count: Option<u64>,
-}
-
-/// Returns the highest watermark that does not cover a segment committed at `committed_at`.
-pub fn get_index_before(committed_at: CommitIndex) -> CommitIndex {
-    CommitIndex(committed_at.0.saturating_sub(1))
-}
-
-fn create_cursor(complete_through: CommitIndex) -> IndexCursor {
-    IndexCursor {
-        complete_through,
-        partial: None,
-    }
+    /// The next pass waits for the attempts through this index, and not for later commits.
+    pass_end: Option<CommitIndex>,
 }
 
 impl GroupState {
-    pub fn new(epoch: CommitIndex, watermark: CommitIndex) -> Self {
+    pub fn new(role: GroupRole, watermark: CommitIndex) -> Self {
         Self {
-            epoch,
-            cursor: create_cursor(watermark),
+            role,
+            listed_through: watermark,
+            record: GapRecord::default(),
             is_reconciled: false,
             is_behind: true,
-            pending: BTreeSet::new(),
-            last_lost_at: None,
-            deferred_floor: None,
-            is_retrying: false,
-            has_returned_helper: false,
-            pass_end: None,
-            deferred: Backlog::default(),
-            deferred_digest: SegmentSetDigest::default(),
-            has_uncounted_damage: false,
-            deferred_unrecoverable_count: 0,
-            previous_unrecoverable_count: 0,
+            last_lost_at: CommitIndex(0),
             unlisted: Backlog::default(),
             listed_count: (watermark.0 == 0).then_some(0),
+            pass_end: None,
         }
     }
 
     /// The node holds every live segment of the group committed at or before the result.
     pub fn get_watermark(&self) -> CommitIndex {
-        let pending_floor = self
-            .pending
-            .first()
-            .map(|&(index, _)| get_index_before(index));
-        (pending_floor.into_iter().chain(self.deferred_floor))
-            .fold(self.cursor.complete_through, CommitIndex::min)
-    }
-
-    /// Returns the unrecoverable segments that are not parked. A new pass does not reset it.
-    pub fn estimate_unrecoverable_count(&self) -> u64 {
-        let known_count = self.deferred.count + self.unlisted.count + self.pending.len() as u64;
-        (self.previous_unrecoverable_count.min(known_count)).max(self.deferred_unrecoverable_count)
-    }
-
-    pub fn reset_failures(&mut self) {
-        (
-            self.deferred_unrecoverable_count,
-            self.previous_unrecoverable_count,
-        ) = (0, 0);
-        (self.is_retrying, self.has_returned_helper) = (false, true);
+        let first_gap = self.record.list_gaps().next();
+        first_gap.map_or(self.listed_through, |gap| {
+            gap.start.get_previous_index().min(self.listed_through)
+        })
     }
 
     pub fn is_complete(&self) -> bool {
-        !self.is_behind && self.pending.is_empty() && self.deferred_floor.is_none()
+        !self.is_behind && self.record.list_gaps().next().is_none()
     }
 
-    /// Moves the cursor past `page`, or to `position` if the listing had no page for the group.
-    pub fn advance_cursor(&mut self, page: Option<&GroupPage>, position: CommitIndex) {
+    /// Returns whether the index can gain an entry that concerns the node.
+    pub fn follows_index(&self) -> bool {
+        self.role.is_owner || self.listed_through < self.role.epoch || self.is_behind
+    }
+
+    /// Makes the deferred gaps due, unless the current pass has a gap that awaits its attempt.
+    /// Repairs run in commit order, so they would precede that gap, and could starve it.
+    pub fn start_next_pass(&mut self, first_active: Option<IndexPosition>) {
+        let end = *self.pass_end.get_or_insert(self.listed_through);
+        let first_due = [Schedule::Due, Schedule::RetryDue].map(|it| self.record.find_first(it));
+        let mut unattempted = first_due.into_iter().flatten().chain(first_active);
+        if unattempted.all(|position| position.index > end) {
+            self.pass_end = None;
+            self.record.update_all_gaps(|state| {
+                if state.schedule == Schedule::Deferred {
+                    state.schedule = Schedule::RetryDue;
+                }
+            });
+        }
+    }
+
+    /// Records a listing from `listed_through` through `end`, which had `live_count` segments.
+    pub fn advance_listing(
+        &mut self,
+        page: Option<&GroupPage>,
+        end: CommitIndex,
+        live_count: u64,
+        catalog_index: CommitIndex,
+    ) {
         self.is_reconciled = true;
-        self.is_behind = page.is_some_and(|page| page.is_truncated);
-        let Some(page) = page.filter(|page| page.is_truncated) else {
-            self.cursor = create_cursor(position.max(self.cursor.complete_through));
+        self.listed_through = self.listed_through.max(end);
+        let has_remainder = self.role.is_owner || end < self.role.epoch;
+        let page = page.filter(|page| page.is_truncated && has_remainder);
+        self.is_behind = page.is_some();
+        let Some(page) = page else {
             (self.unlisted, self.listed_count) = (Backlog::default(), None);
-            self.previous_unrecoverable_count = 0;
-            self.is_retrying = false;
             return;
         };
-        self.cursor = page.next_cursor;
-        let live_entries =
-            (page.entries.iter()).filter(|entry| matches!(entry, IndexEntry::Live(_)));
-        self.listed_count = self
-            .listed_count
-            .map(|count| count + live_entries.count() as u64);
+        self.listed_count = self.listed_count.map(|count| count + live_count);
         let listed_count = self.listed_count.unwrap_or_else(|| {
-            let fraction = self.cursor.complete_through.0 as f64 / position.0.max(1) as f64;
+            let fraction = end.0 as f64 / catalog_index.0.max(1) as f64;
             (page.live_count as f64 * fraction) as u64
         });
         let count = page.live_count.saturating_sub(listed_count);
@@ -137,36 +110,23 @@ impl GroupState {
         };
     }
 
-    /// Makes the next listing include every entry after `index`.
-    pub fn rewind_cursor(&mut self, index: CommitIndex) {
+    /// Makes the next listing start at index 0, because any projection may be lost.
+    pub fn restart_listing(&mut self) {
+        self.last_lost_at = self.last_lost_at.max(self.listed_through);
+        self.rewind_listing(CommitIndex(0));
+    }
+
+    /// Forgets the commits after `index`.
+    pub fn discard_commits(&mut self, index: CommitIndex) {
+        self.record
+            .truncate_gaps(IndexPosition::from_commit_end(index));
+        self.last_lost_at = self.last_lost_at.min(index);
+        self.rewind_listing(index);
+    }
+
+    fn rewind_listing(&mut self, index: CommitIndex) {
+        self.listed_through = self.listed_through.min(index);
+        self.listed_count = (self.listed_through.0 == 0).then_some(0);
         self.is_behind = true;
-        if index <= self.cursor.complete_through {
-            self.cursor = create_cursor(index);
-            self.listed_count = (index.0 == 0).then_some(0);
-        }
-    }
-
-    /// Returns whether the next pass may start. Repairs run in commit order, so its segments would
-    /// precede the active ones of this pass, and could starve them.
-    pub fn check_pass_end(&mut self, is_active: impl Fn(SegmentId) -> bool) -> bool {
-        if self.is_behind {
-            return false;
-        }
-        let end = *self.pass_end.get_or_insert(self.cursor.complete_through);
-        let mut segments = self.pending.iter().take_while(|(index, _)| *index <= end);
-        self.has_returned_helper || !segments.any(|&(_, id)| is_active(id))
-    }
-
-    /// Starts another pass over the deferred segments.
-    pub fn rewind_to_deferred(&mut self) {
-        if let Some(floor) = self.deferred_floor.take() {
-            self.rewind_cursor(floor);
-            (self.pass_end, self.has_uncounted_damage) = (None, false);
-            self.is_retrying = !std::mem::take(&mut self.has_returned_helper);
-            self.unlisted = std::mem::take(&mut self.deferred);
-            self.deferred_digest = SegmentSetDigest::default();
-            self.previous_unrecoverable_count =
-                std::mem::take(&mut self.deferred_unrecoverable_count);
-        }
     }
 }

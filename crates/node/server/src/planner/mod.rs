@@ -1,33 +1,36 @@
-//! The reconciler's decisions: what to list, which repairs to keep pending, and the watermarks.
+//! The reconciler's decisions: what the node lacks, which repairs run, and the watermarks.
 //!
-//! This module performs no I/O and reads no clock. A missing segment is *active* until its first
-//! failed repair. It is then *parked* and retried, which leaves its capacity to other segments. If
-//! too many are parked, it is *deferred*: forgotten but for a floor under the group's watermark.
+//! This module performs no I/O and reads no clock. Each group has one exact record of its gaps.
+//! The scheduler gets a bounded window of their segments, which are *pending*. A pending segment
+//! is *active* until its first failed repair. It is then *parked* and retried, which leaves its
+//! capacity to other segments. If too many are parked, it is *deferred* to its group's next pass.
 
-mod gaps;
 mod group;
+mod listing;
+mod record;
+mod report;
 #[cfg(test)]
 mod tests;
 
-use coravel_protocol::query::{GroupChanges, IndexCursor, ListGroupChanges, LiveSegment};
+pub use group::GroupRole;
+pub use listing::{Listing, ListingScope};
+pub use record::RepairFailure;
+pub use report::ReportedRanges;
+
+use coravel_protocol::gaps::{CopyState, IndexPosition};
+use coravel_protocol::query::LiveSegment;
 use coravel_protocol::status::{GroupProgress, RepairProgress};
 use coravel_types::{CommitIndex, GroupId, MapVersion, SegmentId, Slot};
-use group::{GroupState, get_index_before};
+use group::GroupState;
+use record::{Backlog, Gap, GapState, Schedule};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound::{Excluded, Unbounded};
-
-/// While the node is behind, a listing names only as many groups as give each this many entries,
-/// so that a batch finds consecutive segments of one group.
-const CATCH_UP_DEPTH: u64 = coravel_chain::MAX_BATCH_ITEM_COUNT as u64;
-/// Applies to a group whose backlog is small or unknown.
-const MIN_CATCH_UP_DEPTH: u64 = 16;
-const MAX_REPORTED_SEGMENT_COUNT: usize = 32;
 
 /// At most `active_count + page_size + parked_count` segments are pending, and two more pages of
 /// urgent groups.
 #[derive(Clone, Copy, Debug)]
 pub struct PlannerLimits {
-    /// The index is listed while fewer segments are active.
+    /// Due gaps are fetched while fewer segments are active.
     pub active_count: usize,
     pub parked_count: usize,
     pub page_size: usize,
@@ -36,7 +39,7 @@ pub struct PlannerLimits {
 }
 
 impl PlannerLimits {
-    /// Urgent groups are listed while fewer segments are active. The others leave them one page.
+    /// Gaps of urgent groups are fetched while fewer segments are active. The others leave them one page.
     fn get_urgent_limit(self) -> usize {
         self.active_count + 2 * self.page_size
     }
@@ -60,37 +63,14 @@ pub struct Signals {
     pub needs_verdicts: bool,
     pub needs_report: bool,
     pub needs_checkpoint: bool,
+    pub needs_verification: bool,
     pub has_deferred: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum RepairFailure {
-    /// The segment does not have four usable helpers at present.
-    Unrecoverable,
-    Other,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ListingScope {
-    AllGroups,
-    GroupsBehind,
-}
-
-/// A query, and the planner's generation when it was planned.
-#[derive(Clone, Debug)]
-pub struct Listing {
-    pub query: ListGroupChanges,
-    pub slot: Slot,
-    generation: u64,
-}
-
 struct PendingRepair<Handle> {
-    committed_at: CommitIndex,
-    size: u64,
-    /// `Some` if the segment is parked.
-    failure: Option<RepairFailure>,
-    /// Whether any repair has lacked helpers after one of them failed to serve this segment.
-    has_source_failure: bool,
+    /// The start of the segment's gap.
+    position: IndexPosition,
+    is_parked: bool,
     /// The verdict round in which the segment was admitted.
     admitted_in_round: u64,
     /// Dropping it cancels the repair.
@@ -104,18 +84,18 @@ pub struct Planner<Handle> {
     groups: BTreeMap<GroupId, GroupState>,
     /// Groups whose segments have only four reachable projections.
     urgent_groups: BTreeSet<GroupId>,
-    /// Changes when a cursor is reset, which invalidates a listing in flight.
+    /// Changes when a record is reset, which invalidates a listing in flight.
     generation: u64,
+    /// The losses during the listing in flight, whose check of the disk may have preceded them.
+    concurrent_losses: Option<BTreeMap<SegmentId, CopyState>>,
     pending: BTreeMap<SegmentId, PendingRepair<Handle>>,
-    pending_bytes: u64,
     parked_count: usize,
-    unrecoverable: BTreeSet<SegmentId>,
     /// Segments that were parked after the last verdict round.
     newly_parked: BTreeSet<SegmentId>,
-    /// The segments of the last `expect_outcomes` of which no repair has failed since.
+    /// The segments of `request_attempts` of which no repair has ended since.
     awaited_segments: BTreeSet<SegmentId>,
-    has_deferred_since_listing: bool,
-    last_listed_group: GroupId,
+    /// Where the rotations of `plan_listing` continue.
+    last_listed_groups: [GroupId; 3],
     last_checked_segment: Option<SegmentId>,
     verdict_round: u64,
     signals: Signals,
@@ -130,14 +110,12 @@ impl<Handle> Planner<Handle> {
             groups: BTreeMap::new(),
             urgent_groups: BTreeSet::new(),
             generation: 0,
+            concurrent_losses: None,
             pending: BTreeMap::new(),
-            pending_bytes: 0,
             parked_count: 0,
-            unrecoverable: BTreeSet::new(),
             newly_parked: BTreeSet::new(),
             awaited_segments: BTreeSet::new(),
-            has_deferred_since_listing: false,
-            last_listed_group: GroupId(0),
+            last_listed_groups: [GroupId(0); _],
             last_checked_segment: None,
             verdict_round: 0,
             signals: Signals::default(),
@@ -148,305 +126,248 @@ impl<Handle> Planner<Handle> {
         std::mem::take(&mut self.signals)
     }
 
-    /// Sets the owned groups and their epochs. A new assignment starts at `get_saved_watermark`.
+    /// Sets the groups of which the node is a source. A new assignment starts at
+    /// `get_saved_watermark`. An owner that becomes a previous owner keeps its record.
     pub fn apply_map(
         &mut self,
         version: MapVersion,
         slot: Option<Slot>,
-        epochs: &BTreeMap<GroupId, CommitIndex>,
+        roles: &BTreeMap<GroupId, GroupRole>,
         get_saved_watermark: impl Fn(GroupId, CommitIndex) -> CommitIndex,
     ) {
         let is_same_catalog = version.incarnation == self.map_version.incarnation;
         (self.map_version, self.slot) = (version, slot);
-        let is_lost = |id: &GroupId, group: &mut GroupState| {
-            !is_same_catalog || epochs.get(id) != Some(&group.epoch)
+        let is_changed = |id: &GroupId, group: &mut GroupState| {
+            !is_same_catalog || roles.get(id) != Some(&group.role)
         };
-        let lost_groups: Vec<_> = self.groups.extract_if(.., is_lost).collect();
-        for (_, segment) in lost_groups.iter().flat_map(|(_, group)| &group.pending) {
-            self.remove_pending(*segment);
+        let mut changed_groups = BTreeMap::from_iter(self.groups.extract_if(.., is_changed));
+        if changed_groups.is_empty() && self.groups.len() == roles.len() {
+            return;
         }
-        let is_changed = !lost_groups.is_empty() || self.groups.len() != epochs.len();
-        for (&id, &epoch) in epochs {
-            let create_state = || GroupState::new(epoch, get_saved_watermark(id, epoch));
+        for group in changed_groups.values_mut() {
+            group.record.update_all_gaps(|state| {
+                if let Schedule::Pending(segment) = state.schedule {
+                    self.cancel_repair(segment);
+                }
+                *state = GapState::new(state.copy);
+            });
+        }
+        for (&id, &role) in roles {
+            let old_group = changed_groups.remove(&id);
+            let create_state = || match old_group {
+                Some(mut group) if is_same_catalog && !role.is_owner => {
+                    group.role = role;
+                    group
+                }
+                _ if role.is_owner => GroupState::new(role, get_saved_watermark(id, role.epoch)),
+                _ => GroupState::new(role, CommitIndex(0)),
+            };
             self.groups.entry(id).or_insert_with(create_state);
         }
-        if is_changed {
-            self.generation += 1;
-            self.signals.needs_listing = true;
-            self.signals.needs_checkpoint = true;
-        }
+        self.generation += 1;
+        self.signals.needs_listing = true;
+        self.signals.needs_checkpoint = true;
     }
 
-    /// Lets `groups` be listed beyond `active_count`. Other groups release that capacity.
+    /// Lets `groups` exceed `active_count`. Other groups release that capacity.
     pub fn set_urgent_groups(&mut self, groups: BTreeSet<GroupId>) {
-        let excess: Vec<_> = self
-            .pending
-            .iter()
-            .filter(|(id, repair)| repair.failure.is_none() && !groups.contains(&id.group))
-            .skip(self.limits.active_count + self.limits.page_size)
-            .map(|(id, repair)| (*id, repair.committed_at, repair.size))
-            .collect();
-        for (id, committed_at, size) in excess {
-            self.rewind_group(id.group, get_index_before(committed_at));
-            self.update_group(id.group, |group| {
-                group.unlisted.count += 1;
-                group.unlisted.bytes += size;
-            });
-            self.remove_pending(id);
+        let others = (self.pending.iter())
+            .filter(|(id, repair)| !repair.is_parked && !groups.contains(&id.group));
+        let excess = others.skip(self.limits.active_count + self.limits.page_size);
+        for segment in Vec::from_iter(excess.map(|(&id, _)| id)) {
+            self.reschedule_segment(segment, Schedule::Due);
         }
         self.urgent_groups = groups;
         self.signals.needs_listing = true;
     }
 
-    /// Returns the next query, or `None` if there is no capacity or no group in `scope`.
-    pub fn plan_listing(&mut self, scope: ListingScope) -> Option<Listing> {
-        let slot = self.slot?;
-        if self.count_active() >= self.limits.get_urgent_limit() {
-            return None;
-        }
-        let has_capacity = self.count_active() < self.limits.active_count;
-        // Passes over deferred segments never end, so they must not keep other groups unlisted.
-        let is_eligible = |(id, group): &(&GroupId, &GroupState)| {
-            has_capacity || (self.urgent_groups.contains(id) && !group.is_retrying)
-        };
-        let has_new_group = self
-            .groups
-            .iter()
-            .filter(is_eligible)
-            .any(|(_, group)| !group.is_reconciled);
-        let later_groups = (self.groups).range((Excluded(self.last_listed_group), Unbounded));
-        let mut free_count = self.limits.page_size as u64;
-        let cursors: Vec<(GroupId, IndexCursor)> = later_groups
-            .chain(self.groups.range(..=self.last_listed_group))
-            .filter(is_eligible)
-            .filter(|(_, group)| {
-                if !group.is_reconciled || !group.is_behind {
-                    return !group.is_reconciled || scope == ListingScope::AllGroups;
-                }
-                // The catalog divides a page equally between the groups that have entries.
-                let is_listed = free_count > 0 && !has_new_group;
-                let depth = group
-                    .unlisted
-                    .count
-                    .clamp(MIN_CATCH_UP_DEPTH, CATCH_UP_DEPTH);
-                free_count = free_count.saturating_sub(depth);
-                is_listed
-            })
-            .map(|(id, group)| (*id, group.cursor))
-            .collect();
-        let is_behind = |id: &&GroupId| self.groups[id].is_behind;
-        let last_behind = cursors.iter().map(|(id, _)| id).rfind(is_behind);
-        self.last_listed_group = last_behind.copied().unwrap_or(self.last_listed_group);
-        if cursors.is_empty() {
-            return None;
-        }
-        self.has_deferred_since_listing = false;
-        Some(Listing {
-            query: ListGroupChanges {
-                incarnation: self.map_version.incarnation,
-                cursors,
-                max_count: self.limits.page_size as u32,
-            },
-            slot,
-            generation: self.generation,
-        })
-    }
-
-    /// Applies the response to `listing`. `missing` has its live segments that are not stored.
-    pub fn apply_listing(
-        &mut self,
-        listing: &Listing,
-        changes: &GroupChanges,
-        missing: &[LiveSegment],
-        mut start_repair: impl FnMut(LiveSegment) -> Handle,
-    ) {
-        // A response of another incarnation has no pages, which does not mean "no entries".
-        if listing.generation != self.generation
-            || changes.position.incarnation != listing.query.incarnation
-        {
-            return;
-        }
-        for segment in missing {
-            self.add_pending(*segment, &mut start_repair);
-        }
-        let pages: BTreeMap<_, _> = changes
-            .pages
-            .iter()
-            .map(|page| (page.group, page))
-            .collect();
-        for (id, _) in &listing.query.cursors {
-            let page = pages.get(id).copied();
-            let is_complete = self.update_group(*id, |group| {
-                group.advance_cursor(page, changes.position.index);
-                group.is_complete()
-            });
-            self.signals.needs_report |= page.is_some() && is_complete == Some(true);
-        }
-    }
-
-    /// Schedules the repair of a live segment whose projection is damaged or absent.
+    /// Records that the projection of a live segment is not stored, and schedules its repair.
     pub fn add_damaged_segment(
         &mut self,
         segment: LiveSegment,
+        copy: CopyState,
         start_repair: impl FnOnce(LiveSegment) -> Handle,
     ) {
-        let id = segment.descriptor.id;
-        if self.pending.contains_key(&id) {
+        let (id, start) = (segment.descriptor.id, IndexPosition::from_segment(&segment));
+        let (Some(slot), Some(group)) = (self.slot, self.groups.get(&id.group)) else {
+            return;
+        };
+        if !group.role.is_owner && segment.committed_at > group.role.epoch {
             return;
         }
-        // Each read of a damaged copy reports it, also in its own repair. Admitting a deferred
-        // segment here would retry it without a backoff, and count it again.
-        if let Some(group) = self.groups.get_mut(&id.group)
-            && (group.deferred_floor).is_some_and(|floor| floor < segment.committed_at)
-        {
-            group.has_uncounted_damage = true;
-            return self.record_loss(&segment);
+        if let Some(losses) = &mut self.concurrent_losses {
+            losses.insert(id, copy);
+        }
+        // Each read of a damaged copy reports it, also in its own repair. That must not change its
+        // schedule, or it would be retried without a backoff.
+        if let Some(gap) = group.record.find_gap(start) {
+            let is_known = copy != CopyState::Suspect && gap.size.count == 1;
+            if is_known || gap.state.copy == CopyState::Undurable {
+                let copy = if is_known { copy } else { CopyState::Suspect };
+                self.update_gap(id.group, gap.start, |state| state.copy = copy);
+            }
+            return;
         }
         // The capacity above `active_count` belongs to the listing in flight.
-        if self.count_active() < self.limits.active_count {
+        let is_admitted = group.role.is_owner && self.has_capacity();
+        let mut state = GapState::new(copy);
+        if is_admitted {
+            state.schedule = Schedule::Pending(id);
             self.add_pending(segment, start_repair);
-        } else {
-            self.rewind_group(id.group, get_index_before(segment.committed_at));
-            self.record_loss(&segment);
         }
+        let bytes = segment.descriptor.geometry.get_projection_size(slot) as u64;
+        self.update_group(id.group, |group| {
+            group.record.insert_gap(Gap {
+                start,
+                end: start.get_successor(),
+                size: Backlog { count: 1, bytes },
+                state,
+            });
+            if segment.acknowledged_slots.contains(slot) {
+                group.last_lost_at = group.last_lost_at.max(segment.committed_at);
+            }
+        });
+        self.signals.needs_listing |= !is_admitted;
     }
 
-    /// Withdraws the acknowledgement of a missing `segment`, whose group must be incomplete.
-    fn record_loss(&mut self, segment: &LiveSegment) {
-        if (self.slot).is_some_and(|slot| segment.acknowledged_slots.contains(slot))
-            && let Some(group) = self.groups.get_mut(&segment.descriptor.id.group)
-        {
-            group.last_lost_at = group.last_lost_at.max(Some(segment.committed_at));
-        }
-    }
-
-    /// Lists the group again from `index`, and lowers its watermark to that index.
-    pub fn rewind_group(&mut self, id: GroupId, index: CommitIndex) {
-        if self
-            .update_group(id, |group| group.rewind_cursor(index))
-            .is_some()
-        {
+    /// Lists the group again from index 0, and lowers its watermark to that index.
+    pub fn rewind_group(&mut self, id: GroupId) {
+        if self.update_group(id, GroupState::restart_listing).is_some() {
             self.generation += 1;
             self.signals.needs_listing = true;
         }
     }
 
+    /// Lists every group again after `index`, because the catalog may have lost the later commits
+    /// and reuses their indexes.
+    pub fn discard_commits(&mut self, index: CommitIndex) {
+        let lost = (self.pending.iter()).filter(|(_, repair)| repair.position.index > index);
+        for segment in Vec::from_iter(lost.map(|(&segment, _)| segment)) {
+            self.cancel_repair(segment);
+        }
+        for id in Vec::from_iter(self.groups.keys().copied()) {
+            self.update_group(id, |group| group.discard_commits(index));
+        }
+        self.generation += 1;
+        self.signals.needs_listing = true;
+    }
+
     /// Ends the repair of a segment that is now stored durably, or is no longer live.
     pub fn remove_pending(&mut self, segment: SegmentId) {
-        let Some(repair) = self.pending.remove(&segment) else {
-            return;
-        };
-        self.pending_bytes -= repair.size;
-        self.unrecoverable.remove(&segment);
-        self.newly_parked.remove(&segment);
-        match repair.failure {
-            Some(_) => self.parked_count -= 1,
-            None => self.signal_room(),
+        if let Some(position) = self.cancel_repair(segment) {
+            self.awaited_segments.remove(&segment);
+            self.update_group(segment.group, |group| group.record.remove_gap(position));
         }
-        let key = (repair.committed_at, segment);
-        self.update_group(segment.group, |group| group.pending.remove(&key));
     }
 
     /// Cancels the repair of `segment` without raising the watermark. The next listing starts it
     /// again if the index still has the segment.
     pub fn relist_segment(&mut self, segment: SegmentId) {
-        if let Some(repair) = self.pending.get(&segment) {
-            self.rewind_group(segment.group, get_index_before(repair.committed_at));
-            self.remove_pending(segment);
-        }
-    }
-
-    pub fn record_source_failure(&mut self, segment: SegmentId) {
-        if let Some(repair) = self.pending.get_mut(&segment) {
-            repair.has_source_failure = true;
-        }
+        self.reschedule_segment(segment, Schedule::Due);
+        self.signals.needs_listing = true;
     }
 
     /// Parks or defers a segment after a failed repair.
-    pub fn record_failure(&mut self, segment: SegmentId, failure: RepairFailure) {
+    pub fn record_failure(
+        &mut self,
+        segment: SegmentId,
+        failure: RepairFailure,
+        has_source_failure: bool,
+    ) {
         let Some(repair) = self.pending.get_mut(&segment) else {
             return;
         };
         self.awaited_segments.remove(&segment);
-        if repair.failure.is_none() && self.parked_count >= self.limits.parked_count {
-            let (floor, size) = (get_index_before(repair.committed_at), repair.size);
-            return self.defer_segment(segment, floor, size, failure);
-        }
-        if repair.failure.replace(failure).is_none() {
+        let is_first = !repair.is_parked;
+        let is_deferred = is_first && self.parked_count >= self.limits.parked_count;
+        let position = repair.position;
+        if is_first && !is_deferred {
+            repair.is_parked = true;
             self.parked_count += 1;
             self.newly_parked.insert(segment);
             self.signals.needs_verdicts = true;
-            self.signal_room();
+            self.signal_capacity();
         }
-        match failure {
-            RepairFailure::Unrecoverable => self.unrecoverable.insert(segment),
-            RepairFailure::Other => self.unrecoverable.remove(&segment),
-        };
+        let mut is_suspect = false;
+        self.update_gap(segment.group, position, |state| {
+            state.failure = Some(failure);
+            state.has_source_failure |= has_source_failure;
+            is_suspect = state.copy == CopyState::Suspect;
+        });
+        self.signals.needs_verification |= is_suspect;
+        if is_deferred {
+            self.reschedule_segment(segment, Schedule::Deferred);
+        }
+    }
+
+    /// Records the result of reading the copy of a pending segment.
+    pub fn record_verification(&mut self, segment: SegmentId, copy: CopyState) {
+        if let Some(repair) = self.pending.get(&segment) {
+            self.update_gap(segment.group, repair.position, |state| state.copy = copy);
+        }
+    }
+
+    /// Only parked copies are verified. If others await that, this defers the parked segments that
+    /// do not, so that the next pass parks the others.
+    pub fn rotate_parked_segments(&mut self) {
+        let owned = self.groups.values().filter(|group| group.role.is_owner);
+        if owned.flat_map(|group| group.record.list_gaps()).any(|gap| {
+            gap.state.copy == CopyState::Suspect
+                && matches!(gap.state.schedule, Schedule::Deferred | Schedule::RetryDue)
+        }) {
+            let verified = self
+                .list_parked()
+                .filter(|(_, it)| it.copy != CopyState::Suspect);
+            for segment in Vec::from_iter(verified.map(|(segment, _)| segment)) {
+                self.reschedule_segment(segment, Schedule::Deferred);
+            }
+        }
     }
 
     /// Stops counting the failed segments of a group as unrecoverable, until they fail again.
     pub fn reset_failures(&mut self, id: GroupId) {
-        let Some(group) = self.groups.get_mut(&id) else {
-            return;
-        };
-        group.reset_failures();
-        for (_, segment) in &group.pending {
-            self.unrecoverable.remove(segment);
-        }
+        self.update_group(id, |group| {
+            group.record.update_all_gaps(|state| {
+                state.failure = None;
+                if !matches!(state.schedule, Schedule::Pending(_)) {
+                    state.schedule = Schedule::Due;
+                }
+            });
+        });
         self.signals.needs_listing = true;
     }
 
-    /// Makes `awaits_outcome` true for each of `segments` while it is pending, until its next
-    /// failure. Replaces the previous call's segments.
-    pub fn expect_outcomes(&mut self, segments: BTreeSet<SegmentId>) {
-        self.awaited_segments = segments;
-    }
-
-    pub fn awaits_outcome(&self, segment: SegmentId) -> bool {
-        self.awaited_segments.contains(&segment) && self.pending.contains_key(&segment)
-    }
-
-    fn defer_segment(
-        &mut self,
-        segment: SegmentId,
-        floor: CommitIndex,
-        size: u64,
-        failure: RepairFailure,
-    ) {
-        self.update_group(segment.group, |group| {
-            group.deferred_floor = Some(group.deferred_floor.map_or(floor, |old| old.min(floor)));
-            group.deferred.count += 1;
-            group.deferred.bytes += size;
-            group.deferred_digest = group.deferred_digest.add_segment(segment);
-            group.deferred_unrecoverable_count +=
-                u64::from(failure == RepairFailure::Unrecoverable);
-        });
-        self.remove_pending(segment);
-        self.has_deferred_since_listing = true;
-        self.signals.has_deferred = true;
-    }
-
-    /// Starts another pass over the deferred segments of each group whose last pass has ended.
-    /// Returns whether any group had deferred segments.
+    /// Makes the deferred gaps of each group due, if its last pass has ended. Returns whether any
+    /// group had deferred gaps.
     pub fn retry_deferred(&mut self) -> bool {
+        let mut first_active = BTreeMap::new();
+        for (id, repair) in self.pending.iter().filter(|(_, repair)| !repair.is_parked) {
+            let first = first_active.entry(id.group).or_insert(repair.position);
+            *first = repair.position.min(*first);
+        }
         let mut has_deferred = false;
-        for group in self
-            .groups
-            .values_mut()
-            .filter(|group| group.deferred_floor.is_some())
-        {
-            has_deferred = true;
-            if group.check_pass_end(|id| self.pending[&id].failure.is_none()) {
-                group.rewind_to_deferred();
-                self.generation += 1;
-                self.signals.needs_listing = true;
+        for (id, group) in &mut self.groups {
+            if group.record.find_first(Schedule::Deferred).is_some() {
+                has_deferred = true;
+                group.start_next_pass(first_active.get(id).copied());
             }
         }
         has_deferred
     }
 
-    pub fn get_unrecoverable_segments(&self) -> BTreeSet<SegmentId> {
-        self.unrecoverable.clone()
+    /// Gives each of `segments` one more attempt without a delay, and makes `awaits_attempt` true
+    /// for it until that ends. Replaces the previous call's segments.
+    pub fn request_attempts(&mut self, segments: &[LiveSegment]) {
+        self.awaited_segments = segments.iter().map(|it| it.descriptor.id).collect();
+        for segment in segments {
+            if let Some(gap) = self.find_owned_gap(segment)
+                && matches!(gap.state.schedule, Schedule::Deferred | Schedule::RetryDue)
+            {
+                let group = segment.descriptor.id.group;
+                self.update_gap(group, gap.start, |state| state.schedule = Schedule::Due);
+            }
+        }
+        self.signals.needs_listing = true;
     }
 
     /// Returns the segments whose repairs have failed for the first time since the last call.
@@ -473,33 +394,36 @@ impl<Handle> Planner<Handle> {
         *self = Self::new(self.limits);
     }
 
-    fn add_pending(&mut self, segment: LiveSegment, start: impl FnOnce(LiveSegment) -> Handle) {
-        let id = segment.descriptor.id;
-        let Some(slot) = self.slot.filter(|_| !self.pending.contains_key(&id)) else {
-            return;
-        };
-        let key = (segment.committed_at, id);
-        if self
-            .update_group(id.group, |group| group.pending.insert(key))
-            .is_none()
-        {
-            return;
+    /// Removes a segment from the window, and returns the start of its gap.
+    fn cancel_repair(&mut self, segment: SegmentId) -> Option<IndexPosition> {
+        let repair = self.pending.remove(&segment)?;
+        self.newly_parked.remove(&segment);
+        if repair.is_parked {
+            self.parked_count -= 1;
+        } else {
+            self.signal_capacity();
         }
-        self.record_loss(&segment);
-        let repair = PendingRepair {
-            committed_at: segment.committed_at,
-            size: segment.descriptor.geometry.get_projection_size(slot) as u64,
-            failure: None,
-            has_source_failure: false,
-            admitted_in_round: self.verdict_round,
-            _handle: start(segment),
-        };
-        self.signals.needs_verdicts |= self.pending.is_empty();
-        self.pending_bytes += repair.size;
-        self.pending.insert(id, repair);
+        Some(repair.position)
     }
 
-    /// Applies `update` if the group is owned, and signals what the catalog must learn at once.
+    /// Removes a segment from the window, and keeps its gap.
+    fn reschedule_segment(&mut self, segment: SegmentId, schedule: Schedule) {
+        if let Some(position) = self.cancel_repair(segment) {
+            self.update_gap(segment.group, position, |state| state.schedule = schedule);
+            self.signals.has_deferred |= schedule == Schedule::Deferred;
+        }
+    }
+
+    fn update_gap(
+        &mut self,
+        id: GroupId,
+        start: IndexPosition,
+        update: impl FnOnce(&mut GapState),
+    ) {
+        self.update_group(id, |group| group.record.update_gap(start, update));
+    }
+
+    /// Applies `update` if the node has the group, and signals what the catalog must learn at once.
     fn update_group<T>(
         &mut self,
         id: GroupId,
@@ -507,13 +431,13 @@ impl<Handle> Planner<Handle> {
     ) -> Option<T> {
         let group = self.groups.get_mut(&id)?;
         let get_milestones = |group: &GroupState| {
-            let is_rebuilt = group.get_watermark() >= group.epoch;
+            let is_rebuilt = group.get_watermark() >= group.role.epoch;
             (group.is_reconciled, is_rebuilt, group.is_complete())
         };
         let (old_milestones, old_watermark) = (get_milestones(group), group.get_watermark());
         let result = update(group);
         if group.is_complete() {
-            group.last_lost_at = None;
+            group.last_lost_at = CommitIndex(0);
         }
         let is_lowered = group.get_watermark() < old_watermark;
         self.signals.needs_checkpoint |= is_lowered;
@@ -522,13 +446,9 @@ impl<Handle> Planner<Handle> {
     }
 
     /// Called after the number of active segments decreased by one.
-    fn signal_room(&mut self) {
+    fn signal_capacity(&mut self) {
         let limits = [self.limits.active_count, self.limits.get_urgent_limit()];
         self.signals.needs_listing |= limits.contains(&(self.count_active() + 1));
-    }
-
-    fn count_active(&self) -> usize {
-        self.pending.len() - self.parked_count
     }
 }
 
@@ -546,23 +466,34 @@ impl<Handle> Planner<Handle> {
         !self.pending.is_empty()
     }
 
+    /// Returns whether the window has capacity for a segment of any group.
+    pub fn has_capacity(&self) -> bool {
+        self.count_active() < self.limits.active_count
+    }
+
     pub fn has_listed_all_groups(&self) -> bool {
-        self.groups.values().all(|group| !group.is_behind)
+        self.list_owned_states().all(|(_, group)| !group.is_behind)
     }
 
-    /// Whether listing at full speed would only find more segments that cannot be kept.
-    pub fn is_deferring(&self) -> bool {
-        self.has_deferred_since_listing
-    }
-
+    /// Returns `None` unless the node owns `group`.
     pub fn get_watermark(&self, group: GroupId) -> Option<CommitIndex> {
-        self.groups.get(&group).map(GroupState::get_watermark)
+        let group = self.groups.get(&group)?;
+        group.role.is_owner.then(|| group.get_watermark())
+    }
+
+    /// Returns whether the node owns the group of `segment`, and has yet to restore it.
+    pub fn lacks_segment(&self, segment: &LiveSegment) -> bool {
+        self.find_owned_gap(segment).is_some()
+    }
+
+    pub fn awaits_attempt(&self, segment: &LiveSegment) -> bool {
+        self.awaited_segments.contains(&segment.descriptor.id) && self.lacks_segment(segment)
     }
 
     pub fn list_owned_groups(&self) -> impl Iterator<Item = GroupProgress> {
-        self.groups.iter().map(|(id, group)| GroupProgress {
+        self.list_owned_states().map(|(id, group)| GroupProgress {
             group: *id,
-            epoch: group.epoch,
+            epoch: group.role.epoch,
             complete_through: group.get_watermark(),
         })
     }
@@ -574,29 +505,52 @@ impl<Handle> Planner<Handle> {
 
     /// Returns the pending and unrecoverable totals. The other fields are 0.
     pub fn summarize_backlog(&self) -> RepairProgress {
-        let mut progress = RepairProgress {
-            pending_count: self.pending.len() as u64,
-            pending_bytes: self.pending_bytes,
-            unrecoverable_count: self.unrecoverable.len() as u64,
-            ..RepairProgress::default()
-        };
-        for group in self.groups.values() {
-            progress.pending_count += group.unlisted.count + group.deferred.count;
-            progress.pending_bytes += group.unlisted.bytes + group.deferred.bytes;
-            progress.unrecoverable_count += group.estimate_unrecoverable_count();
+        let mut progress = RepairProgress::default();
+        for (_, group) in self.list_owned_states() {
+            progress.pending_count += group.unlisted.count + group.record.get_size().count;
+            progress.pending_bytes += group.unlisted.bytes + group.record.get_size().bytes;
+            progress.unrecoverable_count += group.record.get_unrecoverable_count();
         }
         progress
     }
 
-    pub fn sample_unrecoverable_segments(&self) -> Vec<SegmentId> {
-        let segments = self.unrecoverable.iter().copied();
-        segments.take(MAX_REPORTED_SEGMENT_COUNT).collect()
+    /// Returns the parked segments that only their own copies can restore, and those whose copies
+    /// have not been verified.
+    pub fn list_copies_to_verify(&self) -> BTreeMap<SegmentId, CopyState> {
+        let segments = self.list_parked().filter(|(_, state)| {
+            state.failure == Some(RepairFailure::Unrecoverable) || state.copy == CopyState::Suspect
+        });
+        segments.map(|(id, state)| (id, state.copy)).collect()
     }
 
-    /// Returns those of `sample_unrecoverable_segments` whose helpers were only unreachable.
-    pub fn sample_unattempted_segments(&self) -> Vec<SegmentId> {
-        let mut segments = self.sample_unrecoverable_segments();
-        segments.retain(|id| (self.pending.get(id)).is_some_and(|it| !it.has_source_failure));
-        segments
+    fn list_parked(&self) -> impl Iterator<Item = (SegmentId, GapState)> {
+        let parked = self.pending.iter().filter(|(_, repair)| repair.is_parked);
+        parked.map(|(id, repair)| (*id, self.get_state(id, repair)))
+    }
+
+    fn get_state(&self, segment: &SegmentId, repair: &PendingRepair<Handle>) -> GapState {
+        let gap = self.groups[&segment.group].record.find_gap(repair.position);
+        gap.expect("a pending segment has a gap").state
+    }
+
+    fn find_owned_gap(&self, segment: &LiveSegment) -> Option<Gap> {
+        let group = self.groups.get(&segment.descriptor.id.group)?;
+        let gap = group.record.find_gap(IndexPosition::from_segment(segment));
+        gap.filter(|_| group.role.is_owner)
+    }
+
+    fn list_owned_states(&self) -> impl Iterator<Item = (&GroupId, &GroupState)> {
+        self.groups.iter().filter(|(_, group)| group.role.is_owner)
+    }
+
+    /// Returns the number of active segments up to which a listing admits those of `group`.
+    fn get_window_limit(&self, group: GroupId) -> usize {
+        let is_urgent = self.urgent_groups.contains(&group);
+        let urgent_limit = is_urgent.then(|| self.limits.get_urgent_limit());
+        urgent_limit.unwrap_or(self.limits.active_count) + self.limits.page_size
+    }
+
+    fn count_active(&self) -> usize {
+        self.pending.len() - self.parked_count
     }
 }

@@ -2,8 +2,8 @@
 
 use super::*;
 use coravel_protocol::command::CatalogPosition;
-use coravel_protocol::query::{GroupPage, IndexEntry};
-use coravel_protocol::status::SegmentSetDigest;
+use coravel_protocol::gaps::{EditBudget, GapRange, MAX_RANGE_COUNT, apply_edits};
+use coravel_protocol::query::{GroupChanges, GroupPage, IndexCursor, IndexEntry};
 use coravel_types::{CatalogIncarnation, Digest, Geometry, SegmentDescriptor, SlotSet};
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -20,12 +20,16 @@ struct Simulation {
     random: StdRng,
     planner: Planner<()>,
     position: CatalogPosition,
-    epochs: BTreeMap<GroupId, CommitIndex>,
+    roles: BTreeMap<GroupId, GroupRole>,
     live: BTreeMap<SegmentId, LiveSegment>,
     stored: BTreeSet<SegmentId>,
     irreparable: BTreeSet<SegmentId>,
+    repaired: BTreeSet<SegmentId>,
     /// A listing whose response and disk check have not been applied yet.
-    listing_in_flight: Option<(Listing, GroupChanges, Vec<LiveSegment>)>,
+    listing_in_flight: Option<(Listing, GroupChanges, BTreeMap<SegmentId, CopyState>)>,
+    reported_ranges: ReportedRanges,
+    /// What the leader has received.
+    leader_ranges: BTreeMap<GroupId, Vec<GapRange>>,
 }
 
 impl Simulation {
@@ -37,12 +41,23 @@ impl Simulation {
                 incarnation: CatalogIncarnation(1),
                 index: CommitIndex(1),
             },
-            epochs: (0..GROUP_COUNT)
-                .map(|group| (GroupId(group), CommitIndex(1)))
+            roles: (0..GROUP_COUNT)
+                .map(|group| {
+                    (
+                        GroupId(group),
+                        GroupRole {
+                            epoch: CommitIndex(1),
+                            is_owner: true,
+                        },
+                    )
+                })
                 .collect(),
+            reported_ranges: ReportedRanges::default(),
+            leader_ranges: BTreeMap::new(),
             live: BTreeMap::new(),
             stored: BTreeSet::new(),
             irreparable: BTreeSet::new(),
+            repaired: BTreeSet::new(),
             listing_in_flight: None,
         };
         simulation.apply_map(&BTreeMap::new());
@@ -54,7 +69,7 @@ impl Simulation {
         let get_saved = |group, _| saved.get(&group).copied().unwrap_or_default();
         let version = MapVersion { incarnation, index };
         self.planner
-            .apply_map(version, Some(Slot::ALL[0]), &self.epochs, get_saved);
+            .apply_map(version, Some(Slot::ALL[0]), &self.roles, get_saved);
     }
 
     /// Commits `count` segments in one command.
@@ -97,17 +112,25 @@ impl Simulation {
             .filter(|key| key.0 > cursor.complete_through && Some(*key) > cursor.partial)
             .collect();
         keys.sort();
-        let listed = &keys[..max_count.min(keys.len())];
+        // As `fetch_whole_commits` does, a page that has entries includes its whole first commit.
+        let first_count = keys.partition_point(|key| key.0 == keys[0].0);
+        let count = if max_count > 0 {
+            max_count.max(first_count)
+        } else {
+            0
+        };
+        let listed = &keys[..count.min(keys.len())];
         (!keys.is_empty()).then(|| GroupPage {
             group,
             entries: listed
                 .iter()
                 .map(|(_, id)| IndexEntry::Live(self.live[id]))
                 .collect(),
-            next_cursor: listed.last().map_or(cursor, |last| IndexCursor {
-                complete_through: get_index_before(last.0),
-                partial: Some(*last),
-            }),
+            next_cursor: IndexCursor {
+                complete_through: (keys.get(listed.len()))
+                    .map_or(self.position.index, |next| CommitIndex(next.0.0 - 1)),
+                partial: None,
+            },
             is_truncated: listed.len() < keys.len(),
             live_count: segments().count() as u64,
             live_bytes: segments().count() as u64 * 1000,
@@ -122,14 +145,17 @@ impl Simulation {
             position: self.position,
             pages: Vec::new(),
         };
-        let (mut remaining_count, mut missing) = (listing.query.max_count as usize, Vec::new());
+        let (mut remaining_count, mut missing) =
+            (listing.query.max_count as usize, BTreeMap::new());
         for &(group, cursor) in &listing.query.cursors {
             let Some(page) = self.list_page(group, cursor, remaining_count) else {
                 continue;
             };
-            remaining_count -= page.entries.len();
+            remaining_count = remaining_count.saturating_sub(page.entries.len());
             missing.extend(page.entries.iter().filter_map(|entry| match entry {
-                IndexEntry::Live(live) if !self.stored.contains(&live.descriptor.id) => Some(*live),
+                IndexEntry::Live(live) if !self.stored.contains(&live.descriptor.id) => {
+                    Some((live.descriptor.id, CopyState::Absent))
+                }
                 _ => None,
             }));
             changes.pages.push(page);
@@ -138,12 +164,12 @@ impl Simulation {
     }
 
     fn advance_listing(&mut self) {
-        let scopes = [ListingScope::AllGroups, ListingScope::GroupsBehind];
-        let scope = scopes[self.random.random_range(0..2)];
+        use ListingScope::*;
+        let scope = [AllGroups, GroupsBehind, DueGaps, FailedGaps][self.random.random_range(0..4)];
         match self.listing_in_flight.take() {
             Some((listing, changes, missing)) => {
                 self.planner
-                    .apply_listing(&listing, &changes, &missing, |_| ());
+                    .apply_listing(&listing, &changes, missing, |_| ());
             }
             None => self.start_listing(scope),
         }
@@ -155,9 +181,10 @@ impl Simulation {
         };
         if self.irreparable.contains(&id) || !self.live.contains_key(&id) {
             self.planner
-                .record_failure(id, RepairFailure::Unrecoverable);
+                .record_failure(id, RepairFailure::Unrecoverable, true);
         } else {
             self.stored.insert(id);
+            self.repaired.insert(id);
             self.planner.remove_pending(id);
         }
     }
@@ -184,14 +211,22 @@ impl Simulation {
 
     fn run_external_step(&mut self) {
         let segment = self.live.values().choose(&mut self.random).copied();
-        match (self.random.random_range(0..20), segment) {
+        match (self.random.random_range(0..24), segment) {
             (0..3, Some(segment)) => drop(self.live.remove(&segment.descriptor.id)),
             (3..7, Some(segment)) => {
                 self.stored.remove(&segment.descriptor.id);
-                self.planner.add_damaged_segment(segment, |_| ());
+                self.planner
+                    .add_damaged_segment(segment, CopyState::Absent, |_| ());
             }
             (7, Some(segment)) => self.reassign_group(segment.descriptor.id.group),
             (8, _) => self.restart_node(),
+            (20, Some(segment)) => {
+                self.stored.remove(&segment.descriptor.id);
+                self.planner.rewind_group(segment.descriptor.id.group);
+            }
+            (21, Some(segment)) => self.planner.reset_failures(segment.descriptor.id.group),
+            (23, Some(segment)) => self.planner.discard_commits(segment.committed_at),
+            (22, Some(segment)) => self.planner.relist_segment(segment.descriptor.id),
             (kind, _) => {
                 let count = self.random.random_range(1..8);
                 let segments = self.commit_segments(count);
@@ -206,8 +241,15 @@ impl Simulation {
 
     fn reassign_group(&mut self, group: GroupId) {
         self.position.index.0 += 1;
-        self.epochs.insert(group, self.position.index);
-        self.stored.retain(|id| id.group != group);
+        let is_owner = !self.roles[&group].is_owner || self.random.random();
+        self.roles.insert(
+            group,
+            GroupRole {
+                epoch: self.position.index,
+                is_owner,
+            },
+        );
+        self.stored.retain(|id| id.group != group || !is_owner);
         self.apply_map(&BTreeMap::new());
     }
 
@@ -217,6 +259,7 @@ impl Simulation {
             .map(|progress| (progress.group, progress.complete_through))
             .collect();
         (self.planner, self.listing_in_flight) = (Planner::new(LIMITS), None);
+        (self.reported_ranges, self.leader_ranges) = Default::default();
         self.apply_map(&saved);
         assert_eq!(self.planner.list_reconciled_groups().count(), 0, "I14");
     }
@@ -236,13 +279,83 @@ impl Simulation {
     fn is_complete(&self) -> bool {
         let progress = self.planner.list_reconciled_groups();
         let complete = progress.filter(|group| group.complete_through == self.position.index);
-        complete.count() == self.epochs.len() && !self.planner.has_pending()
+        complete.count() == self.roles.len() && !self.planner.has_pending()
     }
 
-    fn check_invariants(&self) {
+    /// Applies a report to `leader_ranges`, which must then equal the disk as far as it is listed.
+    fn check_report(&mut self, budget: EditBudget) {
+        let previous = std::mem::take(&mut self.leader_ranges);
+        for gaps in self
+            .planner
+            .build_group_gaps(&mut self.reported_ranges, budget)
+        {
+            let old_ranges = previous.get(&gaps.group).map_or(&[][..], Vec::as_slice);
+            let ranges = apply_edits(old_ranges, &gaps.edits, MAX_RANGE_COUNT).unwrap();
+            let is_owner = self.roles[&gaps.group].is_owner;
+            let end = if is_owner {
+                gaps.listed_through
+            } else {
+                gaps.listed_through.min(gaps.epoch)
+            };
+            let mut missing_count = 0;
+            for (id, segment) in self
+                .live
+                .iter()
+                .filter(|(id, it)| id.group == gaps.group && it.committed_at <= end)
+            {
+                let position = IndexPosition::from_segment(segment);
+                let is_missing = ranges
+                    .iter()
+                    .any(|it| (it.start..it.end).contains(&position));
+                // A listing may have checked the disk before a repair ended.
+                let state = self.planner.groups[&id.group]
+                    .record
+                    .find_gap(position)
+                    .map(|it| it.state);
+                let is_repeated =
+                    state.is_some_and(|it| it.failure.is_none()) && self.repaired.contains(id);
+                assert!(
+                    is_missing != self.stored.contains(id) || (is_missing && is_repeated),
+                    "{segment:?}"
+                );
+                missing_count += u64::from(is_missing);
+            }
+            assert!(gaps.missing_count >= missing_count);
+            self.leader_ranges.insert(gaps.group, ranges);
+        }
+    }
+
+    fn check_invariants(&mut self) {
         assert!(!self.has_false_watermark());
         let max_pending_count = LIMITS.active_count + LIMITS.page_size + LIMITS.parked_count;
         assert!(self.planner.pending.len() <= max_pending_count);
+        let gaps = self
+            .planner
+            .groups
+            .values()
+            .flat_map(|group| group.record.list_gaps());
+        let pending = gaps.filter(|gap| matches!(gap.state.schedule, Schedule::Pending(_)));
+        assert_eq!(pending.count(), self.planner.pending.len());
+        if self.random.random_ratio(1, 8) {
+            let [range_count, edit_count] = [40, 8].map(|max| self.random.random_range(0..max));
+            self.check_report(EditBudget {
+                range_count,
+                edit_count,
+            });
+        }
+    }
+
+    /// Lists and repairs until nothing but a new pass would change the planner.
+    fn run_pass(&mut self) {
+        for _ in 0..2000 {
+            self.advance_listing();
+            self.finish_repair();
+        }
+    }
+
+    fn count_gaps(&self) -> usize {
+        let groups = self.planner.groups.values();
+        groups.map(|group| group.record.list_gaps().count()).sum()
     }
 
     fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
@@ -261,7 +374,7 @@ impl Simulation {
 }
 
 #[test]
-fn watermarks_are_true_and_irreparable_segments_stop_no_others() {
+fn watermarks_and_ranges_are_true_and_irreparable_segments_stop_no_others() {
     for seed in 0..100 {
         let mut simulation = Simulation::new(seed);
         for _ in 0..600 {
@@ -270,6 +383,11 @@ fn watermarks_are_true_and_irreparable_segments_stop_no_others() {
                 false => simulation.run_node_step(),
             }
             simulation.check_invariants();
+        }
+        for (group, role) in simulation.roles.clone() {
+            if !role.is_owner {
+                simulation.reassign_group(group);
+            }
         }
         simulation.run_until(|simulation| {
             let is_irreparable =
@@ -303,28 +421,72 @@ fn checker_detects_an_unreported_loss() {
 #[test]
 fn backlog_counts_unlisted_and_deferred_segments() {
     let mut simulation = Simulation::new(2);
-    simulation.irreparable = simulation.commit_segments(100).into_iter().collect();
-    simulation.advance_listing();
+    simulation.irreparable = (0..100)
+        .flat_map(|_| simulation.commit_segments(1))
+        .collect();
+    simulation.start_listing(ListingScope::AllGroups);
     simulation.advance_listing();
     assert_eq!(simulation.planner.summarize_backlog().pending_count, 100);
+    simulation.run_pass();
     for _ in 0..1000 {
-        simulation.advance_listing();
-        simulation.finish_repair();
+        let backlog = simulation.planner.summarize_backlog();
+        assert_eq!(
+            (backlog.pending_count, backlog.unrecoverable_count),
+            (100, 100)
+        );
+        simulation.run_node_step();
     }
-    let backlog = simulation.planner.summarize_backlog();
-    assert_eq!(
-        (backlog.pending_count, backlog.unrecoverable_count),
-        (100, 100)
+}
+
+#[test]
+fn wiped_disk_is_one_range_per_group() {
+    let mut simulation = Simulation::new(2);
+    simulation.irreparable = (0..200)
+        .flat_map(|_| simulation.commit_segments(3))
+        .collect();
+    let max_gap_count = usize::from(GROUP_COUNT) + LIMITS.active_count + LIMITS.page_size;
+    while !simulation.planner.has_listed_all_groups() {
+        simulation.advance_listing();
+        assert!(simulation.count_gaps() <= max_gap_count);
+    }
+    for _ in 0..2 {
+        simulation.check_report(EditBudget::PER_REPORT);
+        let range_counts = Vec::from_iter(simulation.leader_ranges.values().map(Vec::len));
+        assert_eq!(range_counts, [1; GROUP_COUNT as usize]);
+        assert_eq!(simulation.planner.summarize_backlog().pending_count, 600);
+        simulation.run_pass();
+        assert!(simulation.count_gaps() <= max_gap_count);
+    }
+}
+
+#[test]
+fn ranges_beyond_one_reports_budget_follow_in_later_reports() {
+    let mut simulation = Simulation::new(2);
+    simulation.irreparable = (0..200)
+        .flat_map(|_| simulation.commit_segments(1))
+        .collect();
+    simulation.stored = simulation.irreparable.iter().step_by(2).copied().collect();
+    simulation.run_pass();
+    let budget = EditBudget {
+        edit_count: 4,
+        ..EditBudget::PER_REPORT
+    };
+    let build_gaps = |simulation: &mut Simulation| {
+        (simulation.planner).build_group_gaps(&mut simulation.reported_ranges, budget)
+    };
+    let groups = build_gaps(&mut simulation);
+    assert!(
+        groups
+            .iter()
+            .all(|gaps| gaps.is_behind && gaps.has_omitted_failure)
     );
-    assert_eq!(
-        simulation.planner.sample_unrecoverable_segments().len(),
-        LIMITS.parked_count
-    );
-    assert!(simulation.planner.retry_deferred());
-    assert_eq!(
-        simulation.planner.summarize_backlog().unrecoverable_count,
-        100
-    );
+    (0..25).for_each(|_| drop(build_gaps(&mut simulation)));
+    for gaps in build_gaps(&mut simulation) {
+        assert_eq!(
+            (gaps.listed_through, gaps.edits.len()),
+            (simulation.position.index, 1)
+        );
+    }
 }
 
 #[test]
@@ -344,7 +506,7 @@ fn response_of_another_incarnation_completes_nothing() {
     };
     simulation
         .planner
-        .apply_listing(&listing, &changes, &[], |_| ());
+        .apply_listing(&listing, &changes, BTreeMap::new(), |_| ());
     assert_eq!(simulation.planner.list_reconciled_groups().count(), 0);
 }
 
@@ -356,7 +518,7 @@ fn damage_and_completion_are_signalled_at_once() {
     simulation.planner.take_signals();
     simulation
         .planner
-        .add_damaged_segment(simulation.live[&id], |_| ());
+        .add_damaged_segment(simulation.live[&id], CopyState::Absent, |_| ());
     let signals = simulation.planner.take_signals();
     assert!(signals.needs_report && signals.needs_checkpoint);
     simulation.planner.remove_pending(id);
@@ -369,7 +531,7 @@ fn urgent_groups_are_listed_while_no_other_repair_ends() {
         let mut simulation = Simulation::new(seed);
         (0..200).for_each(|_| drop(simulation.commit_segments(1)));
         let list_until_full = |simulation: &mut Simulation| {
-            (0..20).for_each(|_| simulation.advance_listing());
+            (0..40).for_each(|_| simulation.advance_listing());
             assert!(!simulation.has_false_watermark());
             assert!(simulation.planner.pending.len() <= LIMITS.active_count + 3 * LIMITS.page_size);
         };
@@ -381,7 +543,9 @@ fn urgent_groups_are_listed_while_no_other_repair_ends() {
         simulation.planner.set_urgent_groups([urgent_group].into());
         for _ in 0..100 {
             list_until_full(&mut simulation);
-            for (_, id) in simulation.planner.groups[&urgent_group].pending.clone() {
+            let pending = simulation.planner.pending.keys().copied();
+            for id in Vec::from_iter(pending.filter(|id| id.group == urgent_group)) {
+                simulation.repaired.insert(id);
                 simulation.stored.insert(id);
                 simulation.planner.remove_pending(id);
             }
@@ -397,17 +561,17 @@ fn urgent_groups_are_listed_while_no_other_repair_ends() {
 #[test]
 fn source_failure_outlasts_later_repairs_that_reach_no_helper() {
     let mut simulation = Simulation::new(2);
-    simulation.irreparable = simulation.commit_segments(2).into_iter().collect();
-    for _ in 0..100 {
-        simulation.advance_listing();
-        simulation.finish_repair();
+    let id = simulation.commit_segments(1)[0];
+    simulation.start_listing(ListingScope::AllGroups);
+    simulation.advance_listing();
+    for (has_source_failure, expected) in [(false, false), (true, true), (false, true)] {
+        (simulation.planner).record_failure(id, RepairFailure::Unrecoverable, has_source_failure);
+        simulation.check_report(EditBudget::PER_REPORT);
+        assert_eq!(
+            simulation.leader_ranges[&id.group][0].has_source_failure,
+            expected
+        );
     }
-    let planner = &mut simulation.planner;
-    let segments = planner.sample_unrecoverable_segments();
-    assert_eq!(planner.sample_unattempted_segments(), segments);
-    planner.record_source_failure(segments[0]);
-    planner.record_failure(segments[0], RepairFailure::Unrecoverable);
-    assert_eq!(planner.sample_unattempted_segments(), [segments[1]]);
 }
 
 #[test]
@@ -426,56 +590,11 @@ fn returned_helper_ends_the_unrecoverable_count_and_permits_urgent_listings() {
         (0..GROUP_COUNT).for_each(|group| planner.reset_failures(GroupId(group)));
         planner.retry_deferred();
         assert_eq!(planner.summarize_backlog().unrecoverable_count, 0);
-        (0..20).for_each(|_| simulation.advance_listing());
-        assert!(
-            simulation
-                .planner
-                .plan_listing(ListingScope::AllGroups)
-                .is_none()
-        );
-        simulation.planner.set_urgent_groups([GroupId(1)].into());
-        assert!(
-            simulation
-                .planner
-                .plan_listing(ListingScope::AllGroups)
-                .is_some()
-        );
-    }
-}
-
-#[test]
-fn gap_summaries_cover_pending_and_deferred_segments_in_every_pass() {
-    let mut simulation = Simulation::new(2);
-    simulation.irreparable = simulation.commit_segments(300).into_iter().collect();
-    for _ in 0..2 {
-        for _ in 0..3000 {
-            simulation.advance_listing();
-            simulation.finish_repair();
-        }
-        let mut summarized_count = 0;
-        for incomplete in simulation.planner.list_incomplete_groups() {
-            if incomplete.listed_through.is_some() {
-                continue;
-            }
-            let missing = incomplete.gap_summary.unwrap().missing;
-            let segments =
-                (simulation.irreparable.iter()).filter(|id| id.group == incomplete.group);
-            let expected =
-                segments.fold(SegmentSetDigest::default(), |sum, &id| sum.add_segment(id));
-            assert_eq!(missing, expected);
-            summarized_count += missing.count;
-        }
-        assert!(
-            summarized_count > 128,
-            "summarized_count={summarized_count}"
-        );
-        assert!(simulation.planner.retry_deferred());
-        let groups = simulation.planner.list_incomplete_groups();
-        assert!(
-            groups
-                .iter()
-                .any(|it| it.listed_through.is_none() && it.gap_summary.is_none())
-        );
+        (0..100).for_each(|_| simulation.advance_listing());
+        let planner = &mut simulation.planner;
+        assert!(planner.plan_listing(ListingScope::DueGaps).is_none());
+        planner.set_urgent_groups([GroupId(1)].into());
+        assert!(planner.plan_listing(ListingScope::DueGaps).is_some());
     }
 }
 
@@ -491,46 +610,37 @@ fn report_has_the_last_acknowledged_segment_that_is_missing() {
             segment.acknowledged_slots.insert(Slot::ALL[0]);
             expected.insert(id.group, segment.committed_at);
         }
-        simulation.planner.add_damaged_segment(segment, |_| ());
-        for incomplete in simulation.planner.list_incomplete_groups() {
+        (simulation.planner).add_damaged_segment(segment, CopyState::Absent, |_| ());
+        for (id, group) in &simulation.planner.groups {
             assert_eq!(
-                incomplete.last_lost_at.as_ref(),
-                expected.get(&incomplete.group)
+                group.last_lost_at,
+                expected.get(id).copied().unwrap_or_default()
             );
         }
     }
-    for &id in simulation.live.keys() {
-        simulation.stored.insert(id);
-        simulation.planner.remove_pending(id);
-    }
-    while !simulation.planner.has_listed_all_groups() {
-        simulation.advance_listing();
-    }
-    assert!((simulation.planner.groups.values()).all(|it| it.last_lost_at.is_none()));
+    simulation.run_until(Simulation::is_complete);
+    assert!((simulation.planner.groups.values()).all(|it| it.last_lost_at.0 == 0));
 }
 
 #[test]
-fn deferred_segment_awaits_one_outcome_per_scrub() {
+fn deferred_segment_awaits_one_attempt_per_scrub() {
     let mut simulation = Simulation::new(2);
-    let segments = BTreeSet::from_iter(simulation.commit_segments(100));
-    simulation.irreparable = segments.clone();
-    let count_awaited_in_pass = |simulation: &mut Simulation| {
-        let mut awaited = BTreeSet::<SegmentId>::new();
-        for _ in 0..1000 {
-            simulation.advance_listing();
-            let planner = &simulation.planner;
-            awaited.extend(segments.iter().filter(|&&id| planner.awaits_outcome(id)));
-            simulation.finish_repair();
-        }
-        awaited.len()
+    simulation.irreparable = simulation.commit_segments(100).into_iter().collect();
+    let segments = Vec::from_iter(simulation.live.values().copied());
+    let count_awaited = |simulation: &Simulation| {
+        (segments
+            .iter()
+            .filter(|it| simulation.planner.awaits_attempt(it)))
+        .count()
     };
+    simulation.run_pass();
     for _ in 0..2 {
-        simulation.planner.expect_outcomes(segments.clone());
-        for expected_count in [100, 0] {
-            assert_eq!(count_awaited_in_pass(&mut simulation), expected_count);
-            (0..GROUP_COUNT).for_each(|group| simulation.planner.reset_failures(GroupId(group)));
-            assert!(simulation.planner.retry_deferred());
-        }
+        simulation.planner.request_attempts(&segments);
+        assert_eq!(count_awaited(&simulation), 100);
+        simulation.run_pass();
+        assert_eq!(count_awaited(&simulation), 0);
+        assert!(simulation.planner.retry_deferred());
+        assert_eq!(count_awaited(&simulation), 0);
     }
 }
 
@@ -547,10 +657,16 @@ fn passes_over_deferred_segments_do_not_starve_a_later_segment() {
         (0..100).for_each(|_| simulation.advance_listing());
         let planner = &mut simulation.planner;
         for group in (0..GROUP_COUNT).map(GroupId) {
-            let mut segments = planner.groups[&group].pending.iter().map(|it| it.1);
-            match segments.find(|id| planner.pending[id].failure.is_none()) {
+            let active = planner
+                .pending
+                .iter()
+                .filter(|(id, it)| id.group == group && !it.is_parked);
+            match active
+                .min_by_key(|(_, repair)| repair.position)
+                .map(|(&id, _)| id)
+            {
                 Some(id) if simulation.irreparable.contains(&id) => {
-                    planner.record_failure(id, RepairFailure::Unrecoverable)
+                    planner.record_failure(id, RepairFailure::Unrecoverable, false)
                 }
                 Some(id) => {
                     simulation.stored.insert(id);
@@ -583,23 +699,44 @@ fn damage_report_does_not_readmit_a_deferred_segment() {
     simulation.irreparable = simulation.commit_segments(100).into_iter().collect();
     let repairable = simulation.commit_segments(1)[0];
     simulation.stored.insert(repairable);
-    let run_pass = |simulation: &mut Simulation| {
-        for _ in 0..1000 {
-            simulation.advance_listing();
-            simulation.finish_repair();
-        }
-    };
-    run_pass(&mut simulation);
+    simulation.run_pass();
     simulation.stored.clear();
     for &segment in simulation.live.values() {
-        simulation.planner.add_damaged_segment(segment, |_| ());
+        (simulation.planner).add_damaged_segment(segment, CopyState::Suspect, |_| ());
     }
-    run_pass(&mut simulation);
+    assert_eq!(simulation.planner.count_active(), 1);
+    simulation.run_pass();
     assert_eq!(
         simulation.planner.summarize_backlog().unrecoverable_count,
         100
     );
-    simulation.planner.retry_deferred();
-    run_pass(&mut simulation);
     assert_eq!(simulation.stored, [repairable].into());
+}
+
+#[test]
+fn every_suspect_copy_is_verified_although_few_are_parked() {
+    let mut simulation = Simulation::new(2);
+    simulation.irreparable = simulation.commit_segments(30).into_iter().collect();
+    let suspects = BTreeMap::from_iter(simulation.live.keys().map(|&id| (id, CopyState::Suspect)));
+    let mut verified = BTreeSet::new();
+    for step in 0..30_000 {
+        if let Some((_, _, missing)) = &mut simulation.listing_in_flight {
+            missing.clone_from(&suspects);
+        }
+        simulation.run_node_step();
+        if step % 100 == 0 {
+            for id in simulation.planner.list_copies_to_verify().into_keys() {
+                simulation
+                    .planner
+                    .record_verification(id, CopyState::Undurable);
+                verified.insert(id);
+            }
+            simulation.planner.rotate_parked_segments();
+        }
+        assert_eq!(
+            simulation.planner.summarize_backlog().unrecoverable_count,
+            0
+        );
+    }
+    assert_eq!(verified.len(), 30);
 }

@@ -3,6 +3,7 @@
 use super::RequestError;
 use crate::context::NodeContext;
 use crate::reconciler::add_damaged_segment;
+use coravel_protocol::gaps::CopyState;
 use coravel_protocol::node::StoredProjections;
 use coravel_protocol::query::Verdict;
 use coravel_store::Presence;
@@ -46,7 +47,7 @@ pub async fn confirm_projections(
         if let Verdict::Live(live) = verdict {
             tracing::debug!(%segment, %caller, "a released node has a projection that this one lacks");
             context.repairer.add_offered_source(group, caller);
-            add_damaged_segment(context, live);
+            add_damaged_segment(context, live, CopyState::Suspect);
         }
     }
     Ok(reply)

@@ -312,12 +312,14 @@ impl Node<'_> {
         condition: impl Fn(&NodeReport) -> bool,
     ) {
         let is_reported = || {
-            self.cluster
+            let report = self
+                .cluster
                 .catalog
                 .get_state()
                 .reports
                 .get(&self.id)
-                .is_some_and(&condition)
+                .cloned();
+            report.is_some_and(|report| condition(&report))
         };
         wait_until(description, is_reported).await;
     }

@@ -2,11 +2,12 @@
 
 use crate::cluster::*;
 use coravel_disk::{SimulatedDisk, SimulatedDiskConfig};
+use coravel_protocol::gaps::CopyState;
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
 use coravel_protocol::status::NodeReport;
 use coravel_types::{CommitIndex, FeatureLevel, GroupId, WorkClass};
 use std::time::Duration;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 const GROUP_DIRECTORY: &str = "projections/group-0000";
 
@@ -154,7 +155,6 @@ async fn copy_counts_as_stored_again_after_read_errors_that_outlast_a_verificati
 }
 
 #[tokio::test]
-#[should_panic = "known issue: the readable copy counts as missing"]
 async fn readable_copy_on_a_full_copy_on_write_disk_is_not_unrecoverable() {
     let cluster = Cluster::start();
     let (mut node, disk, projection) = store_on_simulated_disk(&cluster).await;
@@ -167,8 +167,18 @@ async fn readable_copy_on_a_full_copy_on_write_disk_is_not_unrecoverable() {
     node.start_process();
     node.wait_for_report("the first report", |_| true).await;
     node.assert_stored(&projection).await;
-    let result = timeout(Duration::from_secs(50), wait_until_unrecoverable(&node)).await;
-    result.expect_err("known issue: the readable copy counts as missing");
+    let is_undurable = |report: &NodeReport| {
+        assert_eq!(report.repair.unrecoverable_count, 0);
+        assert_eq!(report.unrecoverable_segments, []);
+        let state = cluster.catalog.get_state();
+        let ranges = state.gap_ranges.get(&(node.id, GROUP));
+        ranges.is_some_and(|ranges| ranges.iter().any(|it| it.copy == CopyState::Undurable))
+            && report.groups[0].complete_through < state.get_index()
+    };
+    node.wait_for_report("the readable copy", is_undurable)
+        .await;
+    disk.set_capacity(space.total_bytes);
+    node.wait_until_complete().await;
 }
 
 #[tokio::test]

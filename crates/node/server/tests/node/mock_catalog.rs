@@ -2,6 +2,7 @@
 
 use coravel_protocol::catalog::*;
 use coravel_protocol::command::{CatalogPosition, Command};
+use coravel_protocol::gaps::{GapRange, MAX_RANGE_COUNT, apply_edits};
 use coravel_protocol::history::{CommitHistory, TermStarts};
 use coravel_protocol::query::*;
 use coravel_protocol::status::NodeReport;
@@ -29,6 +30,7 @@ pub struct CatalogState {
     /// The next page that should have this segment omits it.
     pub omitted_segment: Option<SegmentId>,
     pub reports: BTreeMap<NodeId, NodeReport>,
+    pub gap_ranges: BTreeMap<(NodeId, GroupId), Vec<GapRange>>,
     start_counts: BTreeMap<NodeId, usize>,
     pub history_request_count: usize,
     pub registration_count: usize,
@@ -49,6 +51,18 @@ impl CatalogState {
     pub fn record_node_start(&mut self, node: NodeId) {
         self.reports.remove(&node);
         *self.start_counts.entry(node).or_default() += 1;
+    }
+
+    fn record_report(&mut self, node: NodeId, report: NodeReport) {
+        let previous = BTreeMap::from_iter(self.gap_ranges.extract_if(.., |key, _| key.0 == node));
+        for gaps in report.gaps.iter().flatten() {
+            let ranges = previous
+                .get(&(node, gaps.group))
+                .map_or(&[][..], Vec::as_slice);
+            let ranges = apply_edits(ranges, &gaps.edits, MAX_RANGE_COUNT).unwrap();
+            self.gap_ranges.insert((node, gaps.group), ranges);
+        }
+        self.reports.insert(node, report);
     }
 
     /// Starts a new version of the map, and returns its index.
@@ -223,7 +237,7 @@ impl MockCatalog {
                     let report = stream.receive_message().await?;
                     self.update_state(|state| {
                         if state.start_counts[&node] == start_count {
-                            state.reports.insert(node, report);
+                            state.record_report(node, report);
                         }
                     });
                 }

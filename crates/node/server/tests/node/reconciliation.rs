@@ -433,23 +433,25 @@ async fn node_exits_if_nothing_is_mounted_at_its_registered_mount_point() {
 }
 
 #[tokio::test]
-async fn sources_of_a_moving_group_report_what_they_hold() {
+async fn previous_owner_reports_what_it_holds() {
     let cluster = Cluster::start();
     let (mut previous, owner, projections) = start_moved_group(&cluster, |_| {}).await;
-    let later = owner.store_segment(4).await;
-    let [first, last, later] = [&projections[0], &projections[2], &later].map(|projection| {
+    owner.store_segment(4).await;
+    let [first, last] = [&projections[0], &projections[2]].map(|projection| {
         match cluster.catalog.get_state().verdicts[&projection.get_id()] {
             Verdict::Live(live) => live.committed_at,
             verdict => panic!("verdict={verdict:?}"),
         }
     });
-    for (node, index) in [(&previous, last), (&owner, later)] {
-        let is_complete = |report: &NodeReport| {
-            let mut groups = report.moving_groups.iter();
-            groups.any(|it| it.complete_through >= index && it.lost_range.is_none())
-        };
-        node.wait_for_report("a complete check", is_complete).await;
-    }
+    let is_complete = |report: &NodeReport| {
+        let mut groups = report.moving_groups.iter();
+        let gaps = report.gaps.iter().flatten().next();
+        groups.any(|it| it.complete_through >= last && it.lost_range.is_none())
+            && gaps.is_some_and(|it| it.listed_through >= last && it.edits.is_empty())
+    };
+    previous
+        .wait_for_report("a complete record", is_complete)
+        .await;
 
     previous.stop_process().await;
     fs::remove_dir_all(&previous.config.data_dir).unwrap();
@@ -459,6 +461,8 @@ async fn sources_of_a_moving_group_report_what_they_hold() {
         groups.any(|it| it.complete_through < first && it.lost_range == Some((first, last)))
     };
     previous.wait_for_report("the loss", has_loss).await;
+    let ranges = cluster.catalog.get_state().gap_ranges[&(previous.id, GROUP)].clone();
+    assert!(matches!(ranges[..], [range] if range.start.index == first && range.end.index > last));
 }
 
 #[tokio::test]
