@@ -36,6 +36,7 @@ FIXED_CASES = {
     "pending_repair_by_stripes",
     "retired_node_with_half_full_successor",
     "returned_previous_owner",
+    "revocation_during_restart",
     "silent_sibling",
     "silent_successor",
     "stale_findings",

@@ -6,7 +6,7 @@ use crate::planner::ClusterHealth;
 use std::time::Instant;
 
 impl Monitor {
-    /// Sets only `unavailable_nodes`, `disk_bytes`, `used_bytes` and `offered_bytes`.
+    /// Sets only `unavailable_nodes` and the fields about space.
     pub(super) fn summarize_disks(&self) -> ClusterHealth {
         let mut health = ClusterHealth::default();
         for (&id, node) in &self.nodes {
@@ -15,7 +15,13 @@ impl Monitor {
             } else if let Some(report) = &node.report {
                 let disk_bytes = report.used_bytes.saturating_add(report.free_bytes);
                 health.disk_bytes.insert(id, disk_bytes);
-                health.used_bytes.insert(id, report.used_bytes);
+                let used_bytes = (report.used_bytes).saturating_add(report.repair.pending_bytes);
+                health.used_bytes.insert(id, used_bytes);
+                let unreported = (node.groups.iter()).filter(|owned| {
+                    owned.watermark.is_none() && Some(owned.epoch) > node.reporting_since
+                });
+                let groups = unreported.map(|owned| owned.group).collect();
+                health.unreported_groups.insert(id, groups);
                 health
                     .offered_bytes
                     .insert(id, report.offered_bytes.clone());

@@ -213,7 +213,7 @@ impl Monitor {
         })
     }
 
-    /// Marks nodes in and out, and rebalances a restored catalog. A step that placement refuses is left out.
+    /// Marks nodes in and out, and rebalances one slot. A step that placement refuses is left out.
     fn plan_node_states(&mut self, view: &View, now: Instant) -> Option<InternalCommand> {
         let mut draft: Option<Draft> = None;
         let mut try_edit = |edit: &dyn Fn(&mut Draft) -> Result<(), Refusal>| {
@@ -246,14 +246,20 @@ impl Monitor {
         draft?.into_command()
     }
 
-    /// A restored catalog defers moves, so it repeats the rebalancing, of one operator per poll.
+    /// An event can leave a slot unbalanced, because a node was down or lacked space. So a slot whose
+    /// nodes are healthy is rebalanced periodically. A restored catalog defers moves, so it does not
+    /// wait for that.
     fn find_operator_to_rebalance(&self, view: &View, now: Instant) -> Option<OperatorId> {
+        let delay = self.config.mark_in_delay;
         let operators = view.state.map.membership.slot_operators.into_iter();
-        let due_operator = operators.flatten().find(|operator| {
-            let time = (self.rebalance_times.get(operator)).unwrap_or(&self.started_at);
-            now.saturating_duration_since(*time) >= REBALANCE_INTERVAL
-        });
-        due_operator.filter(|_| tracks_unassigned_groups(view))
+        operators.flatten().find(|&operator| {
+            let time = (self.rebalance_times.get(&operator)).unwrap_or(&self.started_at);
+            let age = now.saturating_duration_since(*time);
+            let mut nodes = self.list_nodes_in_state(operator, NodeState::In, view);
+            age >= REBALANCE_INTERVAL
+                && (tracks_unassigned_groups(view)
+                    || (age >= delay && nodes.all(|(_, node)| node.is_healthy_for(delay, now))))
+        })
     }
 
     fn list_nodes_in_state(

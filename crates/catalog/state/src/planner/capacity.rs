@@ -80,7 +80,7 @@ impl Draft<'_> {
     }
 
     pub fn rebalance_operator(&mut self, operator: OperatorId, health: &ClusterHealth) {
-        // Only in a restored catalog does the monitor give a node its share once it is up.
+        // Only in a restored catalog does the monitor give a node its share as soon as it is up.
         let unavailable_nodes = match tracks_unassigned_groups(self.view) {
             true => &health.unavailable_nodes,
             false => &BTreeSet::new(),
@@ -104,7 +104,7 @@ impl Draft<'_> {
         let build_limit = |id| {
             let usage = usages.remove(&id).unwrap_or_default();
             let capacity_bytes = self.get_capacity(id, health);
-            let used_bytes = u128::from(health.used_bytes.get(&id).copied().unwrap_or(0));
+            let used_bytes = self.estimate_used_bytes(id, health).unwrap_or(0);
             // The estimate is too high for small objects, so a node may always reach the load that
             // one already has.
             let usable_bytes = capacity_bytes.saturating_sub(usage.unassigned_bytes);
@@ -161,6 +161,13 @@ impl Draft<'_> {
         let summary = self.view.state.groups.get(group);
         u128::from(summary.live_bytes) * LONGEST_SLOT_PERCENT / 100
             + u128::from(summary.live_count) * PROJECTION_OVERHEAD_BYTES
+    }
+
+    /// Returns what node `id` will store once it has copied the groups that it already owns.
+    fn estimate_used_bytes(&self, id: NodeId, health: &ClusterHealth) -> Option<u128> {
+        let groups = health.unreported_groups.get(&id).into_iter().flatten();
+        let group_bytes: u128 = groups.map(|&group| self.estimate_group_bytes(group)).sum();
+        Some(u128::from(*health.used_bytes.get(&id)?) + group_bytes)
     }
 
     fn estimate_usages(&self, operator: OperatorId, slot: Slot) -> BTreeMap<NodeId, NodeUsage> {
@@ -223,10 +230,10 @@ impl Draft<'_> {
         let compute_required_bytes = |id: NodeId| {
             let estimated_bytes = usages[&id].sum_bytes();
             let old_bytes = old_usages.get(&id).map_or(0, NodeUsage::sum_bytes);
-            match health.used_bytes.get(&id) {
-                Some(&used_bytes) if estimated_bytes > old_bytes && !is_restored => {
+            match self.estimate_used_bytes(id, health) {
+                Some(used_bytes) if estimated_bytes > old_bytes && !is_restored => {
                     let live_bytes = old_bytes + self.estimate_released_bytes(id, slot, health);
-                    estimated_bytes + u128::from(used_bytes).saturating_sub(live_bytes)
+                    estimated_bytes + used_bytes.saturating_sub(live_bytes)
                 }
                 _ => estimated_bytes,
             }

@@ -11,7 +11,10 @@ pub struct ClusterHealth {
     pub unavailable_nodes: BTreeSet<NodeId>,
     /// Used plus free bytes, for each node that reports them.
     pub disk_bytes: BTreeMap<NodeId, u64>,
+    /// What each node stores, plus what it has reported that it still has to copy.
     pub used_bytes: BTreeMap<NodeId, u64>,
+    /// The groups that each node has gained since it came up, and that its report does not name yet.
+    pub unreported_groups: BTreeMap<NodeId, Vec<GroupId>>,
     /// Each node's `NodeReport::offered_bytes`.
     pub offered_bytes: BTreeMap<NodeId, Vec<(GroupId, u64)>>,
     /// Nodes that have been healthy for `mark_in_delay`, in which they and the other nodes of their

@@ -783,17 +783,34 @@ fn restored_catalog_adds_no_estimate_to_used_bytes() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn second_plan_counts_uncopied_groups_beside_deleted_data() {
-    let (mut leader, node) = (Leader::new(), build_node_id(0, 0));
+    let mut leader = Leader::new();
+    let [node, recipient, down] = [0, 1, 2].map(|index| build_node_id(0, index));
     // Each group needs 15%, so only one fits.
-    let mut health = build_disk_health(fill_nodes(&mut leader, 30), [70; 2]);
-    health.unavailable_nodes.insert(build_node_id(0, 2));
-    let command = AdminCommand::Revoke(Revocation::Identity(Identity::Node(node)));
-    apply_admin_with_health(&leader, command.clone(), &health);
-    assert_eq!(count_groups_of_revoked_nodes(&leader), 1);
-    apply_admin_with_health(&leader, command, &health);
-    assert_eq!(count_groups_of_revoked_nodes(&leader), 1, "known issue");
+    let capacity_bytes = fill_nodes(&mut leader, 30);
+    let stream = leader.send_report(down, |_| {});
+    (leader.monitor).handle_stream_closed(down, stream, leader.now);
+    let send_report = |leader: &mut Leader, pending_percent| {
+        leader.send_report(recipient, |report| {
+            report.used_bytes = capacity_bytes * 70 / 100;
+            report.free_bytes = capacity_bytes - report.used_bytes;
+            report.repair.pending_bytes = capacity_bytes * pending_percent / 100;
+        });
+    };
+    let count_groups_after_plan = |leader: &mut Leader| {
+        let health = (leader.monitor).summarize_nodes(&leader.harness.machine, leader.now);
+        let command = AdminCommand::Revoke(Revocation::Identity(Identity::Node(node)));
+        apply_admin_with_health(leader, command, &health);
+        count_groups_of_revoked_nodes(leader)
+    };
+    send_report(&mut leader, 0);
+    assert_eq!(count_groups_after_plan(&mut leader), 1);
+    assert_eq!(count_groups_after_plan(&mut leader), 1, "before a report");
+    send_report(&mut leader, 15);
+    assert_eq!(count_groups_after_plan(&mut leader), 1, "after a report");
+    // The deleted data has been collected, and the copy has taken its space.
+    send_report(&mut leader, 0);
+    assert_eq!(count_groups_after_plan(&mut leader), 0);
 }
 
 #[test]

@@ -739,3 +739,24 @@ fn revocation_moves_no_group_to_a_node_that_is_down() {
     let expected = [(down, 20), (available, 40)].into();
     assert_eq!(count_groups(&machine.get_map(), 0), expected);
 }
+
+#[test]
+fn node_that_was_down_during_a_revocation_gets_its_share_once_it_is_healthy() {
+    let harness = Harness::with_size(3, 60);
+    let [revoked, down, available] = [0, 1, 2].map(|index| build_node_id(0, index));
+    let health = ClusterHealth {
+        unavailable_nodes: [down].into(),
+        ..ClusterHealth::default()
+    };
+    let revocation = Revocation::Identity(Identity::Node(revoked));
+    let command = Command::Administer(AdminCommand::Revoke(revocation));
+    (harness.apply_planned(Identity::Admin, &command, &health)).unwrap();
+    for (down_nodes, counts) in [(&[revoked, down][..], [20, 40]), (&[revoked], [30, 30])] {
+        run_monitor(&harness, down_nodes);
+        let expected = BTreeMap::from_iter([down, available].into_iter().zip(counts));
+        assert_eq!(count_groups(&harness.machine.get_map(), 0), expected);
+    }
+    let map = harness.machine.get_map();
+    run_monitor(&harness, &[revoked]);
+    assert_eq!(harness.machine.get_map(), map);
+}
