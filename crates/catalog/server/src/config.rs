@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 const MIN_ELECTION_TIMEOUT: Duration = Duration::from_millis(50);
+const DEFAULT_LEASE_DURATION: Duration = Duration::from_secs(60);
+const MIN_LEASE_DURATION: Duration = Duration::from_secs(2);
+const MAX_LEASE_DURATION: Duration = Duration::from_hours(24);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -28,6 +31,10 @@ pub struct ReplicationConfig {
     /// The leader's silence that starts an election. Heartbeats are ten times as frequent.
     #[serde(with = "humantime_serde")]
     pub election_timeout: Duration,
+    /// How long the catalog serves without a quorum of the nodes, and about how long a restore waits.
+    /// A change takes effect at the next restore or restart of the whole catalog.
+    #[serde(with = "humantime_serde", skip_serializing_if = "is_default_lease")]
+    pub lease_duration: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +73,7 @@ impl Default for ReplicationConfig {
     fn default() -> Self {
         Self {
             election_timeout: Duration::from_millis(500),
+            lease_duration: DEFAULT_LEASE_DURATION,
         }
     }
 }
@@ -119,6 +127,14 @@ impl CatalogConfig {
             timeout,
             MIN_ELECTION_TIMEOUT,
         )?;
+        let lease_duration = replication.lease_duration;
+        if !(MIN_LEASE_DURATION..=MAX_LEASE_DURATION).contains(&lease_duration) {
+            let reason = format!(
+                "replication.lease_duration is {lease_duration:?}, expected {MIN_LEASE_DURATION:?} \
+                 to {MAX_LEASE_DURATION:?}"
+            );
+            return Err(ReplicaError::InvalidConfig { reason });
+        }
         check_minimum(
             "storage.checkpoint_interval",
             storage.checkpoint_interval,
@@ -137,6 +153,11 @@ impl CatalogConfig {
         )?;
         check_minimum("archive.snapshot_count", archive.snapshot_count, 1)
     }
+}
+
+/// Release 0.6.0 refuses the key, so a generated file has it only if it differs.
+fn is_default_lease(duration: &Duration) -> bool {
+    *duration == DEFAULT_LEASE_DURATION
 }
 
 fn check_minimum<T: PartialOrd + std::fmt::Debug>(

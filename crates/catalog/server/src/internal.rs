@@ -114,6 +114,9 @@ pub enum PeerRequest {
         #[cbor(n(1), with = "tagged::named")]
         last_log_id: LogId,
     },
+    /// Reply: `LeaseTransfer`. Releases before 0.7.0 refuse it.
+    #[n(140)]
+    GetLease,
     /// Reply: `HashReply`.
     #[n(11)]
     GetStateHash {

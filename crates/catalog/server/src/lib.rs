@@ -13,6 +13,7 @@ mod date_clock;
 mod error;
 mod integrity;
 mod internal;
+mod lease;
 mod metrics;
 mod replica;
 mod run;

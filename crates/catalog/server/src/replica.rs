@@ -6,6 +6,7 @@ use crate::consensus::list_hosts;
 use crate::error::build_unavailable;
 use crate::integrity::{HashComparer, MapConfirmation};
 use crate::internal::{Addresses, Dialer, InternalRequest, PeerRequest};
+use crate::lease::{LeaseDeadline, may_serve};
 use crate::metrics::CatalogMetrics;
 use crate::service::{ClusterFeed, DiskSpace, Leadership, ProposalQueue, ReadQueue, ReplicaClocks};
 use coravel_catalog_raft::ReplicaError;
@@ -104,6 +105,7 @@ pub struct Replica {
     pub is_commit_stalled: AtomicBool,
     pub leadership: watch::Sender<Option<Arc<Leadership>>>,
     pub clocks: ReplicaClocks,
+    pub lease: watch::Sender<LeaseDeadline>,
     pub proposals: ProposalQueue,
     pub reads: ReadQueue,
     /// Serializes membership changes.
@@ -171,6 +173,7 @@ impl Replica {
             && self.is_voter()
             && self.is_started()
             && self.check_host_majority().is_ok()
+            && may_serve(self)
     }
 
     pub fn check_active(&self) -> Result<(), CatalogFailure> {

@@ -5,8 +5,9 @@ use crate::keys::Key;
 use crate::machine::StateMachine;
 use crate::tables::{META, RawTable, Table, Tables};
 use coravel_protocol::head::LeaseEpoch;
+use coravel_protocol::history::BranchPosition;
 use coravel_protocol::roster::Rosters;
-use coravel_types::{CatalogIncarnation, CommitIndex};
+use coravel_types::{CatalogIncarnation, ClusterMap, CommitIndex};
 use minicbor::{Decode, Encode};
 use std::sync::Arc;
 
@@ -44,7 +45,29 @@ impl<T: RawTable> Tables<T> {
     }
 }
 
+/// What a head describes, all after the same command.
+pub struct HeadState {
+    pub position: BranchPosition,
+    pub map: Arc<ClusterMap>,
+    pub allow_shared_hosts: bool,
+    pub record: Option<Arc<EpochRecord>>,
+}
+
 impl StateMachine {
+    pub fn get_head_state(&self) -> HeadState {
+        let state = &self.get_view().state;
+        HeadState {
+            position: BranchPosition {
+                incarnation: state.header.incarnation,
+                index: state.header.index,
+                branch: Some(state.branch),
+            },
+            map: state.map.clone(),
+            allow_shared_hosts: state.header.allow_shared_hosts,
+            record: state.epoch_record.clone(),
+        }
+    }
+
     /// Returns `None` until the first epoch starts. It reads no row.
     pub fn get_epoch_record(&self) -> Option<Arc<EpochRecord>> {
         self.get_view().state.epoch_record.clone()

@@ -33,7 +33,7 @@ mod validation;
 
 pub use apply::MAX_CLOCK_SKEW_MS;
 pub use branches::Branches;
-pub use epoch_record::EpochRecord;
+pub use epoch_record::{EpochRecord, HeadState};
 pub use error::StateError;
 pub use fault::{FaultLatch, StorageFault};
 pub use format1::Format1Command;

@@ -23,7 +23,7 @@ const MAX_REQUEST_MEMORY: usize = 512 << 20;
 const MIN_MEMORY_PER_REQUEST: usize = 32 << 10;
 /// Below the proposal queue's memory, so that the replica's own commands always fit.
 const MAX_COMMAND_BYTES: usize = 120 << 20;
-/// For watch streams, and again for report streams.
+/// For each of watch, report and head streams.
 const MAX_LONG_STREAM_COUNT: usize = 8192;
 /// Queries on the blocking threads at the same time.
 const MAX_RUNNING_QUERY_COUNT: usize = 64;
@@ -42,6 +42,7 @@ pub struct RequestQuotas {
     command_bytes: FairQuota,
     watch_streams: FairQuota,
     report_streams: FairQuota,
+    head_streams: FairQuota,
     tunnels: FairQuota,
 }
 
@@ -58,6 +59,7 @@ impl Default for RequestQuotas {
             command_bytes: FairQuota::new(MAX_COMMAND_BYTES),
             watch_streams: FairQuota::new(MAX_LONG_STREAM_COUNT),
             report_streams: FairQuota::new(MAX_LONG_STREAM_COUNT),
+            head_streams: FairQuota::new(MAX_LONG_STREAM_COUNT),
             tunnels: FairQuota::new(get_max_tunnel_count()),
         }
     }
@@ -85,10 +87,14 @@ impl RequestQuotas {
             }
             CatalogRequest::WatchCluster { .. } => Some((&self.watch_streams, 1, "watch streams")),
             CatalogRequest::ReportNode => Some((&self.report_streams, 1, "report streams")),
+            CatalogRequest::ExchangeHeads => Some((&self.head_streams, 1, "head streams")),
             CatalogRequest::OpenTunnel(_) => Some((&self.tunnels, 1, "tunnels")),
             _ => None,
         };
-        if let CatalogRequest::WatchCluster { .. } | CatalogRequest::ReportNode = request {
+        if let CatalogRequest::WatchCluster { .. }
+        | CatalogRequest::ReportNode
+        | CatalogRequest::ExchangeHeads = request
+        {
             memory.subtract_amount(size);
         }
         let kind = kind.map(|(quota, amount, resource)| acquire_permit(quota, amount, resource));

@@ -3,6 +3,7 @@
 use super::{dispatch::send_reply, leadership::get_leadership, reads::prepare_read};
 use crate::error::RequestError;
 use crate::internal::PeerRequest;
+use crate::lease::may_serve;
 use crate::replica::Replica;
 use bytes::Bytes;
 use coravel_catalog_raft::ReplicaError;
@@ -148,6 +149,9 @@ pub async fn follow_map(replica: Arc<Replica>) -> Result<(), ReplicaError> {
                 PublishedMap::new(map, &replica.state)?
             };
             replica.feed.map.send_replace(published.clone());
+            if let Some(leadership) = &*replica.leadership.borrow() {
+                leadership.lease.handle_map_change();
+            }
             sleep(replica.feed.get_publication_pause()).await;
         } else if applied.changed().await.is_err() {
             return std::future::pending().await; // `follow_raft_state` reports the cause.
@@ -197,7 +201,7 @@ async fn push_updates(
             _ = hints.changed() => true,
             () = sleep(KEEPALIVE_INTERVAL) => true,
         };
-        if !*replica.is_current.borrow() {
+        if !*replica.is_current.borrow() || !may_serve(replica) {
             return Ok(());
         }
     }

@@ -123,6 +123,7 @@ async fn serve_peer_request(
             leadership::record_cut_off_operator(replica, operator).await?;
             send_reply(stream, ()).await
         }
+        PeerRequest::GetLease => send_reply(stream, crate::lease::build_transfer(replica)).await,
         PeerRequest::GetWallClock => send_reply(stream, read_wall_clock_ms()).await,
         PeerRequest::GetReadDate => send_reply(stream, dates::find_leader_date(replica)).await,
         PeerRequest::GetStateHash { index } => {

@@ -9,6 +9,7 @@ use crate::clock::CatalogClock;
 use crate::consensus::{list_hosts, list_replicas, reconcile_membership, watch_host_replacement};
 use crate::error::{RequestError, build_unavailable};
 use crate::integrity::confirm_rows;
+use crate::lease::{LeaderLease, get_lease_status, maintain_lease, may_serve};
 use crate::replica::{RaftView, Replica, STALL_TIMEOUT, wait_for_flag};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
@@ -52,6 +53,7 @@ pub struct Leadership {
     pub tickets: Tickets,
     started_at: Instant,
     pub position_reports: PositionReports,
+    pub lease: LeaderLease,
     pub ended: CancellationToken,
 }
 
@@ -240,6 +242,7 @@ async fn run_monitor(replica: &Replica) {
         tickets: Tickets::new(branch.id, &replica.state),
         started_at: Instant::now(),
         position_reports: Default::default(),
+        lease: LeaderLease::default(),
         ended: CancellationToken::new(),
     });
     replica.leadership.send_replace(Some(leadership.clone()));
@@ -252,6 +255,7 @@ async fn run_monitor(replica: &Replica) {
     tokio::join!(
         start_branch_after_upgrade,
         watch_host_replacement(replica),
+        maintain_lease(replica, &leadership),
         publish_hints(replica, &leadership),
         propose_due_commands(replica, &leadership)
     );
@@ -279,6 +283,9 @@ async fn propose_due_commands(replica: &Replica, leadership: &Leadership) {
     let clock = leadership.clock;
     loop {
         sleep(POLL_INTERVAL).await;
+        if !may_serve(replica) {
+            continue;
+        }
         let _guard = leadership.map_locks.change.lock().await;
         let poll = leadership.run_on_monitor(replica, move |monitor, state| {
             monitor.poll_commands(state, Instant::now(), clock.get_unix_ms())
@@ -455,6 +462,10 @@ pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogF
             "no quorum has stored a log entry within {STALL_TIMEOUT:?}: check the disks of the \
              replicas that are not ready"
         );
+        (status.processes).add_problem(Identity::Catalog(replica.id.host), description);
+    }
+    if let Some(description) = get_lease_status(replica).await?.problem {
+        (status.readable, status.writable) = (false, false);
         (status.processes).add_problem(Identity::Catalog(replica.id.host), description);
     }
     add_loss_problems(replica, &leadership, &mut status).await?;

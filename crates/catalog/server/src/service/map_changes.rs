@@ -81,7 +81,6 @@ pub async fn replace_host(
 }
 
 /// Commits the placement map of a lost head. It is idempotent, and needs no lease.
-#[expect(dead_code, reason = "the lease will call it")]
 pub async fn adopt_placement(
     replica: &Replica,
     leadership: &Leadership,

@@ -18,12 +18,12 @@ mod status_metrics;
 mod tickets;
 mod tunnels;
 
+pub use commands::run_internal_commands;
 pub use dates::{ReplicaClocks, track_clocks};
 pub use disk_space::{DiskSpace, watch_disk_space};
 pub use dispatch::{send_reply, serve_listener};
 pub use feed::{ClusterFeed, apply_map, follow_map};
-pub use leadership::{Leadership, follow_role};
-#[expect(unused_imports, reason = "the lease will call it")]
+pub use leadership::{Leadership, confirm_leadership, follow_role, get_leadership};
 pub use map_changes::adopt_placement;
 pub use proposals::{ProposalQueue, run_proposer};
 pub use reads::{ReadQueue, run_read_rounds, wait_for_commits};

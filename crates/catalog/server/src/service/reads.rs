@@ -7,6 +7,7 @@ use super::admission::QueryPermits;
 use crate::consensus::ReadIndexSource;
 use crate::error::build_unavailable;
 use crate::integrity::run_confirmed_query;
+use crate::lease::wait_for_lease;
 use crate::replica::{Replica, wait_for_flag};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
@@ -143,9 +144,10 @@ pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
     }
 }
 
-/// Like `wait_for_commits`, and fails while the catalog has no incarnation.
+/// Like `wait_for_commits`, and fails while the catalog has no incarnation or no lease.
 pub async fn prepare_read(replica: &Replica) -> Result<(), CatalogFailure> {
     wait_for_commits(replica).await?;
+    wait_for_lease(replica).await?;
     if replica.is_started() {
         return Ok(());
     }
