@@ -33,6 +33,7 @@ FIXED_CASES = {
     "isolated_target_with_wrong_bytes",
     "leader_clock_step",
     "mark_in_during_scrub",
+    "paused_gateway_refuses_lookups",
     "pending_repair_by_stripes",
     "retired_node_with_half_full_successor",
     "returned_previous_owner",

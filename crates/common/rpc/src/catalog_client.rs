@@ -14,7 +14,7 @@ use coravel_protocol::revocation::{RevocationNonce, SignedRevocationList};
 use coravel_protocol::status::{
     AffectedObjectCursor, AffectedObjectPage, ClusterStatus, FaultReport,
 };
-use coravel_runtime::Priority;
+use coravel_runtime::{MAX_TIMER_DELAY, Priority};
 use coravel_transport::{Endpoint, Stream, StreamOptions, TransportError, TunnelOpener};
 use coravel_types::tagged::Tagged;
 use coravel_types::{CatalogHostId, CommitIndex, Identity, MapVersion, NodeId, SegmentId};
@@ -68,6 +68,14 @@ pub(crate) fn decode_outcome<Q: TypedQuery>(
     Q::decode_response(&outcome?).map_err(|error| CatalogError::Unavailable {
         reason: format!("cannot decode the query's response: {error}"),
     })
+}
+
+/// Returns for how long this process was not running after a timer's `due_time`. That time is no
+/// evidence against a replica.
+fn measure_pause(due_time: Instant) -> Duration {
+    Some(due_time.elapsed())
+        .filter(|&delay| delay > MAX_TIMER_DELAY)
+        .unwrap_or_default()
 }
 
 fn build_stream_options() -> StreamOptions {
@@ -346,7 +354,7 @@ impl CatalogClient {
         undecided_count: &AtomicUsize,
     ) -> Result<(T, Stream), String> {
         let mut next_attempt_at = Instant::now();
-        let deadline = next_attempt_at + REQUEST_TIMEOUT;
+        let mut deadline = next_attempt_at + REQUEST_TIMEOUT;
         let mut next_host = self.router.lock().get_first_host(route);
         let mut redirect = None;
         let mut attempts = FuturesUnordered::new();
@@ -356,6 +364,7 @@ impl CatalogClient {
         let mut last_error = format!("no replica answered within {REQUEST_TIMEOUT:?}");
         loop {
             let now = Instant::now();
+            deadline += measure_pause(next_attempt_at.min(deadline));
             if now >= deadline {
                 if let Some((follower, leader)) = last_redirect
                     && !answered_hosts.contains(&leader)
@@ -388,6 +397,7 @@ impl CatalogClient {
                 Some(finished) = attempts.next() => finished,
                 () = sleep_until(next_attempt_at.min(deadline)) => continue,
             };
+            deadline += measure_pause(next_attempt_at.min(deadline));
             let error = match result {
                 Ok(answer) => {
                     self.router.lock().record_answer(route, host);

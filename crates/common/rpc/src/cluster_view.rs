@@ -5,7 +5,7 @@ use crate::map_watcher::MapWatcher;
 use crate::revocations::return_lost_revocations;
 use coravel_pki::{PkiError, list_public_keys};
 use coravel_protocol::status::ClusterHints;
-use coravel_runtime::Priority;
+use coravel_runtime::{Priority, run_with_timeout};
 use coravel_transport::Endpoint;
 use coravel_types::{
     ClusterMap, FeatureLevel, Identity, MapVersion, MaskPublicKey, NodeId, NodeRecord, OperatorId,
@@ -158,8 +158,8 @@ impl ClusterView {
                 }
             }
         };
-        match timeout(VERSION_TIMEOUT, arrival).await {
-            Ok(Ok(map)) => Ok(map),
+        match run_with_timeout(VERSION_TIMEOUT, arrival).await {
+            Some(Ok(map)) => Ok(map),
             _ if let Some(error) = self.0.watcher.get_level_error() => {
                 Err(StaleMap::Unsupported(error))
             }

@@ -9,6 +9,7 @@ use coravel_admission::{
     TransferMemory,
 };
 use coravel_runtime::CpuClass;
+use coravel_runtime::run_with_timeout;
 use coravel_transport::Endpoint;
 use coravel_types::NodeId;
 use parking_lot::Mutex;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
@@ -244,9 +245,9 @@ impl RequestPermit {
         let mut permit = queue.try_admit(&self.tenant, weight, queued_at)?;
         if !permit.has_started() {
             self.admission.queue_event_count.fetch_add(1, Relaxed);
-            let result = timeout(QUEUE_TIMEOUT, permit.wait_for_start()).await;
+            let result = run_with_timeout(QUEUE_TIMEOUT, permit.wait_for_start()).await;
             self.admission.queue_event_count.fetch_add(1, Relaxed);
-            result.map_err(|_| Overloaded::QueueTimeout {
+            result.ok_or(Overloaded::QueueTimeout {
                 timeout: QUEUE_TIMEOUT,
             })?;
         }

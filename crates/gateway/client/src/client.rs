@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{io, path::PathBuf};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -230,9 +230,11 @@ impl Client {
         }
         let mut receiver = self.0.incarnation_confirmed_at.subscribe();
         let confirmation = Box::pin(receiver.wait_for(is_confirmation_recent));
-        match timeout(INCARNATION_CONFIRMATION_TIMEOUT, confirmation).await {
-            Ok(_) => Ok(()),
-            Err(_) => Err(ClientError::CatalogUnavailable {
+        match coravel_runtime::run_with_timeout(INCARNATION_CONFIRMATION_TIMEOUT, confirmation)
+            .await
+        {
+            Some(_) => Ok(()),
+            None => Err(ClientError::CatalogUnavailable {
                 reason: "the nodes of fewer than 3 operators confirm that no restore has \
                          superseded it"
                     .into(),
@@ -357,6 +359,7 @@ impl Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tokio::time::timeout;
 
     #[tokio::test(start_paused = true)]
     async fn slow_replies_keep_the_incarnation_confirmed() {

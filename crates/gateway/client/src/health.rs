@@ -4,7 +4,7 @@ use crate::{ClientError, Result};
 use coravel_peers::{PeerTable, Reachability};
 use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_rpc::{ClusterView, NodeClient, NodeError};
-use coravel_runtime::Priority;
+use coravel_runtime::{Priority, run_with_timeout};
 use coravel_transport::{Stream, StreamOptions};
 use coravel_types::tagged::Tagged;
 use coravel_types::{DiskIncarnation, NodeId, Slot, WRITE_QUORUM};
@@ -96,7 +96,7 @@ pub(crate) async fn limit_transfer<T>(
     limit: Duration,
     transfer: impl Future<Output = Result<T, TransferError>>,
 ) -> Result<T, TransferError> {
-    timeout(limit, transfer)
+    run_with_timeout(limit, transfer)
         .await
         .unwrap_or(Err(TransferError::Stalled(limit)))
 }

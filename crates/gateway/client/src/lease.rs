@@ -180,9 +180,8 @@ impl LeaseManager {
         let mut receiver = self.current.subscribe();
         let arrival =
             receiver.wait_for(|lease| lease.as_ref().is_some_and(|lease| lease.is_valid()));
-        let lease = timeout(ACQUISITION_TIMEOUT, arrival)
+        let lease = coravel_runtime::run_with_timeout(ACQUISITION_TIMEOUT, arrival)
             .await
-            .ok()
             .and_then(Result::ok);
         lease
             .and_then(|lease| lease.clone())

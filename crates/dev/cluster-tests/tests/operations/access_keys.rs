@@ -97,3 +97,44 @@ async fn start_with_a_trial_keyring_binds_the_hospital_to_nothing() -> Result<()
     run_access_key(&cluster, "create --read *").await?;
     cluster.finish()
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revocation_reaches_the_catalog_while_a_paused_gateway_holds_the_lock() -> Result<()> {
+    let cluster = TestCluster::start(&TestOptions::default()).await?;
+    let [.., lock] = find_record_files(&cluster)?;
+    let lock = fs::File::open(lock)?;
+    lock.lock()?;
+    let revoke = format!("revoke {}", cluster.get_description().s3.access_key);
+    let message = format!("{:?}", run_access_key(&cluster, &revoke).await);
+    assert!(message.contains("revoked in the catalog only"), "{message}");
+    assert!(message.contains("has held its lock"), "{message}");
+    drop(lock);
+    assert_eq!(run_access_key(&cluster, "list").await?, "");
+    run_access_key(&cluster, &revoke).await?;
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_waits_until_another_gateway_has_sealed_its_secret() -> Result<()> {
+    let mut cluster = TestCluster::start(&TestOptions::default().with_gateways(2)).await?;
+    cluster.stop_processes(&["gateway0", "gateway1"])?;
+    // Like a certificate of release 0.1.0, this one has no key in common with gateway0.
+    fs::remove_dir_all(&cluster.get_process("gateway1")?.credentials_dir)?;
+    for command in [
+        "certificate request --dir DIR/new --output DIR/request",
+        "hospital enrol hospital0 --new-key --request DIR/request --output DIR/answer",
+        "certificate install DIR/answer --dir DIR/new",
+        "certificate issue gateway 1 --authority DIR/new --dir DIR/gateway1/credentials",
+    ] {
+        run_words(&cluster, command).await?;
+    }
+    cluster.start_processes(&["gateway1"])?;
+    wait_until("gateway1 lacks the secrets", async || {
+        Ok(cluster.read_log("gateway1")?.contains("not sealed"))
+    })
+    .await?;
+    cluster.start_processes(&["gateway0"])?;
+    let error = cluster.s3[1].get_object("absent").await.err();
+    assert_eq!(error.and_then(|error| error.get_status()), Some(404));
+    cluster.finish()
+}

@@ -1,13 +1,11 @@
 //! The time that one read has spent waiting for nodes. It does not advance while the read decodes
 //! or waits for its consumer, so neither starts a hedge or makes a node look slow.
 
+use coravel_runtime::MAX_TIMER_DELAY;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tokio::time::{Instant, Sleep, sleep_until};
-
-/// A timer that is later than this means that this process was not running.
-const MAX_TIMER_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub(super) struct WaitClock {

@@ -9,6 +9,7 @@ use crate::error::IntoS3Result;
 use crate::safety_record::SafetyRecord;
 use arc_swap::ArcSwap;
 use coravel_client::{Client, Keyring};
+use coravel_runtime::run_with_timeout;
 use coravel_segment::KeyId;
 use coravel_service::{ProblemKind, Readiness, describe_expiry};
 use s3s::auth::{S3Auth, SecretKey};
@@ -27,6 +28,8 @@ const MAX_AGE: Duration = Duration::from_secs(1);
 const READINESS_TIMEOUT: Duration = Duration::from_secs(5);
 const READINESS_INTERVAL: Duration = Duration::from_millis(100);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
+/// Covers this gateway's listing as a recipient, another's resealing and the refreshes between them.
+const SEALING_TIMEOUT: Duration = Duration::from_secs(10);
 const SEALED_SECRET_MESSAGE: &str = "the secret key is not sealed for this gateway yet: \
     start another gateway of the hospital, or create a new access key";
 
@@ -58,6 +61,8 @@ struct Snapshot {
     document: KeyDocument,
     /// Without those that this gateway knows to be revoked.
     keys: HashMap<String, Arc<AccessKey>>,
+    /// Since when every snapshot has had a key without its secret.
+    unsealed_since: Option<Instant>,
 }
 
 impl Snapshot {
@@ -115,11 +120,19 @@ impl AccessKeyCache {
         let document = read_document(&self.0.client).await?;
         let revocations = self.merge_revocations(&document);
         let keys = document.open_keys(&self.0.client.get_endpoint().get_credentials());
-        let keys = (keys.into_iter())
+        let keys: HashMap<_, _> = (keys.into_iter())
             .filter(|key| !revocations.revoked_ids.contains(&key.id))
             .map(|key| (key.id.clone(), Arc::new(key)))
             .collect();
+        let unsealed_since = self
+            .0
+            .snapshot
+            .load()
+            .unsealed_since
+            .or(Some(Instant::now()));
         let snapshot = Arc::new(Snapshot {
+            unsealed_since: unsealed_since
+                .filter(|_| keys.values().any(|key| key.secret.is_none())),
             read_at,
             document,
             keys,
@@ -284,6 +297,20 @@ impl AccessKeyCache {
         key.ok_or_else(|| s3_error!(InvalidAccessKeyId, "the access key does not exist"))
     }
 
+    /// Waits while a running gateway may be about to seal the secret of key `id` for this one.
+    async fn wait_for_sealing(&self, id: &str) {
+        let is_unsealed = || {
+            self.get_cached_key(id)
+                .is_ok_and(|key| key.secret.is_none())
+        };
+        let unsealed_since = self.0.snapshot.load().unsealed_since;
+        if let Some(start) = unsealed_since {
+            let mut updates = self.0.read_at.subscribe();
+            let deadline = (start + SEALING_TIMEOUT).into();
+            drop(tokio::time::timeout_at(deadline, updates.wait_for(|_| !is_unsealed())).await);
+        }
+    }
+
     fn is_key_revoked(&self, id: &str) -> bool {
         let known = (self.0.record).add_key_revocations(&KeyRevocations::default());
         known.revoked_ids.contains(id)
@@ -302,15 +329,16 @@ impl S3Auth for AccessKeyCache {
             // An unknown key may have been created just now.
             let is_known = self.0.snapshot.load().keys.contains_key(id);
             let time = Instant::now() - if is_known { MAX_AGE } else { Duration::ZERO };
-            tokio::time::timeout(REFRESH_TIMEOUT, self.refresh_keys_since(time))
+            run_with_timeout(REFRESH_TIMEOUT, self.refresh_keys_since(time))
                 .await
-                .map_err(|_| {
+                .ok_or_else(|| {
                     let cause = describe_expiry(self.0.client.get_endpoint());
                     let cause = cause.as_deref().unwrap_or("the catalog does not answer");
                     s3_error!(ServiceUnavailable, "{cause}")
                 })?
                 .into_s3()?;
         }
+        self.wait_for_sealing(id).await;
         let key = self.get_cached_key(id);
         // A revocation is permanent. Every other answer is wrong if the catalog is superseded.
         if key.is_ok() || !self.is_key_revoked(id) {
