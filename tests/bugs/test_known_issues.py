@@ -29,6 +29,7 @@ FIXED_CASES = {
     "full_catalog",
     "full_catalog_with_long_keys",
     "handover_limit",
+    "hedged_listings",
     "isolated_nodes_serve_revoked",
     "isolated_target_with_wrong_bytes",
     "leader_clock_step",

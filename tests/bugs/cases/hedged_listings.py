@@ -1,4 +1,4 @@
-"""A catalog query is hedged to every replica while its response is arriving, so concurrent listings all get 503.
+"""A catalog query must not be hedged while its response is arriving, or concurrent listings all get 503.
 
 The gateway's downlink has RATE_MBIT. The pages need 6 s of it, and their five copies exceed the 10 s timeout.
 --control sends the same listings in sequence over the same link.

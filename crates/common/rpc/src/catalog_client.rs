@@ -376,6 +376,12 @@ impl CatalogClient {
                 }
                 return Err(last_error);
             }
+            if now >= next_attempt_at
+                && redirect.is_none()
+                && self.is_receiving_large_reply(route, &hosts_in_flight)
+            {
+                next_attempt_at = now + HEDGE_DELAY;
+            }
             if now >= next_attempt_at {
                 next_attempt_at = now + HEDGE_DELAY;
                 let is_redirected = redirect.is_some();
@@ -435,6 +441,18 @@ impl CatalogClient {
             last_error = format!("catalog {host}: {error}");
             next_attempt_at = Instant::now() + retry_delay;
         }
+    }
+
+    /// Returns whether a replica with an attempt in flight is sending a large reply. The awaited
+    /// reply is that one or queued behind it, and a hedge would add a copy to the same link.
+    fn is_receiving_large_reply(&self, route: Route, hosts_in_flight: &[CatalogHostId]) -> bool {
+        let since = Instant::now() - HEDGE_DELAY;
+        hosts_in_flight.iter().any(|&host| {
+            route.get_excluded_host() != Some(host)
+                && self
+                    .endpoint
+                    .has_large_input_since(Identity::Catalog(host), since)
+        })
     }
 
     /// On a gateway or node, asks `follower` for another leader, and does not await the reply.

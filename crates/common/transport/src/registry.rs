@@ -6,6 +6,7 @@ use coravel_types::{Identity, PublicKey, Revocation};
 use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use tokio::time::Instant;
 
 const MAX_CONNECTIONS_PER_PEER: usize = 1024;
 
@@ -65,6 +66,12 @@ impl Registry {
 
     pub fn is_revoked(&self, peer: Identity, keys: &[PublicKey]) -> bool {
         self.0.read().is_revoked(peer, keys)
+    }
+
+    pub fn has_large_input_since(&self, peer: Identity, time: Instant) -> bool {
+        let entries = self.0.read();
+        let mut connections = entries.connections.range((peer, 0)..=(peer, u64::MAX));
+        connections.any(|(_, connection)| connection.state.lock().has_large_input_since(time))
     }
 
     pub fn get_connection_count(&self) -> usize {

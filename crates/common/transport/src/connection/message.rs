@@ -5,6 +5,7 @@ use coravel_runtime::Buffer;
 /// A message's buffer is at most this multiple of the chunks announced so far, so a peer cannot
 /// reserve memory by announcing large messages and sending little of them.
 const MAX_GROWTH_FACTOR: usize = 8;
+const MIN_LARGE_SIZE: usize = 64 << 10;
 
 pub(super) struct PartialMessage {
     /// Has one spare byte, for the content type that follows a TLS record's data.
@@ -29,6 +30,10 @@ impl PartialMessage {
             larger.append_bytes(&self.buffer[..self.received_size]);
             *self = larger;
         }
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.size >= MIN_LARGE_SIZE
     }
 
     pub fn get_missing_size(&self) -> usize {

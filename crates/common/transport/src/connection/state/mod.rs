@@ -60,6 +60,9 @@ pub(crate) struct State {
     probe_sent_at: Option<Instant>,
     probe_round_trip: Option<Duration>,
     is_spare: bool,
+    is_in_large_chunk: bool,
+    /// When the last chunk of a large message ended.
+    large_chunk_end: Option<Instant>,
     is_retired: bool,
     is_closed: bool,
 }
@@ -86,6 +89,8 @@ impl State {
             probe_sent_at: None,
             probe_round_trip: None,
             is_spare: false,
+            is_in_large_chunk: false,
+            large_chunk_end: None,
             is_retired: false,
             is_closed: false,
         }
@@ -284,6 +289,12 @@ impl State {
         self.liveness.get_silence_start(not_before)
     }
 
+    /// Returns whether bytes of a large message have arrived after `time`.
+    pub fn has_large_input_since(&self, time: Instant) -> bool {
+        self.large_chunk_end > Some(time)
+            || (self.is_in_large_chunk && self.get_silence_start(time) > time)
+    }
+
     pub fn get_end_token(&mut self, id: StreamId) -> CancellationToken {
         self.get_stream(id).get_end_token()
     }
@@ -472,6 +483,7 @@ impl State {
                 (self.limits.buffered_size).subtract_amount(stream.get_partial_size());
                 let message = stream.start_chunk(id, chunk)?;
                 self.charge_buffer(message.get_capacity())?;
+                self.is_in_large_chunk = message.is_large();
                 Ok(Some(message))
             }
             Some(TransportError::StreamClosed { .. }) => {
@@ -486,6 +498,9 @@ impl State {
         id: StreamId,
         message: PartialMessage,
     ) -> Result<(), ConnectionError> {
+        if std::mem::take(&mut self.is_in_large_chunk) {
+            self.large_chunk_end = Some(Instant::now());
+        }
         (self.limits.buffered_size).subtract_amount(message.get_capacity());
         if let Some(stream) = self.streams.get_mut(&id)
             && stream.end.is_none()
