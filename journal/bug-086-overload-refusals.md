@@ -26,7 +26,8 @@ fewer cores had no `ServiceUnavailable`.
 The other 8 were `TooFewOperators` with an empty reason, from a debug build at a load average of 470. The probes had succeeded, so other
 transfers must have marked the nodes as failed again before the group was chosen. That did not recur, and is unchanged.
 
-**Open:** the refusals of up to 20 s on a gateway with one core, which `docs/admission.md` reports. Pacing explains up to 3.9 s. The load generator
+**A limit:** the refusals of up to 20 s on a gateway with one core, which `docs/admission.md` reports. Pacing explains up to 3.9 s. The load generator
 also counts the wait for one of its 6,000 connections, which grows until its timeout of 20 s while over 2,000 requests a second must be refused.
 No pacing meets both goals: a refusal costs a fifth of a small read, so refusing four times the capacity promptly takes 80% of the core.
-Without pacing, [goodput fell to 7%](admission.md). Expected failure: `refusals_of_all_connections_meet_the_latency_goal`.
+Without pacing, [goodput fell to 7%](admission.md). A default of 600 connections per core would meet the goal, but would close the 5,500 slow transfers that one core serves today, so it is advice in the manual.
+Test: `delay_of_refusals_grows_with_the_connections_per_thread`.

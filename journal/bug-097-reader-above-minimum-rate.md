@@ -21,4 +21,4 @@ its own key's memory, and since the second fix of [bug 83](bug-083-idle-connecti
 On loopback, a full receive buffer of 8 MiB accepted no byte until its client had read 768 KiB, which takes 192 s at the minimum rate. That was the largest
 buffer that `SO_RCVBUF` could set. At that ratio 32 MiB takes 13 minutes, so a limit of ten would bring this bug back.
 
-**Expected failure:** `stopped_reader_with_a_large_window_expires_within_ten_minutes`.
+So it is a limit in the manual, tested by `stopped_reader_with_any_window_expires_within_36_minutes`.

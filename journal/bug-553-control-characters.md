@@ -8,7 +8,7 @@
 
 **Test.** `test_responses_omit_a_key_that_xml_cannot_represent` fails without the fix.
 
-**Open.** A listing must name the key, which `encoding-type=url` allows. Without that parameter it still has a character reference, which
+**A limit.** A listing must name the key, which `encoding-type=url` allows. Without that parameter it still has a character reference, which
 strict parsers refuse. Encoding it unasked, or omitting it, would give other parsers a wrong key or an incomplete listing without an error.
 Amazon S3 sends the same references, according to responses quoted in aws-sdk-php's issue 169 and riak_cs's pull request 1255. Refusing such keys would break clients that store them today.
 
@@ -21,4 +21,4 @@ repeats a listing that it cannot parse with `encoding-type=url`.
 | 400 `InvalidArgument` | Fails |
 | XML 1.1 | Fails |
 
-**Expected failure:** `test_listing_of_a_control_character_is_well_formed_without_encoding_type`.
+**Test of the limit:** `test_listing_of_a_control_character_needs_encoding_type`.

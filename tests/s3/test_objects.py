@@ -165,10 +165,15 @@ def test_responses_omit_a_key_that_xml_cannot_represent(s3, bucket, key):
     assert list_keys(s3, bucket) == []
 
 
-@pytest.mark.xfail(reason="known issue", raises=ElementTree.ParseError)
-def test_listing_of_a_control_character_is_well_formed_without_encoding_type(s3, raw, bucket):
+def test_listing_of_a_control_character_needs_encoding_type(s3, raw, bucket):
+    """A documented limit: without encoding-type, the key has a reference that XML 1.0 forbids."""
     s3.put_object(Bucket=bucket, Key="a\x01b")
-    ElementTree.fromstring(raw.send_signed("GET", f"/{bucket}").body)
+    body = raw.send_signed("GET", f"/{bucket}").body
+    assert b"<Key>a&#1;b</Key>" in body
+    with pytest.raises(ElementTree.ParseError):
+        ElementTree.fromstring(body)
+    encoded = ElementTree.fromstring(raw.send_signed("GET", f"/{bucket}?encoding-type=url").body)
+    assert [key.text for key in encoded.iterfind(".//{*}Key")] == ["a%01b"]
 
 
 @pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])

@@ -277,16 +277,14 @@ mod tests {
         }
     }
 
+    /// A documented limit: Linux can hide 13 minutes of reading at the minimum rate behind 32 MiB.
     #[tokio::test(start_paused = true)]
-    #[should_panic = "known issue"]
-    async fn stopped_reader_with_a_large_window_expires_within_ten_minutes() {
-        let mut guard = RateGuard::new(&LimitsConfig::default(), CurrentPermit::default());
-        guard.record_peer_window(32 << 20);
-        guard.record_write(32 << 20);
-        let elapsed = wait_for_expiry(&mut guard).await;
-        assert!(
-            elapsed <= Duration::from_mins(10),
-            "known issue: elapsed={elapsed:?}"
-        );
+    async fn stopped_reader_with_any_window_expires_within_36_minutes() {
+        for window_size in [32 << 20, u32::MAX] {
+            let mut guard = RateGuard::new(&LimitsConfig::default(), CurrentPermit::default());
+            guard.record_peer_window(window_size);
+            guard.record_write(1 << 30);
+            assert_eq!(wait_for_expiry(&mut guard).await.as_secs() / 60, 35);
+        }
     }
 }

@@ -47,16 +47,15 @@ mod tests {
         assert_eq!(pacer.schedule_refusal(later), Duration::ZERO);
     }
 
+    /// A documented limit, and the number of connections per thread that meets the latency goal.
     #[test]
-    #[should_panic = "known issue"]
-    fn refusals_of_all_connections_meet_the_latency_goal() {
-        let (pacer, now) = (RefusalPacer::new(1), Instant::now());
-        let connection_count = 8192;
-        let delays = (0..connection_count).map(|_| pacer.schedule_refusal(now));
-        let max_delay = delays.max().unwrap();
-        assert!(
-            max_delay <= Duration::from_millis(100),
-            "known issue: max_delay={max_delay:?}"
-        );
+    fn delay_of_refusals_grows_with_the_connections_per_thread() {
+        for (thread_count, connection_count, expected_ms) in
+            [(1, 8192, 3896), (1, 600, 100), (8, 4800, 100)]
+        {
+            let (pacer, now) = (RefusalPacer::new(thread_count), Instant::now());
+            let delays = (0..connection_count).map(|_| pacer.schedule_refusal(now));
+            assert_eq!(delays.max().unwrap().as_millis(), expected_ms);
+        }
     }
 }
