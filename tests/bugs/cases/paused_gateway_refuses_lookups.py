@@ -1,4 +1,4 @@
-"""Requests that wait for the catalog while their gateway is paused for longer than the catalog's timeout must succeed."""
+"""Requests that wait for the catalog must succeed, although their gateway is paused beyond the catalog's timeout."""
 
 import signal
 import time
