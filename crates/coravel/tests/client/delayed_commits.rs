@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use coravel_client::{
-    Client, ClientError, ORDERING_TOLERANCE, Precondition, Requester, StoredPart, run_for_requester,
+    Client, ClientError, FENCE_TOLERANCE, Precondition, Requester, StoredPart, run_for_requester,
 };
 use coravel_protocol::command::*;
 use coravel_protocol::query::{GetPosition, ListParts, LookupObject};
@@ -38,7 +38,7 @@ async fn late_write_that_outlasts_the_position_history_commits() {
     let request = Arc::new(CompleteRequest {
         arrived_at: Instant::now(),
     });
-    sleep(2 * ORDERING_TOLERANCE).await;
+    sleep(2 * FENCE_TOLERANCE).await;
     let write = async {
         let writer = fixture.start_object("key", &"content".into()).await?;
         while request.arrived_at.elapsed() < HISTORY_DURATION {

@@ -3,7 +3,7 @@
 use crate::{Client, Result};
 use coravel_protocol::command::{Operation, SettingName};
 use coravel_protocol::query::{BucketEntry, GetBucket, GetSetting, ListBuckets};
-use coravel_runtime::read_wall_clock_ms;
+use coravel_protocol::ticket::TicketScope;
 use coravel_segment::{Keyring, open_document, seal_document};
 use coravel_types::CommitIndex;
 
@@ -17,16 +17,17 @@ pub struct SettingDocument {
 
 impl Client {
     pub async fn create_bucket(&self, bucket: &str) -> Result<()> {
-        let operation = Operation::CreateBucket {
+        let build_operation = |created_unix_ms| Operation::CreateBucket {
             bucket: bucket.into(),
-            created_unix_ms: read_wall_clock_ms(),
+            created_unix_ms,
         };
-        self.run_mutation(operation).await
+        self.run_mutation(TicketScope::Bucket(bucket.into()), build_operation)
+            .await
     }
 
     /// Refused while the bucket has objects. Aborts its uploads and removes its settings.
     pub async fn delete_bucket(&self, bucket: &str) -> Result<()> {
-        self.run_mutation(Operation::DeleteBucket {
+        self.run_operation(Operation::DeleteBucket {
             bucket: bucket.into(),
         })
         .await
@@ -40,7 +41,9 @@ impl Client {
     }
 
     pub async fn list_buckets(&self) -> Result<Vec<BucketEntry>> {
-        self.run_query(ListBuckets {}).await
+        let find_latest_date =
+            |buckets: &Vec<BucketEntry>| buckets.iter().map(|bucket| bucket.created_unix_ms).max();
+        self.run_dated_query(ListBuckets {}, find_latest_date).await
     }
 
     pub async fn get_setting(&self, name: &SettingName) -> Result<Option<SettingDocument>> {
@@ -77,7 +80,7 @@ impl Client {
         let context = (self.0.hospital, name);
         let sealed =
             content.map(|content| seal_document(keyring, SETTING_LABEL, &context, content));
-        self.run_mutation(Operation::SetSetting {
+        self.run_operation(Operation::SetSetting {
             name: name.clone(),
             expected_revision,
             sealed,

@@ -6,18 +6,18 @@ use crate::audit::{
 };
 use crate::health::NodeMonitor;
 use crate::lease::LeaseManager;
+use crate::level6::EstimatorState;
 use crate::lookup_limiter::LookupLimiter;
 use crate::metrics::ClientMetrics;
 use crate::objects::{ManifestCache, create_manifest_cache};
-use crate::positions::PositionHistory;
 use crate::read::HedgeBudget;
-use crate::slow_clock::SlowClockCheck;
+use crate::requester::record_date;
 use crate::{ClientConfig, ClientError, Result};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use coravel_protocol::query::TypedQuery;
 use coravel_rpc::{CatalogClient, ClusterView, NodeClient};
-use coravel_runtime::Priority;
+use coravel_runtime::{Priority, read_wall_clock_ms};
 use coravel_segment::{Keyring, SealError, open_document, seal_document};
 use coravel_service::ServiceContext;
 use coravel_transport::Endpoint;
@@ -54,8 +54,7 @@ pub(crate) struct ClientState {
     pub hospital: HospitalId,
     pub monitor: NodeMonitor,
     pub leases: Arc<LeaseManager>,
-    pub positions: Arc<PositionHistory>,
-    pub slow_clock_check: SlowClockCheck,
+    pub level6: EstimatorState,
     pub manifests: ManifestCache,
     pub lookup_limiter: LookupLimiter,
     pub hedge_budget: parking_lot::Mutex<HedgeBudget>,
@@ -143,13 +142,11 @@ impl Client {
         let shutdown = CancellationToken::new();
         let (suspicions, suspicion_receiver) = mpsc::channel(SUSPICION_QUEUE_SIZE);
         let (decode_failures, decode_failure_receiver) = mpsc::channel(DECODE_FAILURE_QUEUE_SIZE);
-        let positions = Arc::new(PositionHistory::default());
         let client = Self(Arc::new(ClientState {
             hospital,
             monitor: NodeMonitor::new(view.clone(), config.silence_timeout, shutdown.clone()),
-            leases: Arc::new(LeaseManager::new(view, hospital, positions.clone())),
-            positions,
-            slow_clock_check: SlowClockCheck::default(),
+            leases: Arc::new(LeaseManager::new(view, hospital)),
+            level6: EstimatorState::default(),
             lookup_limiter: LookupLimiter::default(),
             manifests: create_manifest_cache(config.manifest_cache_bytes),
             hedge_budget: Default::default(),
@@ -332,6 +329,23 @@ impl Client {
             .get_catalog()
             .run_query(query)
             .await?)
+    }
+
+    /// Like `run_query`, and gives the requester the response's date. `find_latest_date` returns the
+    /// latest date in the response.
+    pub(crate) async fn run_dated_query<Q: TypedQuery>(
+        &self,
+        query: Q,
+        find_latest_date: impl FnOnce(&Q::Response) -> Option<u64>,
+    ) -> Result<Q::Response> {
+        if !self.uses_tickets() {
+            return self.run_query(query).await;
+        }
+        let catalog = self.0.monitor.get_view().get_catalog();
+        let (response, date_unix_ms) = catalog.run_dated_query(query).await?;
+        let date_unix_ms = date_unix_ms.unwrap_or_else(read_wall_clock_ms);
+        record_date(date_unix_ms.max(find_latest_date(&response).unwrap_or(0)));
+        Ok(response)
     }
 
     pub(crate) fn seal_value(

@@ -1,8 +1,8 @@
 //! Upload leases: opened ahead of need, renewed, rotated, and closed when no write uses them.
 
-use crate::positions::PositionHistory;
 use crate::{ClientError, Result};
 use coravel_protocol::command::{Command, MAX_ABANDONED_SEGMENT_COUNT, Refusal, RequestId};
+use coravel_protocol::query::GetPosition;
 use coravel_rpc::{CatalogError, ClusterView};
 use coravel_types::{CatalogIncarnation, FeatureLevel, GroupId, HospitalId, LeaseId, SegmentId};
 use parking_lot::Mutex;
@@ -146,7 +146,6 @@ impl Drop for WriteLease {
 pub(crate) struct LeaseManager {
     view: ClusterView,
     hospital: HospitalId,
-    positions: Arc<PositionHistory>,
     current: watch::Sender<Option<Arc<Lease>>>,
     /// Wakes `maintain_leases` before the next renewal is due.
     maintenance_wakeup: Notify,
@@ -155,11 +154,10 @@ pub(crate) struct LeaseManager {
 }
 
 impl LeaseManager {
-    pub fn new(view: ClusterView, hospital: HospitalId, positions: Arc<PositionHistory>) -> Self {
+    pub fn new(view: ClusterView, hospital: HospitalId) -> Self {
         Self {
             view,
             hospital,
-            positions,
             current: watch::Sender::new(None),
             maintenance_wakeup: Notify::new(),
             first_use: CancellationToken::new(),
@@ -226,12 +224,8 @@ impl LeaseManager {
 
     async fn update_leases(&self, leases: &mut Vec<Arc<Lease>>) -> Result<(), CatalogError> {
         let catalog = self.view.get_catalog();
-        let incarnation = self
-            .positions
-            .query_position(catalog)
-            .await?
-            .position
-            .incarnation;
+        let position = catalog.run_query(GetPosition {}).await?.position;
+        let incarnation = position.incarnation;
         for lease in leases
             .iter()
             .filter(|lease| lease.incarnation != incarnation)

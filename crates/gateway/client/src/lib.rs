@@ -13,18 +13,17 @@ mod error;
 mod health;
 mod inspection;
 mod lease;
+mod level6;
 mod lookup_limiter;
 mod metrics;
 mod multipart;
 mod mutation;
 mod objects;
-mod ordering;
-mod positions;
 mod read;
 mod requester;
-mod slow_clock;
 #[cfg(test)]
 mod test_support;
+mod tickets;
 mod write;
 
 pub use admission::{Direction, RequestPermit, has_met_overload};
@@ -36,7 +35,7 @@ pub use coravel_protocol::command::{
     ObjectName, Precondition, Refusal, SettingName, SignatureDate,
 };
 pub use coravel_protocol::query::{BucketEntry, ListPage, ListRange};
-pub use coravel_protocol::ticket::FENCE_TOLERANCE;
+pub use coravel_protocol::ticket::{FENCE_TOLERANCE, TicketScope};
 pub use coravel_segment::{
     Checksum, ChecksumAlgorithm, ETag, Keyring, ObjectAttributes, ObjectMetadata,
 };
@@ -44,7 +43,6 @@ pub use error::{ClientError, ErrorKind, Result};
 pub use inspection::{ObjectReport, ProjectionReport, ProjectionState, SegmentReport};
 pub use multipart::{PartList, StoredPart, UploadInfo};
 pub use objects::{DateStrength, ListedObject, ObjectInfo, StoredObject, Tags};
-pub use ordering::ORDERING_TOLERANCE;
 pub use read::{ObjectReader, OpenObject};
 pub use requester::{Requester, SignedHeader, run_for_requester, run_with_signed_header};
 pub use write::{ObjectWriter, PartWriter};

@@ -5,6 +5,7 @@ use crate::write::VersionWriter;
 use crate::{Client, ObjectInfo, Result, Tags};
 use coravel_protocol::command::{ObjectName, Operation, Precondition, Refusal};
 use coravel_protocol::query::{ListPage, ListParts, ListRange, ListUploads, UploadEntry};
+use coravel_protocol::ticket::TicketScope;
 use coravel_runtime::read_wall_clock_ms;
 use coravel_segment::{ObjectAttributes, SegmentRole, open_manifest};
 use coravel_types::{ManifestSegment, UploadId};
@@ -47,24 +48,24 @@ impl Client {
         attributes: &ObjectAttributes,
         tags: &Tags,
     ) -> Result<UploadId> {
-        let created_unix_ms = read_wall_clock_ms();
         // The leading 48 bits make a key's uploads list in the order of their creation.
-        let id = u128::from(created_unix_ms) << 80 | rand::random::<u128>() >> 48;
+        let id = u128::from(read_wall_clock_ms()) << 80 | rand::random::<u128>() >> 48;
         let upload = UploadId(id.to_be_bytes());
         let context = (self.0.hospital, name, upload);
         let sealed_attributes = self.seal_value(UPLOAD_LABEL, &context, &(attributes, tags));
-        let operation = Operation::CreateUpload {
+        let build_operation = |created_unix_ms| Operation::CreateUpload {
             name: name.clone(),
             upload,
             created_unix_ms,
-            sealed_attributes,
+            sealed_attributes: sealed_attributes.clone(),
         };
-        self.run_object_mutation(operation).await?;
+        self.run_mutation(TicketScope::Upload(upload), build_operation)
+            .await?;
         Ok(upload)
     }
 
     pub async fn abort_upload(&self, name: &ObjectName, upload: UploadId) -> Result<()> {
-        self.run_object_mutation(Operation::AbortUpload {
+        self.run_operation(Operation::AbortUpload {
             name: name.clone(),
             upload,
         })
@@ -77,13 +78,15 @@ impl Client {
         range: ListRange,
         after_upload: Option<UploadId>,
     ) -> Result<ListPage<UploadInfo>> {
-        let page = self
-            .run_query(ListUploads {
-                bucket: bucket.into(),
-                range,
-                after_upload,
-            })
-            .await?;
+        let query = ListUploads {
+            bucket: bucket.into(),
+            range,
+            after_upload,
+        };
+        let listing = self.run_dated_query(query, |page| {
+            page.entries.iter().map(|entry| entry.created_unix_ms).max()
+        });
+        let page = listing.await?;
         Ok(convert_page(page, |entry| {
             let name = ObjectName {
                 bucket: bucket.into(),
@@ -127,14 +130,17 @@ impl Client {
         after_part_number: u16,
         max_count: u16,
     ) -> Result<PartList> {
-        let page = self
-            .run_query(ListParts {
-                name: name.clone(),
-                upload,
-                after_part_number,
-                max_count,
-            })
-            .await?;
+        let query = ListParts {
+            name: name.clone(),
+            upload,
+            after_part_number,
+            max_count,
+        };
+        let listing = self.run_dated_query(query, |page| {
+            let parts = page.parts.iter();
+            parts.map(|(_, part)| part.summary.get_date_unix_ms()).max()
+        });
+        let page = listing.await?;
         let keyring = self.get_keyring();
         let parts = page.parts.into_iter().map(|(part_number, manifest)| {
             let context = self.build_context(&name.bucket, &name.key, Some((upload, part_number)));

@@ -1,34 +1,25 @@
 //! Commits mutations at most once, and keeps an unknown outcome apart from a refusal (I11).
 
 use crate::lease::Lease;
-use crate::ordering::MutationOrdering;
-use crate::positions::SAMPLING_INTERVAL;
-use crate::requester::check_requester;
-use crate::{Client, Result};
-use coravel_protocol::command::{CatalogPosition, Command, Mutation, Operation, Refusal};
-use coravel_protocol::query::PositionResponse;
+use crate::tickets::{TicketRequest, convert_commit_error};
+use crate::{Client, ClientError, Result};
+use coravel_protocol::command::{Operation, Refusal};
+use coravel_protocol::query::GetPosition;
+use coravel_protocol::ticket::TicketScope;
 use coravel_rpc::CatalogError;
-use coravel_types::{ClusterMap, CommitIndex, MapVersion};
-use futures::future::join;
+use coravel_runtime::read_wall_clock_ms;
+use coravel_types::{ClusterMap, MapVersion};
 use std::sync::Arc;
-use std::time::Duration;
 
 /// Each attempt includes the catalog client's own failover and retries.
 const MAX_ATTEMPT_COUNT: u32 = 2;
-const MAX_TAGS_CONFLICT_COUNT: u32 = 32;
-const TAGS_LOCK_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Outlasts two of the catalog's locks.
-const MAX_TAGS_LOCK_RETRY_COUNT: u32 = 100;
+/// Each replacement follows an election, or the finalization of an upgrade.
+pub(crate) const MAX_TICKET_REPLACEMENT_COUNT: u32 = 4;
 
 impl Client {
-    pub(crate) async fn query_position(&self) -> Result<PositionResponse> {
-        let catalog = self.0.monitor.get_view().get_catalog();
-        Ok(self.0.positions.query_position(catalog).await?)
-    }
-
     /// Returns a map that includes every change committed before the call, if one arrives in time.
     pub(crate) async fn refresh_map(&self) -> Result<Arc<ClusterMap>> {
-        let version = self.query_position().await?.map_version;
+        let version = self.run_query(GetPosition {}).await?.map_version;
         Ok(self.wait_for_map(version).await)
     }
 
@@ -40,152 +31,89 @@ impl Client {
             .unwrap_or_else(|_| view.get_map())
     }
 
-    /// Commits an operation on a bucket or a setting.
-    pub(crate) async fn run_mutation(&self, operation: Operation) -> Result<()> {
-        let start = self.read_start().await?;
-        let ordering = MutationOrdering::new(self, start)?;
-        self.commit_under_any_lease(ordering, operation).await
-    }
-
-    /// Commits an operation on objects that stores no segment, if five operators answer (I10).
-    pub(crate) async fn run_object_mutation(&self, operation: Operation) -> Result<()> {
-        let catalog = self.0.monitor.get_view().get_catalog();
-        let track_positions = join(
-            self.0
-                .positions
-                .sample_positions(catalog, SAMPLING_INTERVAL),
-            self.advance_idle_catalog(),
-        );
-        tokio::select! {
-            result = self.commit_with_operator_quorum(operation) => result,
-            _ = track_positions => unreachable!("sampling never ends"),
-        }
-    }
-
-    async fn commit_with_operator_quorum(&self, operation: Operation) -> Result<()> {
-        let (start, ()) =
-            tokio::try_join!(self.read_start(), self.0.monitor.confirm_operator_quorum())?;
-        let ordering = MutationOrdering::new(self, start)?;
-        self.commit_under_any_lease(ordering, operation).await
-    }
-
-    async fn commit_under_any_lease(
+    /// Commits an operation that stores no segment. `build_operation` gets the current date.
+    pub(crate) async fn run_mutation(
         &self,
-        mut ordering: MutationOrdering,
-        operation: Operation,
+        scope: TicketScope,
+        build_operation: impl Fn(u64) -> Operation,
     ) -> Result<()> {
-        ordering.may_be_overtaken =
-            matches!(&operation, Operation::DeleteObjects { keys, .. } if keys.len() == 1);
-        if let Operation::SetTags { .. } | Operation::SetSetting { .. } = operation {
-            ordering.check_lookup_order()?;
+        if !self.uses_tickets() {
+            let operation = build_operation(read_wall_clock_ms());
+            match Box::pin(self.run_estimated_mutation(operation)).await {
+                Err(ClientError::Refused(Refusal::StaleTicket)) => {}
+                result => return result,
+            }
         }
-        let (mut has_replaced_lease, mut lock_retry_count) = (false, 0);
+        let needs_operator_quorum =
+            !matches!(scope, TicketScope::Bucket(_) | TicketScope::Setting(_));
+        let request = TicketRequest::start(self, scope);
+        if needs_operator_quorum {
+            self.0.monitor.confirm_operator_quorum().await?;
+        }
+        let (mut has_replaced_lease, mut replacement_count) = (false, 0);
         loop {
             let lease = self.0.leases.acquire_lease().await?;
-            check_requester()?;
-            match self
-                .commit_mutation(&lease, &ordering, operation.clone(), None)
+            let ticket = request.wait_for_ticket().await?;
+            let grant = ticket.get_grant();
+            let operation = build_operation(grant.date_unix_ms);
+            match ticket
+                .commit_operation(self, &lease, grant.position, operation)
                 .await
             {
+                Ok(_) => return Ok(()),
                 Err(CatalogError::Refused(Refusal::LeaseClosed)) if !has_replaced_lease => {
                     has_replaced_lease = true;
                 }
-                Err(CatalogError::Refused(Refusal::TagsLocked))
-                    if lock_retry_count < MAX_TAGS_LOCK_RETRY_COUNT =>
+                Err(CatalogError::Refused(Refusal::StaleTicket))
+                    if replacement_count < MAX_TICKET_REPLACEMENT_COUNT =>
                 {
-                    lock_retry_count += 1;
-                    tokio::time::sleep(TAGS_LOCK_RETRY_DELAY).await;
+                    replacement_count += 1;
+                    request.replace_ticket();
                 }
-                Err(CatalogError::Refused(refusal)) => {
-                    ordering.recover_from_refusal(self, refusal).await?;
-                }
-                result => return Ok(result?),
+                Err(error) => return Err(convert_commit_error(error)),
             }
         }
     }
 
-    /// Sends `operation`, and repeats it while only tags from before its deadline conflict with it.
-    pub(crate) async fn commit_mutation(
-        &self,
-        lease: &Lease,
-        ordering: &MutationOrdering,
-        operation: Operation,
-        sent_unix_ms: Option<u64>,
-    ) -> Result<(), CatalogError> {
-        let mut tags_index = None;
-        for _ in 0..MAX_TAGS_CONFLICT_COUNT {
-            match self
-                .send_mutation(lease, ordering, &operation, tags_index, sent_unix_ms)
-                .await
-            {
-                Err(CatalogError::Refused(Refusal::TagsConflict)) => {}
-                result => return result,
-            }
-            let index = ordering.read_latest_index(self).await.ok();
-            if index <= tags_index || check_requester().is_err() {
-                break;
-            }
-            tags_index = index;
-        }
-        Err(Refusal::TagsConflict.into())
+    /// Like `run_mutation`, for an operation without a date.
+    pub(crate) async fn run_operation(&self, operation: Operation) -> Result<()> {
+        let scope = TicketScope::for_operation(&operation);
+        self.run_mutation(scope, |_| operation.clone()).await
     }
 
-    /// Sends `operation` under one new request ID until the catalog decides it.
-    async fn send_mutation(
+    /// Calls `send`, which must always send the same request ID of `lease`, until the catalog
+    /// decides the mutation.
+    pub(crate) async fn send_until_decided<T, F: Future<Output = Result<T, CatalogError>>>(
         &self,
         lease: &Lease,
-        ordering: &MutationOrdering,
-        operation: &Operation,
-        tags_index: Option<CommitIndex>,
-        sent_unix_ms: Option<u64>,
-    ) -> Result<(), CatalogError> {
-        let mutation = Mutation {
-            request_id: lease.allocate_request_id(),
-            start: ordering.start,
-            operation: operation.clone(),
-            order: ordering.order,
-            tags_index,
-            signature: ordering.signature,
-            proposed_unix_ms: None,
-            sent_unix_ms,
-        };
-        let catalog = self.0.monitor.get_view().get_catalog();
-        let mut outcome = Ok(());
-        for attempt_index in 0..MAX_ATTEMPT_COUNT {
-            let result = catalog
-                .run_command(Command::Mutate(Box::new(mutation.clone())))
-                .await;
+        send: impl Fn() -> F,
+    ) -> Result<T, CatalogError> {
+        let mut attempt_count = 0;
+        loop {
+            let mut result = send().await;
             if let Err(CatalogError::Refused(Refusal::LeaseClosed | Refusal::WrongIncarnation)) =
                 result
             {
                 self.0.leases.invalidate_lease(lease);
             }
-            if result.is_ok() {
-                // The commit follows both positions. The key's next write may need to know that.
-                let index = ordering.start.index.max(ordering.get_position().index);
-                let position = CatalogPosition {
-                    index: CommitIndex(index.0 + 1),
-                    ..ordering.start
-                };
-                self.0.positions.record_position(position, None);
+            if attempt_count > 0 {
+                result = interpret_retry(result);
             }
-            outcome = if attempt_index == 0 {
-                result
-            } else {
-                interpret_retry(result)
-            };
-            if !matches!(outcome, Err(CatalogError::OutcomeUnknown { .. })) {
-                return outcome;
+            attempt_count += 1;
+            if !matches!(result, Err(CatalogError::OutcomeUnknown { .. })) {
+                return result;
+            }
+            if attempt_count == MAX_ATTEMPT_COUNT {
+                self.0.metrics.unknown_outcomes.inc();
+                return result;
             }
         }
-        self.0.metrics.unknown_outcomes.inc();
-        outcome
     }
 }
 
 /// Returns what the retry of a request with an unknown outcome proves about that request. Only an
 /// answer from the catalog's record of request IDs proves anything.
-fn interpret_retry(result: Result<(), CatalogError>) -> Result<(), CatalogError> {
+fn interpret_retry<T>(result: Result<T, CatalogError>) -> Result<T, CatalogError> {
     result.map_err(|error| match &error {
         CatalogError::Refused(refusal) if refusal.is_outcome_recorded() => error,
         CatalogError::OutcomeUnknown { .. } => error,
@@ -200,12 +128,12 @@ fn interpret_retry(result: Result<(), CatalogError>) -> Result<(), CatalogError>
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClientError, ErrorKind};
+    use crate::ErrorKind;
 
     #[test]
     fn retry_is_a_refusal_only_if_the_catalog_recorded_one() {
         let get_kind =
-            |error| ClientError::from(interpret_retry(Err(error)).unwrap_err()).get_kind();
+            |error| ClientError::from(interpret_retry::<()>(Err(error)).unwrap_err()).get_kind();
         assert_eq!(interpret_retry(Ok(())), Ok(()));
         assert_eq!(
             get_kind(Refusal::PreconditionFailed.into()),

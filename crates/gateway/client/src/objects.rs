@@ -96,16 +96,10 @@ pub(crate) fn create_manifest_cache(capacity_bytes: usize) -> ManifestCache {
 
 impl ObjectInfo {
     pub(crate) fn from_summary(summary: &ManifestSummary, attributes: ObjectAttributes) -> Self {
-        let ManifestSummary {
-            version,
-            size,
-            modified_unix_ms,
-            ..
-        } = *summary;
         Self {
-            version,
-            size,
-            modified_unix_ms,
+            version: summary.version,
+            size: summary.size,
+            modified_unix_ms: summary.get_date_unix_ms(),
             attributes,
         }
     }
@@ -148,12 +142,6 @@ impl Client {
             .await
     }
 
-    /// Like `lookup_object`, for a caller that will write. It reads a position meanwhile, because
-    /// the write's own may then be too late to order it.
-    pub async fn lookup_object_for_write(&self, name: &ObjectName) -> Result<StoredObject> {
-        tokio::join!(self.lookup_object(name), self.sample_position()).0
-    }
-
     /// Like `lookup_object`, for a caller that will read. If a manifest is cached, the range that
     /// `predict_range` selects from it is requested from the nodes during the lookup.
     pub async fn open_object(
@@ -181,7 +169,11 @@ impl Client {
             name: name.clone(),
             cached_version: cached.as_ref().map(|manifest| manifest.info.version),
         };
-        let response = match self.run_query(query).await {
+        let lookup = self.run_dated_query(query, |response| match &response.manifest {
+            Some(manifest) => Some(manifest.summary.get_date_unix_ms()),
+            None => Some(cached.as_ref()?.info.modified_unix_ms),
+        });
+        let response = match lookup.await {
             Err(error @ ClientError::Refused(_)) => {
                 permit.release_waiters();
                 return Err(error);
@@ -246,7 +238,7 @@ impl Client {
         keys: Vec<String>,
         precondition: Precondition,
     ) -> Result<()> {
-        self.run_object_mutation(Operation::DeleteObjects {
+        self.run_operation(Operation::DeleteObjects {
             bucket: bucket.into(),
             keys,
             precondition,
@@ -260,12 +252,15 @@ impl Client {
         bucket: &str,
         range: ListRange,
     ) -> Result<ListPage<ListedObject>> {
-        let page = self
-            .run_query(ListObjects {
-                bucket: bucket.into(),
-                range,
-            })
-            .await?;
+        let query = ListObjects {
+            bucket: bucket.into(),
+            range,
+        };
+        let listing = self.run_dated_query(query, |page| {
+            let entries = page.entries.iter();
+            entries.map(|entry| entry.summary.get_date_unix_ms()).max()
+        });
+        let page = listing.await?;
         let keyring = self.get_keyring();
         Ok(convert_page(page, |ObjectEntry { key, summary }| {
             let attributes =
@@ -281,7 +276,7 @@ impl Client {
     /// Replaces the tags of `version`, if it is current.
     pub async fn set_tags(&self, name: &ObjectName, version: VersionId, tags: &Tags) -> Result<()> {
         let sealed_tags = self.seal_tags(name, version, tags);
-        self.run_object_mutation(Operation::SetTags {
+        self.run_operation(Operation::SetTags {
             name: name.clone(),
             version,
             sealed_tags,

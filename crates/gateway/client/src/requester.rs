@@ -1,6 +1,5 @@
 //! The party that waits for a mutation, such as the gateway's HTTP client (I11).
 
-use crate::slow_clock::ClockSample;
 use crate::{ClientError, Result};
 use coravel_protocol::command::{MutationSignature, SignatureDate};
 use coravel_runtime::read_wall_clock_ms;
@@ -23,6 +22,10 @@ pub trait Requester: Send + Sync {
     /// Returns the interval in which the latest byte of the request arrived, or would have arrived
     /// if this process had not delayed it.
     fn get_arrival_interval(&self) -> Range<Instant>;
+
+    /// Records the catalog's date of a commit, a lookup or a listing. The last one is the `Date` of
+    /// the response: no version in the result is later, and no version that it lacks is earlier.
+    fn record_date(&self, _unix_ms: u64) {}
 }
 
 /// The header of a request that was signed just before it was sent, unlike a presigned URL.
@@ -47,18 +50,14 @@ pub fn run_with_signed_header<F: Future>(
 }
 
 /// Must be called on the task that started the mutation.
-pub(crate) fn get_signer_clock() -> Option<ClockSample> {
-    let header = SIGNED_HEADER.try_get().ok()??;
-    Some(ClockSample {
-        unix_ms: header.date.unix_s.saturating_mul(1000),
-        received_at: header.received_at,
-    })
+pub(crate) fn get_signed_header() -> Option<SignedHeader> {
+    SIGNED_HEADER.try_get().ok()?
 }
 
 /// Must be called on the task that started the mutation, after its last byte has been read. The
 /// transfer of the body extends the deadline, so that a slow upload still supersedes other writes.
 pub(crate) fn build_signature() -> Option<MutationSignature> {
-    let SignedHeader { date, received_at } = SIGNED_HEADER.try_get().ok()??;
+    let SignedHeader { date, received_at } = get_signed_header()?;
     let duration = get_arrival_interval()?.end - received_at + MAX_HEADER_DELAY;
     let deadline_unix_s = date.unix_s + duration.as_millis().div_ceil(1000) as u64;
     let received_unix_ms =
@@ -91,6 +90,10 @@ pub(crate) fn check_requester() -> Result<()> {
         Ok(false) => Err(ClientError::RequesterDisconnected),
         Ok(true) | Err(_) => Ok(()),
     }
+}
+
+pub(crate) fn record_date(unix_ms: u64) {
+    let _ = REQUESTER.try_with(|requester| requester.record_date(unix_ms));
 }
 
 /// Must be called on the task that started the mutation. Returns `None` without a requester.

@@ -24,6 +24,10 @@ pub struct GatewayConfig {
     /// Permits a non-loopback `listen_address` without `tls`.
     #[serde(default)]
     pub allow_plain_http: bool,
+    /// Refuses a write that would undo one which its client signed later. Hosts that share an access
+    /// key, an address and their software, but not a clock, need `false`.
+    #[serde(default = "get_true", skip_serializing_if = "bool::clone")]
+    pub check_signed_dates: bool,
     /// The region that responses report. Signatures for any region are accepted.
     #[serde(default = "get_default_region")]
     pub region: String,
@@ -83,6 +87,10 @@ impl Default for LimitsConfig {
 
 pub(crate) const DEFAULT_REGION: &str = "us-east-1";
 
+fn get_true() -> bool {
+    true
+}
+
 fn get_default_region() -> String {
     DEFAULT_REGION.to_owned()
 }
@@ -99,6 +107,7 @@ impl GatewayConfig {
             audit_log_file,
             data_dir: None,
             allow_plain_http: false,
+            check_signed_dates: true,
             region: get_default_region(),
             virtual_host_domains: get_default_domains(),
             tls: None,

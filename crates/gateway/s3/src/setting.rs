@@ -4,7 +4,7 @@
 //! also end the access to the objects of every other key.
 
 use crate::GatewayError;
-use coravel_client::{Client, ClientError, Refusal, SettingName};
+use coravel_client::{Client, ClientError, Refusal, SettingName, TicketScope};
 use coravel_types::CommitIndex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::time::Duration;
@@ -65,6 +65,17 @@ pub(crate) async fn update_setting<T: Serialize + DeserializeOwned>(
 
 /// Like `update_setting`, but `update` also decides about a document that cannot be opened or decoded.
 pub(crate) async fn replace_setting<T: Serialize + DeserializeOwned>(
+    client: &Client,
+    name: &SettingName,
+    update: impl Fn(Result<Option<T>, GatewayError>) -> Result<Option<T>, GatewayError>,
+) -> Result<(), GatewayError> {
+    let attempts = Box::pin(retry_replacement(client, name, update));
+    client
+        .run_with_ticket(TicketScope::Setting(name.clone()), attempts)
+        .await
+}
+
+async fn retry_replacement<T: Serialize + DeserializeOwned>(
     client: &Client,
     name: &SettingName,
     update: impl Fn(Result<Option<T>, GatewayError>) -> Result<Option<T>, GatewayError>,

@@ -3,7 +3,7 @@
 use crate::support::*;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use coravel_client::ORDERING_TOLERANCE;
+use coravel_client::FENCE_TOLERANCE;
 use coravel_cluster_tests::history::Recorder;
 use coravel_cluster_tests::{
     Objects, SEGMENT_SIZE, StallProbe, TestCluster, TestOptions, generate_content,
@@ -55,7 +55,7 @@ async fn send_overlapping_writes(cluster: &TestCluster, key: &str, content: Byte
     cluster.wait_until_repaired().await?;
     let stall_probe = StallProbe::start(Arc::new(Recorder::new(cluster.s3.clone())));
     // A stall that ends shortly before a connection opens counts for its requests.
-    sleep(2 * ORDERING_TOLERANCE).await;
+    sleep(2 * FENCE_TOLERANCE).await;
     let projection_count = count_projections(cluster, &["op0-node0"])?;
     let (sender, slow_put) = start_partial_put(&cluster.s3[1], key, content);
     wait_until("stored segments", async || {

@@ -6,6 +6,7 @@ mod placement;
 mod segment_writer;
 mod transfer;
 mod uncommitted_version;
+mod version_order;
 mod version_writer;
 
 pub(crate) use placement::list_owners;
@@ -87,6 +88,12 @@ impl ObjectWriter {
         self.writer.write_chunk(&chunk).await
     }
 
+    /// Orders the write as of this call instead of `commit`. Call it as soon as the request's last
+    /// byte has arrived, even before that byte is written. Later writes of the key then wait for it.
+    pub fn request_ticket(&mut self) {
+        self.writer.request_ticket();
+    }
+
     /// Makes the object the key's current version once five projections of every segment are
     /// durable.
     pub async fn commit(
@@ -156,6 +163,11 @@ impl PartWriter {
     /// See [`ObjectWriter::write_chunk`].
     pub async fn write_chunk(&mut self, chunk: Bytes) -> Result<()> {
         self.writer.write_chunk(&chunk).await
+    }
+
+    /// See [`ObjectWriter::request_ticket`].
+    pub fn request_ticket(&mut self) {
+        self.writer.request_ticket();
     }
 
     /// Adds the part to its upload, in place of any part with the same number.

@@ -1,29 +1,25 @@
 //! Commits the manifest of a version whose segments are stored.
 
 use super::segment_writer::{SegmentWriter, StoredSegment};
+use super::version_order::VersionOrder;
 use super::version_writer::VersionSegments;
 use crate::lease::WriteLease;
-use crate::ordering::MutationOrdering;
-use crate::requester::check_requester;
+use crate::tickets::convert_commit_error;
 use crate::{ObjectInfo, ObjectReader, Result};
 use coravel_protocol::command::{Acknowledgement, Operation, Refusal, StoredManifest};
 use coravel_rpc::CatalogError;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole, seal_manifest};
 use coravel_types::{ClusterMap, ManifestSegment, VersionId, WRITE_QUORUM};
-use tokio::time::Instant;
 
-/// Refusals for the segments or the lease. `MutationOrdering` limits those for the order.
+/// Refusals for the segments or the lease. `VersionOrder` limits those for the order.
 const MAX_REFUSAL_COUNT: u32 = 3;
-/// The earliest modification time that the catalog accepts changes at most once per second.
-/// One correction may be for a delay.
-const MAX_TIME_CORRECTION_COUNT: u32 = 5;
 
 /// A segment of a committed part, with the nodes that have confirmed it.
 pub(crate) type ConfirmedSegment = (ManifestSegment, Vec<Acknowledgement>);
 
 pub(crate) struct UncommittedVersion {
     segments: VersionSegments,
-    ordering: MutationOrdering,
+    order: VersionOrder,
     attributes: ObjectAttributes,
     part_segments: Vec<ConfirmedSegment>,
 }
@@ -31,13 +27,13 @@ pub(crate) struct UncommittedVersion {
 impl UncommittedVersion {
     pub(super) fn new(
         segments: VersionSegments,
-        ordering: MutationOrdering,
+        order: VersionOrder,
         attributes: ObjectAttributes,
         part_segments: Vec<ConfirmedSegment>,
     ) -> Self {
         Self {
             segments,
-            ordering,
+            order,
             attributes,
             part_segments,
         }
@@ -53,7 +49,7 @@ impl UncommittedVersion {
         build_operation: impl Fn(StoredManifest) -> Operation,
     ) -> Result<ObjectInfo> {
         let mut refusal_count = 0;
-        loop {
+        let modified_unix_ms = loop {
             let VersionSegments { client, stored, .. } = &mut self.segments;
             let new_confirmation = client.confirm_old_acknowledgements(stored);
             if self.part_segments.is_empty() {
@@ -64,61 +60,33 @@ impl UncommittedVersion {
                 let part_confirmation = Box::pin(client.confirm_segments(&segments));
                 self.part_segments = tokio::join!(new_confirmation, part_confirmation).1?;
             }
-            match self.send_commit(&build_operation).await? {
-                Ok(()) => break,
+            let seal_operation = |date_unix_ms| build_operation(self.seal_version(date_unix_ms));
+            match self
+                .order
+                .commit_version(&self.segments.lease, seal_operation)
+                .await?
+            {
+                Ok(date_unix_ms) => break date_unix_ms,
                 Err(CatalogError::Refused(refusal)) if refusal_count < MAX_REFUSAL_COUNT => {
-                    refusal_count += u32::from(refusal != Refusal::Conflict);
+                    refusal_count +=
+                        u32::from(!matches!(refusal, Refusal::Conflict | Refusal::StaleTicket));
                     Box::pin(self.recover_from_refusal(refusal)).await?;
                 }
-                Err(error) => return Err(error.into()),
+                Err(error) => return Err(convert_commit_error(error)),
             }
-        }
+        };
         let VersionSegments { lease, stored, .. } = &self.segments;
         lease.record_commit(stored.iter().map(|stored| stored.segment.descriptor.id));
         let template = &self.segments.template;
         Ok(ObjectInfo {
             version: template.version,
             size: template.size,
-            modified_unix_ms: template.modified_unix_ms,
+            modified_unix_ms,
             attributes: self.attributes.clone(),
         })
     }
 
-    /// Seals the version again if this gateway's clock is behind the key's modification time,
-    /// or once if the commit was delayed.
-    async fn send_commit(
-        &mut self,
-        build_operation: &impl Fn(StoredManifest) -> Operation,
-    ) -> Result<Result<(), CatalogError>> {
-        // The catalog takes the commit for the start of the version's age, and nodes may have been slow.
-        self.segments.update_modified_time().await?;
-        let (first_unix_ms, dated_at) = (self.segments.template.modified_unix_ms, Instant::now());
-        let mut correction_count = 0;
-        loop {
-            let operation = build_operation(self.seal_version());
-            let VersionSegments { client, lease, .. } = &self.segments;
-            check_requester()?;
-            let positions = &client.0.positions;
-            let sent_unix_ms =
-                (positions.estimate_replica_clock_ms()).filter(|_| correction_count == 0);
-            match client
-                .commit_mutation(lease, &self.ordering, operation, sent_unix_ms)
-                .await
-            {
-                Err(CatalogError::Refused(Refusal::ModifiedTimeTooEarly { min_unix_ms }))
-                    if correction_count < MAX_TIME_CORRECTION_COUNT =>
-                {
-                    // The wall clock may have stepped since it was compared with the replicas'.
-                    let unix_ms = first_unix_ms + dated_at.elapsed().as_millis() as u64;
-                    self.segments.template.modified_unix_ms = min_unix_ms.max(unix_ms);
-                    correction_count += 1;
-                }
-                result => return Ok(result),
-            }
-        }
-    }
-
-    fn seal_version(&self) -> StoredManifest {
+    fn seal_version(&self, modified_unix_ms: u64) -> StoredManifest {
         let new_segments = self
             .segments
             .stored
@@ -135,7 +103,6 @@ impl UncommittedVersion {
             key,
             version,
             role,
-            modified_unix_ms,
             ..
         } = &self.segments.template;
         let part = match role {
@@ -153,7 +120,7 @@ impl UncommittedVersion {
             &keyring,
             context,
             *version,
-            *modified_unix_ms,
+            modified_unix_ms,
             &self.attributes,
             segments,
         );
@@ -164,7 +131,7 @@ impl UncommittedVersion {
     }
 
     /// Stores the affected segments again if their owners changed, their lease closed
-    /// or the version was overtaken. Otherwise returns `refusal`.
+    /// or the version has another order. Otherwise returns `refusal`.
     async fn recover_from_refusal(&mut self, refusal: Refusal) -> Result<()> {
         let is_new = |id| {
             self.segments
@@ -176,11 +143,8 @@ impl UncommittedVersion {
             Refusal::TooFewAcknowledgements { segment, .. } if is_new(segment) => Some(segment),
             Refusal::TooFewAcknowledgements { .. } | Refusal::LeaseClosed => None,
             refusal => {
-                let client = &self.segments.client;
-                self.ordering.recover_from_refusal(client, refusal).await?;
-                self.segments
-                    .set_record_position(self.ordering.get_position())
-                    .await?;
+                let record = &mut self.segments.template;
+                self.order.recover_from_refusal(refusal, record).await?;
                 // Salvage takes the version's order from the record of its last segment.
                 self.segments
                     .stored

@@ -2,13 +2,12 @@
 
 use super::segment_writer::{SegmentWriter, StoredSegment};
 use super::uncommitted_version::{ConfirmedSegment, UncommittedVersion};
+use super::version_order::VersionOrder;
 use crate::admission::{Direction, TransferPermit};
 use crate::lease::WriteLease;
-use crate::ordering::{MutationOrdering, MutationStart};
-use crate::positions::SAMPLING_INTERVAL;
-use crate::requester::{check_requester, get_signer_clock};
 use crate::{Client, ClientError, Result};
-use coravel_protocol::command::{CatalogPosition, ObjectName};
+use coravel_protocol::command::ObjectName;
+use coravel_runtime::read_wall_clock_ms;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole};
 use coravel_types::{MAX_SEGMENTS_PER_OBJECT, VersionId};
 use std::sync::Arc;
@@ -16,7 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) struct VersionWriter {
     version: VersionSegments,
-    start: AbortOnDropHandle<Result<MutationStart>>,
+    order: VersionOrder,
     current: SegmentWriter,
     /// The previous segment, while its nodes make it durable.
     finishing: Option<AbortOnDropHandle<Result<StoredSegment>>>,
@@ -36,25 +35,10 @@ pub(super) struct VersionSegments {
     pub template: RecoveryRecord,
     pub stored: Vec<StoredSegment>,
     body_size: u64,
-    /// Supplies a position from the time of the last byte, which is known only in retrospect.
-    _position_sampler: AbortOnDropHandle<()>,
-    /// Runs `advance_idle_catalog` from the last byte on.
-    _catalog_advancer: Option<AbortOnDropHandle<Option<()>>>,
 }
 
 async fn join_task<T>(task: AbortOnDropHandle<Result<T>>) -> Result<T> {
     task.await.unwrap_or(Err(ClientError::AlreadyFailed))
-}
-
-fn spawn_position_sampler(client: &Client) -> AbortOnDropHandle<()> {
-    let state = client.0.clone();
-    AbortOnDropHandle::new(tokio::spawn(async move {
-        let catalog = state.monitor.get_view().get_catalog();
-        state
-            .positions
-            .sample_positions(catalog, SAMPLING_INTERVAL)
-            .await;
-    }))
 }
 
 impl VersionWriter {
@@ -73,7 +57,7 @@ impl VersionWriter {
         };
         let segment_size = client.0.config.segment_size;
         let segment_count = check_segment_count(body_size.div_ceil(segment_size as u64).max(1))?;
-        let start = AbortOnDropHandle::new(tokio::spawn(client.read_transfer_start()));
+        let mut order = VersionOrder::new(client);
         let template = RecoveryRecord {
             bucket: name.bucket.clone(),
             key: name.key.clone(),
@@ -84,17 +68,14 @@ impl VersionWriter {
             segment_count,
             data_offset: 0,
             data_size: 0,
-            modified_unix_ms: client.0.positions.read_modified_unix_ms(),
+            modified_unix_ms: read_wall_clock_ms(),
             start_incarnation: Default::default(),
             start_index: Default::default(),
             attributes,
         };
-        let position_sampler = spawn_position_sampler(client);
         let mut permit = TransferPermit::new(client, Direction::Write);
         permit.wait_for_start(body_size).await?;
         let version = VersionSegments {
-            _position_sampler: position_sampler,
-            _catalog_advancer: None,
             lease: WriteLease::new(client.0.leases.acquire_lease().await?),
             expired_leases: Vec::new(),
             client: client.clone(),
@@ -108,15 +89,20 @@ impl VersionWriter {
             &version.build_record(0),
         )
         .await?;
+        order.record_first_map();
         Ok(Self {
             version,
-            start,
+            order,
             current,
             finishing: None,
             permit,
             written_size: 0,
             has_failed: false,
         })
+    }
+
+    pub fn request_ticket(&mut self) {
+        self.order.request_ticket(&self.version.template);
     }
 
     pub async fn write_chunk(&mut self, mut bytes: &[u8]) -> Result<()> {
@@ -180,9 +166,6 @@ impl VersionWriter {
         attributes: &ObjectAttributes,
         part_segments: Vec<ConfirmedSegment>,
     ) -> Result<UncommittedVersion> {
-        let client = self.version.client.clone();
-        let advancer = tokio::spawn(async move { client.advance_idle_catalog().await });
-        self.version._catalog_advancer = Some(AbortOnDropHandle::new(advancer));
         let mut version = self.version;
         if self.has_failed {
             return Err(ClientError::AlreadyFailed);
@@ -195,11 +178,7 @@ impl VersionWriter {
         }
         let segment_count = version.template.segment_count;
         check_segment_count(part_segments.len() as u64 + u64::from(segment_count))?;
-        let start = join_task(self.start).await?;
-        let start = version.client.select_timely_start(start).await?;
-        let mut ordering = MutationOrdering::new(&version.client, start)?;
-        ordering.may_be_overtaken = matches!(version.template.role, SegmentRole::Object);
-        version.set_record_position(ordering.get_position()).await?;
+        self.order.complete_record(&mut version.template).await?;
         let record_attributes = &mut version.template.attributes;
         record_attributes.etag = attributes.etag;
         record_attributes.checksum.clone_from(&attributes.checksum);
@@ -211,7 +190,7 @@ impl VersionWriter {
         version.stored.push(last);
         Ok(UncommittedVersion::new(
             version,
-            ordering,
+            self.order,
             attributes.clone(),
             part_segments,
         ))
@@ -238,32 +217,5 @@ impl VersionSegments {
             data_size: (self.body_size - data_offset).min(segment_size) as u32,
             ..self.template.clone()
         }
-    }
-
-    /// Sets the position by which salvage orders the version, unless the requester has gone: a
-    /// position that was read after that could follow the requester's next write (I11).
-    pub async fn set_record_position(&mut self, position: CatalogPosition) -> Result<()> {
-        self.update_modified_time().await?;
-        check_requester()?;
-        self.template.start_incarnation = position.incarnation;
-        self.template.start_index = position.index;
-        Ok(())
-    }
-
-    pub async fn update_modified_time(&mut self) -> Result<()> {
-        let view = self.client.0.monitor.get_view();
-        if let Some(signer) = get_signer_clock() {
-            Box::pin(
-                self.client
-                    .0
-                    .slow_clock_check
-                    .check_wall_clock(view, signer),
-            )
-            .await?;
-        }
-        let catalog = view.get_catalog();
-        self.client.0.positions.require_clock_check(catalog).await?;
-        self.template.modified_unix_ms = self.client.0.positions.read_modified_unix_ms();
-        Ok(())
     }
 }

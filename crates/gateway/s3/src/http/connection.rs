@@ -14,11 +14,11 @@ use coravel_client::{Requester, run_for_requester};
 use coravel_runtime::{CpuClass, Executors, switch_cpu_class};
 use coravel_service::isolate_panics;
 use coravel_transport::{configure_socket, inspect_unread_data, select_congestion_control};
-use hyper::Request;
 use hyper::body::Body;
-use hyper::header::{CONNECTION, HeaderValue};
+use hyper::header::{CONNECTION, DATE, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
+use hyper::{Request, Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use std::convert::Infallible;
@@ -29,7 +29,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{io, pin::pin};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -50,6 +50,8 @@ const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_SHUTDOWN_DELAY: Duration = Duration::from_millis(200);
 /// A smaller body takes less CPU time than its move to the upload threads would save.
 const MIN_UPLOAD_CLASS_SIZE: u64 = 1 << 20;
+/// The start of the year 10000.
+const MAX_HTTP_DATE_UNIX_MS: u64 = 253_402_300_800_000;
 
 fn needs_upload_class<B: Body>(request: &Request<B>) -> bool {
     let max_size = request.body().size_hint().upper();
@@ -80,6 +82,8 @@ struct HttpRequester {
     arrival: Mutex<ArrivalClock>,
     permit: CurrentPermit,
     is_write_blocked: AtomicBool,
+    /// The catalog's date for the current request.
+    date_unix_ms: Mutex<Option<u64>>,
 }
 
 impl HttpRequester {
@@ -93,6 +97,18 @@ impl HttpRequester {
     fn record_response(&self) {
         let has_unread_data = self.has_unread_data();
         self.arrival.lock().record_response(has_unread_data);
+    }
+
+    /// An error keeps the gateway's own `Date`, against which its client corrects a signature.
+    fn add_date_header<B>(&self, response: &mut Response<B>) {
+        let date_unix_ms = self.date_unix_ms.lock().take();
+        if let Some(unix_ms) = date_unix_ms.filter(|&unix_ms| unix_ms < MAX_HTTP_DATE_UNIX_MS)
+            && response.status() < StatusCode::BAD_REQUEST
+        {
+            let date = httpdate::fmt_http_date(UNIX_EPOCH + Duration::from_millis(unix_ms));
+            let value = HeaderValue::try_from(date).expect("an HTTP date is ASCII");
+            response.headers_mut().insert(DATE, value);
+        }
     }
 }
 
@@ -115,6 +131,10 @@ impl Requester for HttpRequester {
 
     fn get_arrival_interval(&self) -> Range<Instant> {
         self.arrival.lock().get_arrival_interval()
+    }
+
+    fn record_date(&self, unix_ms: u64) {
+        *self.date_unix_ms.lock() = Some(unix_ms);
     }
 }
 
@@ -227,6 +247,7 @@ impl HttpServer {
             arrival: Mutex::new(arrival),
             permit: CurrentPermit::default(),
             is_write_blocked: AtomicBool::default(),
+            date_unix_ms: Mutex::default(),
         });
         let guarded = GuardedSocket {
             socket: &mut socket,
@@ -299,6 +320,7 @@ impl HttpServer {
                     .handle_request(pending.into_request(), address, &requester.permit);
             let mut response = run_for_requester(requester.clone(), handling).await;
             requester.record_response();
+            requester.add_date_header(&mut response);
             switch_cpu_class(CpuClass::Read).await;
             if response.headers().contains_key(CONNECTION) {
                 has_unread_body.store(true, Ordering::Relaxed);

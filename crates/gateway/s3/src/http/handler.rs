@@ -49,6 +49,7 @@ pub(crate) struct RequestHandler {
     metrics: Arc<GatewayMetrics>,
     limits: LimitsConfig,
     refusal_pacer: RefusalPacer,
+    checks_signed_dates: bool,
 }
 
 /// A request before `handle_request`. Dropping it writes the request's audit record, because hyper
@@ -98,6 +99,7 @@ impl RequestHandler {
             audit_log,
             metrics: metrics.clone(),
             limits: config.limits.clone(),
+            checks_signed_dates: config.check_signed_dates,
         }
     }
 
@@ -116,7 +118,8 @@ impl RequestHandler {
         let routing = async {
             buffer_small_body(self.route_request(parts, &state, admission).await?, is_head).await
         };
-        let signed_header = state.head.signature.as_ref().and_then(|signature| {
+        let signature = (state.head.signature.as_ref()).filter(|_| self.checks_signed_dates);
+        let signed_header = signature.and_then(|signature| {
             Some(SignedHeader {
                 date: signature.build_signature_date(&state.head.headers, client_address.ip())?,
                 received_at: state.started_at.into(),

@@ -7,14 +7,14 @@ use super::attributes::{
 use super::conditions::{
     check_read_conditions, convert_commit_result, require_version, resolve_precondition,
 };
-use super::multipart::store_part;
+use super::multipart::{parse_part_number, parse_upload_id, store_part};
 use super::tagging::parse_tag_header;
 use super::write::{Content, transfer_object};
 use super::{Operations, Reply};
 use crate::access::{Caller, Right};
 use crate::checksum::parse_algorithm;
 use crate::error::{IntoS3Result, convert_client_error};
-use coravel_client::{Client, ObjectName, StoredObject};
+use coravel_client::{Client, ObjectName, StoredObject, TicketScope};
 use futures::{StreamExt, TryStreamExt, stream};
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
@@ -85,7 +85,17 @@ fn parse_directive(directive: Option<&str>) -> S3Result<bool> {
     }
 }
 
+/// A copy is ordered by its header, which is its last byte.
 pub(super) async fn copy_object(
+    operations: &Operations,
+    request: S3Request<CopyObjectInput>,
+) -> Reply<CopyObjectOutput> {
+    let scope = TicketScope::for_key(&create_name(&request.input.bucket, &request.input.key));
+    let copy = Box::pin(store_object_copy(operations, request));
+    operations.client.run_with_ticket(scope, copy).await
+}
+
+async fn store_object_copy(
     operations: &Operations,
     request: S3Request<CopyObjectInput>,
 ) -> Reply<CopyObjectOutput> {
@@ -163,6 +173,18 @@ pub(super) async fn copy_object(
 }
 
 pub(super) async fn upload_part_copy(
+    operations: &Operations,
+    request: S3Request<UploadPartCopyInput>,
+) -> Reply<UploadPartCopyOutput> {
+    let scope = TicketScope::Part {
+        part_number: parse_part_number(request.input.part_number)?,
+        upload: parse_upload_id(&request.input.upload_id)?,
+    };
+    let copy = Box::pin(store_part_copy(operations, request));
+    operations.client.run_with_ticket(scope, copy).await
+}
+
+async fn store_part_copy(
     operations: &Operations,
     request: S3Request<UploadPartCopyInput>,
 ) -> Reply<UploadPartCopyOutput> {

@@ -5,7 +5,7 @@ use super::conditions::{convert_commit_result, resolve_precondition};
 use super::{Operations, Reply};
 use crate::error::IntoS3Result;
 use crate::http::RequestState;
-use coravel_client::Precondition;
+use coravel_client::{Precondition, TicketScope};
 use coravel_types::{MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE};
 use s3s::dto::{
     DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject,
@@ -19,11 +19,22 @@ pub(super) async fn delete_object(
 ) -> Reply<DeleteObjectOutput> {
     let client = &operations.client;
     let name = create_name(&request.input.bucket, &request.input.key);
-    let precondition = resolve_precondition(client, &name, &request.headers).await?;
-    let result = client
-        .delete_objects(&name.bucket, vec![name.key], precondition)
-        .await;
-    convert_commit_result(result, precondition)?;
+    let deletion = async {
+        let precondition = resolve_precondition(client, &name, &request.headers).await?;
+        let keys = vec![name.key.clone()];
+        let result = client
+            .delete_objects(&name.bucket, keys, precondition)
+            .await;
+        convert_commit_result(result, precondition)
+    };
+    // The ticket of a conditional deletion does not wait for its lookup.
+    if request.headers.contains_key("if-match") {
+        client
+            .run_with_ticket(TicketScope::for_key(&name), deletion)
+            .await?;
+    } else {
+        deletion.await?;
+    }
     Ok(S3Response::new(DeleteObjectOutput::default()))
 }
 

@@ -3,7 +3,7 @@
 use super::attributes::create_name;
 use super::{Operations, Reply};
 use crate::error::IntoS3Result;
-use coravel_client::{Client, ClientError, ObjectName, Refusal, Tags};
+use coravel_client::{Client, ClientError, ObjectName, Refusal, Tags, TicketScope};
 use s3s::dto::{
     DeleteObjectTaggingInput, DeleteObjectTaggingOutput, GetObjectTaggingInput,
     GetObjectTaggingOutput, PutObjectTaggingInput, PutObjectTaggingOutput, Tag,
@@ -45,14 +45,20 @@ fn validate_tags(mut tags: Tags) -> S3Result<Tags> {
 }
 
 async fn replace_tags(client: &Client, name: &ObjectName, tags: &Tags) -> S3Result {
-    for _ in 0..MAX_ATTEMPT_COUNT {
-        let object = client.lookup_object_for_write(name).await.into_s3()?;
-        match client.set_tags(name, object.get_info().version, tags).await {
-            Err(ClientError::Refused(Refusal::PreconditionFailed | Refusal::Conflict)) => {}
-            result => return result.into_s3(),
+    let attempts = async {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let object = client.lookup_object_for_write(name).await?;
+            match client.set_tags(name, object.get_info().version, tags).await {
+                Err(ClientError::Refused(Refusal::PreconditionFailed | Refusal::Conflict)) => {}
+                result => return result,
+            }
         }
-    }
-    Err(ClientError::from(Refusal::Conflict)).into_s3()
+        Err(Refusal::Conflict.into())
+    };
+    client
+        .run_with_ticket(TicketScope::for_key(name), attempts)
+        .await
+        .into_s3()
 }
 
 pub(super) async fn get_object_tagging(

@@ -9,7 +9,7 @@ use super::{Operations, Reply};
 use crate::checksum::{combine_checksums, find_checksum_header, get_header_name};
 use crate::error::IntoS3Result;
 use coravel_client::{
-    Client, ClientError, ObjectAttributes, ObjectInfo, ObjectName, Refusal, StoredPart,
+    Client, ClientError, ObjectAttributes, ObjectInfo, ObjectName, Refusal, StoredPart, TicketScope,
 };
 use coravel_segment::{ChecksumAlgorithm, ETag};
 use coravel_types::UploadId;
@@ -54,7 +54,9 @@ pub(super) async fn complete_multipart_upload(
     let (client, input) = (&operations.client, &request.input);
     let name = create_name(&input.bucket, &input.key);
     let upload = parse_upload_id(&input.upload_id)?;
-    let info = match commit_upload(client, &name, upload, &requested, &request).await {
+    let scope = TicketScope::Completion(name.clone(), upload);
+    let completion = Box::pin(commit_upload(client, &name, upload, &requested, &request));
+    let info = match client.run_with_ticket(scope, completion).await {
         Err(error)
             if matches!(
                 error.code(),

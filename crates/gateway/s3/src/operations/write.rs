@@ -27,17 +27,27 @@ const MIN_BUCKET_CHECK_SIZE: u64 = 4 << 20;
 
 pub(super) trait ChunkWriter: Send {
     fn add_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), ClientError>> + Send;
+
+    fn record_last_byte(&mut self);
 }
 
 impl ChunkWriter for ObjectWriter {
     fn add_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), ClientError>> + Send {
         self.write_chunk(chunk)
     }
+
+    fn record_last_byte(&mut self) {
+        self.request_ticket();
+    }
 }
 
 impl ChunkWriter for PartWriter {
     fn add_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), ClientError>> + Send {
         self.write_chunk(chunk)
+    }
+
+    fn record_last_byte(&mut self) {
+        self.request_ticket();
     }
 }
 
@@ -96,10 +106,21 @@ impl Content {
         let mut pooled_md5 = is_pooled.then(|| operations.md5_pool.open_stream());
         let mut inline_md5 = Md5State::new();
         let (declared_size, mut received_size) = (self.size, 0);
-        while let Some(chunk) = self.chunks.try_next().await? {
+        let mut has_ended = false;
+        while !has_ended && let Some(chunk) = self.chunks.try_next().await? {
             received_size += chunk.len() as u64;
+            // The ticket follows the trailers, but waits for neither the nodes nor the digests.
+            while received_size == declared_size && !has_ended {
+                match self.chunks.try_next().await? {
+                    Some(excess) => received_size += excess.len() as u64,
+                    None => has_ended = true,
+                }
+            }
             if received_size > declared_size {
                 break;
+            }
+            if has_ended {
+                writer.record_last_byte();
             }
             match &mut pooled_md5 {
                 Some(stream) => stream.add_chunk(chunk.clone()).await,

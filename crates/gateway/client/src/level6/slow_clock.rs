@@ -5,6 +5,7 @@
 //! although its dates are consistent. Every time of another host is a lower bound, so no delay can
 //! cause a refusal.
 
+use crate::requester::get_signed_header;
 use crate::{ClientError, Result};
 use coravel_protocol::query::GetPosition;
 use coravel_rpc::ClusterView;
@@ -23,9 +24,18 @@ const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Another host's clock had reached `unix_ms` by `received_at`.
 #[derive(Clone, Copy)]
-pub(crate) struct ClockSample {
+pub(super) struct ClockSample {
     pub unix_ms: u64,
     pub received_at: Instant,
+}
+
+/// Must be called on the task that started the mutation.
+pub(super) fn get_signer_clock() -> Option<ClockSample> {
+    let header = get_signed_header()?;
+    Some(ClockSample {
+        unix_ms: header.date.unix_s.saturating_mul(1000),
+        received_at: header.received_at,
+    })
 }
 
 impl ClockSample {
@@ -44,7 +54,7 @@ struct ReplicaSamples {
 }
 
 #[derive(Default)]
-pub(crate) struct SlowClockCheck(Mutex<ReplicaSamples>);
+pub(super) struct SlowClockCheck(Mutex<ReplicaSamples>);
 
 impl SlowClockCheck {
     /// Fails with `SlowClock` if `signer` and most replicas are ahead of the wall clock.

@@ -5,7 +5,7 @@
 //! `ORDERING_TOLERANCE` after that arrival. Its row stores a position whose query began at most
 //! `ORDERING_TOLERANCE` before that arrival, so that no abandoned mutation supersedes it.
 
-use crate::positions::{KnownPosition, SAMPLING_INTERVAL};
+use super::positions::{KnownPosition, SAMPLING_INTERVAL};
 use crate::requester::{build_signature, get_arrival_interval};
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, MutationOrder, MutationSignature, Refusal};
@@ -16,13 +16,13 @@ use tokio::time::{Instant, sleep};
 
 /// Requests that arrive within this duration of each other may take effect in either order. It is
 /// far below any client's timeout, and above a normal catalog query.
-pub const ORDERING_TOLERANCE: Duration = Duration::from_millis(100);
+const ORDERING_TOLERANCE: Duration = Duration::from_millis(100);
 /// Bounds the attempts of a mutation that has no deadline.
 const MAX_CONFLICT_COUNT: u32 = 8;
 
 /// A position that was read after the first byte of the request arrived.
 #[derive(Clone, Copy)]
-pub(crate) struct MutationStart {
+pub(super) struct MutationStart {
     position: CatalogPosition,
     queried_at: Instant,
     received_at: Instant,
@@ -31,7 +31,7 @@ pub(crate) struct MutationStart {
 }
 
 /// The start and the order of a mutation's next attempt.
-pub(crate) struct MutationOrdering {
+pub(super) struct MutationOrdering {
     pub start: CatalogPosition,
     pub order: MutationOrder,
     pub signature: Option<MutationSignature>,
@@ -48,7 +48,7 @@ pub(crate) struct MutationOrdering {
 }
 
 impl Client {
-    pub(crate) async fn read_start(&self) -> Result<MutationStart> {
+    pub(super) async fn read_start(&self) -> Result<MutationStart> {
         let queried_at = Instant::now();
         Ok(MutationStart {
             position: self.query_position().await?.position,
@@ -60,7 +60,7 @@ impl Client {
 
     /// Like `read_start`, for a write whose transfer follows. Must be called on the requester's
     /// task; the result may be spawned.
-    pub(crate) fn read_transfer_start(
+    pub(super) fn read_transfer_start(
         &self,
     ) -> impl Future<Output = Result<MutationStart>> + use<> {
         let (client, arrival) = (self.clone(), get_arrival_interval());
@@ -68,7 +68,8 @@ impl Client {
             let start = client.read_start().await?;
             let deadline = arrival.map(|arrival| arrival.start + ORDERING_TOLERANCE);
             Ok(MutationStart {
-                saved_position: deadline.and_then(|time| client.0.positions.find_position(time)),
+                saved_position: deadline
+                    .and_then(|time| client.0.level6.positions.find_position(time)),
                 ..start
             })
         }
@@ -77,23 +78,29 @@ impl Client {
     /// Reads the catalog's position, so that a write whose preparation takes long can still be
     /// ordered by its arrival. A failure can only cause that write's refusal.
     pub async fn sample_position(&self) {
-        drop(self.query_position().await);
+        if !self.uses_tickets() {
+            drop(self.query_position().await);
+        }
     }
 
     /// Keeps the known position recent between writes, so that a write which meets a stall at its
     /// arrival can supersede what other gateways have acknowledged before. Never returns.
     pub async fn track_positions(self) {
-        let catalog = self.0.monitor.get_view().get_catalog();
-        (self
-            .0
-            .positions
-            .sample_positions(catalog, ORDERING_TOLERANCE))
-        .await;
+        let (view, positions) = (self.0.monitor.get_view(), &self.0.level6.positions);
+        let mut maps = view.subscribe_map();
+        loop {
+            // The restore of an old backup lowers the level.
+            tokio::select! {
+                () = positions.sample_positions(view.get_catalog(), ORDERING_TOLERANCE),
+                    if !self.uses_tickets() => {}
+                result = maps.changed() => result.expect("the view keeps the sender"),
+            }
+        }
     }
 
     /// Replaces a `start` that was read long before the request's last byte, or after its deadline.
     /// Only for writes of a whole version: the catalog orders those by the start alone.
-    pub(crate) async fn select_timely_start(&self, start: MutationStart) -> Result<MutationStart> {
+    pub(super) async fn select_timely_start(&self, start: MutationStart) -> Result<MutationStart> {
         let Some(arrival) = get_arrival_interval() else {
             return Ok(start);
         };
@@ -106,7 +113,7 @@ impl Client {
         } else {
             return Ok(start);
         };
-        let replacement = match self.0.positions.find_position(deadline) {
+        let replacement = match self.0.level6.positions.find_position(deadline) {
             Some(known) if known.queried_at >= Some(min_queried_at) => MutationStart {
                 position: known.position,
                 queried_at: min_queried_at,
@@ -127,8 +134,8 @@ impl Client {
 
     /// Call when a request's last byte has been read. If the request takes long and nothing else
     /// commits, this renews the lease, so that the request does not tie with an older one.
-    pub(crate) async fn advance_idle_catalog(&self) -> Option<()> {
-        let (positions, started_at) = (&self.0.positions, Instant::now());
+    pub(super) async fn advance_idle_catalog(&self) -> Option<()> {
+        let (positions, started_at) = (&self.0.level6.positions, Instant::now());
         sleep(SAMPLING_INTERVAL).await;
         let mut position = positions.find_position(Instant::now())?.position;
         if !positions.is_reached_after(position.index, started_at - ORDERING_TOLERANCE / 2) {
@@ -235,7 +242,11 @@ impl MutationOrdering {
     fn order_at_index(&mut self, client: &Client, index: CommitIndex) -> Result<()> {
         let is_recent = self.arrival.as_ref().is_none_or(|arrival| {
             let earliest_time = arrival.end - ORDERING_TOLERANCE;
-            client.0.positions.is_reached_after(index, earliest_time)
+            client
+                .0
+                .level6
+                .positions
+                .is_reached_after(index, earliest_time)
         });
         if is_recent && self.may_be_overtaken {
             self.order = MutationOrder::Index(index);
@@ -286,7 +297,7 @@ impl MutationOrdering {
         let saved = self
             .saved_position
             .filter(|saved| saved.known_at <= deadline);
-        match client.0.positions.find_position(deadline).or(saved) {
+        match client.0.level6.positions.find_position(deadline).or(saved) {
             Some(known) if known.position.incarnation == self.start.incarnation => Ok(known),
             _ => Err(ClientError::OrderUnknown),
         }

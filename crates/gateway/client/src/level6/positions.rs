@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 /// Entries within this duration are merged, so the history covers at least 20 s.
 const RESOLUTION: Duration = Duration::from_millis(5);
 const MAX_ENTRY_COUNT: usize = 8192;
-pub(crate) const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
+pub(super) const SAMPLING_INTERVAL: Duration = Duration::from_millis(25);
 /// The wall clock dates versions unless it is further ahead of the replicas' clocks.
 const MAX_CLOCK_LEAD_MS: u64 = 500;
 const CLOCK_QUERY_INTERVAL: Duration = Duration::from_secs(10);
@@ -22,7 +22,7 @@ const CLOCK_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 const CLOCK_TIMEOUT_FACTORS: [u32; 4] = [1, 2, 4, 8];
 
 #[derive(Clone, Copy)]
-pub(crate) struct KnownPosition {
+pub(super) struct KnownPosition {
     pub position: CatalogPosition,
     pub known_at: Instant,
     /// The position follows every commit that was acknowledged before this time.
@@ -38,7 +38,7 @@ struct ClockCheck {
 }
 
 #[derive(Default)]
-pub(crate) struct PositionHistory {
+pub(super) struct PositionHistory {
     /// Ascending in time and in index, and of one incarnation.
     entries: Mutex<VecDeque<KnownPosition>>,
     last_query_at: Mutex<Option<Instant>>,

@@ -1,0 +1,182 @@
+//! Orders a mutation by a ticket from the catalog's leader (I11, journal/write-order-gateway.md).
+//!
+//! A requester may abandon its request unnoticed, and write the key through another gateway. So the
+//! ticket is requested after the request's last byte, and the mutation's fence precedes it by any
+//! delay beyond `FENCE_TOLERANCE`. The catalog refuses a mutation that would discard a later one.
+
+use crate::lease::Lease;
+use crate::requester::{build_signature, check_requester, get_arrival_interval, record_date};
+use crate::{Client, ClientError, Result};
+use coravel_protocol::command::{
+    CatalogPosition, Mutation, MutationOrder, MutationSignature, Operation, Refusal,
+};
+use coravel_protocol::ticket::{TicketGrant, TicketOrder, TicketScope, TicketTime, uses_tickets};
+use coravel_rpc::{CatalogClient, CatalogError, HeldTicket};
+use futures::FutureExt;
+use futures::future::Shared;
+use parking_lot::Mutex;
+use std::sync::Arc;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+tokio::task_local! {
+    static RESERVED_REQUEST: Option<Arc<TicketRequest>>;
+}
+
+/// The ticket of one request. It is renewed until this is dropped, which releases it.
+pub(crate) struct TicketRequest {
+    catalog: CatalogClient,
+    scope: TicketScope,
+    /// `None` without a requester.
+    arrived_at: Option<Instant>,
+    signature: Option<MutationSignature>,
+    /// Whether `Client::run_with_ticket` has started it.
+    is_reserved: bool,
+    acquisition: Mutex<Acquisition>,
+}
+
+/// A task of its own receives the ticket, so that the requester's work does not move the fence.
+struct Acquisition {
+    result: Shared<oneshot::Receiver<Result<Arc<HeldTicket>, CatalogError>>>,
+    _task: AbortOnDropHandle<()>,
+}
+
+/// A ticket that was issued while its requester was connected.
+pub(crate) struct RequestTicket {
+    held: Arc<HeldTicket>,
+    order: TicketOrder,
+    signature: Option<MutationSignature>,
+}
+
+impl Client {
+    pub(crate) fn uses_tickets(&self) -> bool {
+        let map = self.0.monitor.get_view().get_map();
+        uses_tickets(map.membership.feature_level)
+    }
+
+    /// Runs `future`, whose one mutation of `scope` is ordered as of this call. Later mutations of
+    /// the scope wait for it, so that a lookup which a refusal proves outdated is right when it is
+    /// repeated. Call it after the request's last byte.
+    pub fn run_with_ticket<F: Future>(
+        &self,
+        scope: TicketScope,
+        future: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        let request = self
+            .uses_tickets()
+            .then(|| TicketRequest::new(self, scope, true));
+        RESERVED_REQUEST.scope(request, future)
+    }
+}
+
+impl Acquisition {
+    fn start(catalog: CatalogClient, scope: TicketScope) -> Self {
+        let (sender, receiver) = oneshot::channel();
+        let task = async move {
+            let result = catalog.acquire_ticket(scope).await.map(Arc::new);
+            drop(sender.send(result.clone()));
+            if let Ok(held) = result {
+                held.renew_periodically().await;
+            }
+        };
+        Self {
+            result: receiver.shared(),
+            _task: AbortOnDropHandle::new(tokio::spawn(task)),
+        }
+    }
+}
+
+impl TicketRequest {
+    /// Must be called on the requester's task, after the last byte of the request has been read.
+    pub fn start(client: &Client, scope: TicketScope) -> Arc<Self> {
+        match RESERVED_REQUEST.try_get() {
+            Ok(Some(request)) if request.scope == scope => request,
+            _ => Self::new(client, scope, false),
+        }
+    }
+
+    fn new(client: &Client, scope: TicketScope, is_reserved: bool) -> Arc<Self> {
+        let catalog = client.0.monitor.get_view().get_catalog().clone();
+        Arc::new(Self {
+            acquisition: Mutex::new(Acquisition::start(catalog.clone(), scope.clone())),
+            arrived_at: get_arrival_interval().map(|arrival| arrival.start),
+            signature: build_signature(),
+            catalog,
+            scope,
+            is_reserved,
+        })
+    }
+
+    /// Fails if the requester has disconnected, because the ticket may follow its next write.
+    pub async fn wait_for_ticket(&self) -> Result<RequestTicket> {
+        let result = self.acquisition.lock().result.clone();
+        let held = result.await.map_err(|_| ClientError::AlreadyFailed)??;
+        check_requester()?;
+        Ok(RequestTicket {
+            order: TicketOrder {
+                is_kept_on_refusal: self.is_reserved,
+                ..held.build_order(self.arrived_at)
+            },
+            signature: self.signature,
+            held,
+        })
+    }
+
+    /// Call after `StaleTicket`. The arrival stays, so the new fence is no later than the old one
+    /// could have been.
+    pub fn replace_ticket(&self) {
+        *self.acquisition.lock() = Acquisition::start(self.catalog.clone(), self.scope.clone());
+    }
+}
+
+impl RequestTicket {
+    pub fn get_grant(&self) -> TicketGrant {
+        self.held.get_grant()
+    }
+
+    pub fn get_fence(&self) -> TicketTime {
+        self.order.fence
+    }
+
+    /// Makes later mutations wait for another attempt after a refusal, at the cost of their waiting
+    /// for this one's commit.
+    pub fn keep_on_refusal(&mut self) {
+        self.order.is_kept_on_refusal = true;
+    }
+
+    /// Sends `operation` under a new request ID, and returns the date of its commit.
+    pub async fn commit_operation(
+        &self,
+        client: &Client,
+        lease: &Lease,
+        start: CatalogPosition,
+        operation: Operation,
+    ) -> Result<u64, CatalogError> {
+        let mutation = Mutation {
+            request_id: lease.allocate_request_id(),
+            start,
+            operation,
+            order: MutationOrder::Ticket(self.order),
+            tags_index: None,
+            signature: self.signature,
+            proposed_unix_ms: None,
+            sent_unix_ms: None,
+        };
+        let send = || self.held.commit_mutation(&mutation);
+        let date_unix_ms = client.send_until_decided(lease, send).await?;
+        record_date(date_unix_ms);
+        Ok(date_unix_ms)
+    }
+}
+
+/// Converts the final error of a mutation with a ticket. No attempt can pass its fence.
+pub(crate) fn convert_commit_error(error: CatalogError) -> ClientError {
+    match error {
+        CatalogError::Refused(Refusal::Conflict) => ClientError::OrderUnknown,
+        CatalogError::Refused(refusal @ Refusal::StaleTicket) => ClientError::CatalogUnavailable {
+            reason: refusal.to_string(),
+        },
+        error => error.into(),
+    }
+}

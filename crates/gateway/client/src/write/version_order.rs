@@ -1,0 +1,146 @@
+//! The order and the date of a version of an object or of a part.
+
+use crate::lease::Lease;
+use crate::level6::{EstimatedOrdering, TransferEstimator};
+use crate::mutation::MAX_TICKET_REPLACEMENT_COUNT;
+use crate::tickets::{TicketRequest, convert_commit_error};
+use crate::{Client, Result};
+use coravel_protocol::command::{CatalogPosition, ObjectName, Operation, Refusal};
+use coravel_protocol::ticket::TicketScope;
+use coravel_rpc::CatalogError;
+use coravel_segment::{RecoveryRecord, SegmentRole};
+use coravel_types::{CommitIndex, MapVersion};
+use std::sync::Arc;
+
+/// Every method must be called on the requester's task.
+pub(super) struct VersionOrder {
+    client: Client,
+    stage: Stage,
+    /// The map before any node stored a segment. The catalog discounts an acknowledgement of a node
+    /// that has released the group since.
+    first_map_version: MapVersion,
+    replacement_count: u32,
+}
+
+enum Stage {
+    /// The last byte has not arrived.
+    Transfer(Option<TransferEstimator>),
+    Ticket(Arc<TicketRequest>),
+    Estimated(Box<EstimatedOrdering>),
+}
+
+fn build_scope(record: &RecoveryRecord) -> TicketScope {
+    let name = ObjectName {
+        bucket: record.bucket.clone(),
+        key: record.key.clone(),
+    };
+    match record.role {
+        SegmentRole::Object => TicketScope::for_key(&name),
+        SegmentRole::Part {
+            upload,
+            part_number,
+        } => TicketScope::Part {
+            upload,
+            part_number,
+        },
+        SegmentRole::Completion { upload, .. } => TicketScope::Completion(name, upload),
+    }
+}
+
+impl VersionOrder {
+    pub fn new(client: &Client) -> Self {
+        let estimator = (!client.uses_tickets()).then(|| TransferEstimator::start(client));
+        Self {
+            client: client.clone(),
+            stage: Stage::Transfer(estimator),
+            first_map_version: MapVersion::default(),
+            replacement_count: 0,
+        }
+    }
+
+    /// Call once the first segment has its owners.
+    pub fn record_first_map(&mut self) {
+        self.first_map_version = self.client.get_map_version();
+    }
+
+    /// Call after the last byte of the request has arrived.
+    pub fn request_ticket(&mut self, record: &RecoveryRecord) {
+        if let Stage::Transfer(estimator) = &self.stage
+            && (estimator.is_none() || self.client.uses_tickets())
+        {
+            self.stage = Stage::Ticket(TicketRequest::start(&self.client, build_scope(record)));
+        }
+    }
+
+    /// Sets the order and the date in `record`, which is that of the last segment.
+    pub async fn complete_record(&mut self, record: &mut RecoveryRecord) -> Result<()> {
+        self.request_ticket(record);
+        if let Stage::Transfer(estimator) = &mut self.stage
+            && let Some(estimator) = estimator.take()
+        {
+            let ordering = Box::pin(estimator.finish(&self.client, record)).await?;
+            self.stage = Stage::Estimated(Box::new(ordering));
+        }
+        if let Stage::Ticket(request) = &self.stage {
+            let ticket = request.wait_for_ticket().await?;
+            let grant = ticket.get_grant();
+            if grant.position.incarnation != self.first_map_version.incarnation {
+                return Err(Refusal::WrongIncarnation.into());
+            }
+            record.modified_unix_ms = grant.date_unix_ms;
+            record.start_incarnation = grant.position.incarnation;
+            // The fences of a key's commits ascend like their tickets. Unlike its ticket, the fence
+            // of a delayed write also precedes the write that it must not undo.
+            record.start_index = CommitIndex(ticket.get_fence().0);
+        }
+        Ok(())
+    }
+
+    /// Returns the date of the committed version. `build_operation` gets the date to seal.
+    pub async fn commit_version(
+        &self,
+        lease: &Lease,
+        build_operation: impl Fn(u64) -> Operation,
+    ) -> Result<Result<u64, CatalogError>> {
+        let mut ticket = match &self.stage {
+            Stage::Transfer(_) => unreachable!("complete_record precedes the commit"),
+            Stage::Ticket(request) => request.wait_for_ticket().await?,
+            Stage::Estimated(ordering) => {
+                return Box::pin(ordering.commit_version(lease, build_operation)).await;
+            }
+        };
+        // In these cases the catalog may ask for the segments to be stored again.
+        if self.client.get_map_version() != self.first_map_version || !lease.is_valid() {
+            ticket.keep_on_refusal();
+        }
+        let MapVersion { incarnation, index } = self.first_map_version;
+        let start = CatalogPosition { incarnation, index };
+        let operation = build_operation(ticket.get_grant().date_unix_ms);
+        Ok(ticket
+            .commit_operation(&self.client, lease, start, operation)
+            .await)
+    }
+
+    /// Updates `record` for another attempt if `refusal` concerns only the order of the last one.
+    /// Otherwise returns the error for `refusal`.
+    pub async fn recover_from_refusal(
+        &mut self,
+        refusal: Refusal,
+        record: &mut RecoveryRecord,
+    ) -> Result<()> {
+        let needs_ticket = refusal == Refusal::StaleTicket
+            && self.replacement_count < MAX_TICKET_REPLACEMENT_COUNT;
+        match &mut self.stage {
+            Stage::Ticket(request) if needs_ticket => request.replace_ticket(),
+            _ if needs_ticket => {
+                self.stage = Stage::Ticket(TicketRequest::start(&self.client, build_scope(record)));
+            }
+            Stage::Estimated(ordering) => {
+                return ordering.recover_from_refusal(refusal, record).await;
+            }
+            _ => return Err(convert_commit_error(refusal.into())),
+        }
+        self.replacement_count += 1;
+        self.complete_record(record).await
+    }
+}
