@@ -13,6 +13,7 @@ use coravel_protocol::command::{
 };
 use coravel_protocol::query::{GetPosition, IndexCursor, ListGroupChanges, LookupObject};
 use coravel_protocol::status::{GroupProgress, NodeReport};
+use coravel_protocol::ticket::TicketScope;
 use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_runtime::{Executors, Priority};
 use coravel_service::ServiceContext;
@@ -288,29 +289,15 @@ fn get_name(index: u32) -> ObjectName {
 
 impl Gateway {
     async fn run_operation(&self, sequence: u64, operation: Operation) {
-        let start = self
-            .client
-            .run_query(GetPosition {})
-            .await
-            .unwrap()
-            .position;
-        let mutation = Mutation {
-            order: MutationOrder::Start,
-            tags_index: None,
-            signature: None,
-            sent_unix_ms: None,
-            proposed_unix_ms: None,
-            request_id: RequestId {
-                lease: self.lease,
-                sequence,
-            },
-            start,
-            operation,
+        let scope = TicketScope::for_operation(&operation);
+        let ticket = self.client.acquire_ticket(scope).await.unwrap();
+        let request_id = RequestId {
+            lease: self.lease,
+            sequence,
         };
-        self.client
-            .run_command(Command::Mutate(Box::new(mutation)))
-            .await
-            .unwrap();
+        let order = MutationOrder::Ticket(ticket.build_order(None));
+        let mutation = Mutation::new(request_id, ticket.get_grant().position, operation, order);
+        ticket.commit_mutation(&mutation).await.unwrap();
     }
 
     async fn put_object(&self) {

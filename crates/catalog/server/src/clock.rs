@@ -90,3 +90,26 @@ impl TimeEstimate {
         unix_ms + elapsed_ms - elapsed_ms / DRIFT_DIVISOR
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use std::time::Duration;
+
+    #[test]
+    fn estimate_counts_an_election_but_neither_a_long_outage_nor_another_branch() {
+        let start = Instant::now();
+        let at_ms = |elapsed_ms| start + Duration::from_millis(elapsed_ms);
+        let (mut estimate, branch) = (TimeEstimate::new(start), Some(BranchId(1)));
+        estimate.observe_command(branch, 10_000, at_ms(0));
+        // Only the next leader commits this command, 2 s after it was logged.
+        estimate.observe_command(branch, 10_100, at_ms(2100));
+        assert_eq!(estimate.get_elapsed_ms(at_ms(2100)), 1998);
+        assert_eq!(
+            estimate.get_elapsed_ms(at_ms(600_000)),
+            MAX_COUNTED_OUTAGE_MS
+        );
+        estimate.observe_command(Some(BranchId(2)), 10_200, at_ms(5000));
+        assert_eq!(estimate.get_elapsed_ms(at_ms(5500)), 500);
+    }
+}

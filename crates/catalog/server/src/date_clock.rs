@@ -105,3 +105,119 @@ impl DateClock {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use std::time::Duration;
+
+    const START_UNIX_MS: u64 = 1_800_000_000_000;
+    const HOUR_MS: i64 = 3_600_000;
+
+    struct Voters {
+        clock: DateClock,
+        start: Instant,
+        elapsed_ms: u64,
+    }
+
+    impl Voters {
+        fn new(own_error_ms: i64) -> Self {
+            let start = Instant::now();
+            let clock = DateClock::new(ClockReading {
+                unix_ms: START_UNIX_MS.strict_add_signed(own_error_ms),
+                read_at: start,
+            });
+            let elapsed_ms = 0;
+            Self {
+                clock,
+                start,
+                elapsed_ms,
+            }
+        }
+
+        fn get_now(&self) -> Instant {
+            self.start + Duration::from_millis(self.elapsed_ms)
+        }
+
+        fn add_reading(&mut self, host: u32, error_ms: i64) {
+            let reading = ClockReading {
+                unix_ms: (START_UNIX_MS + self.elapsed_ms).strict_add_signed(error_ms),
+                read_at: self.get_now(),
+            };
+            let voters = (0..5).map(CatalogHostId).collect();
+            self.clock
+                .add_reading(CatalogHostId(host), reading, &voters, self.get_now());
+        }
+
+        fn sample_all(&mut self, error_ms: i64) {
+            (0..5).for_each(|host| self.add_reading(host, error_ms));
+        }
+
+        fn get_error_ms(&self) -> i64 {
+            self.clock.get_unix_ms(self.get_now()) as i64 - (START_UNIX_MS + self.elapsed_ms) as i64
+        }
+    }
+
+    #[test]
+    fn two_wrong_clocks_have_no_effect_and_the_date_never_steps_back() {
+        for (seed, wrong_count) in (0..50).flat_map(|seed| [(seed, 2), (seed, 5)]) {
+            let (mut random, mut voters) = (StdRng::seed_from_u64(seed), Voters::new(HOUR_MS));
+            voters.sample_all(0);
+            let mut last_unix_ms = 0;
+            for _ in 0..200 {
+                voters.elapsed_ms += random.random_range(0..2000);
+                let (host, error_ms) = (
+                    random.random_range(0..5),
+                    random.random_range(-HOUR_MS..HOUR_MS),
+                );
+                voters.add_reading(host, if host < wrong_count { error_ms } else { 0 });
+                assert!(wrong_count > 2 || voters.get_error_ms() == 0, "seed={seed}");
+                let unix_ms = voters.clock.get_unix_ms(voters.get_now());
+                assert!(unix_ms >= last_unix_ms, "seed={seed}");
+                last_unix_ms = unix_ms;
+            }
+        }
+    }
+
+    #[test]
+    fn fast_minority_does_not_advance_the_date_while_readings_are_missing() {
+        let mut voters = Voters::new(HOUR_MS);
+        (0..2).for_each(|host| voters.add_reading(host, HOUR_MS));
+        assert!(!voters.clock.has_majority());
+        voters.add_reading(2, 0);
+        assert!(voters.clock.has_majority());
+        assert_eq!(voters.get_error_ms(), 0);
+    }
+
+    #[test]
+    fn lead_shrinks_at_half_speed_unless_it_exceeds_a_day() {
+        for (lead_ms, expected) in [
+            (2 * HOUR_MS, [2 * HOUR_MS, HOUR_MS, 0, 0]),
+            (25 * HOUR_MS, [0; 4]),
+        ] {
+            let mut voters = Voters::new(0);
+            voters.sample_all(lead_ms);
+            voters.sample_all(0);
+            let errors_ms = [0, 2, 4, 6].map(|hour_count| {
+                voters.elapsed_ms = hour_count * HOUR_MS as u64;
+                voters.get_error_ms()
+            });
+            assert_eq!(errors_ms, expected);
+        }
+    }
+
+    #[test]
+    fn network_delay_is_no_clock_offset() {
+        let sent_at = Instant::now();
+        let own = ClockReading {
+            unix_ms: 1100,
+            read_at: sent_at + Duration::from_millis(100),
+        };
+        let convert_reply = |unix_ms| ClockReading::from_reply(unix_ms, sent_at, own).unix_ms;
+        assert_eq!(
+            [500, 1000, 1050, 1100, 1500].map(convert_reply),
+            [601, 1100, 1100, 1100, 1500]
+        );
+    }
+}

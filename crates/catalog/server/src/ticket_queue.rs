@@ -209,3 +209,188 @@ impl<W> TicketQueue<W> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use coravel_protocol::command::{ObjectName, Precondition};
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+    use std::rc::Rc;
+    use std::time::Duration;
+
+    const GATEWAY: GatewayId = GatewayId {
+        hospital: HospitalId(1),
+        index: 0,
+    };
+
+    /// A watcher is woken once its `Rc` has no other owner.
+    type Queue = TicketQueue<Rc<()>>;
+
+    fn issue_ticket(queue: &mut Queue, resources: &[Resource], now: Instant) -> TicketTime {
+        queue.issue_ticket(GATEWAY, resources.to_vec(), TicketTime(0), now)
+    }
+
+    fn is_delayed(
+        queue: &mut Queue,
+        time: TicketTime,
+        resources: &[Resource],
+        now: Instant,
+    ) -> bool {
+        let expiry = queue.poll_mutation(GATEWAY, time, resources, now, Rc::default);
+        expiry.is_some()
+    }
+
+    struct Write {
+        time: TicketTime,
+        resources: Vec<Resource>,
+        /// `None` until the mutation has reached the leader.
+        watcher: Option<Rc<()>>,
+    }
+
+    #[test]
+    fn conflicting_mutations_are_logged_in_ticket_order_and_no_wakeup_is_lost() {
+        for seed in 0..200 {
+            let (mut random, now) = (StdRng::seed_from_u64(seed), Instant::now());
+            let (mut queue, mut writes) = (Queue::new(TicketTime(0), now), Vec::new());
+            let mut last_logged = BTreeMap::new();
+            for step in 0.. {
+                if step < 200 && (writes.is_empty() || random.random_bool(0.4)) {
+                    let count = random.random_range(1..3);
+                    let resources =
+                        Vec::from_iter((0..count).map(|_| Resource(random.random_range(0..5))));
+                    let time = issue_ticket(&mut queue, &resources, now);
+                    let watcher = None;
+                    writes.push(Write {
+                        time,
+                        resources,
+                        watcher,
+                    });
+                    continue;
+                }
+                if writes.is_empty() {
+                    break;
+                }
+                let is_awake = |&index: &usize| {
+                    let watcher = writes[index].watcher.as_ref();
+                    watcher.is_none_or(|watcher| Rc::strong_count(watcher) == 1)
+                };
+                let awake = Vec::from_iter((0..writes.len()).filter(is_awake));
+                assert!(!awake.is_empty(), "seed={seed}: every mutation waits");
+                let index = awake[random.random_range(0..awake.len())];
+                let Write {
+                    time,
+                    resources,
+                    watcher,
+                } = &mut writes[index];
+                if random.random_bool(0.9) {
+                    let create_watcher = || watcher.insert(Rc::default()).clone();
+                    if queue
+                        .poll_mutation(GATEWAY, *time, resources, now, create_watcher)
+                        .is_some()
+                    {
+                        continue;
+                    }
+                    for &resource in &*resources {
+                        assert!(
+                            last_logged.insert(resource, *time) <= Some(*time),
+                            "seed={seed}"
+                        );
+                    }
+                }
+                queue.release_ticket(GATEWAY, writes.swap_remove(index).time);
+            }
+            assert!(queue.tickets.is_empty() && queue.by_resource.is_empty());
+            assert_eq!(queue.resource_counts[&GATEWAY.hospital], 0);
+        }
+    }
+
+    #[test]
+    fn ticket_expires_after_its_last_renewal_or_at_its_maximum_age() {
+        for (renewal_count, expected_s) in [(0, 5), (3, 8), (60, 30)] {
+            let (start, resources) = (Instant::now(), [Resource(1)]);
+            let mut queue = Queue::new(TicketTime(0), start);
+            let [first, second] = [(); 2].map(|()| issue_ticket(&mut queue, &resources, start));
+            let expiry_s = (1..).find(|&second_count| {
+                let now = start + Duration::from_secs(second_count);
+                if second_count <= renewal_count {
+                    queue.renew_ticket(GATEWAY, first, now);
+                }
+                !is_delayed(&mut queue, second, &resources, now)
+            });
+            assert_eq!(expiry_s, Some(expected_s));
+            let now = start + Duration::from_secs(expected_s);
+            let third = issue_ticket(&mut queue, &resources, now);
+            assert!(
+                is_delayed(&mut queue, third, &resources, now),
+                "a waiting ticket expired"
+            );
+            assert_eq!(Vec::from_iter(queue.tickets.into_keys()), [second, third]);
+        }
+    }
+
+    #[test]
+    fn only_its_gateway_releases_a_ticket_and_a_hospital_has_a_limit() {
+        let (now, resources) = (Instant::now(), [Resource(0)]);
+        let mut queue = Queue::new(TicketTime(0), now);
+        let many = Vec::from_iter((0..MAX_RESOURCES_PER_HOSPITAL as u64).map(Resource));
+        let first = issue_ticket(&mut queue, &many, now);
+        let [_untracked, last] = [(); 2].map(|()| issue_ticket(&mut queue, &resources, now));
+        queue.release_ticket(
+            GatewayId {
+                index: 1,
+                ..GATEWAY
+            },
+            first,
+        );
+        assert!(is_delayed(&mut queue, last, &resources, now));
+        queue.release_ticket(GATEWAY, first);
+        assert!(!is_delayed(&mut queue, last, &resources, now));
+    }
+
+    #[test]
+    fn scope_covers_the_operations_whose_rows_it_can_discard() {
+        let (bucket, upload) = (String::from("scans"), UploadId([1; 16]));
+        let name = ObjectName {
+            bucket: bucket.clone(),
+            key: "a".into(),
+        };
+        let operations = [
+            Operation::DeleteObjects {
+                bucket: bucket.clone(),
+                keys: vec!["b".into(), "a".into()],
+                precondition: Precondition::None,
+            },
+            Operation::CreateUpload {
+                name: name.clone(),
+                upload,
+                created_unix_ms: 0,
+                sealed_attributes: Default::default(),
+            },
+            Operation::SetSetting {
+                name: SettingName {
+                    bucket: Some(bucket.clone()),
+                    name: "cors".into(),
+                },
+                expected_revision: None,
+                sealed: None,
+            },
+        ];
+        for (hospital, scope, expected) in [
+            (1, TicketScope::for_key(&name), [true, false, false]),
+            (2, TicketScope::for_key(&name), [false, false, false]),
+            (
+                1,
+                TicketScope::Completion(name.clone(), upload),
+                [true, true, false],
+            ),
+            (1, TicketScope::Bucket(bucket), [false, true, true]),
+        ] {
+            let covered = Resource::list_for_scope(HospitalId(hospital), &scope);
+            let is_covered = |operation| {
+                let resources = Resource::list_for_operation(GATEWAY.hospital, operation);
+                resources.iter().any(|resource| covered.contains(resource))
+            };
+            assert_eq!(operations.each_ref().map(is_covered), expected, "{scope:?}");
+        }
+    }
+}

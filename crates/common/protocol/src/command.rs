@@ -152,6 +152,27 @@ pub struct Mutation {
     pub sent_unix_ms: Option<u64>,
 }
 
+impl Mutation {
+    /// Returns a mutation without a signature date.
+    pub fn new(
+        request_id: RequestId,
+        start: CatalogPosition,
+        operation: Operation,
+        order: MutationOrder,
+    ) -> Self {
+        Self {
+            request_id,
+            start,
+            operation,
+            order,
+            tags_index: None,
+            signature: None,
+            proposed_unix_ms: None,
+            sent_unix_ms: None,
+        }
+    }
+}
+
 /// Who signed a request, and when by its own clock. The dates of one signer reveal a request that
 /// waited where no gateway could observe it, as in a proxy's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

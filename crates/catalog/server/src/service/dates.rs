@@ -118,6 +118,14 @@ impl ReplicaClocks {
         }
     }
 
+    fn find_read_date(&self) -> Option<u64> {
+        let clocks = self.0.lock();
+        let unix_ms = clocks.date_clock.get_unix_ms(Instant::now());
+        let oldest = clocks.pending_dates.keys().next().copied();
+        let has_majority = clocks.date_clock.has_majority();
+        has_majority.then(|| unix_ms.min(oldest.unwrap_or(unix_ms)))
+    }
+
     fn observe_state(&self, state: &StateMachine) {
         let mut clocks = self.0.lock();
         let branch = state.get_branch_position().and_then(|last| last.branch);
@@ -131,11 +139,7 @@ impl ReplicaClocks {
 /// On the leader, returns a date that no mutation precedes unless it has been applied.
 pub fn find_leader_date(replica: &Replica) -> Option<u64> {
     get_leadership(replica).ok()?;
-    let clocks = replica.clocks.0.lock();
-    let unix_ms = clocks.date_clock.get_unix_ms(Instant::now());
-    let oldest = clocks.pending_dates.keys().next().copied();
-    let has_majority = clocks.date_clock.has_majority();
-    has_majority.then(|| unix_ms.min(oldest.unwrap_or(unix_ms)))
+    replica.clocks.find_read_date()
 }
 
 /// The date precedes the read, so every mutation with an earlier date is in the result.
@@ -210,5 +214,35 @@ async fn observe_commands(replica: &Replica) {
         if applied.changed().await.is_err() {
             return std::future::pending().await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_is_not_dated_after_a_mutation_that_may_still_commit() {
+        let (clocks, host) = (ReplicaClocks::default(), CatalogHostId(0));
+        let set_clock = |unix_ms| {
+            let read_at = Instant::now();
+            let date_clock = &mut clocks.0.lock().date_clock;
+            date_clock.add_reading(
+                host,
+                ClockReading { unix_ms, read_at },
+                &[host].into(),
+                read_at,
+            );
+        };
+        assert_eq!(clocks.find_read_date(), None);
+        let [first, second] = [1_000_000, 2_000_000].map(|unix_ms| {
+            set_clock(unix_ms);
+            clocks.date_mutation()
+        });
+        set_clock(3_000_000);
+        for date in [first, second] {
+            assert_eq!(clocks.find_read_date(), Some(date.get_unix_ms()));
+        }
+        assert!(clocks.find_read_date() >= Some(3_000_000));
     }
 }

@@ -7,10 +7,11 @@ use coravel_catalog::{
 use coravel_pki::TestCluster;
 use coravel_protocol::catalog::{CatalogReply, CatalogRequest};
 use coravel_protocol::command::{
-    Command, Mutation, MutationOrder, Operation, RequestId, SettingName,
+    Command, Mutation, MutationOrder, Operation, Refusal, RequestId, SettingName,
 };
 use coravel_protocol::query::{GetPosition, ListBuckets};
-use coravel_rpc::{CatalogClient, CatalogError};
+use coravel_protocol::ticket::{TicketOrder, TicketScope};
+use coravel_rpc::{CatalogClient, CatalogError, HeldTicket};
 use coravel_runtime::Executors;
 use coravel_service::{CancellationToken, ServiceContext};
 use coravel_transport::{Endpoint, Stream, StreamOptions};
@@ -404,28 +405,60 @@ impl Writer {
         }
     }
 
+    /// Gets another ticket after an election, as a gateway does.
     pub async fn run_operation(&self, operation: Operation) -> Result<(), CatalogError> {
-        let command = self.build_mutation(operation).await?;
-        self.client.run_command(command).await
+        loop {
+            let result = match self.prepare_mutation(operation.clone()).await {
+                Ok((ticket, mutation)) => ticket.commit_mutation(&mutation).await.map(drop),
+                // The catalog is below feature level 7.
+                Err(CatalogError::Refused(Refusal::InvalidRequest { .. })) => {
+                    let start = self.client.run_query(GetPosition {}).await?.position;
+                    let (id, order) = (self.allocate_request_id(), MutationOrder::Start);
+                    let mutation = Mutation::new(id, start, operation.clone(), order);
+                    self.client
+                        .run_command(Command::Mutate(Box::new(mutation)))
+                        .await
+                }
+                Err(error) => Err(error),
+            };
+            if result != Err(Refusal::StaleTicket.into()) {
+                return result;
+            }
+        }
     }
 
-    pub async fn build_mutation(&self, operation: Operation) -> Result<Command, CatalogError> {
-        let start = self.client.run_query(GetPosition {}).await?.position;
-        let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
-        let request_id = RequestId {
+    fn allocate_request_id(&self) -> RequestId {
+        RequestId {
             lease: self.lease,
-            sequence,
-        };
-        Ok(Command::Mutate(Box::new(Mutation {
-            order: MutationOrder::Start,
-            tags_index: None,
-            signature: None,
-            sent_unix_ms: None,
-            proposed_unix_ms: None,
-            request_id,
-            start,
-            operation,
-        })))
+            sequence: self.next_sequence.fetch_add(1, Ordering::Relaxed),
+        }
+    }
+
+    /// Returns a mutation whose ticket is released.
+    pub async fn build_mutation(&self, operation: Operation) -> Result<Command, CatalogError> {
+        let (_, mutation) = self.prepare_mutation(operation).await?;
+        Ok(Command::Mutate(Box::new(mutation)))
+    }
+
+    pub async fn prepare_mutation(
+        &self,
+        operation: Operation,
+    ) -> Result<(HeldTicket, Mutation), CatalogError> {
+        let scope = TicketScope::for_operation(&operation);
+        let ticket = self.client.acquire_ticket(scope).await?;
+        let mutation = self.build_ticket_mutation(&ticket, ticket.build_order(None), operation);
+        Ok((ticket, mutation))
+    }
+
+    pub fn build_ticket_mutation(
+        &self,
+        ticket: &HeldTicket,
+        order: TicketOrder,
+        operation: Operation,
+    ) -> Mutation {
+        let request_id = self.allocate_request_id();
+        let start = ticket.get_grant().position;
+        Mutation::new(request_id, start, operation, MutationOrder::Ticket(order))
     }
 
     pub async fn create_bucket(&self, bucket: &str) -> Result<(), CatalogError> {

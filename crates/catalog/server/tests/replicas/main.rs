@@ -22,3 +22,4 @@ mod restarts;
 mod single_host;
 mod snapshots;
 mod storage_faults;
+mod tickets;

@@ -23,5 +23,6 @@ mod placement;
 mod reachability;
 mod simulation;
 mod snapshots;
+mod tickets;
 mod upgrades;
 mod uploads;

@@ -10,6 +10,7 @@ use coravel_protocol::catalog::{CatalogReply, CatalogRequest};
 use coravel_protocol::command::*;
 use coravel_protocol::node::NodeRequest;
 use coravel_protocol::query::{GetPosition, GetVerdicts, ListGroupChanges};
+use coravel_protocol::ticket::TicketScope;
 use coravel_rpc::CatalogClient;
 use coravel_transport::StreamOptions;
 use coravel_types::*;
@@ -206,18 +207,13 @@ async fn check_other_hospital(fixture: &RelayedCluster, manifest: Manifest) -> R
     let mut start = catalog.run_query(GetPosition {}).await?.position;
     let incarnation = start.incarnation;
     let renew_lease = |lease| Command::RenewLease { lease, incarnation };
+    let ticket = catalog
+        .acquire_ticket(TicketScope::Bucket(BUCKET.to_owned()))
+        .await?;
+    let order = MutationOrder::Ticket(ticket.build_order(None));
     let build_mutation = |lease, sequence, start, operation| {
         let request_id = RequestId { lease, sequence };
-        Command::Mutate(Box::new(Mutation {
-            order: MutationOrder::Start,
-            tags_index: None,
-            signature: None,
-            sent_unix_ms: None,
-            proposed_unix_ms: None,
-            request_id,
-            start,
-            operation,
-        }))
+        Command::Mutate(Box::new(Mutation::new(request_id, start, operation, order)))
     };
     let own_lease = LeaseId([1; 16]);
     let create_bucket = Operation::CreateBucket {
