@@ -1,4 +1,4 @@
-# Bug 613: deletion markers kept a full catalog full (open under 200 MiB)
+# Bug 613: deletion markers kept a full catalog full
 
 **Found by** a model tester. After another client had deleted all 3,000 objects, whose keys had 160 bytes, a full catalog still refused uploads.
 
@@ -18,5 +18,6 @@ With the hashes alone and 16 MiB, its scenario passed in a single run.
 
 A second fix was undone ([bug 891](bug-891-credit-on-small-file-systems.md)).
 
-**Open.** Under about 200 MiB, or with a configured reserve under 80 MiB, a large state still gets no credit. A smaller charge for deletions would
-no longer be an upper bound of the pages that they copy. **Expected failure:** `deletions_end_the_refusals_on_a_file_system_of_128_mib`.
+**Smaller file systems.** Under about 200 MiB, or with a configured reserve under 80 MiB, a large state still gets no credit. A smaller charge for deletions would
+no longer be an upper bound of the pages that they copy. So a new replica refuses such a file system (`small_catalog_file_system`). A minimum of 1 GiB was considered, but
+nothing fails from 200 MiB on. A small configured reserve is only documented: a refusal would stop a replica whose file worked before.

@@ -5,4 +5,4 @@ On 121 and 124 MiB, uploads stayed refused after deletions in three of six runs.
 
 **Cause.** The credit was at most 3.8 MiB, and the deletions themselves took 3 to 4 MiB.
 
-**Result.** That fix was undone, because it also let uploads take the space of larger deletions. `deletions_end_the_refusals_on_a_file_system_of_128_mib` is expected to fail.
+**Result.** That fix was undone, because it also let uploads take the space of larger deletions. A new replica now refuses a file system under 200 MiB.

@@ -41,6 +41,7 @@ FIXED_CASES = {
     "revocation_during_restart",
     "silent_sibling",
     "silent_successor",
+    "small_catalog_file_system",
     "stale_findings",
     "unnamed_repair_failures",
     "unverified_sources",

@@ -26,6 +26,8 @@ const STATE_NAME: &str = "state.redb";
 const LOG_NAME: &str = "log";
 const RETIRED_NAME: &str = "retired";
 const STAGING_NAME: &str = "restore.partial";
+/// The reserve of a smaller file system cannot hold the pages that deletions copy.
+pub const MIN_FILE_SYSTEM_BYTES: u64 = 200 << 20;
 const OFFLINE_CACHE_SIZE_BYTES: usize = 256 << 20;
 
 /// The contents of the file `replica`.
@@ -174,6 +176,22 @@ impl DataDir {
         })
     }
 
+    /// Applies to a new replica only, so that an existing one on a smaller file system still starts.
+    fn check_file_system_size(&self) -> Result<(), ReplicaError> {
+        let size_bytes = self.measure_space()?.size_bytes;
+        if size_bytes >= MIN_FILE_SYSTEM_BYTES {
+            return Ok(());
+        }
+        Err(ReplicaError::InvalidConfig {
+            reason: format!(
+                "data_dir={:?} is on a file system of {} MiB, and a new replica needs {} MiB",
+                self.0,
+                size_bytes >> 20,
+                MIN_FILE_SYSTEM_BYTES >> 20
+            ),
+        })
+    }
+
     pub fn get_path(&self) -> &Path {
         &self.0
     }
@@ -268,6 +286,7 @@ impl DataDir {
     /// Reads the record. An empty directory gets a new Raft ID that belongs to no group.
     pub fn load_record(&self, host: CatalogHostId) -> Result<ReplicaRecord, ReplicaError> {
         if !self.contains_any(&[RECORD_NAME, STATE_NAME, LOG_NAME])? {
+            self.check_file_system_size()?;
             self.save_record(&ReplicaRecord::generate(host))?;
         }
         let path = self.0.join(RECORD_NAME);
@@ -326,6 +345,7 @@ pub fn initialize_data_dir(
 ) -> Result<(), ReplicaError> {
     check_host_is_listed(host, catalog_addresses)?;
     let directory = DataDir::open_empty(data_dir)?;
+    directory.check_file_system_size()?;
     let get_id = |&host| ReplicaId::from_founding_host(host);
     let voters = catalog_addresses.keys().map(get_id).collect();
     let state = directory.open_offline_state()?;

@@ -488,23 +488,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic = "known issue"]
-    fn deletions_end_the_refusals_on_a_file_system_of_128_mib() {
-        assert!(
-            has_room_after_deletions(128),
-            "known issue: no reuse credit"
-        );
-    }
-
-    #[test]
-    #[should_panic = "known issue"]
-    fn largest_deletion_is_admitted_on_a_file_system_of_128_mib() {
+    fn smallest_permitted_file_system_admits_the_largest_deletion_and_recovers() {
+        let size_mib = coravel_catalog_raft::storage::MIN_FILE_SYSTEM_BYTES >> 20;
         let charge = Charge::estimate(0, MAX_DELETED_KEY_COUNT);
-        assert!(build_full_report(256).has_room(Deletion, charge));
-        assert!(
-            build_full_report(128).has_room(Deletion, charge),
-            "known issue: the charge exceeds the margin"
-        );
+        assert!(build_full_report(size_mib).has_room(Deletion, charge));
+        assert!(has_room_after_deletions(size_mib));
     }
 
     #[test]
