@@ -11,7 +11,8 @@ def find_bug():
     require_root()
     with create_cluster("small-catalog") as cluster:
         process = cluster.processes["catalog0"]
-        stop_process(cluster, "catalog0")
+        for name in cluster.list_names("catalog"):
+            stop_process(cluster, name)
         cluster.mount_tmpfs("catalog0", "128m")
         for path in Path(process["data_dir"]).iterdir():
             shutil.rmtree(path) if path.is_dir() else path.unlink()

@@ -126,6 +126,10 @@ fn resolve_values(value: &mut Value, directory: &Path) -> Result<(), (String, &'
             resolve_path(text, directory)
         } else if key.split('_').any(|word| SIZE_KEY_WORDS.contains(&word)) {
             parse_size(text).map(|size| Value::Integer(size as i64))
+        } else if let (Ok(_), Err(reason)) =
+            (humantime::parse_duration(text), check_decimal_point(text))
+        {
+            Err(reason)
         } else {
             continue;
         };
@@ -263,6 +267,8 @@ mod tests {
         for value in ["1.5", "4096.5 B", "1.000.000", "1.000.000 kB"] {
             parse_size(value).unwrap_err();
         }
+        let error = parse_text(&format!("{VALID}sweep_interval = '1.000 ms'")).unwrap_err();
+        assert!(error.to_string().contains("thousands separator"), "{error}");
         assert_eq!(parse_size("0.125GB"), Ok(125_000_000));
         assert_eq!(parse_size("1.1250GB"), Ok(1_125_000_000));
     }
