@@ -1,4 +1,4 @@
-# Bug 962: every reader of an overwritten key transfers its manifest (open)
+# Bug 962: every reader of an overwritten key transfers its manifest
 
 **Found by** a model tester. 256 connections repeated HEAD of one key while an object of 122,880 segments replaced it.
 158 and 179 requests got 503 in two runs, on a saturated machine. 0.5.0 has it.
@@ -6,7 +6,9 @@
 **Cause.** [Bug 810](bug-810-concurrent-manifest-lookups.md)'s limiter releases all waiters once a response confirms the cached version. If the overwrite
 commits before their queries, each gets the new manifest.
 
-**No fix was built.** Limiting the confirmations too would allow only four concurrent lookups of any busy key. A fix needs a
-lookup that can answer "changed" without the manifest.
+**Options.** Limiting the confirmations too would allow only four concurrent lookups of any busy key. Lookups that never return a manifest would add a round trip to every cold read.
 
-**Test.** `overwrite_during_lookups`, expected to fail, counts the transfers for a small object. Its `--large` shows the 503s.
+**Fix.** A lookup states the largest manifest that it accepts, 256 segments, and the catalog answers "too large" otherwise. Only then does it take a permit or wait. So lookups of ordinary objects
+no longer pass the limiter at all, and a cold read of over 4 GiB costs one more query. A replica of 0.6.0 ignores the bound, so nothing limits the transfers from it during an upgrade.
+
+**Test.** `overwrite_during_lookups` counts the transfers for an object of 300 segments; it used an empty one, whose manifest is now meant to be sent. Its `--large` shows the 503s.

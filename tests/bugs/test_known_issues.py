@@ -34,6 +34,7 @@ FIXED_CASES = {
     "isolated_target_with_wrong_bytes",
     "leader_clock_step",
     "mark_in_during_scrub",
+    "overwrite_during_lookups",
     "paused_gateway_refuses_lookups",
     "pending_repair_by_stripes",
     "retired_node_with_half_full_successor",

@@ -1,7 +1,7 @@
-"""If a key is overwritten while it is being read, more than four lookups transfer the new manifest (bug 962).
+"""If a key is overwritten while it is being read, only a few lookups may transfer the new manifest (bug 962).
 
-The default run counts the transfers for small objects. --large overwrites the key once with 122,880 segments, and fails
-on 503s; segment_size is scaled down, so a part has the 2,560 segments of 40 GiB.
+The default run counts them for objects of 300 segments. --large overwrites the key once with 122,880 segments,
+and fails on 503s; segment_size is scaled down, so a part has the 2,560 segments of 40 GiB.
 With --control, the readers request another key until the overwrite has been acknowledged.
 """
 
@@ -86,7 +86,10 @@ def run_scenario():
                 cluster, lambda: require_success(client, "POST", "/scans/large", *arguments)
             )
             return set(statuses) != {"200"}
-        results = [measure_overwrite(cluster, lambda: require_success(client, "PUT", "/scans/large")) for _ in range(8)]
+        body = bytes(300 * 2048)
+        results = [
+            measure_overwrite(cluster, lambda: require_success(client, "PUT", "/scans/large", body)) for _ in range(8)
+        ]
         return any(transfer_count > 8 for _, transfer_count in results)
 
 

@@ -352,6 +352,7 @@ impl Gateway {
             .run_query(LookupObject {
                 name: get_name(index),
                 cached_version: None,
+                max_segment_count: None,
             })
             .await;
         assert_eq!(

@@ -222,6 +222,7 @@ impl Workload {
             let query = LookupObject {
                 name: build_name(&build_key(number, number)),
                 cached_version: None,
+                max_segment_count: None,
             };
             measure_time(|| {
                 let response = self.catalog.run_query(Identity::Gateway(GATEWAY), query);

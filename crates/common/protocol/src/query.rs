@@ -68,6 +68,8 @@ define_queries! {
         #[n(0)] name: ObjectName,
         /// The segment list is omitted if this is the current version.
         #[n(1)] cached_version: Option<VersionId>,
+        /// A manifest with more segments is omitted. Release 0.6.0 ignores this.
+        #[n(2)] max_segment_count: Option<u32>,
     } -> LookupResponse;
     /// Gateways.
     4: ListObjects { #[n(0)] bucket: String, #[n(1)] range: ListRange } -> ListPage<ObjectEntry>;
@@ -126,7 +128,8 @@ pub struct BucketEntry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 pub struct LookupResponse {
-    /// `None` if the current version is the query's `cached_version`.
+    /// `None` if the current version is the query's `cached_version`, or if
+    /// `is_manifest_too_large`.
     #[n(0)]
     pub manifest: Option<Manifest>,
     #[cbor(n(1), with = "tagged::optional_bytes", has_nil)]
@@ -144,6 +147,9 @@ pub struct LookupResponse {
     /// commit below feature level 6.
     #[n(5)]
     pub is_date_shared: Option<bool>,
+    /// Whether the version is not the query's `cached_version`, and exceeds its `max_segment_count`.
+    #[n(6)]
+    pub is_manifest_too_large: Option<bool>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]

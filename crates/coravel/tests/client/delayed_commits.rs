@@ -67,6 +67,7 @@ async fn overwrite_is_not_dated_before_a_version_from_a_faster_clock() {
     let lookup = LookupObject {
         name: name.clone(),
         cached_version: None,
+        max_segment_count: None,
     };
     let response = catalog.run_query(lookup).await.unwrap();
     let map = view.wait_for_version(response.map_version).await.unwrap();

@@ -8,6 +8,10 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
+/// A manifest of up to this many segments needs no permit, and so no second query.
+pub(crate) const MAX_UNLIMITED_SEGMENT_COUNT: u32 = 256;
+/// Bounds the queries of one lookup if the key keeps changing, or its manifest is not cached.
+pub(crate) const MAX_TRANSFER_WAIT_COUNT: u32 = 4;
 /// The lookups of one key that may start before any of them has a response.
 const MAX_PENDING_COUNT: usize = 4;
 /// Bounds the time that waiting adds to a lookup while the catalog is unavailable.
@@ -20,6 +24,7 @@ pub(crate) struct LookupPermit<'a> {
     limiter: &'a LookupLimiter,
     name: &'a ObjectName,
     permit: Option<OwnedSemaphorePermit>,
+    is_released: bool,
 }
 
 impl LookupLimiter {
@@ -30,17 +35,24 @@ impl LookupLimiter {
             limiter: self,
             name,
             permit: None,
+            is_released: false,
         };
         let semaphore = (self.0.lock().entry(name.clone()))
             .or_insert_with(|| Arc::new(Semaphore::new(MAX_PENDING_COUNT)))
             .clone();
         let result = timeout(WAIT_TIMEOUT, semaphore.acquire_owned()).await;
+        lookup.is_released = matches!(result, Ok(Err(_)));
         lookup.permit = result.ok().and_then(Result::ok);
         lookup
     }
 }
 
 impl LookupPermit<'_> {
+    /// Returns false if the wait ended because another lookup has cached a manifest.
+    pub fn may_transfer(&self) -> bool {
+        !self.is_released
+    }
+
     /// Starts all waiting lookups. Call after the response's manifest, if any, has been cached.
     pub fn release_waiters(self) {
         let semaphore = self.limiter.0.lock().remove(self.name);
@@ -93,7 +105,10 @@ mod tests {
         permits.extend(collect_ready(&mut lookups).await);
         assert_eq!(permits.len(), 4);
         permits.pop().unwrap().release_waiters();
-        assert_eq!(collect_ready(&mut lookups).await.len(), 251);
+        let released = collect_ready(&mut lookups).await;
+        assert_eq!(released.len(), 251);
+        assert!(permits.iter().all(LookupPermit::may_transfer));
+        assert!(!released.iter().any(LookupPermit::may_transfer));
         assert!(limiter.0.lock().is_empty());
     }
 

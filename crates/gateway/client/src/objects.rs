@@ -1,9 +1,12 @@
 //! Lookups, listings, tags and deletion. Every manifest is authenticated against its name (I4).
 
+use crate::lookup_limiter::{LookupPermit, MAX_TRANSFER_WAIT_COUNT, MAX_UNLIMITED_SEGMENT_COUNT};
 use crate::{Client, ClientError, ObjectReader, OpenObject, Result};
 use bytes::Bytes;
 use coravel_protocol::command::{ObjectName, Operation, Precondition};
-use coravel_protocol::query::{ListObjects, ListPage, ListRange, LookupObject, ObjectEntry};
+use coravel_protocol::query::{
+    ListObjects, ListPage, ListRange, LookupObject, LookupResponse, ObjectEntry,
+};
 use coravel_segment::{
     KeyId, ManifestContext, ObjectAttributes, SealError, open_manifest, open_summary,
 };
@@ -163,33 +166,7 @@ impl Client {
         name: &ObjectName,
         cached: Option<Arc<AuthenticManifest>>,
     ) -> Result<StoredObject> {
-        let permit = self.0.lookup_limiter.acquire_permit(name).await;
-        let cached = self.0.manifests.peek(name).or(cached);
-        let query = LookupObject {
-            name: name.clone(),
-            cached_version: cached.as_ref().map(|manifest| manifest.info.version),
-        };
-        let lookup = self.run_dated_query(query, |response| match &response.manifest {
-            Some(manifest) => Some(manifest.summary.get_date_unix_ms()),
-            None => Some(cached.as_ref()?.info.modified_unix_ms),
-        });
-        let response = match lookup.await {
-            Err(error @ ClientError::Refused(_)) => {
-                permit.release_waiters();
-                return Err(error);
-            }
-            result => result?,
-        };
-        let manifest = match response.manifest {
-            Some(manifest) => self.authenticate_manifest(name, manifest)?,
-            None => {
-                self.0.metrics.manifest_cache_hits.inc();
-                cached.ok_or_else(|| ClientError::CatalogUnavailable {
-                    reason: "a lookup without cached_version returned no manifest".into(),
-                })?
-            }
-        };
-        permit.release_waiters();
+        let (response, manifest) = self.lookup_manifest(name, cached).await?;
         let context = (self.0.hospital, name, manifest.info.version);
         let tags = response
             .sealed_tags
@@ -208,6 +185,51 @@ impl Client {
                 _ => DateStrength::Unique,
             },
         })
+    }
+
+    /// A lookup needs a permit to transfer a large manifest. The others of its key wait for that
+    /// transfer, and then confirm the cached version.
+    async fn lookup_manifest(
+        &self,
+        name: &ObjectName,
+        mut cached: Option<Arc<AuthenticManifest>>,
+    ) -> Result<(LookupResponse, Arc<AuthenticManifest>)> {
+        let (mut permit, mut wait_count) = (None::<LookupPermit>, 0);
+        loop {
+            cached = self.0.manifests.peek(name).or(cached);
+            let may_transfer = wait_count == MAX_TRANSFER_WAIT_COUNT
+                || permit.as_ref().is_some_and(LookupPermit::may_transfer);
+            let query = LookupObject {
+                name: name.clone(),
+                cached_version: cached.as_ref().map(|manifest| manifest.info.version),
+                max_segment_count: (!may_transfer).then_some(MAX_UNLIMITED_SEGMENT_COUNT),
+            };
+            let lookup = self.run_dated_query(query, |response| match &response.manifest {
+                Some(manifest) => Some(manifest.summary.get_date_unix_ms()),
+                None if response.is_manifest_too_large == Some(true) => None,
+                None => Some(cached.as_ref()?.info.modified_unix_ms),
+            });
+            let mut response = lookup.await?;
+            let manifest = match (response.manifest.take(), response.is_manifest_too_large) {
+                (Some(manifest), _) => self.authenticate_manifest(name, manifest)?,
+                (None, Some(true)) if !may_transfer => {
+                    permit = Some(self.0.lookup_limiter.acquire_permit(name).await);
+                    wait_count += 1;
+                    continue;
+                }
+                (None, is_too_large) => {
+                    self.0.metrics.manifest_cache_hits.inc();
+                    let cached = cached.filter(|_| is_too_large != Some(true));
+                    cached.ok_or_else(|| ClientError::CatalogUnavailable {
+                        reason: "a lookup returned no manifest of an uncached version".into(),
+                    })?
+                }
+            };
+            if let Some(permit) = permit {
+                permit.release_waiters();
+            }
+            return Ok((response, manifest));
+        }
     }
 
     fn authenticate_manifest(

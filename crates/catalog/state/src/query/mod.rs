@@ -124,11 +124,16 @@ impl View {
         record: ObjectRecord,
         query: &LookupObject,
     ) -> RequestResult<LookupResponse> {
-        let manifest = (query.cached_version != Some(record.summary.version))
+        let is_cached = query.cached_version == Some(record.summary.version);
+        let max_count = query.max_segment_count;
+        let is_too_large =
+            !is_cached && max_count.is_some_and(|count| record.segments.len() > count as usize);
+        let manifest = (!is_cached && !is_too_large)
             .then(|| self.tables.load_manifest(record.summary, &record.segments))
             .transpose()?;
         Ok(LookupResponse {
             manifest,
+            is_manifest_too_large: is_too_large.then_some(true),
             sealed_tags: record.sealed_tags,
             tags_revision: record.tags_start,
             is_date_weak: record.is_date_weak,

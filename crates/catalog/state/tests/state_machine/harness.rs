@@ -172,6 +172,7 @@ pub fn build_lookup(key: &str) -> LookupObject {
     LookupObject {
         name: build_name(key),
         cached_version: None,
+        max_segment_count: None,
     }
 }
 

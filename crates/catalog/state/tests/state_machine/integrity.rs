@@ -56,6 +56,7 @@ fn flipped_key_in_an_open_file_fails_the_lookup_and_every_later_request() {
     let query = Query::from(LookupObject {
         name: build_name(key),
         cached_version: None,
+        max_segment_count: None,
     });
     machine.run_query(CALLER, &query).unwrap().unwrap();
 
@@ -208,6 +209,7 @@ fn record_lookup(machine: &StateMachine, key: &str) -> RowRanges {
     let query = Query::from(LookupObject {
         name: build_name(key),
         cached_version: None,
+        max_segment_count: None,
     });
     RowRanges::record_reads(|| machine.run_query(CALLER, &query)).1
 }

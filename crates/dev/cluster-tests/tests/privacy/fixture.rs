@@ -285,6 +285,7 @@ pub fn build_lookup() -> LookupObject {
             key: "object0".to_owned(),
         },
         cached_version: None,
+        max_segment_count: None,
     }
 }
 
