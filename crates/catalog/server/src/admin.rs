@@ -75,6 +75,13 @@ impl CatalogAdmin {
         Ok(self.call_host::<CommandOutcome>(host, &request).await?.0?)
     }
 
+    /// Raises a catalog of an older release to the lowest feature level that this release serves,
+    /// which is irreversible. Does nothing at that level or above.
+    pub async fn raise_to_served_level(&self) -> Result<(), RequestError> {
+        let request = AdminRequest::RaiseToServedLevel;
+        self.call_any_host::<()>(request).await.map(drop)
+    }
+
     /// Returns the hosts other than `own_host` that answer and belong to a Raft group, and for each
     /// whether its catalog has started. The endpoint has the credentials of `own_host`.
     pub async fn probe_other_hosts(

@@ -239,6 +239,9 @@ pub enum AdminRequest {
     /// Reply: `CommandOutcome`.
     #[n(3)]
     ConfirmDisk,
+    /// Leader. Reply: `()`, once the feature level is at least `FeatureRange::SERVED.min`.
+    #[n(190)]
+    RaiseToServedLevel,
 }
 
 #[derive(Debug, Encode, Decode)]

@@ -8,7 +8,9 @@ use crate::integrity::{HashComparer, MapConfirmation};
 use crate::internal::{Addresses, Dialer, InternalRequest, PeerRequest};
 use crate::lease::{LeaseDeadline, may_serve};
 use crate::metrics::CatalogMetrics;
-use crate::service::{ClusterFeed, DiskSpace, Leadership, ProposalQueue, ReadQueue, ReplicaClocks};
+use crate::service::{
+    ClusterFeed, DiskSpace, Leadership, LevelGate, ProposalQueue, ReadQueue, ReplicaClocks,
+};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::{RestartState, groups::has_host_majority};
 use coravel_catalog_raft::storage::{DataDir, LogStore};
@@ -106,6 +108,7 @@ pub struct Replica {
     pub leadership: watch::Sender<Option<Arc<Leadership>>>,
     pub clocks: ReplicaClocks,
     pub lease: watch::Sender<LeaseDeadline>,
+    pub level_gate: LevelGate,
     pub proposals: ProposalQueue,
     pub reads: ReadQueue,
     /// Serializes membership changes.

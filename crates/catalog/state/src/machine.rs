@@ -110,7 +110,7 @@ impl View {
             bucket_counts: Arc::default(),
             epoch_record: tables.read_epoch_record()?.map(Arc::new),
         };
-        FeatureRange::SUPPORTED.check_level(state.map.membership.feature_level)?;
+        FeatureRange::READABLE.check_level(state.map.membership.feature_level)?;
         let (table, key) = STATE_HASH_ROW;
         Ok(Self {
             state_hash: tables.get_required(table, &Key::from_integer(key))?,

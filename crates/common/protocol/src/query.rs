@@ -6,7 +6,7 @@ use crate::ticket::TicketTime;
 use bytes::Bytes;
 use coravel_types::tagged::{self, DecodeError, Tagged};
 use coravel_types::{
-    CatalogIncarnation, CommitIndex, GroupId, Manifest, ManifestSummary, MapVersion,
+    CatalogIncarnation, CommitIndex, FeatureRange, GroupId, Manifest, ManifestSummary, MapVersion,
     SegmentDescriptor, SegmentId, SlotSet, UploadId, VersionId,
 };
 use minicbor::bytes::ByteVec;
@@ -100,8 +100,15 @@ define_queries! {
     } -> GroupChanges;
     /// Nodes, and gateways for their own hospital. One verdict per segment, in order.
     10: GetVerdicts { #[n(0)] segments: Vec<SegmentId> } -> Vec<Verdict>;
-    /// Every role. The feature level and the caller's own record.
-    20: GetProcess {} -> ProcessResponse;
+    /// Every role. The feature level and the caller's own record. Servers before release 0.7.0 send
+    /// no `feature_levels`.
+    20: GetProcess { #[n(0)] feature_levels: Option<FeatureRange> } -> ProcessResponse;
+}
+
+impl GetProcess {
+    pub const FROM_THIS_RELEASE: Self = Self {
+        feature_levels: Some(FeatureRange::SERVED),
+    };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]

@@ -191,7 +191,7 @@ impl MapWatcher {
 
     /// A process serves nothing without a current map, so it never acts at an unsupported level.
     fn check_level(&self, level: FeatureLevel) -> Result<(), UnsupportedLevel> {
-        let result = FeatureRange::SUPPORTED.check_level(level);
+        let result = FeatureRange::SERVED.check_level(level);
         result.map_err(|error| *self.level_error.get_or_init(|| error))
     }
 

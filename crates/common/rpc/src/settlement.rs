@@ -62,14 +62,14 @@ impl CatalogClient {
         if !self.get_acknowledgements().has_record() {
             return Ok(());
         }
-        let process = self.run_query(GetProcess {}).await?;
+        let process = self.run_query(GetProcess::FROM_THIS_RELEASE).await?;
         if !has_catalog_lease(process.feature_level) {
             return Ok(());
         }
         if process.record.is_none() {
             (self.run_command(Command::RegisterSoftware(Software::get_own()))).await?;
         }
-        let process = self.run_settled_query(GetProcess {}, Urgency::Immediate);
+        let process = self.run_settled_query(GetProcess::FROM_THIS_RELEASE, Urgency::Immediate);
         match process.await?.record {
             Some(_) => Ok(()),
             None => Err(build_unavailable("it has lost this gateway's registration")),

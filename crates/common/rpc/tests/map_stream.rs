@@ -34,10 +34,11 @@ impl MockCatalog {
         if let CatalogRequest::WatchCluster { .. } = stream.receive_message().await? {
             self.stream_count.fetch_add(1, Relaxed);
             stream.send_message(&CatalogReply::Ok(())).await?;
-            let map = Box::new(ClusterMap {
+            let mut map = Box::new(ClusterMap {
                 version: build_version(self.map_index.load(Relaxed)),
                 ..ClusterMap::default()
             });
+            map.membership.feature_level = coravel_types::FeatureRange::SERVED.min;
             sleep(self.transfer_time).await;
             stream.send_message(&ClusterUpdate::Map(map, None)).await?;
             stream.wait_until_closed().await;

@@ -5,7 +5,7 @@ use coravel_protocol::command::Command;
 use coravel_protocol::process::{MAX_PROBLEM_COUNT, MAX_PROBLEM_SIZE, ProcessHealth};
 use coravel_protocol::query::GetProcess;
 use coravel_rpc::{CatalogClient, CatalogError};
-use coravel_types::{FeatureLevel, Software, UnsupportedLevel};
+use coravel_types::{Software, UnsupportedLevel};
 use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::{Instant, sleep};
 
@@ -69,7 +69,10 @@ impl ProcessRecorder {
 
     async fn update_record(&mut self) -> Result<(), UpdateError> {
         let software = Software::get_own();
-        let response = self.catalog.run_query(GetProcess {}).await?;
+        let response = self
+            .catalog
+            .run_query(GetProcess::FROM_THIS_RELEASE)
+            .await?;
         (software.feature_levels).check_level(response.feature_level)?;
         let record = response.record;
         if record.as_ref().is_none_or(|it| it.software != software) {
@@ -79,9 +82,7 @@ impl ProcessRecorder {
         self.is_registered = true;
         self.readiness.set_problem(ProblemKind::Registration, None);
         let health = self.build_health();
-        if response.feature_level >= FeatureLevel::HEALTH_REPORTS
-            && record.is_none_or(|it| it.health.as_ref() != Some(&health))
-        {
+        if record.is_none_or(|it| it.health.as_ref() != Some(&health)) {
             let command = Command::ReportHealth(health);
             self.catalog.run_command(command).await?;
         }

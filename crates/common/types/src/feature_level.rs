@@ -51,10 +51,16 @@ pub struct FeatureRange {
 }
 
 impl FeatureRange {
-    /// The levels that this release supports.
-    pub const SUPPORTED: Self = Self {
+    /// The levels whose state files, logs, backups and archives this release opens and replays.
+    pub const READABLE: Self = Self {
         min: FeatureLevel::INITIAL,
         max: FeatureLevel::TICKETS_AND_LEASES,
+    };
+    /// The levels at which this release serves requests. Only code that reads stored data needs to
+    /// know a lower one.
+    pub const SERVED: Self = Self {
+        min: FeatureLevel::STRICT_RESTORE,
+        max: Self::READABLE.max,
     };
 
     pub fn contains_level(self, level: FeatureLevel) -> bool {
@@ -74,13 +80,29 @@ impl fmt::Display for FeatureRange {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "feature level {level} is required, and this process (release {RELEASE}) supports {range}: \
-     install a release that supports level {level}"
-)]
 pub struct UnsupportedLevel {
     pub level: FeatureLevel,
     pub range: FeatureRange,
+}
+
+impl fmt::Display for UnsupportedLevel {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { level, range } = *self;
+        if level > range.max {
+            return write!(
+                formatter,
+                "feature level {level} is required, and this process (release {RELEASE}) supports \
+                 {range}: install a release that supports level {level}"
+            );
+        }
+        write!(
+            formatter,
+            "a catalog replica of an older release serves feature level {level}, and this process \
+             (release {RELEASE}) supports {range}: either run release 0.6.0 everywhere and then \
+             its `coravel upgrade finalize`, or stop every process, start them with this release \
+             and run `coravel upgrade finalize`"
+        )
+    }
 }
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -98,7 +120,7 @@ impl Software {
     pub fn get_own() -> Self {
         Self {
             release: RELEASE.to_owned(),
-            feature_levels: FeatureRange::SUPPORTED,
+            feature_levels: FeatureRange::SERVED,
         }
     }
 

@@ -258,7 +258,7 @@ fn load_replica_config(path: &Path) -> Result<(CatalogHostId, ServiceConfig, Cat
     Ok((host, service, config))
 }
 
-fn create_admin(arguments: &AdminArguments) -> Result<CatalogAdmin> {
+pub(super) fn create_admin(arguments: &AdminArguments) -> Result<CatalogAdmin> {
     let config = AdminConfig::load(&arguments.config)?;
     let addresses = config.catalog_addresses.0.clone();
     let endpoint = Administrator::new(config)?

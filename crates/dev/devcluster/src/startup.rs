@@ -5,14 +5,16 @@ use crate::description::DESCRIPTION_FILE_NAME;
 use crate::process_config::{check_overrides, update_config};
 use crate::provisioning::{FIRST_HOSPITAL, SECOND_HOSPITAL};
 use crate::temporary::TemporaryDirectory;
-use crate::waiting::STARTUP_TIMEOUT;
+use crate::waiting::{POLL_INTERVAL, STARTUP_TIMEOUT};
 use crate::{ClusterDescription, ClusterOptions, DevCluster, DevClusterError, S3Access};
-use coravel_admin::{ConfigFile, Role};
+use coravel_admin::{AdminConfig, ConfigFile, Role};
 use coravel_admin::{check_party_name, choose_group_count, create_private_directory};
+use coravel_catalog::CatalogAdmin;
 use coravel_protocol::command::AdminCommand;
+use coravel_protocol::query::GetProcess;
 use coravel_runtime::Executors;
 use coravel_s3::{GatewayConfig, Grants};
-use coravel_types::{Identity, Slot};
+use coravel_types::{FeatureRange, Identity, Slot};
 use std::collections::BTreeSet;
 use std::num::NonZeroU16;
 use std::path::Path;
@@ -99,10 +101,31 @@ impl DevCluster {
     async fn start_catalog(&mut self) -> Result<(), DevClusterError> {
         let names = collect_names(self.description.list_processes(Role::Catalog));
         self.spawn_processes(&names)?;
-        let waiting = self.wait_for_status("the catalog", STARTUP_TIMEOUT, |_| true);
+        let waiting = async {
+            while self.raise_to_served_level().await.is_none() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            (self.wait_for_status("the catalog", STARTUP_TIMEOUT, |_| true)).await
+        };
         self.supervise_startup(&names, "the catalog", waiting)
             .await
             .map(drop)
+    }
+
+    /// Acts as the administrator of a directory that a release before 0.6.0 has written. Returns
+    /// `None` if the catalog is not available yet.
+    async fn raise_to_served_level(&self) -> Option<()> {
+        let catalog = self.administrator.get_catalog();
+        let response = catalog
+            .run_query(GetProcess::FROM_THIS_RELEASE)
+            .await
+            .ok()?;
+        if response.feature_level >= FeatureRange::SERVED.min {
+            return Some(());
+        }
+        let config = AdminConfig::load(&self.description.admin_config).ok()?;
+        let admin = CatalogAdmin::new(catalog.get_endpoint().clone(), config.catalog_addresses.0);
+        admin.raise_to_served_level().await.ok()
     }
 
     async fn start_operators(&mut self) -> Result<(), DevClusterError> {

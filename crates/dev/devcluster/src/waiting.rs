@@ -11,7 +11,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 pub(crate) const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const LOG_TAIL_LINE_COUNT: usize = 10;
 

@@ -174,6 +174,10 @@ async fn serve_admin_request(
             send_reply(stream, snapshot.get_position()).await?;
             send_export(stream, snapshot).await
         }
+        AdminRequest::RaiseToServedLevel => {
+            super::level_gate::confirm_raise(replica).await?;
+            send_reply(stream, ()).await
+        }
         AdminRequest::ConfirmDisk => send_reply(stream, confirm_disk(replica)).await,
     }
 }

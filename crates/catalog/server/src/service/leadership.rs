@@ -175,7 +175,7 @@ async fn prepare_leadership(
     if !replica.is_started() {
         let commands = vec![
             InternalCommand::StartIncarnation(CatalogIncarnation(rand::random_range(1..=u64::MAX))),
-            InternalCommand::RaiseFeatureLevel(FeatureRange::SUPPORTED.max),
+            InternalCommand::RaiseFeatureLevel(FeatureRange::SERVED.max),
             InternalCommand::SetCatalogAddresses(replica.configured_addresses.clone()),
         ];
         let clock = CatalogClock::resume_from(&replica.state);
@@ -193,6 +193,7 @@ async fn prepare_leadership(
     {
         return Err(build_unavailable("too few catalog hosts have joined").into());
     }
+    super::level_gate::wait_for_served_level(replica).await?;
     start_branch(
         replica,
         replica.clocks.resume_catalog_clock(&replica.state),

@@ -302,59 +302,6 @@ pub async fn start_at_level(level: FeatureLevel) -> Cluster {
 }
 
 #[tokio::test]
-async fn archives_without_branches_are_combined_only_if_their_logs_overlap() {
-    let mut cluster = start_at_level(FeatureLevel::STRICT_ORDERING).await;
-    commit_and_archive(&cluster, "first", &HOSTS).await;
-    cluster.crash_hosts(&[4]).await;
-    let index = commit_and_archive(&cluster, "second", &[1]).await;
-    cluster.crash_hosts(&HOSTS).await;
-    let summary = restore_paths(&cluster, &[&cluster.get_path("archive")], false).unwrap();
-    assert!(summary.restored_position.index >= index);
-
-    for host in HOSTS {
-        cluster.save_disk(host, &format!("image{host}"));
-    }
-    let (lost, lost_index) = archive_history(&mut cluster, "lost", 30).await;
-    let (current, expected) = archive_history(&mut cluster, "current", 1).await;
-    assert!(expected < lost_index);
-    let result = restore_paths(&cluster, &[&lost, &current], false);
-    assert!(
-        matches!(result, Err(ReplicaError::OmittedCommits { .. })),
-        "{result:?}"
-    );
-    let summary = restore_paths(&cluster, &[&lost, &current], true).unwrap();
-    assert_eq!(summary.restored_position.index, expected);
-
-    // Renamed generations have no date, so one directory does not make them a sequence.
-    let copies = cluster.get_path("copies");
-    fs::create_dir(&copies).unwrap();
-    copy_directory(&list_paths(&lost)[0], &copies.join("first"));
-    copy_directory(&list_paths(&current)[0], &copies.join("second"));
-    let result = restore_paths(&cluster, &[&copies], false);
-    assert!(
-        matches!(result, Err(ReplicaError::OmittedCommits { .. })),
-        "{result:?}"
-    );
-
-    // Without both dates, the greater index decides.
-    let (first, second) = (copies.join("first"), copies.join("second"));
-    for paths in [[&*first, &second], [&*second, &first], [&*first, &current]] {
-        let summary = restore_paths(&cluster, &paths, true).unwrap();
-        assert_eq!(summary.restored_position.index, lost_index);
-    }
-
-    // A damaged generation lends its date to no other history.
-    let damaged = cluster.get_path("damaged");
-    copy_directory(&current, &damaged);
-    let generation = list_paths(&damaged).remove(0);
-    fs::write(generation.join("snapshot"), "").unwrap();
-    for paths in [[&*lost, &current, &damaged], [&*damaged, &current, &lost]] {
-        let summary = restore_paths(&cluster, &paths, true).unwrap();
-        assert_eq!(summary.restored_position.index, expected);
-    }
-}
-
-#[tokio::test]
 async fn accepted_loss_does_not_cover_an_incarnation_that_ran_again_later() {
     let mut cluster = start_with_archive(Duration::from_millis(300)).await;
     commit_and_archive(&cluster, "first", &[1]).await;

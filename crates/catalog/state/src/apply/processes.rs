@@ -19,7 +19,7 @@ const MAX_PROCESSES_PER_PARTY: usize = 4096;
 impl Batch<'_> {
     /// A replica that does not support `level` stops, because the others may apply the command.
     pub(super) fn require_feature_level(&self, level: FeatureLevel) -> RequestResult<()> {
-        let range = FeatureRange::SUPPORTED;
+        let range = FeatureRange::READABLE;
         if level > range.max {
             range.check_level(level).map_err(StateError::from)?;
         }
@@ -103,7 +103,7 @@ impl Batch<'_> {
 
     pub(super) fn raise_feature_level(&mut self, level: FeatureLevel) -> RequestResult<()> {
         let level = level.max(self.state.map.membership.feature_level);
-        (FeatureRange::SUPPORTED.check_level(level)).map_err(StateError::from)?;
+        (FeatureRange::READABLE.check_level(level)).map_err(StateError::from)?;
         if level >= FeatureLevel::TICKETS_AND_LEASES {
             let now = TicketTime::from_unix_ms(self.unix_ms);
             self.state.header.first_ticket.get_or_insert(now);

@@ -100,7 +100,7 @@ impl Monitor {
             }
         }
         let host_count = view.state.map.membership.catalog_addresses.len();
-        Ok(FeatureRange::SUPPORTED.contains_level(level)
+        Ok(FeatureRange::SERVED.contains_level(level)
             && host_count - replica_count <= host_count.saturating_sub(1) / 2)
     }
 

@@ -135,7 +135,7 @@ impl StateMachine {
         }
         let names = Vec::from_iter(gateways.iter().map(Identity::to_string));
         Ok(Err(Refusal::OutdatedProcesses {
-            level: FeatureRange::SUPPORTED.max,
+            level: FeatureRange::SERVED.max,
             processes: vec![format!("an unknown release: {}", names.join(", "))],
         }))
     }

@@ -135,7 +135,7 @@ fn lost_level_waits_for_a_majority_of_replicas_and_for_no_process_that_is_down()
 #[test]
 fn replica_stops_before_a_level_that_it_does_not_support() {
     let harness = Harness::with_size(1, 6);
-    let level = FeatureRange::SUPPORTED.max.0 + 1;
+    let level = FeatureRange::SERVED.max.0 + 1;
     register_nodes(&harness, level);
     let position = harness.machine.get_position();
     let command = LogCommand::Client {

@@ -217,7 +217,7 @@ async fn request_of_a_later_release_gets_an_error_reply() -> Result<()> {
             _ => (stream.receive_message::<CatalogReply<()>>().await?).map_err(|it| it.to_string()),
         };
         let message = message.unwrap_err();
-        let expected = ["feature levels 1 to 7", "does not know the request", "999"];
+        let expected = ["feature levels 6 to 7", "does not know the request", "999"];
         assert!(expected.iter().all(|it| message.contains(it)), "{message}");
     }
     cluster.finish()

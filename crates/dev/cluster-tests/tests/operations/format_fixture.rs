@@ -93,6 +93,9 @@ async fn start_fixture_cluster(fixture: &Path, index: &FixtureIndex) -> Result<T
     }
     fs::copy(fixture.join(KEYRING), directory.join(KEYRING))?;
     *cluster = DevCluster::open(&directory)?;
+    cluster.start_processes(&names)?;
+    let text = run_words(&cluster, "upgrade finalize").await?;
+    ensure!(text.contains("from 1 to 6"), "{text}");
     // A ready node has registered its new address.
     cluster.start_and_wait(&names).await?;
     cluster.start_and_wait(&["gateway0"]).await?;

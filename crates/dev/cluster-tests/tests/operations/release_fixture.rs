@@ -1,26 +1,34 @@
-//! Upgrades a whole `dev up` directory that release 0.1.0 left after a crash.
+//! Upgrades the whole `dev up` directory that each earlier release left after a crash.
 //!
-//! `fixtures/write_dev_cluster_fixture.py` shows its history. The replicas have different
+//! `fixtures/write_dev_cluster_fixture.py` shows their history. The replicas have different
 //! checkpoints and logs, placement changes follow the checkpoints, and the last entry is uncommitted.
 
 use crate::format_fixture::{compute_digest, run_tar};
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
-use coravel_cluster_tests::{BUCKET, TestCluster, TestOptions, generate_content};
+use coravel_cluster_tests::{
+    BUCKET, Release, TestCluster, TestOptions, generate_content, retry_until_ok, wait_until,
+};
 use coravel_devcluster::{ClusterOptions, DevCluster, Role};
 use coravel_s3_client::{S3Client, S3Config};
-use coravel_types::{GatewayId, Identity, NodeState};
+use coravel_types::{FeatureLevel, FeatureRange, GatewayId, Identity, NodeState};
 use serde::Deserialize;
 use serde_json::Value;
 use std::collections::BTreeMap;
 use std::fs;
+use std::process::Stdio;
+use tokio::process::Command;
 
-const ARCHIVE: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/fixtures/dev-cluster-0.1.0.tar.gz"
-);
-const ORIGINAL_DIRECTORY: &str = "/tmp/coravel-fixture";
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures");
+const FINALIZE: &str = "upgrade finalize";
 const MIN_PART_SIZE: usize = 5 << 20;
+
+#[derive(Clone, Copy)]
+struct Fixture {
+    /// The end of the archive's file name.
+    name: &'static str,
+    level: FeatureLevel,
+}
 
 /// The MD5 of each object's body, by key.
 type Digests = BTreeMap<String, String>;
@@ -30,6 +38,11 @@ struct FixtureIndex {
     read_only_key: AccessKey,
     before_backup: Digests,
     after_backup: Digests,
+    /// Acknowledged just before the crash, so an archive may lack them.
+    #[serde(default)]
+    under_load: Digests,
+    #[serde(default)]
+    unacknowledged: Digests,
     upload_id: String,
     last_part_etag: String,
 }
@@ -40,17 +53,12 @@ struct AccessKey {
     secret_key: String,
 }
 
-impl FixtureIndex {
-    fn list_digests(&self) -> Digests {
-        let mut digests = self.before_backup.clone();
-        digests.extend(self.after_backup.clone());
-        digests
-    }
-}
-
 /// Returns a stopped cluster that differs from the fixture only in its directory and ports. They
 /// are those of a new cluster of the same size.
-async fn extract_cluster() -> Result<(TestCluster, FixtureIndex, ClusterOptions)> {
+async fn extract_cluster(
+    fixture: Fixture,
+    release: Release,
+) -> Result<(TestCluster, FixtureIndex)> {
     let mut cluster = TestCluster::start(&TestOptions::default()).await?;
     for operator in ["op0", "op1"] {
         cluster.add_node(operator).await?;
@@ -72,14 +80,18 @@ async fn extract_cluster() -> Result<(TestCluster, FixtureIndex, ClusterOptions)
         let path = entry?.path();
         fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path))?;
     }
+    let archive = format!("{FIXTURE_DIRECTORY}/dev-cluster-{}", fixture.name);
     run_tar(
         &directory,
-        &["--extract", "--no-same-owner", "--file", ARCHIVE],
+        &["--extract", "--no-same-owner", "--file", &archive],
     )?;
 
     let original = read_description()?;
     let mut replacements = vec![(
-        ORIGINAL_DIRECTORY.to_owned(),
+        original["settings"]["directory"]
+            .as_str()
+            .context("no directory")?
+            .to_owned(),
         directory.display().to_string(),
     )];
     for (old, new) in original["processes"]
@@ -117,18 +129,64 @@ async fn extract_cluster() -> Result<(TestCluster, FixtureIndex, ClusterOptions)
 
     *cluster = DevCluster::open(&directory)?;
     cluster.s3 = cluster.create_s3_clients(BUCKET)?;
+    let names = list_process_names(&cluster);
+    cluster.set_binary(&names, &release.find_binary()?)?;
     let index = serde_json::from_slice(&fs::read(directory.join("index.json"))?)?;
-    Ok((
-        cluster,
-        index,
-        ClusterOptions::new(&processes[0].command[0]),
-    ))
+    Ok((cluster, index))
 }
 
-/// Does what `coravel dev up` does.
-async fn start_cluster(cluster: &mut TestCluster, options: &ClusterOptions) -> Result<()> {
-    **cluster = DevCluster::start(cluster.get_directory(), options).await?;
-    cluster.wait_for_catalog_voters().await.map(drop)
+/// Starts every process, and takes the administrator's step if the catalog is below level 6.
+async fn start_and_raise_level(cluster: &mut TestCluster, level: FeatureLevel) -> Result<()> {
+    let names = list_process_names(cluster);
+    cluster.start_processes(&names)?;
+    if level < FeatureRange::SERVED.min {
+        for name in ["catalog0", "op2-node0", "gateway0"] {
+            wait_for_raise_advice(cluster, name, level).await?;
+        }
+        let text = run_words(cluster, FINALIZE).await?;
+        ensure!(text.contains(&format!("from {level} to 6")), "{text}");
+    }
+    cluster.wait_until_ready(&names).await?;
+    cluster.wait_for_catalog_voters().await?;
+    cluster
+        .wait_for("writable", |status| status.writable)
+        .await
+        .map(drop)
+}
+
+async fn wait_for_raise_advice(
+    cluster: &TestCluster,
+    name: &str,
+    level: FeatureLevel,
+) -> Result<()> {
+    let expected = [
+        &format!("at feature level {level},"),
+        "`coravel upgrade finalize`",
+    ];
+    retry_until_ok("the advice to raise the level", async || {
+        let text = cluster.request_monitoring(name, "/health/ready").await?;
+        ensure!(
+            text.contains(" 503 ") && expected.iter().all(|part| text.contains(part)),
+            "{name}: {text}"
+        );
+        Ok(())
+    })
+    .await
+}
+
+/// Returns those of `candidates` that exist.
+async fn filter_existing(s3: &S3Client, candidates: &Digests) -> Result<Digests> {
+    let mut digests = Digests::new();
+    for (key, digest) in candidates {
+        match s3.head_object(key).await {
+            Err(error) if error.get_status() == Some(404) => {}
+            result => {
+                result.context(key.clone())?;
+                digests.insert(key.clone(), digest.clone());
+            }
+        }
+    }
+    Ok(digests)
 }
 
 async fn check_digests(s3: &S3Client, digests: &Digests) -> Result<()> {
@@ -159,12 +217,16 @@ async fn complete_upload(s3: &S3Client, index: &FixtureIndex) -> Result<(String,
     ))
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn upgraded_cluster_survives_the_loss_of_an_operator() -> Result<()> {
-    let (mut cluster, index, options) = extract_cluster().await?;
-    start_cluster(&mut cluster, &options).await?;
-    let mut digests = index.list_digests();
+async fn check_upgrade_and_rebuild(fixture: Fixture) -> Result<()> {
+    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    start_and_raise_level(&mut cluster, fixture.level).await?;
+    let mut digests = filter_existing(&cluster.s3[0], &index.unacknowledged).await?;
+    for acknowledged in [&index.before_backup, &index.after_backup, &index.under_load] {
+        digests.extend(acknowledged.clone());
+    }
     check_digests(&cluster.s3[0], &digests).await?;
+    let text = run_words(&cluster, FINALIZE).await?;
+    ensure!(text.contains("from 6 to 7"), "{text}");
 
     let map = cluster.get_administrator().open_view().await?.get_map();
     let get_identity = |name| anyhow::Ok(cluster.get_process(name)?.identity);
@@ -209,15 +271,19 @@ async fn upgraded_cluster_survives_the_loss_of_an_operator() -> Result<()> {
     cluster.finish()
 }
 
-/// Replaces the catalog with one restored from `source`, and reads `select_digests` of the index.
-async fn check_restore(source: &str, select_digests: fn(&FixtureIndex) -> Digests) -> Result<()> {
-    let (mut cluster, index, options) = extract_cluster().await?;
+async fn restore_catalog(cluster: &TestCluster, source: &str) -> Result<()> {
     cluster.wipe_processes(&cluster.list_names(Role::Catalog))?;
     let command = format!("catalog restore --from DIR/{source} --config DIR/catalog0/config.toml");
-    run_words(&cluster, &command).await?;
-    start_cluster(&mut cluster, &options).await?;
-    let mut digests = select_digests(&index);
-    digests.extend([complete_upload(&cluster.s3[0], &index).await?]);
+    run_words(cluster, &command).await.map(drop)
+}
+
+/// Checks that the cluster has exactly the objects of `digests`, and the open upload.
+async fn finish_with_digests(
+    cluster: TestCluster,
+    index: &FixtureIndex,
+    mut digests: Digests,
+) -> Result<()> {
+    digests.extend([complete_upload(&cluster.s3[0], index).await?]);
     check_digests(&cluster.s3[0], &digests).await?;
     let status = cluster.wait_until_repaired().await?;
     assert_eq!(status.object_count, digests.len() as u64);
@@ -225,12 +291,117 @@ async fn check_restore(source: &str, select_digests: fn(&FixtureIndex) -> Digest
     cluster.finish()
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn old_archive_is_restored() -> Result<()> {
-    check_restore("archive/host-0", FixtureIndex::list_digests).await
+/// Starts the cluster as `coravel dev up` does, which raises the level itself.
+async fn check_archive_restore(fixture: Fixture) -> Result<()> {
+    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    restore_catalog(&cluster, "archive/host-0").await?;
+    let options = ClusterOptions::new(Release::Current.find_binary()?);
+    *cluster = DevCluster::start(cluster.get_directory(), &options).await?;
+    cluster.wait_for_catalog_voters().await?;
+    let mut digests = index.before_backup.clone();
+    digests.extend(index.after_backup.clone());
+    for candidates in [&index.under_load, &index.unacknowledged] {
+        digests.extend(filter_existing(&cluster.s3[0], candidates).await?);
+    }
+    finish_with_digests(cluster, &index, digests).await
+}
+
+async fn check_backup_restore(fixture: Fixture) -> Result<()> {
+    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    restore_catalog(&cluster, "backup").await?;
+    start_and_raise_level(&mut cluster, fixture.level).await?;
+    finish_with_digests(cluster, &index, index.before_backup.clone()).await
+}
+
+macro_rules! define_fixture_tests {
+    ($($module:ident: $name:literal, $level:literal;)*) => {$(
+        mod $module {
+            use super::*;
+
+            pub const FIXTURE: Fixture = Fixture { name: $name, level: FeatureLevel($level) };
+
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn upgraded_cluster_survives_the_loss_of_an_operator() -> Result<()> {
+                check_upgrade_and_rebuild(FIXTURE).await
+            }
+
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn archive_is_restored() -> Result<()> {
+                check_archive_restore(FIXTURE).await
+            }
+
+            #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+            async fn backup_file_is_restored() -> Result<()> {
+                check_backup_restore(FIXTURE).await
+            }
+        }
+    )*};
+}
+
+define_fixture_tests! {
+    release_0_1: "0.1.0.tar.gz", 1;
+    release_0_2: "0.2.0.tar.xz", 2;
+    release_0_3: "0.3.0.tar.xz", 3;
+    release_0_4: "0.4.0.tar.xz", 4;
+    release_0_5: "0.5.0.tar.xz", 5;
+    release_0_6_unfinalized: "0.6.0-unfinalized.tar.xz", 5;
+    release_0_6: "0.6.0.tar.xz", 6;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn old_backup_file_is_restored() -> Result<()> {
-    check_restore("backup", |index| index.before_backup.clone()).await
+async fn running_process_of_an_older_release_blocks_the_raise() -> Result<()> {
+    let fixture = release_0_6_unfinalized::FIXTURE;
+    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    let old_name = "op2-node0";
+    cluster.set_binary(&[old_name], &Release::Previous.find_binary()?)?;
+    let names = list_process_names(&cluster);
+    cluster.start_processes(&names)?;
+    wait_for_raise_advice(&cluster, old_name, fixture.level).await?;
+    let error = run_words(&cluster, FINALIZE).await.unwrap_err().to_string();
+    for process in &cluster.get_description().processes {
+        let advice = format!("stop or upgrade them: {}", process.identity);
+        assert_eq!(error.contains(&advice), process.name == old_name, "{error}");
+    }
+
+    cluster.stop_processes(&[old_name])?;
+    cluster.set_binary(&[old_name], &Release::Current.find_binary()?)?;
+    start_and_raise_level(&mut cluster, fixture.level).await?;
+    check_digests(&cluster.s3[0], &index.after_backup).await?;
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rolling_upgrade_waits_for_the_finalization_of_the_previous_release() -> Result<()> {
+    let fixture = release_0_6_unfinalized::FIXTURE;
+    let (mut cluster, index) = extract_cluster(fixture, Release::Previous).await?;
+    let all_names = list_process_names(&cluster);
+    cluster.start_and_wait(&all_names).await?;
+    let names = ["catalog1", "op2-node0", "gateway0"];
+    cluster.stop_processes(&names)?;
+    cluster.set_binary(&names, &Release::Current.find_binary()?)?;
+    cluster.start_processes(&names)?;
+    wait_until("the exits", async || Ok(!cluster.is_any_running(&names)?)).await?;
+    for name in names {
+        let log = cluster.read_log(name)?;
+        let expected = ["serves feature level 5", "`coravel upgrade finalize`"];
+        ensure!(
+            expected.iter().all(|part| log.contains(part)),
+            "{name}: {log}"
+        );
+    }
+
+    cluster.install_release(&names, Release::Previous).await?;
+    let status = Command::new(Release::Previous.find_binary()?)
+        .args(["upgrade", "finalize", "--config"])
+        .arg(&cluster.get_description().admin_config)
+        .stdout(Stdio::null())
+        .status()
+        .await?;
+    ensure!(
+        status.success(),
+        "the previous release did not finalize: {status}"
+    );
+    cluster.install_release(&names, Release::Current).await?;
+    check_digests(&cluster.s3[0], &index.after_backup).await?;
+    cluster.finish()
 }

@@ -58,7 +58,7 @@ pub async fn exchange_heads(
     store: HeadStore,
     readiness: Readiness,
 ) -> Infallible {
-    if !has_catalog_lease(FeatureRange::SUPPORTED.max) {
+    if !has_catalog_lease(FeatureRange::SERVED.max) {
         return std::future::pending().await;
     }
     let mut exchange = HeadExchange {

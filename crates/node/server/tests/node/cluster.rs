@@ -22,6 +22,7 @@ use tokio::time::{Instant, sleep};
 
 pub const SLOT: Slot = Slot::ALL[1];
 pub const GROUP: GroupId = GroupId(0);
+const WITNESS_INDEX: u32 = 99;
 pub const HOSPITAL: HospitalId = HospitalId(3);
 pub const GATEWAY: Identity = Identity::Gateway(GatewayId {
     hospital: HOSPITAL,
@@ -104,7 +105,41 @@ pub struct Cluster {
 
 impl Cluster {
     /// Node 0 of each operator owns the only group.
+    /// A node deletes only once three other operators deny a restore, so mocks of their nodes do.
     pub fn start() -> Self {
+        let cluster = Self::start_without_witnesses();
+        for operator in 2..5 {
+            cluster.start_witness(get_node_id(operator, WITNESS_INDEX));
+        }
+        cluster
+    }
+
+    fn start_witness(&self, id: NodeId) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = self.create_endpoint(Identity::Node(id));
+        let record = NodeRecord {
+            registration: NodeRegistration {
+                address: listener.local_addr().unwrap().to_string(),
+                host: id.to_string(),
+                capacity_bytes: 0,
+                disk_incarnation: DiskIncarnation(1),
+                certificate_chain: endpoint.get_credentials().get_chain(),
+                unassigned_groups: Default::default(),
+                mount_point: None,
+            },
+            state: NodeState::In,
+            approved_bytes: None,
+        };
+        (self.catalog).update_state(|state| state.map.nodes.insert(id, record.into()));
+        let handle_stream = async |mut stream: Stream| {
+            if let Ok(NodeRequest::IsSuperseded(_)) = stream.receive_message().await {
+                drop(stream.send_message(&NodeReply::Ok(false)).await);
+            }
+        };
+        tokio::spawn(async move { endpoint.serve_streams(listener, handle_stream).await });
+    }
+
+    pub fn start_without_witnesses() -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let cluster = Self {
             catalog: MockCatalog::default(),
@@ -114,6 +149,7 @@ impl Cluster {
         };
         cluster.catalog.update_state(|state| {
             state.map.version.incarnation = CatalogIncarnation(1);
+            state.map.membership.feature_level = FeatureLevel::STRICT_RESTORE;
             let epoch = state.advance_map_version();
             let owners = Slot::ALL.map(|slot| get_node_id(slot.to_index() as u32, 0));
             state
@@ -121,6 +157,7 @@ impl Cluster {
                 .groups
                 .push(owners.map(|owner| Assignment { owner, epoch }));
             for (owner, slot) in owners.into_iter().zip(Slot::ALL) {
+                state.map.membership.slot_operators[slot.to_index()] = Some(owner.operator);
                 let grant = Some(cluster.pki.sign_slot_grant(owner.operator, slot));
                 let record = OperatorRecord {
                     name: slot.to_string(),

@@ -358,7 +358,6 @@ async fn catalog_that_lost_commits_deletes_nothing_in_that_incarnation() {
 async fn rollback_is_detected_after_new_commits_have_reused_its_indexes() {
     let cluster = Cluster::start();
     cluster.catalog.update_state(|state| {
-        state.map.membership.feature_level = coravel_types::FeatureLevel::STRICT_ORDERING;
         state.start_term();
     });
     let mut node = cluster.start_node(0, |_| {}).await;
@@ -393,20 +392,9 @@ async fn deferred_deletion_survives_a_restart() {
     check_deferred_deletion(true).await;
 }
 
-fn start_cluster_with_six_operators() -> Cluster {
-    let cluster = Cluster::start();
-    cluster.catalog.update_state(|state| {
-        let membership = &mut state.map.membership;
-        membership.feature_level = coravel_types::FeatureLevel::STRICT_RECOVERY;
-        membership.slot_operators =
-            std::array::from_fn(|index| Some(coravel_types::OperatorId(index as u32)));
-    });
-    cluster
-}
-
 #[tokio::test]
 async fn dead_projection_stays_while_one_operator_reports_a_restore() {
-    let cluster = start_cluster_with_six_operators();
+    let cluster = Cluster::start_without_witnesses();
     let node = cluster.start_node(0, |_| {}).await;
     let projection = node.store_segment(1).await;
     let mut peers = Vec::new();
@@ -428,7 +416,7 @@ async fn dead_projection_stays_while_one_operator_reports_a_restore() {
 }
 
 async fn check_deferred_deletion(is_restarted: bool) {
-    let cluster = start_cluster_with_six_operators();
+    let cluster = Cluster::start_without_witnesses();
     let mut node = cluster.start_node(0, |_| {}).await;
     let projection = node.store_segment(1).await;
     let start_peer = |operator| cluster.start_node_with_id(get_node_id(operator, 0), |_| {});

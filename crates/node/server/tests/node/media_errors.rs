@@ -5,7 +5,7 @@ use coravel_disk::{SimulatedDisk, SimulatedDiskConfig};
 use coravel_protocol::gaps::CopyState;
 use coravel_protocol::query::{IndexEntry, LiveSegment, Verdict};
 use coravel_protocol::status::NodeReport;
-use coravel_types::{CommitIndex, FeatureLevel, GroupId, WorkClass};
+use coravel_types::{CommitIndex, GroupId, WorkClass};
 use std::time::Duration;
 use tokio::time::sleep;
 
@@ -27,9 +27,6 @@ async fn find_extent_path(disk: &SimulatedDisk) -> String {
 #[tokio::test]
 async fn projection_is_restored_from_two_sources_with_different_unreadable_sectors() {
     let cluster = Cluster::start();
-    cluster
-        .catalog
-        .update_state(|state| state.map.membership.feature_level = FeatureLevel::BATCHED_REPAIR);
     let projection = Projection::generate(1, SLOT);
     let mut sources: Vec<Node> = Vec::new();
     for (index, offset) in [(0, 100_000), (1, 300_000)] {

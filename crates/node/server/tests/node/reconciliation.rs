@@ -5,7 +5,7 @@ use coravel_node::NodeConfig;
 use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest, ScrubSummary};
 use coravel_protocol::query::Verdict;
 use coravel_protocol::status::NodeReport;
-use coravel_types::{DiskHealth, FeatureLevel, Identity};
+use coravel_types::{DiskHealth, Identity};
 use std::fs;
 use std::time::Duration;
 
@@ -357,9 +357,6 @@ async fn requested_scrub_of_a_failed_disk_ends_without_a_summary() {
 #[tokio::test]
 async fn node_without_its_checkpoint_deletes_a_released_group() {
     let cluster = Cluster::start();
-    cluster
-        .catalog
-        .update_state(|state| state.map.membership.feature_level = FeatureLevel::STRICT_ORDERING);
     let (mut previous, _owner, projections) = start_moved_group(&cluster, |_| {}).await;
     previous.stop_process().await;
     fs::remove_file(previous.config.data_dir.join("checkpoint")).unwrap();
@@ -372,9 +369,6 @@ async fn node_without_its_checkpoint_deletes_a_released_group() {
 #[tokio::test]
 async fn node_without_its_checkpoint_deletes_a_group_that_a_restored_catalog_released() {
     let cluster = Cluster::start();
-    cluster
-        .catalog
-        .update_state(|state| state.map.membership.feature_level = FeatureLevel::STRICT_ORDERING);
     let mut previous = cluster.start_node(0, |_| {}).await;
     cluster
         .catalog
@@ -397,8 +391,6 @@ async fn node_without_its_checkpoint_deletes_a_group_that_a_restored_catalog_rel
 #[tokio::test]
 async fn node_exits_if_nothing_is_mounted_at_its_registered_mount_point() {
     let cluster = Cluster::start();
-    (cluster.catalog)
-        .update_state(|state| state.map.membership.feature_level = FeatureLevel::STRICT_RECOVERY);
     let directory = tempfile::tempdir_in("/dev/shm").unwrap();
     let data_dir = directory.path().join("data");
     let mut node = cluster

@@ -77,7 +77,6 @@ async fn registration_lists_a_group_from_before_a_restore_until_it_is_assigned()
     node.stop_process().await;
     cluster.catalog.update_state(|state| {
         state.map.version.incarnation = CatalogIncarnation(2);
-        state.map.membership.feature_level = coravel_types::FeatureLevel::STRICT_RECOVERY;
     });
     cluster.assign_group(get_node_id(1, 1), &[]);
     node.start_process();
@@ -102,7 +101,6 @@ async fn registration_counts_no_deleted_segment() {
     node.stop_process().await;
     cluster.catalog.update_state(|state| {
         state.map.version.incarnation = CatalogIncarnation(2);
-        state.map.membership.feature_level = coravel_types::FeatureLevel::STRICT_RECOVERY;
         state.verdicts.insert(segment, Verdict::Retained);
     });
     cluster.assign_group(get_node_id(1, 1), &[]);
