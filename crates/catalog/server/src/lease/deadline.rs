@@ -8,9 +8,9 @@ pub struct LeaseDeadline {
     /// The restart rule's epoch in which the lease was granted. It is void in any other.
     restart_epoch: u32,
     deadline: Option<Instant>,
-    /// The revision of the epoch record under which the leader found a lost head. The replica
-    /// refuses requests until that record is replaced. A catalog without a record has revision 0.
-    lost_revision: Option<u64>,
+    /// The restart epoch and the revision of the epoch record under which the leader found a lost
+    /// head. The replica refuses requests until either changes. Without a record the revision is 0.
+    lost_revision: Option<(u32, u64)>,
 }
 
 /// A `LeaseDeadline` on its way to another replica.
@@ -21,7 +21,7 @@ pub struct LeaseTransfer {
     #[n(1)]
     remaining_ms: u64,
     #[n(2)]
-    lost_revision: Option<u64>,
+    lost_revision: Option<(u32, u64)>,
 }
 
 impl LeaseDeadline {
@@ -38,7 +38,7 @@ impl LeaseDeadline {
             return true;
         }
         let (revision, is_enforced) = get_record();
-        self.lost_revision < Some(revision) && (is_valid || !is_enforced)
+        self.lost_revision < Some((restart_epoch, revision)) && (is_valid || !is_enforced)
     }
 
     pub fn get_remaining_time(&self, now: Instant) -> Duration {
@@ -50,8 +50,8 @@ impl LeaseDeadline {
             (self.restart_epoch, self.deadline).max((restart_epoch, Some(deadline)));
     }
 
-    pub fn record_lost_head(&mut self, revision: u64) {
-        self.lost_revision = self.lost_revision.max(Some(revision));
+    pub fn record_lost_head(&mut self, restart_epoch: u32, revision: u64) {
+        self.lost_revision = self.lost_revision.max(Some((restart_epoch, revision)));
     }
 
     pub fn build_transfer(&self, now: Instant) -> LeaseTransfer {
@@ -64,9 +64,7 @@ impl LeaseDeadline {
 
     /// The remainder counts from `requested_at`, so a delayed reply does not prolong the lease.
     pub fn handle_transfer(&mut self, transfer: LeaseTransfer, requested_at: Instant) {
-        if let Some(revision) = transfer.lost_revision {
-            self.record_lost_head(revision);
-        }
+        self.lost_revision = self.lost_revision.max(transfer.lost_revision);
         if transfer.remaining_ms > 0 {
             let deadline = requested_at + Duration::from_millis(transfer.remaining_ms);
             self.extend_deadline(transfer.restart_epoch, deadline);

@@ -254,7 +254,9 @@ impl LeaseLeader<'_> {
         let (replica, lease) = (self.replica, &self.leadership.lease);
         if let Step::ReportLoss(head) = step {
             let revision = state.record.as_ref().map_or(0, |record| record.revision);
-            update_lease(replica, |lease| lease.record_lost_head(revision));
+            update_lease(replica, |lease| {
+                lease.record_lost_head(restart_epoch, revision)
+            });
             if lease.progress.borrow().step != *step {
                 tracing::error!(position = ?head.position, "the nodes store a head that the catalog lacks");
             }

@@ -7,6 +7,8 @@ mod deadline;
 mod holder;
 mod leader;
 mod lost_heads;
+#[cfg(test)]
+mod model;
 mod placement;
 mod signatures;
 mod streams;

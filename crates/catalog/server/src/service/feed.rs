@@ -1,6 +1,10 @@
 //! Pushes the cluster map and the leader's hints to watchers. Each update is encoded once.
 
-use super::{dispatch::send_reply, leadership::get_leadership, reads::prepare_read};
+use super::{
+    dispatch::send_reply,
+    leadership::get_leadership,
+    reads::{check_started, prepare_read, wait_for_commits},
+};
 use crate::error::RequestError;
 use crate::internal::PeerRequest;
 use crate::lease::may_serve;
@@ -13,7 +17,7 @@ use coravel_protocol::status::ClusterHints;
 use coravel_runtime::Priority;
 use coravel_transport::Stream;
 use coravel_types::tagged::encode_value;
-use coravel_types::{CatalogHostId, ClusterMap, MapVersion};
+use coravel_types::{CatalogHostId, ClusterMap, Identity, MapVersion};
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -159,13 +163,24 @@ pub async fn follow_map(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     }
 }
 
+/// Nodes and gateways leave their incarnation for that of the map, so it must have a lease. An
+/// administrator needs the map to recover a catalog without one.
+fn needs_lease(stream: &Stream) -> bool {
+    stream.get_peer() != Identity::Admin
+}
+
 /// The stream ends once the replica is not current, so that the watcher moves to another.
 pub async fn serve_watch(
     replica: &Replica,
     stream: &mut Stream,
     known_version: Option<MapVersion>,
 ) -> Result<(), RequestError> {
-    prepare_read(replica).await?;
+    if needs_lease(stream) {
+        prepare_read(replica).await?;
+    } else {
+        wait_for_commits(replica).await?;
+        check_started(replica)?;
+    }
     replica.map_confirmation.confirm_map(replica).await?;
     let min_version = replica.state.get_map().version;
     let mut maps = replica.feed.map.subscribe();
@@ -201,7 +216,7 @@ async fn push_updates(
             _ = hints.changed() => true,
             () = sleep(KEEPALIVE_INTERVAL) => true,
         };
-        if !*replica.is_current.borrow() || !may_serve(replica) {
+        if !*replica.is_current.borrow() || (needs_lease(stream) && !may_serve(replica)) {
             return Ok(());
         }
     }

@@ -148,6 +148,10 @@ pub async fn wait_for_commits(replica: &Replica) -> Result<(), CatalogFailure> {
 pub async fn prepare_read(replica: &Replica) -> Result<(), CatalogFailure> {
     wait_for_commits(replica).await?;
     wait_for_lease(replica).await?;
+    check_started(replica)
+}
+
+pub fn check_started(replica: &Replica) -> Result<(), CatalogFailure> {
     if replica.is_started() {
         return Ok(());
     }
