@@ -119,7 +119,7 @@ pub enum CatalogRequest {
     /// Any replica; needs no lease. Releases before 0.7.0 refuse it. Reply:
     /// `BTreeMap<CatalogHostId, String>`, the catalog addresses in the replica's cluster map.
     #[n(151)]
-    GetCatalogAddresses,
+    GetCatalogAddresses(#[n(0)] IncarnationFence),
 }
 
 impl CatalogRequest {
@@ -131,6 +131,7 @@ impl CatalogRequest {
             | Self::AcquireTicket(_, fence)
             | Self::Command(_, fence)
             | Self::SettledQuery { fence, .. }
+            | Self::GetCatalogAddresses(fence)
             | Self::GetCommitHistory(fence) => fence.as_ref(),
             _ => None,
         }

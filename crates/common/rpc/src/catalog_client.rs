@@ -523,11 +523,26 @@ impl CatalogClient {
         address: &str,
         fence: IncarnationFence,
     ) -> Result<(), AttemptError> {
+        if self.fetch_addresses(host, address).await?.is_ok() {
+            return Ok(());
+        }
+        // A replica of release 0.6.0 refuses that request, and one without a lease refuses this one.
         let mut stream = self.open_stream(host, address).await?;
         let request = CatalogRequest::Query(GetPosition {}.into(), fence);
         stream.send_message(&request).await?;
         let reply: CatalogReply<QueryOutcome> = stream.receive_message().await?;
         Ok(reply.map(drop)?)
+    }
+
+    async fn fetch_addresses(
+        &self,
+        host: CatalogHostId,
+        address: &str,
+    ) -> Result<CatalogReply<BTreeMap<CatalogHostId, String>>, TransportError> {
+        let mut stream = self.open_stream(host, address).await?;
+        let request = CatalogRequest::GetCatalogAddresses(self.get_fence());
+        stream.send_message(&request).await?;
+        stream.receive_message().await
     }
 
     /// Reads the catalog's hosts from the map of `host`. A client without a `ClusterView` has no
@@ -537,9 +552,7 @@ impl CatalogClient {
         host: CatalogHostId,
         address: &str,
     ) -> Result<(), AttemptError> {
-        let mut stream = self.open_stream(host, address).await?;
-        (stream.send_message(&CatalogRequest::GetCatalogAddresses)).await?;
-        if let CatalogReply::Ok(addresses) = stream.receive_message().await? {
+        if let Ok(addresses) = self.fetch_addresses(host, address).await? {
             self.router.lock().add_addresses(&addresses);
             return Ok(());
         }
