@@ -26,9 +26,13 @@ pub async fn send_reports(context: &NodeContext, readiness: Readiness) -> Infall
     let boot_id = rand::random();
     loop {
         wait_until_registered(context).await;
+        let mut maps = context.view.subscribe_map();
+        let incarnation = maps.borrow().version.incarnation;
         match context.view.get_catalog().open_report_stream().await {
             Ok(stream) => tokio::select! {
                 () = stream.wait_until_closed() => {}
+                // The leader of a superseded catalog accepts reports for as long as it runs.
+                _ = maps.wait_for(|map| map.version.incarnation != incarnation) => {}
                 () = report_on_stream(context, stream, boot_id, &readiness, &mut rate) => {}
             },
             Err(error) => {
