@@ -28,6 +28,7 @@ FIXED_CASES = {
     "foreign_first_archive_block",
     "full_catalog",
     "full_catalog_with_long_keys",
+    "gaps_during_upgrade",
     "handover_limit",
     "hedged_listings",
     "isolated_nodes_serve_revoked",

@@ -4,24 +4,21 @@ Two operators store wrong bytes with valid checksums and still run 0.6.0. A thir
 --control upgrades those two as well. Needs scripts/build-previous-release.
 """
 
-import os
 import sys
 from pathlib import Path
 
 from harness import log_message, run_case, wait_until
-from known_support import require_ready
+from known_support import PREVIOUS_BINARY, require_ready
 from restore_support import IS_CONTROL, RestoreCluster, check_precondition
 from wrong_bytes_support import list_unrecoverable_objects, provoke_repair_failures
 
-DEFAULT_OLD_BINARY = Path(__file__).resolve().parents[3] / "target/tools/release-0.6/coravel"
-OLD_BINARY = Path(os.environ.get("CORAVEL_0_6_BINARY", DEFAULT_OLD_BINARY))
 OLD_NODES = [] if IS_CONTROL else ["op1-node0", "op2-node0"]
 OBJECT_COUNT = 40
 
 
 def find_bug():
-    check_precondition(OLD_BINARY.exists(), f"{OLD_BINARY} does not exist")
-    new_binary, sys.argv[1] = str(Path(sys.argv[1]).resolve()), str(OLD_BINARY)
+    check_precondition(PREVIOUS_BINARY.exists(), f"{PREVIOUS_BINARY} does not exist")
+    new_binary, sys.argv[1] = str(Path(sys.argv[1]).resolve()), str(PREVIOUS_BINARY)
     with RestoreCluster("unverified-sources") as cluster:
         cluster.binary = new_binary
         for name, process in cluster.processes.items():

@@ -25,7 +25,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Between the pages that only extend the record, which leaves the catalog's time to repairs.
+/// While the window is full, a page that only extends the record waits this long after any listing.
+/// Its segments are listed twice, which would slow repairs that keep up with the listings.
 const LOOKAHEAD_DELAY: Duration = Duration::from_millis(50);
 /// Between passes over the deferred segments.
 const PASS_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(10));
@@ -148,9 +149,9 @@ async fn follow_index(context: &Arc<NodeContext>) -> Infallible {
         match scope {
             ListingScope::AllGroups => next_poll = Instant::now() + POLL_INTERVAL,
             ListingScope::FailedGaps => next_retry = Instant::now() + POLL_INTERVAL,
-            ListingScope::GroupsBehind => next_lookahead = Instant::now() + LOOKAHEAD_DELAY,
-            ListingScope::DueGaps => {}
+            ListingScope::GroupsBehind | ListingScope::DueGaps => {}
         }
+        next_lookahead = Instant::now() + LOOKAHEAD_DELAY;
     }
 }
 

@@ -241,6 +241,8 @@ impl<Handle> Planner<Handle> {
         segment: LiveSegment,
         start_repair: impl FnOnce(LiveSegment) -> Handle,
     ) {
+        // A catalog that has lost commits can commit the segment again at another index.
+        self.remove_pending(segment.descriptor.id);
         let repair = PendingRepair {
             position: IndexPosition::from_segment(&segment),
             is_parked: false,

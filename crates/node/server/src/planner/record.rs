@@ -222,14 +222,17 @@ impl GapRecord {
         span: &Range<IndexPosition>,
         live: &[(IndexPosition, u64)],
     ) {
-        let [first, end] =
-            [gap.start, gap.end].map(|bound| live.partition_point(|it| it.0 < bound));
-        let listed_bytes = live[first..end].iter().map(|&(_, bytes)| bytes).sum();
-        gap.size.count = gap.size.count.saturating_sub((end - first) as u64);
-        gap.size.bytes = gap.size.bytes.saturating_sub(listed_bytes);
+        // The one segment of a pending gap is at its start.
         let is_pending = matches!(gap.state.schedule, Schedule::Pending(_));
-        // The segment of a pending gap is at its start. If another gap has two remainders, the
-        // distribution of its segments is unknown, and each remainder counts all of them.
+        if !is_pending {
+            let [first, end] =
+                [gap.start, gap.end].map(|bound| live.partition_point(|it| it.0 < bound));
+            let listed_bytes = live[first..end].iter().map(|&(_, bytes)| bytes).sum();
+            gap.size.count = gap.size.count.saturating_sub((end - first) as u64);
+            gap.size.bytes = gap.size.bytes.saturating_sub(listed_bytes);
+        }
+        // If there are two remainders, the distribution of the segments is unknown, and each
+        // remainder counts all of them.
         if gap.start < span.start && gap.size.count > 0 {
             self.insert_gap(Gap {
                 end: span.start,

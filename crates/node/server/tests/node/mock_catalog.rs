@@ -29,6 +29,8 @@ pub struct CatalogState {
     pub wrong_verdict_segment: Option<SegmentId>,
     /// The next page that should have this segment omits it.
     pub omitted_segment: Option<SegmentId>,
+    /// A page that starts before a commit ends inside it, after its entry.
+    pub splits_commits: bool,
     pub reports: BTreeMap<NodeId, NodeReport>,
     pub gap_ranges: BTreeMap<(NodeId, GroupId), Vec<GapRange>>,
     start_counts: BTreeMap<NodeId, usize>,
@@ -113,8 +115,17 @@ impl CatalogState {
             IndexEntry::Dead(segment) => segment.group == group,
         };
         let mut entries: Vec<_> = later_entries.copied().filter(is_in_group).collect();
+        let mut partial = None;
+        if let Some(&IndexEntry::Live(first)) = entries.first().filter(|_| self.splits_commits) {
+            if cursor.partial.is_none() {
+                partial = Some((first.committed_at, first.descriptor.id));
+                entries.truncate(1);
+            } else {
+                entries.remove(0);
+            }
+        }
         self.listed_entry_count += entries.len();
-        let is_changed = !entries.is_empty();
+        let is_changed = !entries.is_empty() || cursor.partial.is_some();
         entries.retain(|entry| {
             let is_omitted = |id: &mut SegmentId| matches!(entry, IndexEntry::Live(live) if live.descriptor.id == *id);
             self.omitted_segment.take_if(is_omitted).is_none()
@@ -123,10 +134,11 @@ impl CatalogState {
             group,
             entries,
             next_cursor: IndexCursor {
-                complete_through: self.get_index(),
-                partial: None,
+                complete_through: partial
+                    .map_or(self.get_index(), |(index, _)| CommitIndex(index.0 - 1)),
+                partial,
             },
-            is_truncated: false,
+            is_truncated: partial.is_some(),
             live_count: 0,
             live_bytes: 0,
         })

@@ -51,7 +51,11 @@ fn create_incompleteness_check(
 async fn restart_lists_nothing_again_and_registers_only_a_new_disk() {
     let cluster = Cluster::start();
     let (previous, mut owner, projections) = start_moved_group(&cluster, |_| {}).await;
-    let has_listed = |it: &NodeReport| it.moving_groups.iter().any(|it| it.listed_through.0 > 0);
+    let has_listed = |it: &NodeReport| {
+        it.moving_groups
+            .iter()
+            .any(|it| it.listed_through >= it.epoch)
+    };
     previous.wait_for_report("its check", has_listed).await;
     let get_counts = || {
         let state = cluster.catalog.get_state();
@@ -68,6 +72,16 @@ async fn restart_lists_nothing_again_and_registers_only_a_new_disk() {
     owner.start_process();
     owner.wait_until_complete().await;
     assert_eq!(get_counts().1, counts.1 + 1);
+    for projection in &projections {
+        owner.assert_stored(projection).await;
+    }
+}
+
+#[tokio::test]
+async fn pages_that_end_inside_a_commit_are_continued() {
+    let cluster = Cluster::start();
+    (cluster.catalog).update_state(|state| state.splits_commits = true);
+    let (_previous, owner, projections) = start_moved_group(&cluster, |_| {}).await;
     for projection in &projections {
         owner.assert_stored(projection).await;
     }
