@@ -20,7 +20,7 @@ pub(super) fn merge_maps(
         "the nodes' placement map has {adopted_count} groups, and the restored catalog has \
          {current_count}: restore a backup of the catalog that placed those groups"
     );
-    (FeatureRange::SERVED.check_level(adopted.membership.feature_level))
+    (FeatureRange::READABLE.check_level(adopted.membership.feature_level))
         .map_err(|error| super::build_invalid(error.to_string()))?;
     let mut map = current.clone();
     merge_membership(&mut map.membership, &adopted.membership)?;

@@ -2,7 +2,7 @@
 
 use super::health::ClusterHealth;
 use super::membership::get_node_mut;
-use super::{Draft, may_lack_assignments, tracks_unassigned_groups};
+use super::{Draft, tracks_unassigned_groups};
 use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
 use crate::placement::{CopyLimits, NodeCopyLimit};
@@ -226,7 +226,7 @@ impl Draft<'_> {
         let usages = self.estimate_usages(operator, slot);
         let old_usages = Draft::new(self.view).estimate_usages(operator, slot);
         // The data that a node gains may then be part of `used_bytes`, or exist nowhere.
-        let is_restored = may_lack_assignments(self.view);
+        let is_restored = tracks_unassigned_groups(self.view);
         let compute_required_bytes = |id: NodeId| {
             let estimated_bytes = usages[&id].sum_bytes();
             let old_bytes = old_usages.get(&id).map_or(0, NodeUsage::sum_bytes);

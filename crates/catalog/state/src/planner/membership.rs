@@ -109,15 +109,13 @@ impl Draft<'_> {
         membership.catalog_addresses.remove(&old);
         membership.catalog_addresses.insert(new, address);
         membership.former_catalog_hosts.insert(old);
-        if membership.feature_level >= FeatureLevel::STRICT_RECOVERY {
-            let successors = membership.catalog_successors.get_or_insert_default();
-            successors.remove(&new);
-            // `old` may not have taken over its predecessor's vote yet.
-            for successor in successors.values_mut().filter(|host| **host == old) {
-                *successor = new;
-            }
-            successors.insert(old, new);
+        let successors = membership.catalog_successors.get_or_insert_default();
+        successors.remove(&new);
+        // `old` may not have taken over its predecessor's vote yet.
+        for successor in successors.values_mut().filter(|host| **host == old) {
+            *successor = new;
         }
+        successors.insert(old, new);
         Ok(())
     }
 }

@@ -21,9 +21,7 @@ use crate::records::Header;
 use crate::validation::{require_node, validate_command};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_protocol::head::{PlacementMap, has_catalog_lease};
-use coravel_types::{
-    CatalogHostId, ClusterMap, CommitIndex, FeatureLevel, Identity, SignedRevocation,
-};
+use coravel_types::{CatalogHostId, ClusterMap, CommitIndex, Identity, SignedRevocation};
 
 /// The command to log, or `None` if the map already is as requested.
 pub type PlanOutcome = Result<Option<InternalCommand>, Refusal>;
@@ -100,17 +98,11 @@ impl StateMachine {
     }
 }
 
-/// Returns whether a restore may have lost assignments, so that nodes store groups of which the map
-/// does not know. A catalog with a lease adopts the nodes' placement map instead.
-pub(crate) fn may_lack_assignments(view: &View) -> bool {
+/// Returns whether a restore may have lost assignments, so that nodes list the groups that they
+/// store in the map. A catalog with a lease adopts the nodes' placement map instead.
+pub(crate) fn tracks_unassigned_groups(view: &View) -> bool {
     view.state.header.incarnation_started_at > CommitIndex(1)
         && !has_catalog_lease(view.state.map.membership.feature_level)
-}
-
-/// Returns whether nodes may store groups from before a restore, and list them in the map.
-pub(crate) fn tracks_unassigned_groups(view: &View) -> bool {
-    view.state.map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY
-        && may_lack_assignments(view)
 }
 
 /// A copy of the map under edit. After a refusal it may be half edited, and must be discarded.

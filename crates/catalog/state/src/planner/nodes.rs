@@ -7,7 +7,7 @@ use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
 use coravel_protocol::command::Refusal;
 use coravel_types::{
-    FeatureLevel, GroupId, Identity, NodeId, NodeRecord, NodeRegistration, NodeState, OperatorId,
+    GroupId, Identity, NodeId, NodeRecord, NodeRegistration, NodeState, OperatorId,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,10 +24,6 @@ impl Draft<'_> {
         health: &ClusterHealth,
     ) -> Result<(), Refusal> {
         let mut registration = registration.clone();
-        if self.map.membership.feature_level < FeatureLevel::STRICT_RECOVERY {
-            // Replicas of earlier releases do not store it.
-            registration.mount_point = None;
-        }
         registration.unassigned_groups = self.select_unassigned_groups(id, &registration);
         let current = self.map.nodes.get(&id).cloned();
         let is_new = current.is_none();

@@ -266,9 +266,8 @@ fn drained_holder_cannot_move_to_the_host_of_another_slot() {
     let (harness, _) = build_filled_catalog(1);
     let (backup, holder) = (harness.export_snapshot(), build_node_id(0, 1));
     register_on_host(&harness, holder, "new").unwrap();
-    restore_and_adopt(&harness, &backup);
-    register_on_host(&harness, holder, "new").unwrap();
     (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
+    restore_and_adopt(&harness, &backup);
     let host = build_registration(build_node_id(1, 0)).host;
     assert_invalid(
         register_on_host(&harness, holder, &host),

@@ -333,20 +333,17 @@ fn revoked_nodes_lose_their_groups_and_are_no_sources() {
 }
 
 #[test]
-fn mount_point_is_stored_from_level_5() {
-    for level in [FeatureLevel::STRICT_ORDERING, FeatureLevel::STRICT_RECOVERY] {
-        let (harness, node) = (Harness::with_level(level), build_node_id(0, 0));
-        let registration = NodeRegistration {
-            mount_point: Some("/srv/coravel/0".into()),
-            ..build_registration(node)
-        };
-        harness.register_node(node, registration);
-        let stored = harness.machine.get_map().nodes[&node].clone();
-        assert_eq!(
-            stored.registration.mount_point.is_some(),
-            level == FeatureLevel::STRICT_RECOVERY
-        );
-    }
+fn mount_point_is_stored() {
+    let (harness, node) = (Harness::new(), build_node_id(0, 0));
+    let expected = NodeRegistration {
+        mount_point: Some("/srv/coravel/0".into()),
+        ..build_registration(node)
+    };
+    harness.register_node(node, expected.clone());
+    assert_eq!(
+        harness.machine.get_map().nodes[&node].registration,
+        expected
+    );
 }
 
 /// Returns a catalog with one node per operator, and one segment in each of its 40 groups.
