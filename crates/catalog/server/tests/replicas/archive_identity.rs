@@ -301,6 +301,77 @@ pub async fn start_at_level(level: FeatureLevel) -> Cluster {
     cluster
 }
 
+/// `write_branchless_archives.py`, beside the fixture, describes its histories.
+#[test]
+fn archives_without_branches_are_combined_only_if_their_logs_overlap() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    let fixture = Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("../../dev/cluster-tests/fixtures/branchless-archives-0.4.0.tar.xz");
+    let mut tar = std::process::Command::new("tar");
+    tar.current_dir(root)
+        .args(["--extract", "--no-same-owner", "--file"])
+        .arg(fixture);
+    assert!(tar.status().unwrap().success());
+    let addresses = HOSTS
+        .map(|host| (CatalogHostId(host), format!("127.0.0.1:{host}")))
+        .into();
+    let restore_fixture = |paths: &[&Path], accepts_loss| {
+        let options = coravel_catalog::RestoreOptions {
+            paths: paths.iter().map(PathBuf::from).collect(),
+            accepts_loss,
+            trust_anchor: None,
+        };
+        let data_dir = tempfile::tempdir().unwrap();
+        coravel_catalog::restore_data_dir(data_dir.path(), CatalogHostId(0), &addresses, &options)
+    };
+    let restore_index = |name| {
+        let summary = restore_fixture(&[&root.join(name)], false).unwrap();
+        summary.restored_position.index
+    };
+    assert!(restore_index("shared/host-4") < restore_index("shared/host-1"));
+    assert!(restore_index("shared") >= restore_index("shared/host-1"));
+
+    let (lost, lost_index) = (root.join("lost"), restore_index("lost"));
+    let (current, expected) = (root.join("current"), restore_index("current"));
+    assert!(expected < lost_index);
+    let result = restore_fixture(&[&lost, &current], false);
+    assert!(
+        matches!(result, Err(ReplicaError::OmittedCommits { .. })),
+        "{result:?}"
+    );
+    let summary = restore_fixture(&[&lost, &current], true).unwrap();
+    assert_eq!(summary.restored_position.index, expected);
+
+    // Renamed generations have no date, so one directory does not make them a sequence.
+    let copies = root.join("copies");
+    fs::create_dir(&copies).unwrap();
+    copy_directory(&list_paths(&lost)[0], &copies.join("first"));
+    copy_directory(&list_paths(&current)[0], &copies.join("second"));
+    let result = restore_fixture(&[&copies], false);
+    assert!(
+        matches!(result, Err(ReplicaError::OmittedCommits { .. })),
+        "{result:?}"
+    );
+
+    // Without both dates, the greater index decides.
+    let (first, second) = (copies.join("first"), copies.join("second"));
+    for paths in [[&*first, &second], [&*second, &first], [&*first, &current]] {
+        let summary = restore_fixture(&paths, true).unwrap();
+        assert_eq!(summary.restored_position.index, lost_index);
+    }
+
+    // A damaged generation lends its date to no other history.
+    let damaged = root.join("damaged");
+    copy_directory(&current, &damaged);
+    let generation = list_paths(&damaged).remove(0);
+    fs::write(generation.join("snapshot"), "").unwrap();
+    for paths in [[&*lost, &current, &damaged], [&*damaged, &current, &lost]] {
+        let summary = restore_fixture(&paths, true).unwrap();
+        assert_eq!(summary.restored_position.index, expected);
+    }
+}
+
 #[tokio::test]
 async fn accepted_loss_does_not_cover_an_incarnation_that_ran_again_later() {
     let mut cluster = start_with_archive(Duration::from_millis(300)).await;
