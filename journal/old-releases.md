@@ -1,0 +1,30 @@
+# Rolling upgrades start from 0.6.0
+
+**Problem.** Release 0.6.0 served six feature levels. Outside the state machine, 28 comparisons of the level each had a fallback,
+and repair had two wire formats. Every checkout built four old releases for the upgrade tests, in an estimated 6.5 minutes.
+Yet only 0.1.0 had a recorded cluster: no test restored a backup or an archive that 0.2.0 to 0.6.0 had written.
+
+| Option | Result |
+|---|---|
+| Keep every level | Each new mechanism must work beside five older releases |
+| Raise the minimum of the one supported range | Refuses old state files, and stops a replay at an old finalization |
+| Convert each replica's files offline | The replicas stop at different indexes, so their hashes would differ. A full stop does not empty the log |
+| Raise the level at the first start | Irreversible without a decision, and one upgraded replica that wins an election would end every older process |
+| Require each process's registration, as a finalization does | Below level 6 the catalog would have to serve registrations, revocations and host replacements |
+| **Read every level, serve from 6, and log the raise at the administrator's command** | Chosen |
+
+**The command** is `upgrade finalize`, because it already was the irreversible step, and the one that follows the full stop from 0.1.0.
+Below level 6 it stops at 6: no process has registered its release yet.
+
+**Older processes.** Every server from 0.2.0 repeats a refused `GetProcess` at all replicas within 5 s. From 0.7.0 the query has a field,
+so the leader recognizes the older ones, and raises the level only after 6 s without any. This is a guard against a forgotten process, not a proof:
+one that is cut off meanwhile exits when it sees a level outside its range. An older replica needs no detection, because it answers
+with the old level, at which every new process exits.
+
+**Fixtures.** Each is about 500 KB, mostly projections. From 0.3.0 on, the release before it created the cluster, so that its log includes a finalization.
+They were recorded with a date in the past. Their authorities' certificates expire in 2036.
+
+**Wrong guess.** The level checks looked unused by tests, but the mock catalog of the node tests ran at level 1. At level 6, eight tests of
+deletion failed: a node first asks three other operators whether a restore has superseded its catalog. The mock cluster now has them.
+
+**Cost.** A backup from before level 6 serves no read on three hosts, because the raise is a commit, which a restored catalog makes only with four.
