@@ -73,10 +73,7 @@ pub enum PeerRequest {
     /// Leader, while its state hash is confirmed. Reply: `u64`, a log index that covers every earlier commit.
     #[n(3)]
     GetReadIndex,
-    /// Reply: `bool`, whether the free space is below `storage.reserved_bytes`.
-    #[n(12)]
-    IsDiskLow,
-    /// Reply: `DiskReport`. It supersedes `IsDiskLow`.
+    /// Reply: `DiskReport`. The number 12 is reserved: release 0.2.0 used it.
     #[n(13)]
     GetDiskReport,
     /// Reply: `u64`, the replica's Unix time in milliseconds.
@@ -86,8 +83,7 @@ pub enum PeerRequest {
     /// it has committed.
     #[n(130)]
     GetReadDate,
-    /// To the leader from `FeatureLevel::STRICT_ORDERING`, and from it too from
-    /// `FeatureLevel::STRICT_RECOVERY`. Reply: `()`.
+    /// To and from the leader. Reply: `()`.
     #[n(30)]
     Ping {
         #[n(0)]
@@ -102,11 +98,11 @@ pub enum PeerRequest {
     /// Leader. A node of this operator cannot reach it. Advisory. Reply: `()`.
     #[n(33)]
     ReportCutOffOperator(#[n(0)] OperatorId),
-    /// Reply: `HostLogReport`. Releases before 0.5.0 refuse it.
+    /// Reply: `HostLogReport`.
     #[n(40)]
     GetLogReport,
     /// From a probing replica, whose log ends at `last_log_id`. Reply:
-    /// `Named<Option<AppendEntriesRequest>>`. Releases before 0.6.0 refuse it.
+    /// `Named<Option<AppendEntriesRequest>>`.
     #[n(45)]
     GetUnacknowledgedAppend {
         #[n(0)]
@@ -132,8 +128,7 @@ pub enum PeerRequest {
     /// Reply: `u64`, a checksum of the receiver's cluster map.
     #[n(21)]
     GetMapChecksum,
-    /// Reply: `RowHashes`, at `min_index` or later unless the receiver lags. Releases before 0.5.0
-    /// refuse it.
+    /// Reply: `RowHashes`, at `min_index` or later unless the receiver lags.
     #[n(22)]
     HashRows {
         #[n(0)]

@@ -10,7 +10,6 @@ use coravel_types::{
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use std::time::Duration;
 
 /// Holds four blocks of the default stripe size, with a key stripe or a record stripe. No single
 /// block is larger.
@@ -27,6 +26,8 @@ pub fn get_max_request_size(caller: Identity) -> usize {
 }
 
 /// Each request is answered by one `NodeReply` of the type that its variant names.
+///
+/// The numbers 5 and 7 are reserved: release 0.2.0 used them.
 #[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
 #[cbor(flat)]
 pub enum NodeRequest {
@@ -70,16 +71,9 @@ pub enum NodeRequest {
         #[n(0)]
         segment: SegmentId,
     },
-    /// The next party of the plan. Reply: `ProjectionDigests`, followed by data messages that hold
-    /// the masked partial sum. After an error, an empty message and the `NodeFailure` end them.
-    #[n(5)]
-    ComputeTerm(#[n(0)] Box<TermRequest>),
     /// Administrators. Starts a full scrub. Reply: `()`, followed by `ScrubSummary` at its end.
     #[n(6)]
     Scrub,
-    /// Nodes of release 0.2, to adapt their repair rate. Reply: `ForegroundLoad::Idle`.
-    #[n(7)]
-    GetForegroundLoad,
     /// A node of this node's slot, before it deletes its own projections of a released group. This
     /// node must own `group` since `epoch`. It restores those that it lacks, from the caller if
     /// necessary. Reply: `StoredProjections`.
@@ -94,24 +88,24 @@ pub enum NodeRequest {
         #[n(3)]
         map_version: MapVersion,
     },
-    /// From `FeatureLevel::BATCHED_REPAIR`. The next party of the chain, or, for a copy, the group's
+    /// The next party of the chain, or, for a copy, the group's
     /// current owner in this node's slot. Reply: `()`, followed by data messages that hold the
     /// items' blocks in order and may span items. An empty message announces a `BatchNotice`.
     #[n(9)]
     RepairBatch(#[n(0)] Box<BatchRequest>),
-    /// Administrators, because the node may be cut off from the catalog. Nodes before release 0.4
-    /// refuse it. Reply, once the node applies the revocation: `()`.
+    /// Administrators, because the node may be cut off from the catalog.
+    /// Reply, once the node applies the revocation: `()`.
     #[n(20)]
     Revoke(#[n(0)] Box<SignedRevocation>),
     /// Gateways; from `FeatureLevel::TICKETS_AND_LEASES`. Reply: `RevocationChallenge`. The gateway
     /// then sends a `SignedRevocationList`. Second reply, once the node applies it: `()`.
     #[n(180)]
     RelayRevocations,
-    /// Every role; from `FeatureLevel::STRICT_RECOVERY`. Reply: `bool`, whether the node knows that
+    /// Every role. Reply: `bool`, whether the node knows that
     /// a restore has superseded the incarnation.
     #[n(30)]
     IsSuperseded(#[n(0)] CatalogIncarnation),
-    /// Administrators. Nodes before release 0.5 refuse it. Reply: `Option<SlotGrant>`, the first
+    /// Administrators. Reply: `Option<SlotGrant>`, the first
     /// grant to the operator that any of the node's maps has had.
     #[n(31)]
     FindSlotGrant(#[n(0)] OperatorId),
@@ -122,7 +116,7 @@ pub enum NodeRequest {
         segments: Vec<SegmentId>,
     },
     /// An owner of the segment's group, after a repair from this node had the wrong digest. Like
-    /// `CheckProjection`, but it ignores an absent projection. Nodes before release 0.5 refuse it.
+    /// `CheckProjection`, but it ignores an absent projection.
     /// Reply: `()`.
     #[n(40)]
     VerifyProjection {
@@ -135,9 +129,7 @@ impl NodeRequest {
     /// Returns the size limit on each message that the node sends in return.
     pub fn get_max_reply_size(&self) -> usize {
         match self {
-            Self::ReadProjection { .. } | Self::ComputeTerm(_) | Self::RepairBatch(_) => {
-                MAX_DATA_MESSAGE_SIZE
-            }
+            Self::ReadProjection { .. } | Self::RepairBatch(_) => MAX_DATA_MESSAGE_SIZE,
             Self::StatProjections { segments } | Self::FindProjections { segments } => {
                 MAX_SMALL_REPLY_SIZE + segments.len()
             }
@@ -145,21 +137,6 @@ impl NodeRequest {
             _ => MAX_SMALL_REPLY_SIZE,
         }
     }
-}
-
-/// A node's unverified report about its reads for gateways: a scheduling hint only.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-#[cbor(flat)]
-pub enum ForegroundLoad {
-    /// The node has served no read recently.
-    #[n(0)]
-    Idle,
-    /// `disk_delay` is the recent disk latency of a read, less its latency without repair.
-    #[n(1)]
-    Reading {
-        #[n(0)]
-        disk_delay: Duration,
-    },
 }
 
 pub type NodeReply<T> = Result<T, NodeFailure>;
@@ -245,18 +222,6 @@ pub struct RepairPlan {
     pub nonce: [u8; 32],
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
-pub struct TermRequest {
-    #[n(0)]
-    pub plan: RepairPlan,
-    /// The target's map, which a helper waits for before it checks the plan.
-    #[n(1)]
-    pub map_version: MapVersion,
-    /// The receive window of every link, in bytes.
-    #[n(2)]
-    pub window_size: u32,
-}
-
 /// One attempt to restore ranges of the projections of one placement group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 pub struct BatchRequest {
@@ -287,22 +252,6 @@ pub enum RepairMethod {
         #[cbor(n(1), with = "minicbor::bytes")]
         nonce: [u8; 32],
     },
-}
-
-impl From<TermRequest> for BatchRequest {
-    fn from(request: TermRequest) -> Self {
-        let RepairPlan {
-            segment,
-            parties,
-            nonce,
-        } = request.plan;
-        Self {
-            items: vec![BatchItem::from_segment(segment)],
-            method: RepairMethod::Chain { parties, nonce },
-            map_version: request.map_version,
-            window_size: request.window_size,
-        }
-    }
 }
 
 /// What the callee of `RepairBatch` sends between data messages.

@@ -24,9 +24,7 @@ pub async fn revoke_with_check(
     };
     run_check(administrator, &revocations, None).await?;
     let signed = (administrator.open_trust()?.get_root()).sign_revocation(revocation)?;
-    run_check(administrator, &revocations, Some(signed)).await?;
-    // This changes nothing, unless the leader is of release 0.2.0 and has only checked.
-    Ok(administrator.revoke(revocation).await?)
+    run_check(administrator, &revocations, Some(signed)).await
 }
 
 async fn run_check(

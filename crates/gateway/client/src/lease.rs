@@ -4,7 +4,7 @@ use crate::{ClientError, Result};
 use coravel_protocol::command::{Command, MAX_ABANDONED_SEGMENT_COUNT, Refusal, RequestId};
 use coravel_protocol::query::GetPosition;
 use coravel_rpc::{CatalogError, ClusterView};
-use coravel_types::{CatalogIncarnation, FeatureLevel, GroupId, HospitalId, LeaseId, SegmentId};
+use coravel_types::{CatalogIncarnation, GroupId, HospitalId, LeaseId, SegmentId};
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::ops::Deref;
@@ -243,14 +243,7 @@ impl LeaseManager {
                 self.renew_lease(&leases[index]).await?;
             }
         }
-        // Below this level, only the closure of their lease frees abandoned segments.
-        let can_abandon =
-            self.view.get_map().membership.feature_level >= FeatureLevel::STRICT_RECOVERY;
-        let is_usable = |lease: &Arc<Lease>| {
-            lease.is_valid()
-                && !lease.needs_rotation()
-                && (can_abandon || lease.abandoned_segments.lock().is_empty())
-        };
+        let is_usable = |lease: &Arc<Lease>| lease.is_valid() && !lease.needs_rotation();
         if !self.current.borrow().as_ref().is_some_and(is_usable) {
             if leases.is_empty() {
                 catalog.settle_registration().await?;
@@ -260,7 +253,7 @@ impl LeaseManager {
             leases.push(lease.clone());
             self.current.send_replace(Some(lease));
         }
-        for lease in leases.iter().filter(|_| can_abandon) {
+        for lease in leases.iter() {
             // A full catalog refuses the command, and must not shorten the renewal interval.
             if let Err(error) = self.report_abandoned_segments(lease).await {
                 tracing::debug!(%error, "cannot report abandoned segments");

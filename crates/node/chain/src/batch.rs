@@ -65,8 +65,6 @@ pub enum BatchError {
     Plan(#[from] PlanError),
     #[error(transparent)]
     Store(#[from] StoreError),
-    #[error("the cluster's feature level has no repair of batches or stripe ranges")]
-    RangesUnsupported,
 }
 
 /// The node that a failure is attributed to. A scheduling hint, never proof.

@@ -3,14 +3,13 @@
 use crate::batch::{BatchError, BatchEvent, ItemOutcome, ReceiveCallback, ReceivedRange, Source};
 use crate::config::ChainConfig;
 use crate::helper_permits::HelperPermits;
-use crate::layout::WireFormat;
 use crate::map_waiter::MapWaiter;
 use crate::mask::{MaskKeys, Masks};
 use crate::metrics::HelperMetrics;
 use crate::plan::{CertifiedPlan, PlanError};
 use crate::rate_limiter::RateLimiter;
 use crate::target::{Attempt, commit_ranges, read_stored_stripe};
-use coravel_protocol::node::{BatchRequest, TermRequest};
+use coravel_protocol::node::BatchRequest;
 use coravel_rpc::NodeClient;
 use coravel_service::MetricsRegistry;
 use coravel_store::{ProjectionStore, StoreError};
@@ -89,14 +88,9 @@ impl Chain {
         self.0.metrics.streams.get().max(0) as u64
     }
 
-    /// Serves `NodeRequest::ComputeTerm`.
-    pub async fn serve_term_request(&self, stream: Stream, request: TermRequest) {
-        crate::helper::serve_request(&self.0, stream, request.into(), WireFormat::Single).await;
-    }
-
     /// Serves `NodeRequest::RepairBatch`.
     pub async fn serve_batch_request(&self, stream: Stream, request: BatchRequest) {
-        crate::helper::serve_request(&self.0, stream, request, WireFormat::Batch).await;
+        crate::helper::serve_request(&self.0, stream, request).await;
     }
 
     /// Waits until `size` more bytes for another node fit under `max_helper_bytes_per_second`.
@@ -107,9 +101,8 @@ impl Chain {
     /// Makes one attempt to restore `items` from `source`: no retry, no choice of helpers, no rate.
     ///
     /// The items are of one placement group, within `MAX_BATCH_ITEM_COUNT` and `MAX_BATCH_SIZE`. A
-    /// segment may appear several times, with disjoint ranges. Below `FeatureLevel::BATCHED_REPAIR`
-    /// there is one item, a whole projection. Poll the stream on the executor of `class`. Dropping
-    /// it cancels the attempt at every hop.
+    /// segment may appear several times, with disjoint ranges. Poll the stream on the executor of
+    /// `class`. Dropping it cancels the attempt at every hop.
     pub fn run_batch(
         &self,
         source: Source,

@@ -4,7 +4,7 @@ use crate::batch::AttributedFault;
 use crate::chain::ChainContext;
 use crate::failure::refuse_plan;
 use crate::inbound::{DataMessage, InboundLink, Input, LinkOptions, Sender};
-use crate::layout::{BatchCursor, BatchSizes, WireFormat, compute_message_size};
+use crate::layout::{BatchCursor, BatchSizes, compute_message_size};
 use crate::metrics::GaugeGuard;
 use crate::outbound::OutboundLink;
 use crate::own_blocks::{OwnBlocks, Role};
@@ -43,16 +43,14 @@ pub(crate) async fn serve_request(
     context: &ChainContext,
     mut stream: Stream,
     request: BatchRequest,
-    format: WireFormat,
 ) {
     stream.set_silence_timeout(context.config.silence_timeout);
     let (caller, caller_gone) = (stream.get_peer(), stream.wait_until_closed());
     let options = LinkOptions {
-        format,
         class: stream.get_class(),
         window_size: request.window_size,
     };
-    let mut output = OutboundLink::new(stream, format);
+    let mut output = OutboundLink::new(stream);
     let serve = async {
         if let Err(ServeError::Failed(failure)) =
             send_batch(context, caller, &request, options, &mut output).await
@@ -173,7 +171,7 @@ async fn send_batch(
         source,
         own_blocks: OwnBlocks::new(context, &role, items, reader),
         output,
-        sends_digests: is_last || options.format == WireFormat::Single,
+        sends_digests: is_last,
         finished_count: 0,
     };
     pipeline.send_items(items.len()).await

@@ -2,12 +2,9 @@
 
 use crate::batch::AttributedFault;
 use crate::chain::ChainContext;
-use crate::layout::{BatchCursor, BatchSizes, Fragment, WireFormat};
+use crate::layout::{BatchCursor, BatchSizes, Fragment};
 use crate::plan::CertifiedPlan;
-use coravel_protocol::node::{
-    BatchNotice, BatchRequest, HelperFault, MAX_DATA_MESSAGE_SIZE, NodeFailure, NodeRequest,
-    RepairMethod, RepairPlan, TermRequest,
-};
+use coravel_protocol::node::{BatchNotice, BatchRequest, HelperFault, NodeFailure, NodeRequest};
 use coravel_rpc::{NodeError, receive_reply};
 use coravel_runtime::Buffer;
 use coravel_transport::{AbortReason, Stream, StreamOptions, TransportError};
@@ -107,7 +104,6 @@ pub(crate) struct DataMessage {
 
 #[derive(Clone, Copy)]
 pub(crate) struct LinkOptions {
-    pub format: WireFormat,
     pub class: WorkClass,
     pub window_size: u32,
 }
@@ -146,7 +142,6 @@ pub(crate) struct InboundLink<'a> {
 struct Receiver<'a> {
     sender: Sender<'a>,
     stream: Stream,
-    format: WireFormat,
     has_reply: bool,
     max_message_size: usize,
     cursor: BatchCursor<'a>,
@@ -167,7 +162,7 @@ impl<'a> InboundLink<'a> {
             timeout,
             sleep: Box::pin(sleep(timeout)),
         };
-        let message = build_message(request, options.format, sender.target_slot);
+        let message = NodeRequest::RepairBatch(Box::new(request.clone()));
         let sizes = BatchSizes::new(request, sender.target_slot);
         let stream_options = StreamOptions {
             class: options.class,
@@ -182,13 +177,8 @@ impl<'a> InboundLink<'a> {
         let stream = timer.run_step(send).await;
         let receiver = Receiver {
             stream: stream.map_err(|error| sender.attribute_error(error))?,
-            format: options.format,
             has_reply: false,
-            // `ReadProjection` has no window size, and always forms the largest messages.
-            max_message_size: match request.method {
-                RepairMethod::Copy => MAX_DATA_MESSAGE_SIZE,
-                RepairMethod::Chain { .. } => sizes.max_message_size,
-            },
+            max_message_size: sizes.max_message_size,
             cursor: BatchCursor::new(&request.items, sender.target_slot),
             sender,
         };
@@ -213,14 +203,8 @@ impl<'a> InboundLink<'a> {
     /// blocks, is an error.
     pub async fn receive_input(&mut self) -> Result<Input, AttributedFault> {
         let receiver = &mut self.receiver;
-        let fault = match self.timer.run_step(receiver.receive_input()).await {
-            Ok(input) => return Ok(input),
-            Err(error) => receiver.sender.attribute_error(error),
-        };
-        if receiver.format == WireFormat::Single && fault.fault == HelperFault::NoProjection {
-            return Ok(receiver.fail_item(fault));
-        }
-        Err(fault)
+        let result = self.timer.run_step(receiver.receive_input()).await;
+        result.map_err(|error| receiver.sender.attribute_error(error))
     }
 }
 
@@ -228,10 +212,7 @@ impl Receiver<'_> {
     async fn receive_input(&mut self) -> Result<Input, NodeError> {
         let mut digests = Vec::new();
         if !self.has_reply {
-            match self.format {
-                WireFormat::Single => digests.push(receive_reply(&mut self.stream).await?),
-                WireFormat::Batch => receive_reply(&mut self.stream).await?,
-            }
+            receive_reply::<()>(&mut self.stream).await?;
             self.has_reply = true;
         }
         loop {
@@ -251,13 +232,7 @@ impl Receiver<'_> {
                     digests,
                 }));
             }
-            let notice = match self.format {
-                WireFormat::Single => {
-                    BatchNotice::BatchFailed(self.stream.receive_message().await?)
-                }
-                WireFormat::Batch => self.stream.receive_message().await?,
-            };
-            match notice {
+            match self.stream.receive_message().await? {
                 BatchNotice::Digests(values) => digests = values,
                 BatchNotice::ItemFailed(failure) => {
                     return Ok(self.fail_item(self.sender.attribute_error(failure.into())));
@@ -271,28 +246,5 @@ impl Receiver<'_> {
         let item_index = self.cursor.get_item_index();
         self.cursor.skip_to_item(item_index + 1);
         Input::ItemFailed { item_index, fault }
-    }
-}
-
-fn build_message(request: &BatchRequest, format: WireFormat, target_slot: Slot) -> NodeRequest {
-    let (item, map_version) = (&request.items[0], request.map_version);
-    match (format, request.method) {
-        (WireFormat::Batch, _) => NodeRequest::RepairBatch(Box::new(request.clone())),
-        (WireFormat::Single, RepairMethod::Copy) => NodeRequest::ReadProjection {
-            header: item.segment.to_header(target_slot),
-            stripes: vec![item.stripes.clone()],
-            map_version,
-        },
-        (WireFormat::Single, RepairMethod::Chain { parties, nonce }) => {
-            NodeRequest::ComputeTerm(Box::new(TermRequest {
-                plan: RepairPlan {
-                    segment: item.segment,
-                    parties,
-                    nonce,
-                },
-                map_version,
-                window_size: request.window_size,
-            }))
-        }
     }
 }

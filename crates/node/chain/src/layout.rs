@@ -4,16 +4,6 @@ use coravel_protocol::node::{BatchRequest, MAX_DATA_MESSAGE_SIZE};
 use coravel_types::{BatchItem, Slot};
 use std::ops::Range;
 
-/// The messages that frame a link's data messages.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum WireFormat {
-    /// One whole projection, as in release 0.2: the reply holds the digests, and the item's failure
-    /// ends the stream.
-    Single,
-    /// `NodeRequest::RepairBatch`.
-    Batch,
-}
-
 /// Returns the size limit on the data messages that the first helper forms.
 pub(crate) fn compute_message_size(window_size: u32) -> usize {
     (window_size as usize * 17 / 32).min(MAX_DATA_MESSAGE_SIZE)

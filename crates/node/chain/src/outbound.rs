@@ -1,6 +1,5 @@
 //! The sending end of one link.
 
-use crate::layout::WireFormat;
 use coravel_protocol::node::{BatchNotice, NodeFailure, NodeReply};
 use coravel_transport::{Stream, TransportError};
 use coravel_types::ProjectionDigests;
@@ -8,15 +7,13 @@ use coravel_types::ProjectionDigests;
 /// The reply is sent with the first output, so that it costs the caller no separate wakeup.
 pub(crate) struct OutboundLink {
     stream: Stream,
-    format: WireFormat,
     has_replied: bool,
 }
 
 impl OutboundLink {
-    pub fn new(stream: Stream, format: WireFormat) -> Self {
+    pub fn new(stream: Stream) -> Self {
         Self {
             stream,
-            format,
             has_replied: false,
         }
     }
@@ -25,30 +22,23 @@ impl OutboundLink {
         self.has_replied
     }
 
-    /// `digests` belong to the items that start in `blocks`, and may be empty in a batch.
+    /// `digests` belong to the items that start in `blocks`, and may be empty.
     pub async fn send_blocks(
         &mut self,
         blocks: &[u8],
         digests: Vec<ProjectionDigests>,
     ) -> Result<(), TransportError> {
-        match (self.format, digests.first()) {
-            (WireFormat::Single, Some(digests)) => {
-                self.has_replied = true;
-                self.stream.send_message(&NodeReply::Ok(digests)).await?;
-            }
-            (WireFormat::Single, None) => {}
-            (WireFormat::Batch, Some(_)) => self.send_notice(BatchNotice::Digests(digests)).await?,
-            (WireFormat::Batch, None) => self.accept_batch().await?,
+        if digests.is_empty() {
+            self.accept_batch().await?;
+        } else {
+            self.send_notice(BatchNotice::Digests(digests)).await?;
         }
         self.stream.send_bytes(blocks).await
     }
 
     /// Omits the remaining blocks of the first incomplete item.
     pub async fn fail_item(&mut self, failure: NodeFailure) -> Result<(), TransportError> {
-        match self.format {
-            WireFormat::Single => self.fail_batch(failure).await,
-            WireFormat::Batch => self.send_notice(BatchNotice::ItemFailed(failure)).await,
-        }
+        self.send_notice(BatchNotice::ItemFailed(failure)).await
     }
 
     pub async fn fail_batch(&mut self, failure: NodeFailure) -> Result<(), TransportError> {
@@ -58,13 +48,7 @@ impl OutboundLink {
                 .send_message(&NodeReply::<()>::Err(failure))
                 .await;
         }
-        match self.format {
-            WireFormat::Single => {
-                self.stream.send_bytes(&[]).await?;
-                self.stream.send_message(&failure).await
-            }
-            WireFormat::Batch => self.send_notice(BatchNotice::BatchFailed(failure)).await,
-        }
+        self.send_notice(BatchNotice::BatchFailed(failure)).await
     }
 
     /// Reports the helper at `position` by aborting the stream. A message would wait for credit,

@@ -5,15 +5,13 @@ use crate::batch::{
 };
 use crate::chain::ChainContext;
 use crate::inbound::{DataMessage, InboundLink, Input, LinkOptions, Sender};
-use crate::layout::{Fragment, WireFormat};
+use crate::layout::Fragment;
 use crate::mask::Masks;
 use crate::plan::{CertifiedPlan, PlanError, TARGET_POSITION, check_items};
 use coravel_protocol::node::{BatchRequest, HelperFault, RepairMethod, RepairPlan};
 use coravel_runtime::Buffer;
 use coravel_store::{RecordBuffer, StoreError, VerifiedRecord};
-use coravel_types::{
-    BatchItem, FeatureLevel, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass,
-};
+use coravel_types::{BatchItem, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass};
 use std::sync::Arc;
 
 pub(crate) struct Attempt {
@@ -77,19 +75,14 @@ impl Attempt {
         events
     }
 
-    /// Returns the request, its format and, for a chain, the plan of its first item.
+    /// Returns the request and, for a chain, the plan of its first item.
     fn build_request(
         &self,
         items: Vec<BatchItem>,
-    ) -> Result<(BatchRequest, WireFormat, Option<CertifiedPlan>), BatchError> {
+    ) -> Result<(BatchRequest, Option<CertifiedPlan>), BatchError> {
         check_items(&items)?;
         let view = self.context.nodes.get_view();
         let map = view.get_map();
-        let format = match &items[..] {
-            _ if map.membership.feature_level >= FeatureLevel::BATCHED_REPAIR => WireFormat::Batch,
-            [item] if item.is_whole_projection() => WireFormat::Single,
-            _ => return Err(BatchError::RangesUnsupported),
-        };
         let certify_node = |id| view.get_certified_node(id);
         let mut nodes = self.source.list_nodes().iter();
         if let Some(&node) = nodes.find(|&&node| certify_node(node).is_err()) {
@@ -119,7 +112,7 @@ impl Attempt {
             map_version: map.version,
             window_size: self.context.config.window_size,
         };
-        Ok((request, format, plan))
+        Ok((request, plan))
     }
 
     async fn receive_items(
@@ -127,7 +120,7 @@ impl Attempt {
         items: Vec<BatchItem>,
         results: &mut BatchResults,
     ) -> Result<(), BatchError> {
-        let (request, format, plan) = self.build_request(items)?;
+        let (request, plan) = self.build_request(items)?;
         let (context, plan) = (&*self.context, plan.as_ref());
         let slot = context.get_own_slot()?;
         let sender = match plan {
@@ -135,7 +128,6 @@ impl Attempt {
             None => Sender::from_previous_owner(self.source.list_nodes()[0], slot),
         };
         let options = LinkOptions {
-            format,
             class: self.class,
             window_size: request.window_size,
         };

@@ -81,7 +81,6 @@ pub(crate) async fn run_batch_task(
         tracing::debug!(%error, method = ?task.plan.method, "a batch failed");
         match error {
             BatchError::Source(fault) => AttemptFailure::Source(fault),
-            BatchError::RangesUnsupported => AttemptFailure::MissingStripe,
             _ => AttemptFailure::Local,
         }
     });

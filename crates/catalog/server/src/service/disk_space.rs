@@ -104,15 +104,6 @@ impl DiskReport {
     pub fn is_low(&self) -> bool {
         self.free_bytes < self.reserved_bytes
     }
-
-    /// Release 0.2.0 reports only whether it is below its reserve.
-    fn from_flag(is_low: bool) -> Self {
-        Self {
-            free_bytes: u64::MAX / 2,
-            reserved_bytes: if is_low { u64::MAX } else { 0 },
-            ..Self::default()
-        }
-    }
 }
 
 #[derive(Default)]
@@ -266,13 +257,7 @@ pub async fn watch_disk_space(
             if host == replica.id.host {
                 return Some(replica.disk_space.get_local_report());
             }
-            if let Some(report) = replica.poll_host(host, PeerRequest::GetDiskReport).await {
-                return Some(report);
-            }
-            replica
-                .poll_host(host, PeerRequest::IsDiskLow)
-                .await
-                .map(DiskReport::from_flag)
+            replica.poll_host(host, PeerRequest::GetDiskReport).await
         };
         let hosts = replica.list_voter_hosts();
         let reports = futures::future::join_all(hosts.iter().copied().map(fetch_report)).await;

@@ -106,7 +106,6 @@ async fn serve_peer_request(
             send_reply(stream, Named((group, fresh_entry))).await
         }
         PeerRequest::Join { .. } => Err(build_role_failure(Identity::Catalog(host))),
-        PeerRequest::IsDiskLow => send_reply(stream, replica.disk_space.is_low()).await,
         PeerRequest::GetDiskReport => {
             send_reply(stream, replica.disk_space.get_local_report()).await
         }

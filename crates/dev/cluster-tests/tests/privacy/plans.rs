@@ -4,27 +4,20 @@ use crate::fixture::{RelayedCluster, check_error};
 use crate::relay::{Exchange, Fault};
 use anyhow::{Result, ensure};
 use coravel_cluster_tests::{STRIPE_SIZE, retry_until_ok};
-use coravel_protocol::node::{NodeRequest, RepairMethod, RepairPlan, TermRequest};
+use coravel_protocol::node::{BatchRequest, NodeRequest, RepairMethod, RepairPlan};
 use coravel_types::*;
 
 /// The slot of every valid plan's target.
 const TARGET_SLOT: Slot = Slot::ALL[5];
 
-#[derive(Clone, Copy)]
-enum RequestFormat {
-    Single,
-    Batch,
-}
-
 /// A cluster with one segment, and a valid plan for it.
 struct Scenario {
     fixture: RelayedCluster,
     plan: RepairPlan,
-    format: RequestFormat,
 }
 
 impl Scenario {
-    async fn start(format: RequestFormat) -> Result<Self> {
+    async fn start() -> Result<Self> {
         let fixture = RelayedCluster::start().await?;
         let segment = fixture.put_segment(3 * STRIPE_SIZE).await?.segments[0].descriptor;
         let owners = fixture.list_owners(segment.id);
@@ -33,11 +26,7 @@ impl Scenario {
             parties: [0, 1, 2, 3, 5].map(|index| owners[index]),
             nonce: [7; 32],
         };
-        let scenario = Self {
-            fixture,
-            plan,
-            format,
-        };
+        let scenario = Self { fixture, plan };
         let request = scenario.build_request(plan).await?;
         let target = scenario.fixture.load_node_credentials(owners[5])?;
         let header = segment.to_header(TARGET_SLOT);
@@ -49,15 +38,17 @@ impl Scenario {
     }
 
     async fn build_request(&self, plan: RepairPlan) -> Result<NodeRequest> {
-        let request = TermRequest {
-            plan,
+        let RepairPlan {
+            segment,
+            parties,
+            nonce,
+        } = plan;
+        Ok(NodeRequest::RepairBatch(Box::new(BatchRequest {
+            items: vec![BatchItem::from_segment(segment)],
+            method: RepairMethod::Chain { parties, nonce },
             map_version: self.fixture.fetch_map_version().await?,
             window_size: 1 << 20,
-        };
-        Ok(match self.format {
-            RequestFormat::Single => NodeRequest::ComputeTerm(Box::new(request)),
-            RequestFormat::Batch => NodeRequest::RepairBatch(Box::new(request.into())),
-        })
+        })))
     }
 
     fn replace_party(&self, position: usize, node: NodeId) -> RepairPlan {
@@ -105,15 +96,7 @@ pub fn get_sibling(node: NodeId) -> NodeId {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn helpers_refuse_invalid_plans() -> Result<()> {
-    tokio::try_join!(
-        check_invalid_plans(RequestFormat::Single),
-        check_invalid_plans(RequestFormat::Batch)
-    )
-    .map(drop)
-}
-
-async fn check_invalid_plans(format: RequestFormat) -> Result<()> {
-    let mut scenario = Scenario::start(format).await?;
+    let mut scenario = Scenario::start().await?;
     scenario.fixture.add_operator("slotless").await?;
     let (fixture, valid) = (&scenario.fixture, scenario.plan);
     let [first, second, _, _, target] = valid.parties;
@@ -190,15 +173,7 @@ async fn check_invalid_plans(format: RequestFormat) -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn helpers_abort_on_a_short_stream_a_wrong_predecessor_or_a_corrupt_block() -> Result<()> {
-    tokio::try_join!(
-        check_invalid_input(RequestFormat::Single),
-        check_invalid_input(RequestFormat::Batch)
-    )
-    .map(drop)
-}
-
-async fn check_invalid_input(format: RequestFormat) -> Result<()> {
-    let mut scenario = Scenario::start(format).await?;
+    let mut scenario = Scenario::start().await?;
     let plan = RepairPlan {
         nonce: [8; 32],
         ..scenario.plan

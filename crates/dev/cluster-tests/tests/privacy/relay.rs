@@ -34,10 +34,9 @@ impl Exchange {
         coravel_types::tagged::decode_value(self.requests.first().filter(|_| is_node)?).ok()
     }
 
-    /// Returns the request of a repair stream in either format.
+    /// Returns the request of a repair stream.
     pub fn parse_batch(&self) -> Option<BatchRequest> {
         match self.parse_node_request()? {
-            NodeRequest::ComputeTerm(request) => Some((*request).into()),
             NodeRequest::RepairBatch(request) => Some(*request),
             _ => None,
         }
@@ -67,8 +66,7 @@ impl Exchange {
     /// Returns what the callee of a repair stream sent for each item.
     pub fn split_replies(&self, target_slot: Slot) -> Vec<ItemOutput> {
         let items = self.parse_batch().expect("a repair stream").items;
-        let is_batch = matches!(self.parse_node_request(), Some(NodeRequest::RepairBatch(_)));
-        split_replies(&items, target_slot, &self.replies, is_batch)
+        split_replies(&items, target_slot, &self.replies)
     }
 }
 

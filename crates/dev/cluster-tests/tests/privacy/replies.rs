@@ -38,7 +38,6 @@ pub fn split_replies(
     items: &[BatchItem],
     target_slot: Slot,
     messages: &[Vec<u8>],
-    is_batch: bool,
 ) -> Vec<ItemOutput> {
     let mut outputs = vec![ItemOutput::default(); items.len()];
     let (mut parser, mut index) = (ReplyParser::default(), 0);
@@ -58,13 +57,13 @@ pub fn split_replies(
                     index += usize::from(blocks.len() == size);
                 }
             }
-            Reply::Notice if is_batch => {
+            Reply::Notice => {
                 if let BatchNotice::ItemFailed(failure) = decode_value(message).expect("a notice") {
                     outputs[index].failure = Some(failure);
                     index += 1;
                 }
             }
-            Reply::First | Reply::Marker | Reply::Notice => {}
+            Reply::First | Reply::Marker => {}
         }
     }
     outputs

@@ -5,7 +5,7 @@ use super::queue::{Demotion, QueuedSegment, ReadyQueue, SegmentState};
 use super::{BatchPlan, RepairAction, RepairMethod, Scheduler};
 use coravel_chain::{MAX_BATCH_ITEM_COUNT, Source};
 use coravel_protocol::query::LiveSegment;
-use coravel_types::{FeatureLevel, GroupId, Slot, WorkClass};
+use coravel_types::{GroupId, Slot, WorkClass};
 use rand::{SeedableRng, rngs::SmallRng};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -153,20 +153,11 @@ impl Scheduler {
             && self.config.max_in_flight.get() > 2
     }
 
-    fn has_batches(&self) -> bool {
-        let level = self.cluster.map.membership.feature_level;
-        level >= FeatureLevel::BATCHED_REPAIR
-    }
-
     /// Returns the class and the size limit of a batch whose first projection has `first_size`.
     fn find_capacity(&self, first_size: u64, may_run_as_read: bool) -> Option<(WorkClass, u64)> {
         let divisor = 2 * u64::from(self.config.max_in_flight.get());
         // Batches shrink with the remaining work, so that all of them end at about the same time.
-        let max_size = if self.has_batches() {
-            MAX_SCHEDULED_SIZE.min(self.queue.get_active_bytes() / divisor)
-        } else {
-            0
-        };
+        let max_size = MAX_SCHEDULED_SIZE.min(self.queue.get_active_bytes() / divisor);
         if may_run_as_read
             && self.batches.get_usage(WorkClass::Read).batch_count < MAX_READ_BATCH_COUNT
         {
@@ -208,7 +199,7 @@ impl Scheduler {
             sources.select_source(segment, history, self.build_preferences(now), rng)
         else {
             let needs_search = history.needs_stripe_search();
-            if !self.has_batches() || (!needs_search && history.incomplete_nodes.is_empty()) {
+            if !needs_search && history.incomplete_nodes.is_empty() {
                 return None;
             }
             let sources = sources.list_stripe_sources(rng);

@@ -26,8 +26,7 @@ pub async fn authorize_request(
             | NodeRequest::FindProjections { .. },
             Identity::Admin,
         )
-        | (NodeRequest::RelayRevocations, Identity::Gateway(_))
-        | (NodeRequest::GetForegroundLoad, Identity::Node(_)) => Ok(()),
+        | (NodeRequest::RelayRevocations, Identity::Gateway(_)) => Ok(()),
         _ if let Err(failure) = check_revocation_age(context, caller) => Err(failure),
         (NodeRequest::RelayRevocations, _) => {
             Err(deny_request(format!("{caller} is not a gateway")))
@@ -100,13 +99,10 @@ pub async fn authorize_request(
             | NodeRequest::FindProjections { .. },
             _,
         ) => Err(deny_request(format!("{caller} is not an administrator"))),
-        (
-            NodeRequest::GetForegroundLoad
-            | NodeRequest::ConfirmProjections { .. }
-            | NodeRequest::VerifyProjection { .. },
-            _,
-        ) => Err(deny_request(format!("{caller} is not a node"))),
-        (NodeRequest::ComputeTerm(_) | NodeRequest::RepairBatch(_), _) => {
+        (NodeRequest::ConfirmProjections { .. } | NodeRequest::VerifyProjection { .. }, _) => {
+            Err(deny_request(format!("{caller} is not a node")))
+        }
+        (NodeRequest::RepairBatch(_), _) => {
             unreachable!("the chain authorizes repair requests")
         }
     }

@@ -13,7 +13,7 @@ use crate::scrub;
 use admission::{TransferPermit, TransferQueue};
 use authorization::authorize_request;
 use coravel_chain::convert_store_error;
-use coravel_protocol::node::{ForegroundLoad, NodeFailure, NodeReply, NodeRequest};
+use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest};
 use coravel_runtime::{CpuClass, Priority, switch_cpu_class};
 use coravel_store::StoreError;
 use coravel_transport::{FairQuota, PermanentRevocations, QuotaPermit, Stream, TransportError};
@@ -105,10 +105,6 @@ impl RequestServer {
     pub async fn serve_stream(self: Arc<Self>, mut stream: Stream) {
         let metrics = &self.context.metrics;
         let request = match timeout(REQUEST_TIMEOUT, stream.receive_message()).await {
-            Ok(Ok(NodeRequest::ComputeTerm(request))) => {
-                metrics.count_request("compute_term", "delegated");
-                return Box::pin(self.context.chain.serve_term_request(stream, *request)).await;
-            }
             Ok(Ok(NodeRequest::RepairBatch(request))) => {
                 metrics.count_request("repair_batch", "delegated");
                 return Box::pin(self.context.chain.serve_batch_request(stream, *request)).await;
@@ -231,8 +227,7 @@ impl RequestServer {
                 )
                 .await
             }
-            NodeRequest::GetForegroundLoad => send_reply(stream, ForegroundLoad::Idle).await,
-            NodeRequest::ComputeTerm(_) | NodeRequest::RepairBatch(_) => {
+            NodeRequest::RepairBatch(_) => {
                 unreachable!("serve_stream delegates repair requests")
             }
         }
@@ -274,7 +269,6 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::StatProjections { .. } => "stat_projections",
         NodeRequest::CheckProjection { .. } => "check_projection",
         NodeRequest::VerifyProjection { .. } => "verify_projection",
-        NodeRequest::ComputeTerm(_) => "compute_term",
         NodeRequest::RepairBatch(_) => "repair_batch",
         NodeRequest::ConfirmProjections { .. } => "confirm_projections",
         NodeRequest::FindProjections { .. } => "find_projections",
@@ -283,7 +277,6 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::RelayRevocations => "relay_revocations",
         NodeRequest::IsSuperseded(_) => "is_superseded",
         NodeRequest::FindSlotGrant(_) => "find_slot_grant",
-        NodeRequest::GetForegroundLoad => "get_foreground_load",
     }
 }
 

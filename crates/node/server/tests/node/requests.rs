@@ -272,8 +272,12 @@ async fn fuzzed_requests_get_a_reply_and_change_no_projection() {
         parties: [1, 0, 2, 3, 4].map(|operator| get_node_id(operator, 0)),
         nonce: [0; _],
     };
-    let term = TermRequest {
-        plan,
+    let batch = BatchRequest {
+        items: vec![BatchItem::from_segment(plan.segment)],
+        method: RepairMethod::Chain {
+            parties: plan.parties,
+            nonce: plan.nonce,
+        },
         map_version,
         window_size: 1 << 16,
     };
@@ -291,7 +295,7 @@ async fn fuzzed_requests_get_a_reply_and_change_no_projection() {
         (GATEWAY, NodeRequest::StatProjections { segments }),
         (
             Identity::Node(plan.parties[1]),
-            NodeRequest::ComputeTerm(Box::new(term)),
+            NodeRequest::RepairBatch(Box::new(batch)),
         ),
     ] {
         let endpoint = cluster.create_endpoint(caller);

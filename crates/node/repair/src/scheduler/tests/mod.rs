@@ -8,7 +8,7 @@ mod speed;
 use crate::RepairConfig;
 use crate::scheduler::*;
 use coravel_chain::Source;
-use coravel_types::{FeatureLevel, GroupId, Slot, WorkClass};
+use coravel_types::{GroupId, Slot, WorkClass};
 use model::*;
 use std::time::Duration;
 
@@ -46,22 +46,6 @@ fn batches_are_long_at_first_and_shrink_at_the_end() {
         "{counts:?}"
     );
     assert!(model.scheduler.is_idle() && model.scheduler.get_next_wakeup().is_none());
-}
-
-#[test]
-fn below_the_feature_level_each_batch_is_one_whole_projection() {
-    let mut model = build_model(0);
-    model.edit_cluster(|map, _| map.membership.feature_level = FeatureLevel::default());
-    let damaged = model.add_segments(500, SMALL_SIZE, 2)[0];
-    for slot_index in 0..2 {
-        let node = model.get_helper(damaged, slot_index);
-        model.damage.insert((damaged, node), [slot_index].into());
-    }
-    model.run_for(10.0);
-    assert_eq!(Vec::from_iter(model.pending.keys()), [&damaged]);
-    let is_single =
-        |plan: &BatchPlan| plan.segments.len() == 1 && list_source_nodes(plan).len() == 4;
-    assert!(model.plans.iter().all(is_single));
 }
 
 #[test]

@@ -109,7 +109,7 @@ impl Model {
                 .collect(),
             ..ClusterMap::default()
         };
-        map.membership.feature_level = FeatureLevel::BATCHED_REPAIR;
+        map.membership.feature_level = FeatureLevel::STRICT_RESTORE;
         let cluster = ClusterState {
             map: Arc::new(map),
             hints: Arc::default(),
