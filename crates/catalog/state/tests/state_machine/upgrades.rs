@@ -84,13 +84,13 @@ fn replicas_set_the_target_of_an_outdated_command_and_nodes_do_not() {
 #[test]
 fn lost_level_returns_once_four_operators_report_it_and_every_process_supports_it() {
     let mut leader = Leader::new();
-    register_nodes(&leader.harness, 6);
-    for (operator_count, gateway_level, expected) in [(3, 6, 1), (4, 4, 1), (4, 6, 5)] {
+    register_nodes(&leader.harness, 7);
+    for (operator_count, gateway_level, expected) in [(3, 7, 1), (4, 5, 1), (4, 7, 6)] {
         register_software(&leader.harness, CALLER, gateway_level).unwrap();
         for &node in leader.harness.machine.get_map().nodes.keys() {
             let level = match node.operator.0 {
-                0..3 => 6,
-                operator if operator < operator_count => 5,
+                0..3 => 7,
+                operator if operator < operator_count => 6,
                 _ => 1,
             };
             leader.send_report(node, |it| it.max_feature_level = FeatureLevel(level));

@@ -253,7 +253,10 @@ const STOPPED_GATEWAY: GatewayId = GatewayId {
 /// lease. Returns the new leader's monitor and a segment of the upload.
 fn abort_upload_beside_stopped_gateway() -> (Harness, Monitor, SegmentId) {
     let (mut harness, parts) = create_upload();
-    let registration = Command::RegisterSoftware(Software::get_own());
+    let registration = Command::RegisterSoftware(Software {
+        release: "0.6.0".to_owned(),
+        feature_levels: FeatureRange::READABLE,
+    });
     (harness.apply_client(Identity::Gateway(STOPPED_GATEWAY), registration)).unwrap();
     let branch = Branch {
         id: BranchId(1),
