@@ -38,6 +38,7 @@ FIXED_CASES = {
     "overwrite_during_lookups",
     "paused_gateway_refuses_lookups",
     "pending_repair_by_stripes",
+    "replace_host_without_leader_route",
     "retired_node_with_half_full_successor",
     "returned_previous_owner",
     "revocation_during_restart",

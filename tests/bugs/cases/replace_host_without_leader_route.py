@@ -1,4 +1,4 @@
-"""`catalog replace-host` fails for an administrator that reaches every replica but the leader.
+"""`catalog replace-host` must succeed for an administrator that reaches every replica but the leader.
 
 --control drops the packets to a follower instead.
 """

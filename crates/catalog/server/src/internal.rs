@@ -113,6 +113,17 @@ pub enum PeerRequest {
     /// Reply: `LeaseTransfer`. Releases before 0.7.0 refuse it.
     #[n(140)]
     GetLease,
+    /// Leader. `AdminRequest::ReplaceHost` of an administrator that has reached only a follower.
+    /// Reply: `CommandOutcome`. Releases before 0.7.0 refuse it.
+    #[n(141)]
+    ReplaceHost {
+        #[n(0)]
+        old: CatalogHostId,
+        #[n(1)]
+        new: CatalogHostId,
+        #[n(2)]
+        address: String,
+    },
     /// Reply: `HashReply`.
     #[n(11)]
     GetStateHash {
@@ -218,7 +229,7 @@ pub enum AdminRequest {
     /// Reply: `ReplicaDescription`.
     #[n(0)]
     Describe,
-    /// Leader. Reply: `CommandOutcome`.
+    /// A follower forwards it to the leader. Reply: `CommandOutcome`.
     #[n(1)]
     ReplaceHost {
         #[n(0)]

@@ -17,8 +17,9 @@ use crate::internal::{
 use crate::replica::Replica;
 use coravel_catalog_raft::restart::Phase;
 use coravel_catalog_raft::types::RaftGroupId;
-use coravel_protocol::{catalog::CommandOutcome, command::Refusal};
-use coravel_runtime::read_wall_clock_ms;
+use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
+use coravel_protocol::command::Refusal;
+use coravel_runtime::{Priority, read_wall_clock_ms};
 use coravel_transport::Stream;
 use coravel_types::tagged::Named;
 use coravel_types::{CatalogHostId, Identity};
@@ -122,6 +123,10 @@ async fn serve_peer_request(
             leadership::record_cut_off_operator(replica, operator).await?;
             send_reply(stream, ()).await
         }
+        PeerRequest::ReplaceHost { old, new, address } => {
+            let outcome = map_changes::replace_host(replica, old, new, address).await?;
+            send_reply(stream, outcome).await
+        }
         PeerRequest::GetLease => send_reply(stream, crate::lease::build_transfer(replica)).await,
         PeerRequest::GetWallClock => send_reply(stream, read_wall_clock_ms()).await,
         PeerRequest::GetReadDate => send_reply(stream, dates::find_leader_date(replica)).await,
@@ -158,11 +163,20 @@ async fn serve_admin_request(
     match request {
         AdminRequest::Describe => send_reply(stream, describe_replica(replica)).await,
         AdminRequest::ReplaceHost { old, new, address } => {
-            send_reply(
-                stream,
-                map_changes::replace_host(replica, old, new, address).await?,
-            )
-            .await
+            let outcome = match replica.check_leader() {
+                Err(CatalogFailure::NotLeader {
+                    leader: Some(leader),
+                }) => {
+                    let request =
+                        replica.wrap_request(PeerRequest::ReplaceHost { old, new, address });
+                    let call = replica
+                        .dialer
+                        .call_host(leader, Priority::Foreground, &request);
+                    call.await?.0
+                }
+                _ => map_changes::replace_host(replica, old, new, address).await?,
+            };
+            send_reply(stream, outcome).await
         }
         AdminRequest::Backup => {
             let permit = replica.transfer_permits.try_acquire();
