@@ -30,7 +30,7 @@ fn build_latency_histogram() -> Histogram {
 
 define_metrics! {
     is_leader: Gauge = Gauge::default(), "1 on the leader";
-    is_ready: Gauge = Gauge::default(), "1 on a voter with a confirmed state that receives heartbeats and applies commits";
+    is_ready: Gauge = Gauge::default(), "1 on a voter with a confirmed state that receives heartbeats, applies commits and has the lease";
     lease_remaining_seconds: Gauge = Gauge::default(), "Time until this replica's lease from the nodes expires; 0 without one";
     leader_changes: Counter = Counter::default(), "Leaders that this replica has seen elected";
     applied_log_index: Gauge = Gauge::default(), "The last applied Raft log index";

@@ -6,7 +6,7 @@ use crate::consensus::list_hosts;
 use crate::error::build_unavailable;
 use crate::integrity::{HashComparer, MapConfirmation};
 use crate::internal::{Addresses, Dialer, InternalRequest, PeerRequest};
-use crate::lease::{LeaseDeadline, may_serve};
+use crate::lease::LeaseDeadline;
 use crate::metrics::CatalogMetrics;
 use crate::service::{
     ClusterFeed, DiskSpace, Leadership, LevelGate, ProposalQueue, ReadQueue, ReplicaClocks,
@@ -168,6 +168,7 @@ impl Replica {
         self.log.get_write_duration() > STALL_TIMEOUT
     }
 
+    /// Concerns only Raft. `/health/ready` also needs the lease.
     pub fn is_ready(&self) -> bool {
         *self.is_current.borrow()
             && *self.is_eligible.borrow()
@@ -176,7 +177,6 @@ impl Replica {
             && self.is_voter()
             && self.is_started()
             && self.check_host_majority().is_ok()
-            && may_serve(self)
     }
 
     pub fn check_active(&self) -> Result<(), CatalogFailure> {

@@ -3,6 +3,7 @@
 use super::list_hosts;
 use crate::error::{RequestError, build_unavailable};
 use crate::internal::{HostProbe, InternalRequest, PeerRequest, RaftMessage};
+use crate::lease::is_lease_enforced;
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::restart::Epoch;
@@ -214,9 +215,10 @@ pub async fn find_logged_incarnation(
     Ok(None)
 }
 
-/// Returns `HostProbe::ancestors`.
+/// Returns `HostProbe::ancestors`. Without them, no host compares the restore's time with that of
+/// another catalog's commits. Under a lease the nodes' heads reveal those commits.
 pub fn list_ancestors(replica: &Replica) -> Result<Option<BTreeSet<RaftGroupId>>, ReplicaError> {
-    if replica.state.has_commands_after_restore() {
+    if replica.state.has_commands_after_restore() || is_lease_enforced(replica) {
         return Ok(None);
     }
     let incarnations = replica.state.read_lineage()?.list_incarnations();

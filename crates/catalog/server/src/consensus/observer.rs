@@ -1,5 +1,6 @@
 //! Derives the replica's view and readiness from openraft's metrics.
 
+use crate::lease::may_serve;
 use crate::replica::{RaftView, Replica, STALL_TIMEOUT, publish_flag};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::types::Raft;
@@ -131,7 +132,7 @@ pub async fn track_readiness(
             (awaited_commit_end, awaited_since) = (log_end, Instant::now());
         }
         (replica.is_commit_stalled).store(awaited_since.elapsed() > STALL_TIMEOUT, Relaxed);
-        let is_ready = replica.is_ready() && !shutdown.is_cancelled();
+        let is_ready = replica.is_ready() && may_serve(&replica) && !shutdown.is_cancelled();
         readiness.set_ready(is_ready);
         replica.metrics.is_ready.set(is_ready.into());
         replica

@@ -21,6 +21,10 @@ pub(super) fn get_restart_epoch(replica: &Replica) -> u32 {
     Epoch::from_term(replica.view.borrow().vote.leader_id.term).0
 }
 
+pub fn is_lease_enforced(replica: &Replica) -> bool {
+    (replica.state.get_epoch_record()).is_some_and(|record| record.is_enforced)
+}
+
 /// Returns whether the replica has a lease or needs none.
 pub fn may_serve(replica: &Replica) -> bool {
     let lease = *replica.lease.borrow();

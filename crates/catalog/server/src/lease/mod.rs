@@ -15,7 +15,7 @@ mod streams;
 mod tracker;
 
 pub use deadline::LeaseDeadline;
-pub use holder::{build_transfer, follow_lease, may_serve, wait_for_lease};
+pub use holder::{build_transfer, follow_lease, is_lease_enforced, may_serve, wait_for_lease};
 pub use leader::{LeaderLease, get_lease_status, maintain_lease, wait_until_settled};
 pub use lost_heads::accept_lost_head;
 pub use streams::serve_head_stream;

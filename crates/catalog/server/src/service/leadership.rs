@@ -9,7 +9,7 @@ use crate::clock::CatalogClock;
 use crate::consensus::{list_hosts, list_replicas, reconcile_membership, watch_host_replacement};
 use crate::error::{RequestError, build_unavailable};
 use crate::integrity::confirm_rows;
-use crate::lease::{LeaderLease, get_lease_status, maintain_lease, may_serve};
+use crate::lease::{LeaderLease, get_lease_status, is_lease_enforced, maintain_lease, may_serve};
 use crate::replica::{RaftView, Replica, STALL_TIMEOUT, wait_for_flag};
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::run_blocking;
@@ -186,7 +186,10 @@ async fn prepare_leadership(
     let host_count = list_hosts(replica).len();
     let membership = replica.get_view().membership;
     let voter_sets = membership.membership().get_joint_config();
+    // Reads need a lease, and a lease needs commits, so a confirmed restore starts on three hosts.
+    let is_confirmed = is_lease_enforced(replica) && replica.is_restore_confirmed.load(Relaxed);
     if !replica.state.has_commands_after_restore()
+        && !is_confirmed
         && voter_sets
             .iter()
             .any(|voters| voters.len() / 2 < host_count / 2)
