@@ -1,4 +1,4 @@
-//! Versions of one key whose modification times are in the same second.
+//! Versions of one key whose modification times are in the same second, below feature level 7.
 
 use crate::fixture::*;
 use crate::harness::*;
@@ -76,18 +76,6 @@ fn delayed_overwrite_must_be_dated_again() {
 }
 
 #[test]
-#[should_panic = "known issue"]
-fn overwrite_is_dated_in_the_second_of_its_commit() {
-    let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
-    put_delayed_version(&mut harness, 500_000, 0).unwrap();
-    let outcome = put_delayed_version(&mut harness, 510_900, 400);
-    assert!(
-        outcome.is_err(),
-        "known issue: a read at 511,000 ms returned the old version"
-    );
-}
-
-#[test]
 fn slow_leader_refuses_a_delayed_overwrite() {
     let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
     put_version(&mut harness, 500_000, 470_000).unwrap();
@@ -97,18 +85,6 @@ fn slow_leader_refuses_a_delayed_overwrite() {
     let outcome = harness.apply_client(CALLER, Command::Mutate(mutation));
     let min_unix_ms = 510_000;
     assert_eq!(outcome, Err(Refusal::ModifiedTimeTooEarly { min_unix_ms }));
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn overwrite_is_dated_in_the_second_of_its_repeated_commit() {
-    let mut harness = Harness::with_level(FeatureLevel::STRICT_RESTORE);
-    put_version(&mut harness, 500_000, 499_000).unwrap();
-    let outcome = put_version(&mut harness, 510_000, 512_000);
-    assert!(
-        outcome.is_err(),
-        "known issue: a second commit has no sent_unix_ms"
-    );
 }
 
 #[test]

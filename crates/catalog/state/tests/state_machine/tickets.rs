@@ -323,7 +323,17 @@ fn rows_from_before_the_upgrade_count_as_written_at_the_upgrade() {
 }
 
 #[test]
-fn version_is_dated_at_its_commit_and_never_before_its_predecessor_or_its_ticket() {
+fn overwrite_is_dated_in_the_second_of_its_commit() {
+    let mut leader = Leader::new();
+    leader.put_version(500_000, 500_000);
+    for (sealed_unix_ms, leader_unix_ms) in [(510_900, 511_300), (520_000, 522_000)] {
+        let response = leader.put_version(sealed_unix_ms, leader_unix_ms);
+        assert_eq!(get_date(&response), leader_unix_ms);
+    }
+}
+
+#[test]
+fn version_is_never_dated_before_its_predecessor_or_its_ticket() {
     let mut leader = Leader::new();
     let day_ms = 86_400_000;
     for (sealed_unix_ms, leader_unix_ms, expected) in [
