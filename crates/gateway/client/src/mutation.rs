@@ -54,12 +54,8 @@ impl Client {
         loop {
             let lease = self.0.leases.acquire_lease().await?;
             let ticket = request.wait_for_ticket().await?;
-            let grant = ticket.get_grant();
-            let operation = build_operation(grant.date_unix_ms);
-            match ticket
-                .commit_operation(self, &lease, grant.position, operation)
-                .await
-            {
+            let operation = build_operation(ticket.get_grant().date_unix_ms);
+            match ticket.commit_operation(self, &lease, operation).await {
                 Ok(_) => return Ok(()),
                 Err(CatalogError::Refused(Refusal::LeaseClosed)) if !has_replaced_lease => {
                     has_replaced_lease = true;

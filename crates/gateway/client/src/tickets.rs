@@ -7,18 +7,22 @@
 use crate::lease::Lease;
 use crate::requester::{build_signature, check_requester, get_arrival_interval, record_date};
 use crate::{Client, ClientError, Result};
-use coravel_protocol::command::{
-    CatalogPosition, Mutation, MutationOrder, MutationSignature, Operation, Refusal,
+use coravel_protocol::command::{Mutation, MutationOrder, MutationSignature, Operation, Refusal};
+use coravel_protocol::ticket::{
+    FENCE_TOLERANCE, TicketGrant, TicketOrder, TicketScope, TicketTime, uses_tickets,
 };
-use coravel_protocol::ticket::{TicketGrant, TicketOrder, TicketScope, TicketTime, uses_tickets};
 use coravel_rpc::{CatalogClient, CatalogError, HeldTicket};
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
+
+/// Far below `TICKET_TIMEOUT`, because the ticket is not renewed meanwhile.
+const FENCE_SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 tokio::task_local! {
     static RESERVED_REQUEST: Option<Arc<TicketRequest>>;
@@ -38,7 +42,7 @@ pub(crate) struct TicketRequest {
 
 /// A task of its own receives the ticket, so that the requester's work does not move the fence.
 struct Acquisition {
-    result: Shared<oneshot::Receiver<Result<Arc<HeldTicket>, CatalogError>>>,
+    result: Shared<oneshot::Receiver<Result<(Arc<HeldTicket>, TicketOrder), CatalogError>>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -70,13 +74,35 @@ impl Client {
     }
 }
 
+/// The fence assumes that the leader issued the ticket at its receipt. After a stall of the reply
+/// it could precede a write that was acknowledged before the request arrived, so the leader's time
+/// is then read again. Both fences are lower bounds of the same time.
+async fn acquire_ticket(
+    catalog: &CatalogClient,
+    scope: TicketScope,
+    arrived_at: Option<Instant>,
+) -> Result<(Arc<HeldTicket>, TicketOrder), CatalogError> {
+    let started_at = Instant::now();
+    let held = catalog.acquire_ticket(scope.clone()).await?;
+    let mut order = held.build_order(arrived_at);
+    if order.fence < order.ticket.time
+        && started_at.elapsed() > FENCE_TOLERANCE / 2
+        && let Ok(Ok(sample)) = timeout(FENCE_SAMPLE_TIMEOUT, catalog.acquire_ticket(scope)).await
+        && sample.get_grant().ticket.branch == order.ticket.branch
+    {
+        let fence = sample.build_order(arrived_at).fence;
+        order.fence = fence.clamp(order.fence, order.ticket.time);
+    }
+    Ok((Arc::new(held), order))
+}
+
 impl Acquisition {
-    fn start(catalog: CatalogClient, scope: TicketScope) -> Self {
+    fn start(catalog: CatalogClient, scope: TicketScope, arrived_at: Option<Instant>) -> Self {
         let (sender, receiver) = oneshot::channel();
         let task = async move {
-            let result = catalog.acquire_ticket(scope).await.map(Arc::new);
+            let result = acquire_ticket(&catalog, scope, arrived_at).await;
             drop(sender.send(result.clone()));
-            if let Ok(held) = result {
+            if let Ok((held, _)) = result {
                 held.renew_periodically().await;
             }
         };
@@ -98,9 +124,14 @@ impl TicketRequest {
 
     fn new(client: &Client, scope: TicketScope, is_reserved: bool) -> Arc<Self> {
         let catalog = client.0.monitor.get_view().get_catalog().clone();
+        let arrived_at = get_arrival_interval().map(|arrival| arrival.start);
         Arc::new(Self {
-            acquisition: Mutex::new(Acquisition::start(catalog.clone(), scope.clone())),
-            arrived_at: get_arrival_interval().map(|arrival| arrival.start),
+            acquisition: Mutex::new(Acquisition::start(
+                catalog.clone(),
+                scope.clone(),
+                arrived_at,
+            )),
+            arrived_at,
             signature: build_signature(),
             catalog,
             scope,
@@ -111,12 +142,12 @@ impl TicketRequest {
     /// Fails if the requester has disconnected, because the ticket may follow its next write.
     pub async fn wait_for_ticket(&self) -> Result<RequestTicket> {
         let result = self.acquisition.lock().result.clone();
-        let held = result.await.map_err(|_| ClientError::AlreadyFailed)??;
+        let (held, order) = result.await.map_err(|_| ClientError::AlreadyFailed)??;
         check_requester()?;
         Ok(RequestTicket {
             order: TicketOrder {
                 is_kept_on_refusal: self.is_reserved,
-                ..held.build_order(self.arrived_at)
+                ..order
             },
             signature: self.signature,
             held,
@@ -126,7 +157,8 @@ impl TicketRequest {
     /// Call after `StaleTicket`. The arrival stays, so the new fence is no later than the old one
     /// could have been.
     pub fn replace_ticket(&self) {
-        *self.acquisition.lock() = Acquisition::start(self.catalog.clone(), self.scope.clone());
+        *self.acquisition.lock() =
+            Acquisition::start(self.catalog.clone(), self.scope.clone(), self.arrived_at);
     }
 }
 
@@ -150,12 +182,11 @@ impl RequestTicket {
         &self,
         client: &Client,
         lease: &Lease,
-        start: CatalogPosition,
         operation: Operation,
     ) -> Result<u64, CatalogError> {
         let mutation = Mutation {
             request_id: lease.allocate_request_id(),
-            start,
+            start: self.get_grant().position,
             operation,
             order: MutationOrder::Ticket(self.order),
             tags_index: None,

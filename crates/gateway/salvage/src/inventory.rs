@@ -161,7 +161,7 @@ fn index_record(
     };
     extents.insert_entry(&[&version.0, &data_offset.to_be_bytes(), &segment], &extent)?;
     let name = encode_name_prefix(&record.bucket, &record.key);
-    // A write that was overtaken stores its last segment again, with a later position (I11).
+    // A write whose order has changed stores its last segment again, with another position (I11).
     let final_index = is_final_record(record).then(|| record.start_index.0.to_be_bytes());
     records.insert_entry(
         &[

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const TIME_TOLERANCE_MS: u64 = 1000;
 
 /// Sorts final records from newest to oldest, as the catalog would have (I11): the later position
-/// wins. Only the gateways' clocks can order versions from different catalog incarnations. Keeps
+/// wins. From feature level 7 that is the write's fence, which exceeds every commit index and is
+/// never equal for two commits of a key. Only the dates can order versions from different catalog incarnations. Keeps
 /// only the newest record of each version.
 pub(crate) fn sort_newest_first(records: &mut Vec<RecoveryRecord>) {
     let mut incarnation_times = BTreeMap::new();

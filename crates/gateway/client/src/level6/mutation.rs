@@ -72,9 +72,6 @@ impl Client {
     ) -> Result<()> {
         ordering.may_be_overtaken =
             matches!(&operation, Operation::DeleteObjects { keys, .. } if keys.len() == 1);
-        if let Operation::SetTags { .. } | Operation::SetSetting { .. } = operation {
-            ordering.check_lookup_order()?;
-        }
         let (mut has_replaced_lease, mut lock_retry_count) = (false, 0);
         loop {
             let lease = self.0.leases.acquire_lease().await?;

@@ -9,7 +9,7 @@ use super::positions::{KnownPosition, SAMPLING_INTERVAL};
 use crate::requester::{build_signature, get_arrival_interval};
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{CatalogPosition, MutationOrder, MutationSignature, Refusal};
-use coravel_types::{CommitIndex, FeatureLevel};
+use coravel_types::CommitIndex;
 use std::ops::Range;
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
@@ -165,19 +165,10 @@ impl MutationOrdering {
             // The operation may rest on a lookup that was late too, so it is never merely overtaken.
             let index = ordering.find_position(client, deadline)?.position.index;
             if index < start.position.index {
-                ordering.set_backdated_index(client, index);
+                ordering.set_backdated_index(index);
             }
         }
         Ok(ordering)
-    }
-
-    /// Refuses an operation that rests on a late lookup, if the catalog cannot check the order of
-    /// what that lookup found.
-    pub fn check_lookup_order(&self) -> Result<()> {
-        if self.is_backdated && self.order == MutationOrder::StartOrConflict {
-            return Err(ClientError::OrderUnknown);
-        }
-        Ok(())
     }
 
     /// Returns the position before which the attempt supersedes every mutation.
@@ -225,7 +216,7 @@ impl MutationOrdering {
         if self.follows_arrival(known) {
             return self.order_at_index(client, index);
         }
-        self.backdate_attempt(client, index)
+        self.backdate_attempt(index)
     }
 
     /// Returns the latest index that the catalog is known to have reached by the deadline.
@@ -252,7 +243,7 @@ impl MutationOrdering {
             self.order = MutationOrder::Index(index);
             return Ok(());
         }
-        self.backdate_attempt(client, index)
+        self.backdate_attempt(index)
     }
 
     /// Prepares another backdated attempt, if a later index was known by the deadline.
@@ -262,25 +253,20 @@ impl MutationOrdering {
         }
         self.conflict_count += 1;
         let index = self.read_latest_index(client).await?;
-        self.backdate_attempt(client, index)
+        self.backdate_attempt(index)
     }
 
     /// Makes the attempt supersede what precedes `index`, and fail if anything else has committed.
-    fn backdate_attempt(&mut self, client: &Client, index: CommitIndex) -> Result<()> {
+    fn backdate_attempt(&mut self, index: CommitIndex) -> Result<()> {
         if index <= self.get_position().index {
             return Err(ClientError::OrderUnknown);
         }
-        self.set_backdated_index(client, index);
+        self.set_backdated_index(index);
         Ok(())
     }
 
-    fn set_backdated_index(&mut self, client: &Client, index: CommitIndex) {
-        self.is_backdated = true;
-        if supports_backdating(client) {
-            self.order = MutationOrder::Backdated(index);
-        } else {
-            self.start.index = index;
-        }
+    fn set_backdated_index(&mut self, index: CommitIndex) {
+        (self.is_backdated, self.order) = (true, MutationOrder::Backdated(index));
     }
 
     fn find_missed_deadline(&self, time: Instant) -> Option<Instant> {
@@ -302,15 +288,4 @@ impl MutationOrdering {
             _ => Err(ClientError::OrderUnknown),
         }
     }
-}
-
-fn supports_backdating(client: &Client) -> bool {
-    client
-        .0
-        .monitor
-        .get_view()
-        .get_map()
-        .membership
-        .feature_level
-        >= FeatureLevel::BATCHED_REPAIR
 }

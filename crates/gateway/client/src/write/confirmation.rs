@@ -7,7 +7,7 @@ use crate::health::SlotNode;
 use crate::{Client, ClientError, Result};
 use coravel_protocol::command::Acknowledgement;
 use coravel_protocol::node::{NodeRequest, StoredProjections};
-use coravel_types::{FeatureLevel, ManifestSegment, SegmentId, SlotSet, WRITE_QUORUM};
+use coravel_types::{ManifestSegment, SegmentId, SlotSet, WRITE_QUORUM};
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -122,17 +122,15 @@ impl Client {
     }
 
     /// Asks the sources of all `segments`, and returns true as soon as each has confirmations in five
-    /// slots. The catalog accepts those of previous owners from feature level 4.
+    /// slots. The catalog accepts those of previous owners too.
     async fn collect_confirmations(&self, segments: &mut [ConfirmedSegment]) -> Result<bool> {
         let map = self.refresh_map().await?;
-        let accepts_previous_owners = map.membership.feature_level >= FeatureLevel::STRICT_ORDERING;
         let mut requests = StatRequests::new();
         for (index, (segment, acknowledgements)) in segments.iter_mut().enumerate() {
             acknowledgements.clear();
             let id = segment.descriptor.id;
             for owner in list_owners(&map, id.group) {
-                let sources = map.list_sources(id.group, owner.slot);
-                for node in sources.filter(|&node| accepts_previous_owners || node == owner.node) {
+                for node in map.list_sources(id.group, owner.slot) {
                     requests
                         .entry(SlotNode { node, ..owner })
                         .or_default()

@@ -5,7 +5,7 @@ use crate::level6::{EstimatedOrdering, TransferEstimator};
 use crate::mutation::MAX_TICKET_REPLACEMENT_COUNT;
 use crate::tickets::{TicketRequest, convert_commit_error};
 use crate::{Client, Result};
-use coravel_protocol::command::{CatalogPosition, ObjectName, Operation, Refusal};
+use coravel_protocol::command::{ObjectName, Operation, Refusal};
 use coravel_protocol::ticket::TicketScope;
 use coravel_rpc::CatalogError;
 use coravel_segment::{RecoveryRecord, SegmentRole};
@@ -16,8 +16,7 @@ use std::sync::Arc;
 pub(super) struct VersionOrder {
     client: Client,
     stage: Stage,
-    /// The map before any node stored a segment. The catalog discounts an acknowledgement of a node
-    /// that has released the group since.
+    /// The map under which the first segment was placed.
     first_map_version: MapVersion,
     replacement_count: u32,
 }
@@ -113,11 +112,9 @@ impl VersionOrder {
         if self.client.get_map_version() != self.first_map_version || !lease.is_valid() {
             ticket.keep_on_refusal();
         }
-        let MapVersion { incarnation, index } = self.first_map_version;
-        let start = CatalogPosition { incarnation, index };
         let operation = build_operation(ticket.get_grant().date_unix_ms);
         Ok(ticket
-            .commit_operation(&self.client, lease, start, operation)
+            .commit_operation(&self.client, lease, operation)
             .await)
     }
 
