@@ -24,6 +24,7 @@ FIXED_CASES = {
     "delayed_overwrite_date",
     "documented_proxy_settings",
     "endless_scrub",
+    "early_pause_refuses_upload",
     "expired_lease",
     "foreign_first_archive_block",
     "full_catalog",
@@ -47,6 +48,7 @@ FIXED_CASES = {
     "small_catalog_file_system",
     "stale_findings",
     "unnamed_repair_failures",
+    "writes_across_finalization",
     "unverified_sources",
 }
 EXPECTED_FAILURE = pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)

@@ -13,7 +13,6 @@ from test_queued_writes import create_earlier_client
 
 pytestmark = pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
 
-KNOWN_ISSUE = pytest.mark.xfail(reason="known issue", raises=AssertionError)
 CLOCK_LAG_S = 600
 SIGNERS = ["correct", "slow", "presigned"]
 
@@ -39,7 +38,9 @@ def test_fast_gateway_dates_no_version_in_the_future():
             client, started_at = cluster.create_client(gateway_index), time.time()
             client.put_object(Bucket=bucket, Key="report", Body=b"scan")
             modified_at = client.head_object(Bucket=bucket, Key="report")["LastModified"].timestamp()
-            assert started_at - 2 < modified_at < started_at + 300
+            assert started_at - 2 < modified_at <= time.time()
+            response = create_earlier_client(cluster, 0).send_signed("HEAD", f"/{bucket}/report")
+            assert modified_at <= parse_date_header(response, "date") <= time.time()
 
 
 @pytest.fixture(scope="module")
@@ -65,32 +66,29 @@ def parse_date_header(response, name):
     return parsedate_to_datetime(response.headers[name]).timestamp()
 
 
-@pytest.mark.parametrize(
-    "signer", ["correct", pytest.param("slow", marks=KNOWN_ISSUE), pytest.param("presigned", marks=KNOWN_ISSUE)]
-)
+@pytest.mark.parametrize("signer", SIGNERS)
 def test_slow_gateway_dates_no_version_in_the_past(slow_cluster, signer):
     bucket, started_at = slow_cluster.create_bucket(), time.time()
     write = put_through_slow_gateway(slow_cluster, bucket, signer)
     read = create_earlier_client(slow_cluster, 0).send_signed("GET", f"/{bucket}/{signer}")
-    if write.status == 200:
-        assert started_at - 10 < parse_date_header(read, "last-modified") <= time.time()
-    else:
-        assert (write.status, read.status) == (503, 404)
-        assert b"clock is over 3000 ms behind" in write.body
+    assert write.status == 200
+    assert int(started_at) - 1 <= parse_date_header(read, "last-modified") <= time.time()
 
 
-def test_client_that_shares_a_slow_clock_gets_no_date_after_that_clock(slow_cluster):
-    bucket = slow_cluster.create_bucket()
-    assert put_through_slow_gateway(slow_cluster, bucket, "slow").status == 200
-    modified_at = slow_cluster.create_client(1).head_object(Bucket=bucket, Key="slow")["LastModified"]
-    assert modified_at.timestamp() <= time.time() - CLOCK_LAG_S
+def test_slow_gateway_dates_no_bucket_or_upload_in_the_past(slow_cluster):
+    client, started_at = slow_cluster.create_client(1), time.time()
+    client.create_bucket(Bucket="dated")
+    client.create_multipart_upload(Bucket="dated", Key="key")
+    [bucket] = [entry for entry in client.list_buckets()["Buckets"] if entry["Name"] == "dated"]
+    [upload] = client.list_multipart_uploads(Bucket="dated")["Uploads"]
+    for date in [bucket["CreationDate"], upload["Initiated"]]:
+        assert int(started_at) - 1 <= date.timestamp() <= time.time()
 
 
 def test_slow_gateway_dates_the_writes_of_all_signers_in_their_order(slow_cluster):
     bucket, client = slow_cluster.create_bucket(), slow_cluster.create_client(1)
-    keys = [signer for signer in SIGNERS if put_through_slow_gateway(slow_cluster, bucket, signer).status == 200]
-    dates = [client.head_object(Bucket=bucket, Key=key)["LastModified"] for key in keys]
-    assert len(dates) >= 2
+    assert [put_through_slow_gateway(slow_cluster, bucket, signer).status for signer in SIGNERS] == [200] * 3
+    dates = [client.head_object(Bucket=bucket, Key=key)["LastModified"] for key in SIGNERS]
     assert dates == sorted(dates)
 
 
@@ -99,18 +97,25 @@ def test_slow_gateway_dates_no_version_after_its_responses(slow_cluster, signer)
     bucket = slow_cluster.create_bucket()
     write = put_through_slow_gateway(slow_cluster, bucket, signer)
     read = create_earlier_client(slow_cluster, 0).send_signed("GET", f"/{bucket}/{signer}")
-    if (write.status, read.status) != (503, 404):
-        assert parse_date_header(read, "last-modified") <= parse_date_header(read, "date")
+    listing = create_earlier_client(slow_cluster, 0).send_signed("GET", f"/{bucket}")
+    for response in [write, read, listing]:
+        assert parse_date_header(read, "last-modified") <= parse_date_header(response, "date") <= time.time()
 
 
-@KNOWN_ISSUE
-def test_client_overwrites_after_a_clock_correction_beside_a_wrong_gateway_clock():
+def test_refusal_has_the_date_against_which_the_gateway_checks_signatures(slow_cluster):
+    response = create_earlier_client(slow_cluster, -CLOCK_LAG_S).send_signed("GET", "/")
+    assert response.outcome == (403, "RequestTimeTooSkewed")
+    assert parse_date_header(response, "date") <= time.time() - CLOCK_LAG_S
+
+
+def test_clock_correction_beside_a_wrong_gateway_clock_looks_like_a_delay():
+    """To the gateway, the second request is 60 s old and precedes the first."""
     with start_cluster("--gateways", 2) as cluster:
         gateway, path = cluster.get_gateway(1), f"/{cluster.create_bucket()}/key"
         cluster.stop_process(gateway)
         cluster.start_process(add_faketime(gateway, "FAKETIME=+60"))
         statuses = [create_earlier_client(cluster, age_s).send_signed("PUT", path).status for age_s in [-600, 0]]
-        assert statuses == [200, 200]
+        assert statuses == [200, 503]
 
 
 def test_slow_replicas_do_not_let_a_queued_write_pass():

@@ -10,34 +10,42 @@ import pytest
 from cluster import SEGMENT_SIZE, expect_error, wait_until
 from raw_client import RawClient, read_response
 from samples import check_object, generate_bytes, list_keys
-from stall_probe import MAX_ATTEMPT_COUNT, STALL_PROBE
+from stall_probe import OverlapProbe
 
 CONTENT = generate_bytes(SEGMENT_SIZE + 1000)
+MAX_ATTEMPT_COUNT = 8
 SEGMENT_COUNTER = "coravel_client_segment_writes_total"
 
 
-def wait_for_stall_expiry(started_at):
-    """An upload is dated at the start of a stall until its sender has paused for 1 s and for twice the stall."""
-    pause_s = 1 + 2 * (time.monotonic() - started_at)
-    for _ in range(MAX_ATTEMPT_COUNT):
-        if not STALL_PROBE.has_stalled_since(started_at):
-            break
-        started_at = time.monotonic()
-        time.sleep(pause_s)
+class StallRefusalError(Exception):
+    """A stall of the machine has dated an upload before the write that it overlaps."""
+
+
+def start_overlap_probe(cluster):
+    return OverlapProbe([cluster.get_pid(gateway) for gateway in cluster.list_processes(role="gateway")])
+
+
+def repeat_after_stall(scenario):
+    for _ in range(MAX_ATTEMPT_COUNT - 1):
+        with contextlib.suppress(StallRefusalError):
+            return scenario()
+    return scenario()
 
 
 @contextlib.contextmanager
 def delay_last_byte(cluster, raw, target, content):
     """Send a PUT whose first segment is stored before the block, and whose last byte follows the block."""
     headers = raw.sign_v4("PUT", target, {"content-length": str(len(content))})
-    segment_count, started_at = cluster.get_metric(SEGMENT_COUNTER), time.monotonic()
+    segment_count, probe = cluster.get_metric(SEGMENT_COUNTER), start_overlap_probe(cluster)
     with raw.open_connection() as connection:
         connection.sendall(raw.encode_head("PUT", target, headers) + content[:-1])
         wait_until(lambda: cluster.get_metric(SEGMENT_COUNTER) > segment_count, "the first segment")
         yield
-        wait_for_stall_expiry(started_at)
         connection.sendall(content[-1:])
-        assert read_response(connection).outcome == (200, None)
+        response = read_response(connection)
+        if probe.is_refused_by_stall(response.status, response.body):
+            raise StallRefusalError
+        assert response.outcome == (200, None)
 
 
 @contextlib.contextmanager
@@ -55,24 +63,52 @@ def delay_copy(cluster, **arguments):
 
 def test_put_supersedes_what_was_acknowledged_before_its_last_byte(cluster, s3, raw, bucket):
     name, other_content = {"Bucket": bucket, "Key": "k"}, generate_bytes(len(CONTENT), seed=1)
-    for write in [s3.put_object, s3.delete_object]:
-        with delay_last_byte(cluster, raw, f"/{bucket}/k", CONTENT):
-            write(**name)
-        check_object(s3, bucket, "k", CONTENT)
-    outer, inner = (delay_last_byte(cluster, raw, f"/{bucket}/k", content) for content in [other_content, CONTENT])
-    with outer, inner:
-        pass
+
+    def overlap_writes():
+        for write in [s3.put_object, s3.delete_object]:
+            with delay_last_byte(cluster, raw, f"/{bucket}/k", CONTENT):
+                write(**name)
+            check_object(s3, bucket, "k", CONTENT)
+        outer, inner = (delay_last_byte(cluster, raw, f"/{bucket}/k", content) for content in [other_content, CONTENT])
+        with outer, inner:
+            pass
+
+    repeat_after_stall(overlap_writes)
     check_object(s3, bucket, "k", other_content)
 
 
 def test_part_supersedes_what_was_acknowledged_before_its_last_byte(cluster, s3, raw, bucket):
     upload = {"Bucket": bucket, "Key": "k"}
     upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
-    with delay_last_byte(cluster, raw, f"/{bucket}/k?partNumber=1&uploadId={upload['UploadId']}", CONTENT):
-        s3.upload_part(**upload, PartNumber=1, Body=b"earlier")
+
+    def overlap_parts():
+        with delay_last_byte(cluster, raw, f"/{bucket}/k?partNumber=1&uploadId={upload['UploadId']}", CONTENT):
+            s3.upload_part(**upload, PartNumber=1, Body=b"earlier")
+
+    repeat_after_stall(overlap_parts)
     parts = [{"PartNumber": 1, "ETag": hashlib.md5(CONTENT).hexdigest()}]
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
     check_object(s3, bucket, "k", CONTENT)
+
+
+def test_eight_writers_of_one_large_key_are_not_refused(cluster, s3, bucket):
+    contents = [generate_bytes(8 << 20, seed=index) for index in range(8)]
+
+    def put_content(index):
+        client, path = RawClient(cluster, index % 2), f"/{bucket}/k"
+        headers = client.sign_v4("PUT", path, {"user-agent": f"writer{index}"})
+        return client.send_attempt("PUT", path, headers, contents[index])
+
+    with ThreadPoolExecutor(len(contents)) as pool:
+        for _ in range(10):
+            probe = start_overlap_probe(cluster)
+            responses = list(pool.map(put_content, range(len(contents))))
+            assert any(response.status == 200 for response in responses)
+            for response in responses:
+                assert response.status == 200 or probe.is_refused_by_stall(response.status, response.body), (
+                    response.body
+                )
+    assert s3.get_object(Bucket=bucket, Key="k")["Body"].read() in contents
 
 
 def test_stalled_copy_undoes_no_write_that_followed_its_last_byte(cluster, s3, bucket):
@@ -81,7 +117,7 @@ def test_stalled_copy_undoes_no_write_that_followed_its_last_byte(cluster, s3, b
     with delay_copy(cluster, Bucket=bucket, Key="k", CopySource=f"{bucket}/source") as copy:
         time.sleep(0.3)
         other.put_object(Bucket=bucket, Key="k", Body=b"newer")
-    # The copy is ordered before the newer write, or refused if its position was read too late.
+    # The newer write has waited for the timeout of the copy's ticket, unless the copy had committed.
     error = copy.exception()
     assert error is None or error.response["Error"]["Code"] == "ServiceUnavailable"
     check_object(s3, bucket, "k", b"newer")
@@ -92,9 +128,11 @@ def test_copy_onto_itself_undoes_no_change(cluster, s3, bucket):
     arguments = name | {"CopySource": f"{bucket}/k", "MetadataDirective": "REPLACE", "Metadata": {"a": "1"}}
     s3.put_object(**name, Body=CONTENT * 8, Tagging="state=old")
     tags = [{"Key": "state", "Value": "new"}]
-    with delay_copy(cluster, **arguments) as copy:
-        other.put_object_tagging(**name, Tagging={"TagSet": tags})
+    with ThreadPoolExecutor(1) as pool, delay_copy(cluster, **arguments) as copy:
+        tagging = pool.submit(other.put_object_tagging, **name, Tagging={"TagSet": tags})
+        time.sleep(0.5)
         assert other.head_object(**name)["Metadata"] == {}
+    tagging.result()
     copy.result()
     assert s3.get_object_tagging(**name)["TagSet"] == tags
     assert s3.head_object(**name)["Metadata"] == {"a": "1"}

@@ -1,5 +1,7 @@
 """Date conditions on a version whose `Last-Modified` equals that of the version before it."""
 
+import time
+
 import pytest
 
 from cluster import expect_error, wait_until
@@ -41,11 +43,15 @@ def test_whole_object_is_unmodified_since_its_own_shared_date(s3, bucket, shared
     assert s3.get_object(Bucket=bucket, Key="key", IfUnmodifiedSince=shared_date)["Body"].read() == b"newer"
 
 
-@pytest.mark.xfail(reason="known issue", raises=AssertionError)
-def test_sequential_versions_have_different_dates(s3, bucket):
-    dates = set()
-    for _ in range(30):
-        s3.put_object(Bucket=bucket, Key="key")
-        date = s3.head_object(Bucket=bucket, Key="key")["LastModified"]
-        assert date not in dates
-        dates.add(date)
+def test_versions_of_one_second_share_a_date_and_differ_in_their_etags(s3, bucket):
+    """A later second for each version would date a busy key in the future."""
+    versions = []
+    for index in range(30):
+        s3.put_object(Bucket=bucket, Key="key", Body=str(index).encode())
+        versions.append(s3.head_object(Bucket=bucket, Key="key"))
+    dates = [version["LastModified"].timestamp() for version in versions]
+    assert dates == sorted(dates)
+    assert dates[-1] <= time.time()
+    assert len(set(dates)) < len(dates)
+    with expect_error("PreconditionFailed"):
+        s3.get_object(Bucket=bucket, Key="key", IfMatch=versions[-2]["ETag"])

@@ -9,6 +9,7 @@ import pytest
 from proxy import start_proxy
 from raw_client import RawClient, encode_base64, read_response
 from samples import check_object, generate_bytes, list_keys
+from stall_probe import OverlapProbe
 
 CLIENT_TIMEOUT_S = 0.3
 REFUSAL = (503, "ServiceUnavailable")
@@ -89,10 +90,7 @@ class AbandonedRequests:
 
 @pytest.fixture
 def abandoned(cluster, s3, bucket):
-    requests = AbandonedRequests(cluster, s3, bucket)
-    # Gateway 1 learns a position that follows the preparation.
-    cluster.create_client(1).put_object(Bucket=bucket, Key="source", Body=b"original")
-    return requests
+    return AbandonedRequests(cluster, s3, bucket)
 
 
 @pytest.fixture
@@ -123,7 +121,7 @@ def test_request_that_waited_for_a_paused_gateway_undoes_no_newer_write(cluster,
 
 
 def overtake_before_commit(cluster, abandoned, proxy, kind):
-    """Paused nodes hold the request after its position was read, until the gateway is paused too."""
+    """Paused nodes hold the request after it has its ticket, until the gateway is paused beyond its timeout."""
     gateway = cluster.get_gateway(1)
     with cluster.pause_processes(cluster.list_processes(role="node")[:2]) as resume_nodes:
         response = proxy.abandon_request(abandoned.requests[kind])
@@ -142,15 +140,24 @@ def test_request_that_was_paused_before_its_commit_undoes_no_newer_write(cluster
     overtake_before_commit(cluster, abandoned, proxy, kind)
 
 
-def test_request_whose_position_followed_its_last_byte_is_not_refused(cluster, abandoned, proxy):
-    """A busy machine can delay that position, so one success for each method suffices."""
-    for kinds in [["put", "deleted-put", "part"], ["delete", "delete-objects", "delete-tags"]]:
-        outcomes = []
-        for kind in kinds:
-            # A connection that directly follows the gateway's last pause is dated at its start.
+@pytest.mark.parametrize("kind", ["put", "deleted-put", "part", "delete", "delete-objects", "delete-tags"])
+def test_request_that_resumes_within_its_ticket_precedes_a_newer_write(cluster, abandoned, proxy, kind):
+    # A connection that directly follows the gateway's last pause is dated at its start.
+    time.sleep(CLIENT_TIMEOUT_S)
+    probe = OverlapProbe([cluster.get_pid(cluster.get_gateway(1))])
+    with ThreadPoolExecutor(1) as pool, cluster.pause_processes(cluster.list_processes(role="node")[:2]) as resume:
+        response = proxy.abandon_request(abandoned.requests[kind])
+        time.sleep(CLIENT_TIMEOUT_S)
+        with cluster.pause_processes([cluster.get_gateway(1)]):
+            resume()
+            newer_write = pool.submit(abandoned.write_newer_value, kind)
             time.sleep(CLIENT_TIMEOUT_S)
-            outcomes.append(overtake_before_commit(cluster, abandoned, proxy, kind))
-        assert set(outcomes) != {REFUSAL}, kinds
+    newer_write.result()
+    result = response.result(timeout=60)
+    abandoned.check_newer_value(kind)
+    # Only a stall can have kept the request from its ticket until the pause.
+    if not probe.is_refused_by_stall(result.status, result.body):
+        assert result.outcome in [(200, None), (204, None)]
 
 
 def test_delayed_requests_take_effect_without_a_newer_write(cluster, s3, bucket, abandoned, proxy):
@@ -215,7 +222,6 @@ def test_abandoned_write_does_not_undo_newer_tags(cluster, bucket, abandoned, pr
 
 
 def test_overtaken_part_is_not_acknowledged(cluster, abandoned, proxy):
-    """The part that overtook it may be an older one, which a stalled gateway stored with a new position."""
     time.sleep(CLIENT_TIMEOUT_S)
     assert overtake_before_commit(cluster, abandoned, proxy, "part") == REFUSAL
 
@@ -242,18 +248,29 @@ def test_pipelined_request_that_waited_for_a_paused_gateway_undoes_no_newer_writ
     assert b"HTTP/1.1 503" in responses
 
 
-def test_write_during_a_pause_of_the_catalog_supersedes_an_earlier_one_of_another_gateway(cluster, s3, bucket):
+@pytest.mark.parametrize("method", ["PUT", "DELETE"])
+def test_write_during_a_pause_of_the_catalog_supersedes_an_earlier_one_of_another_gateway(cluster, s3, bucket, method):
     raw = RawClient(cluster, 1)
-
-    def send_overwrite(key):
+    time.sleep(CLIENT_TIMEOUT_S)
+    for key in map(str, range(4)):
         s3.put_object(Bucket=bucket, Key=key, Body=b"older")
-        time.sleep(0.5)
-        path = f"/{bucket}/{key}"
-        with cluster.pause_processes(cluster.list_processes(role="catalog")) as resume, raw.open_connection() as stream:
-            stream.sendall(raw.encode_head("PUT", path, raw.sign_v4("PUT", path, {"content-length": "0"})))
-            time.sleep(0.4)
-            resume()
-            return read_response(stream).status
+        with ThreadPoolExecutor(1) as pool, cluster.pause_processes(cluster.list_processes(role="catalog")):
+            response = pool.submit(raw.send_signed, method, f"/{bucket}/{key}")
+            time.sleep(0.3)
+        assert get_outcome(response) in [(200, None), (204, None)]
+    sizes = [entry["Size"] for entry in s3.list_objects_v2(Bucket=bucket).get("Contents", [])]
+    assert sizes == ([0] * 4 if method == "PUT" else [])
 
-    # A stall of the machine or an election in the first 0.5 s causes a refusal too, so a series may be repeated.
-    assert any(all(send_overwrite(f"{series}-{index}") == 200 for index in range(4)) for series in range(5))
+
+def test_write_whose_ticket_waits_for_a_paused_gateway_supersedes_an_earlier_one(cluster, s3, bucket):
+    raw, gateway = RawClient(cluster, 1), cluster.get_gateway(1)
+    time.sleep(CLIENT_TIMEOUT_S)
+    s3.put_object(Bucket=bucket, Key="key", Body=b"older")
+    with ThreadPoolExecutor(1) as pool, cluster.pause_processes(cluster.list_processes(role="catalog")) as resume:
+        response = pool.submit(raw.send_signed, "DELETE", f"/{bucket}/key")
+        time.sleep(0.1)
+        with cluster.pause_processes([gateway]):
+            resume()
+            time.sleep(0.7)
+    assert get_outcome(response) == (204, None)
+    assert list_keys(s3, bucket) == []

@@ -26,17 +26,26 @@ async fn put_marker(fixture: &Fixture) -> SegmentId {
     object.get_segments()[0].descriptor.id
 }
 
-/// Returns an uncommitted write of "key", after a later write that has read its own start.
+/// Returns an uncommitted write of "key", and the segment of a later write.
 async fn start_write(fixture: &Fixture, content: &bytes::Bytes) -> (ObjectWriter, SegmentId) {
     let writer = fixture.start_object("key", content).await.unwrap();
     (writer, put_marker(fixture).await)
+}
+
+/// Returns an uncommitted write of "key" that has its ticket.
+pub async fn start_ordered_write(fixture: &Fixture, content: &bytes::Bytes) -> ObjectWriter {
+    let mut writer = fixture.start_object("key", content).await.unwrap();
+    writer.request_ticket();
+    // This write takes several round trips over the same connection.
+    put_marker(fixture).await;
+    writer
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn commit_without_an_answer_is_unknown_and_never_undoes_a_later_write() {
     let fixture = Fixture::start(1, |_| {}).await;
     let [older, newer] = [1, 2].map(|seed| generate_content(2 * SEGMENT_SIZE, seed));
-    let (writer, _) = start_write(&fixture, &older).await;
+    let writer = start_ordered_write(&fixture, &older).await;
     let replicas = list_replicas(&fixture);
     fixture.cluster.pause_processes(&replicas).unwrap();
     let error = commit_object(writer).await.unwrap_err();

@@ -1,17 +1,19 @@
-//! Writes whose commit comes long after their start, or from a gateway with a slow clock.
+//! Writes whose commit comes long after their start, or beside other mutations of their key.
 
+use crate::commits::{list_replicas, start_ordered_write};
 use crate::support::*;
 use coravel_client::{
-    Client, ClientError, FENCE_TOLERANCE, Precondition, Requester, StoredPart, run_for_requester,
+    Client, ClientError, DateStrength, FENCE_TOLERANCE, Precondition, Requester, StoredPart,
+    run_for_requester,
 };
 use coravel_protocol::command::*;
 use coravel_protocol::query::{GetPosition, ListParts, LookupObject};
+use coravel_protocol::ticket::{TICKET_TIMEOUT, TicketScope};
 use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_types::{Assignment, Identity, LeaseId, UploadId};
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
-use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
@@ -29,38 +31,83 @@ impl Requester for CompleteRequest {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn late_write_that_outlasts_the_position_history_commits() {
-    /// The history holds 8,192 entries, and merges those within 5 ms.
-    const HISTORY_DURATION: Duration = Duration::from_secs(45);
-    let fixture = Fixture::start(1, |_| {}).await;
-    fixture.client.sample_position().await;
-    let request = Arc::new(CompleteRequest {
-        arrived_at: Instant::now(),
-    });
+/// Returns a request that has arrived, and whose gateway has then stalled.
+async fn start_stalled_request() -> Arc<CompleteRequest> {
+    let arrived_at = Instant::now();
     sleep(2 * FENCE_TOLERANCE).await;
-    let write = async {
-        let writer = fixture.start_object("key", &"content".into()).await?;
-        while request.arrived_at.elapsed() < HISTORY_DURATION {
-            futures::future::join_all([1, 2, 3].map(async |delay_ms| {
-                sleep(Duration::from_millis(delay_ms)).await;
-                fixture.client.sample_position().await;
-            }))
-            .await;
-        }
-        commit_object(writer).await
-    };
-    run_for_requester(request.clone(), write).await.unwrap();
-    fixture.assert_content("key", b"content").await;
+    Arc::new(CompleteRequest { arrived_at })
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn overwrite_is_not_dated_before_a_version_from_a_faster_clock() {
+async fn late_write_commits_unless_its_key_has_changed_since_its_arrival() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let [older, late, newer] = ["older", "late", "newer"].map(Into::into);
+    fixture.put_object("unchanged", &older).await.unwrap();
+    let request = start_stalled_request().await;
+    fixture.put_object("changed", &newer).await.unwrap();
+    let put_late = |key| run_for_requester(request.clone(), fixture.put_object(key, &late));
+    put_late("unchanged").await.unwrap();
+    let result = put_late("changed").await;
+    assert!(
+        matches!(result, Err(ClientError::OrderUnknown)),
+        "{result:?}"
+    );
+    fixture.assert_content("unchanged", &late).await;
+    fixture.assert_content("changed", &newer).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_write_keeps_its_order_beyond_the_ticket_timeout() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let (content, name) = ("older".into(), build_name("key"));
+    let writer = start_ordered_write(&fixture, &content).await;
+    let commit_slowly = async {
+        sleep(TICKET_TIMEOUT + Duration::from_secs(1)).await;
+        writer
+            .commit(&Default::default(), &Vec::new(), Precondition::Absent)
+            .await
+    };
+    let content = "newer".into();
+    let (older, newer) = tokio::join!(commit_slowly, fixture.put_object("key", &content));
+    newer.unwrap();
+    fixture.assert_content("key", &content).await;
+    let current = fixture.client.lookup_object(&name).await.unwrap();
+    assert!(older.unwrap().modified_unix_ms <= current.get_info().modified_unix_ms);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_that_spans_an_election_commits_with_another_ticket() {
+    let mut fixture = Fixture::start(1, |_| {}).await;
+    let content = generate_content(2 * SEGMENT_SIZE, 1);
+    fixture.put_object("key", &"older".into()).await.unwrap();
+    let writer = start_ordered_write(&fixture, &content).await;
+    let request = start_stalled_request().await;
+    let replicas = list_replicas(&fixture);
+    fixture.cluster.kill_processes(&replicas).unwrap();
+    fixture.cluster.start_processes(&replicas).unwrap();
+    wait_until("a write", async || {
+        fixture.put_object("other", &"newer".into()).await.is_ok()
+    })
+    .await;
+    let retry_count = fixture.get_counter("segment_retries");
+    commit_object(writer).await.unwrap();
+    assert!(fixture.get_counter("segment_retries") > retry_count);
+    fixture.assert_content("key", &content).await;
+
+    let result = run_for_requester(request, fixture.put_object("other", &content)).await;
+    assert!(
+        matches!(result, Err(ClientError::OrderUnknown)),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn overwrite_is_not_dated_before_a_version_with_a_later_date() {
     let fixture = Fixture::start(1, |_| {}).await;
     let (name, context) = (build_name("key"), &fixture.context);
     fixture.put_object("key", &"older".into()).await.unwrap();
 
-    // Commits the manifest again, as a gateway whose clock is two minutes ahead would have.
+    // Commits the manifest again, with a sealed date that is two minutes ahead.
     let catalog = CatalogClient::new(context.endpoint.clone(), context.catalog_addresses.clone());
     let view = ClusterView::start(catalog);
     let catalog = view.get_catalog();
@@ -71,7 +118,11 @@ async fn overwrite_is_not_dated_before_a_version_from_a_faster_clock() {
     };
     let response = catalog.run_query(lookup).await.unwrap();
     let map = view.wait_for_version(response.map_version).await.unwrap();
-    let start = catalog.run_query(GetPosition {}).await.unwrap().position;
+    let ticket = catalog
+        .acquire_ticket(TicketScope::for_key(&name))
+        .await
+        .unwrap();
+    let start = ticket.get_grant().position;
     let (lease, incarnation) = (LeaseId([1; 16]), start.incarnation);
     catalog
         .run_command(Command::RenewLease { lease, incarnation })
@@ -80,6 +131,7 @@ async fn overwrite_is_not_dated_before_a_version_from_a_faster_clock() {
     let mut manifest = response.manifest.unwrap();
     manifest.segments[0].descriptor.id.lease = lease;
     manifest.summary.modified_unix_ms += 120_000;
+    manifest.summary.date_offset_ms = None;
     let older_unix_ms = manifest.summary.modified_unix_ms;
     let build_acknowledgement = |Assignment { owner, .. }| Acknowledgement {
         node: owner,
@@ -99,24 +151,18 @@ async fn overwrite_is_not_dated_before_a_version_from_a_faster_clock() {
             sealed_tags: None,
             precondition: Precondition::None,
         },
-        order: MutationOrder::StartOrConflict,
+        order: MutationOrder::Ticket(ticket.build_order(None)),
         tags_index: None,
         signature: None,
         sent_unix_ms: None,
         proposed_unix_ms: None,
     };
-    catalog
-        .run_command(Command::Mutate(Box::new(mutation)))
-        .await
-        .unwrap();
+    ticket.commit_mutation(&mutation).await.unwrap();
 
-    sleep(Duration::from_millis(1100)).await;
     fixture.put_object("key", &"newer".into()).await.unwrap();
     let newer = fixture.client.lookup_object(&name).await.unwrap();
-    assert_eq!(
-        newer.get_info().modified_unix_ms / 1000,
-        older_unix_ms / 1000 + 1
-    );
+    assert_eq!(newer.get_info().modified_unix_ms, older_unix_ms);
+    assert_eq!(newer.get_date_strength(), DateStrength::Weak);
     fixture.assert_content("key", b"newer").await;
 }
 
@@ -152,52 +198,66 @@ async fn overwrites_succeed_while_the_tags_change_continually() {
     }
 }
 
-/// Commits a conditional write of "key" whenever the mutation checks its requester, as it does
-/// between each position and its commit.
-struct OvertakenRequest {
-    fixture: Arc<Fixture>,
-    started_at: Instant,
-    remaining_count: Mutex<u32>,
-}
-
-impl Requester for OvertakenRequest {
-    fn is_connected(&self) -> bool {
-        let mut remaining_count = self.remaining_count.lock().unwrap();
-        if let Some(count) = remaining_count.checked_sub(1) {
-            *remaining_count = count;
-            let fixture = self.fixture.clone();
-            let write = tokio::spawn(async move {
-                let object = fixture.client.lookup_object(&build_name("key")).await?;
-                let precondition = Precondition::Version(object.get_info().version);
-                let writer = fixture.start_object("key", &"conditional".into()).await?;
-                let attributes = Default::default();
-                writer.commit(&attributes, &Vec::new(), precondition).await
-            });
-            let result = block_in_place(|| Handle::current().block_on(write));
-            result.unwrap().unwrap();
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_lookup_under_one_ticket_is_current_beside_continual_overwrites() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let (client, name, content) = (&fixture.client, build_name("key"), "content".into());
+    fixture.put_object("key", &content).await.unwrap();
+    let overwrite_object = async || {
+        loop {
+            fixture.put_object("key", &content).await.unwrap();
         }
-        true
-    }
-
-    /// The deadline never passes, however slow the machine is.
-    fn get_arrival_interval(&self) -> Range<Instant> {
-        Instant::now() + CONDITION_TIMEOUT..self.started_at
+    };
+    let set_tags = async || {
+        let version = client.lookup_object(&name).await?.get_info().version;
+        client.set_tags(&name, version, &Vec::new()).await
+    };
+    let change_tags = async {
+        for _ in 0..30 {
+            let attempts = async {
+                match set_tags().await {
+                    Err(ClientError::Refused(Refusal::PreconditionFailed)) => set_tags().await,
+                    result => result,
+                }
+            };
+            client
+                .run_with_ticket(TicketScope::for_key(&name), attempts)
+                .await
+                .unwrap();
+        }
+    };
+    tokio::select! {
+        () = change_tags => {}
+        _ = futures::future::join(overwrite_object(), overwrite_object()) => {}
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn write_that_conditional_writes_overtake_repeatedly_commits_before_its_deadline() {
-    let fixture = Arc::new(Fixture::start(1, |_| {}).await);
-    let request = Arc::new(OvertakenRequest {
-        fixture: fixture.clone(),
-        started_at: Instant::now(),
-        remaining_count: Mutex::new(8),
-    });
-    fixture.put_object("key", &"first".into()).await.unwrap();
-    let content = "plain".into();
-    let write = fixture.put_object("key", &content);
-    run_for_requester(request, write).await.unwrap();
-    fixture.assert_content("key", &content).await;
+async fn write_commits_before_a_later_conditional_write() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let (attributes, tags) = (Default::default(), Vec::new());
+    let plain = start_ordered_write(&fixture, &"plain".into()).await;
+    let conditional = fixture
+        .start_object("key", &"conditional".into())
+        .await
+        .unwrap();
+    let commit_late = async {
+        sleep(FENCE_TOLERANCE).await;
+        commit_object(plain).await
+    };
+    let (conditional, plain) = tokio::join!(
+        conditional.commit(&attributes, &tags, Precondition::Absent),
+        commit_late
+    );
+    plain.unwrap();
+    assert!(
+        matches!(
+            conditional,
+            Err(ClientError::Refused(Refusal::PreconditionFailed))
+        ),
+        "{conditional:?}"
+    );
+    fixture.assert_content("key", b"plain").await;
 }
 
 /// Runs `action` at the first check of the requester, which follows a completion's confirmation of
@@ -288,35 +348,9 @@ async fn completion_is_refused_if_its_part_loses_two_projections_before_the_comm
     assert!(error.to_string().contains(expected), "{error}");
 }
 
-/// Deletes "key" whenever the mutation checks its requester, up to `remaining_count` times.
-struct RequestBesideDeletions {
-    client: Client,
-    started_at: Instant,
-    remaining_count: Mutex<u32>,
-}
-
-impl Requester for RequestBesideDeletions {
-    fn is_connected(&self) -> bool {
-        let mut remaining_count = self.remaining_count.lock().unwrap();
-        if *remaining_count == 0 {
-            return true;
-        }
-        *remaining_count -= 1;
-        let client = self.client.clone();
-        let deletion = tokio::spawn(async move {
-            let keys = vec!["key".to_owned()];
-            client
-                .delete_objects(BUCKET, keys, Precondition::None)
-                .await
-        });
-        let result = block_in_place(|| Handle::current().block_on(deletion));
-        result.unwrap().unwrap();
-        true
-    }
-
-    fn get_arrival_interval(&self) -> Range<Instant> {
-        Instant::now() + CONDITION_TIMEOUT..self.started_at
-    }
+async fn delete_key(client: &Client) {
+    let deletion = client.delete_objects(BUCKET, vec!["key".to_owned()], Precondition::None);
+    deletion.await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -335,11 +369,8 @@ async fn overtaken_completion_is_refused_and_keeps_its_upload() {
             Precondition::None,
         )
     };
-    let request = Arc::new(RequestBesideDeletions {
-        client: client.clone(),
-        started_at: Instant::now(),
-        remaining_count: Mutex::new(u32::MAX),
-    });
+    let request = start_stalled_request().await;
+    delete_key(client).await;
     let result = run_for_requester(request, complete_upload()).await;
     assert!(
         matches!(result, Err(ClientError::OrderUnknown)),
@@ -350,23 +381,28 @@ async fn overtaken_completion_is_refused_and_keeps_its_upload() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn completion_that_deletions_overtake_repeatedly_commits_before_its_deadline() {
+async fn completion_commits_beside_continual_deletions() {
     let fixture = Fixture::start(1, |_| {}).await;
     let (client, name) = (&fixture.client, build_name("key"));
     let (attributes, tags) = (Default::default(), Vec::new());
-    let (upload, parts) = upload_part(client, &name).await;
-    let request = Arc::new(RequestBesideDeletions {
-        client: client.clone(),
-        started_at: Instant::now(),
-        remaining_count: Mutex::new(7),
-    });
-    let precondition = Precondition::None;
-    let completion =
-        client.complete_upload(&name, upload, &parts, &attributes, &tags, precondition);
-    let result = run_for_requester(request.clone(), completion).await;
-    result.unwrap();
-    assert_eq!(*request.remaining_count.lock().unwrap(), 0);
-    fixture.assert_content("key", b"part").await;
+    let complete_uploads = async {
+        for _ in 0..8 {
+            let (upload, parts) = upload_part(client, &name).await;
+            let precondition = Precondition::None;
+            let completion =
+                client.complete_upload(&name, upload, &parts, &attributes, &tags, precondition);
+            completion.await.unwrap();
+        }
+    };
+    let delete_continually = async {
+        loop {
+            delete_key(client).await;
+        }
+    };
+    tokio::select! {
+        () = complete_uploads => {}
+        () = delete_continually => {}
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -40,9 +40,11 @@ pub(crate) struct TicketRequest {
     acquisition: Mutex<Acquisition>,
 }
 
+type AcquisitionResult = Result<(Arc<HeldTicket>, TicketOrder), CatalogError>;
+
 /// A task of its own receives the ticket, so that the requester's work does not move the fence.
 struct Acquisition {
-    result: Shared<oneshot::Receiver<Result<(Arc<HeldTicket>, TicketOrder), CatalogError>>>,
+    result: Shared<oneshot::Receiver<AcquisitionResult>>,
     _task: AbortOnDropHandle<()>,
 }
 
@@ -81,7 +83,7 @@ async fn acquire_ticket(
     catalog: &CatalogClient,
     scope: TicketScope,
     arrived_at: Option<Instant>,
-) -> Result<(Arc<HeldTicket>, TicketOrder), CatalogError> {
+) -> AcquisitionResult {
     let started_at = Instant::now();
     let held = catalog.acquire_ticket(scope.clone()).await?;
     let mut order = held.build_order(arrived_at);
