@@ -233,24 +233,6 @@ impl<T: RawTable> Tables<T> {
         rows.take(max_count).collect()
     }
 
-    /// Returns the values of the last `max_count` rows, the last first.
-    pub fn list_last_values<V: Row>(
-        &self,
-        table: Table<V>,
-        max_count: usize,
-    ) -> StateResult<Vec<V>> {
-        let (mut values, mut start) = (Vec::new(), Key::default());
-        for row in self.0[table.index].iter()?.rev().take(max_count) {
-            let (key, value) = row?;
-            values.push(table.decode_value(value.value())?);
-            if values.len() == max_count {
-                start = Key::from_bytes(key.value());
-            }
-        }
-        record_read(table.index, &start, &Key::default().to_prefix_end());
-        Ok(values)
-    }
-
     /// Returns all rows of a table whose size is bounded.
     pub fn list_all_rows<V: Row>(&self, table: Table<V>) -> StateResult<Vec<(Key, V)>> {
         self.list_rows(table, &Key::default(), usize::MAX)

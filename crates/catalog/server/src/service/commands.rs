@@ -5,7 +5,6 @@ use super::tickets::commit_in_ticket_order;
 use super::{leadership::get_leadership, reads::wait_for_commits};
 use crate::clock::CatalogClock;
 use crate::replica::Replica;
-use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{InternalCommand, LogCommand, is_planned_command, validate_command};
 use coravel_pki::{find_operator_keys, list_public_keys};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
@@ -30,14 +29,6 @@ pub async fn run_command(
     }
     if let Err(refusal) = replica.disk_space.admit_command(&command) {
         return Ok(Err(refusal));
-    }
-    if matches!(command, Command::FinalizeUpgrade { .. }) {
-        Box::pin(wait_for_commits(replica)).await?;
-        let state = replica.state.clone();
-        let check = run_blocking(move || state.check_gateways_are_registered()).await;
-        if let Err(refusal) = check.map_err(|error| replica.stop_with_error(error))? {
-            return Ok(Err(refusal));
-        }
     }
     if is_planned_command(&command) {
         return Box::pin(run_planned_command(replica, caller, command)).await;

@@ -1,15 +1,13 @@
 //! Reads of the processes' records.
 
-use crate::error::{StateError, StateResult};
+use crate::error::StateResult;
 use crate::keys::Key;
-use crate::machine::{StateMachine, View};
-use crate::tables::{LEASES, PROCESSES, RawTable, Tables};
-use coravel_protocol::{catalog::CommandOutcome, command::Refusal, process::*};
-use coravel_types::{ClusterMap, FeatureLevel, FeatureRange, GatewayId, Identity};
-use std::collections::{BTreeMap, BTreeSet};
+use crate::machine::View;
+use crate::tables::{PROCESSES, RawTable, Tables};
+use coravel_protocol::process::*;
+use coravel_types::{ClusterMap, GatewayId, Identity};
+use std::collections::BTreeMap;
 
-/// A gateway without a record is known by this many of the last leases.
-const RECENT_LEASE_COUNT: usize = 4096;
 const GATEWAY_ROLE: u32 = 2;
 
 /// Returns the role, the party and the index.
@@ -71,21 +69,6 @@ impl View {
         })
     }
 
-    /// Returns the gateways that have opened a lease without stating their release, as those of
-    /// release 0.1.0 do. Such a gateway can exist only before the first finalization.
-    fn list_unregistered_gateways(&self) -> StateResult<BTreeSet<Identity>> {
-        let map = &self.state.map;
-        if map.membership.feature_level > FeatureLevel::INITIAL {
-            return Ok(BTreeSet::new());
-        }
-        let leases = self.tables.list_last_values(LEASES, RECENT_LEASE_COUNT)?;
-        let mut gateways =
-            BTreeSet::from_iter(leases.iter().map(|it| Identity::Gateway(it.gateway)));
-        let processes = self.tables.list_processes(map)?;
-        gateways.retain(|&it| !map.is_revoked(it) && !processes.contains_key(&it));
-        Ok(gateways)
-    }
-
     pub fn summarize_processes(&self, wall_clock_ms: u64) -> StateResult<ProcessSummary> {
         let feature_level = self.state.map.membership.feature_level;
         let mut summary = ProcessSummary {
@@ -93,8 +76,7 @@ impl View {
             ..ProcessSummary::default()
         };
         let mut releases = BTreeMap::<_, ReleaseStatus>::new();
-        let mut processes = self.tables.list_processes(&self.state.map)?;
-        processes.extend((self.list_unregistered_gateways()?.into_iter()).map(|it| (it, None)));
+        let processes = self.tables.list_processes(&self.state.map)?;
         for (identity, record) in processes {
             let (software, health) = record.map(|it| (it.software, it.health)).unzip();
             let release = releases.entry(software).or_default();
@@ -122,21 +104,5 @@ impl View {
             .map(|(software, counts)| ReleaseStatus { software, ..counts })
             .collect();
         Ok(summary)
-    }
-}
-
-impl StateMachine {
-    /// The leader checks this before it logs a finalization. As a rule of the state machine, it
-    /// would change the effect of earlier releases' logs.
-    pub fn check_gateways_are_registered(&self) -> Result<CommandOutcome, StateError> {
-        let gateways = self.get_view().list_unregistered_gateways()?;
-        if gateways.is_empty() {
-            return Ok(Ok(()));
-        }
-        let names = Vec::from_iter(gateways.iter().map(Identity::to_string));
-        Ok(Err(Refusal::OutdatedProcesses {
-            level: FeatureRange::SERVED.max,
-            processes: vec![format!("an unknown release: {}", names.join(", "))],
-        }))
     }
 }

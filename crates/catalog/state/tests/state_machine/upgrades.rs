@@ -177,16 +177,3 @@ fn health_needs_its_level_and_shows_problems_and_expired_certificates() {
         leader.harness.catalog.unix_ms += 11_000;
     }
 }
-
-#[test]
-fn gateway_that_is_known_only_by_its_lease_blocks_the_first_finalization() {
-    let harness = Harness::with_size(1, 6);
-    let check = || harness.machine.check_gateways_are_registered().unwrap();
-    let error = check().unwrap_err().to_string();
-    assert!(
-        error.contains(&format!("an unknown release: {CALLER}")),
-        "{error}"
-    );
-    register_software(&harness, CALLER, 2).unwrap();
-    assert_eq!(check(), Ok(()));
-}
