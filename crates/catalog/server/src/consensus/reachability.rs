@@ -5,7 +5,7 @@ use super::election::{transfer_leadership, transfer_leadership_among};
 use crate::internal::PeerRequest;
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
-use coravel_types::{CatalogHostId, FeatureLevel};
+use coravel_types::CatalogHostId;
 use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::mem::replace;
@@ -33,14 +33,10 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
         let interval_start = Instant::now();
         sleep(PING_INTERVAL).await;
         let view = replica.get_view();
-        let level = replica.state.get_map().membership.feature_level;
-        let pings_leader = level >= FeatureLevel::STRICT_ORDERING;
-        let pings_followers = level >= FeatureLevel::STRICT_RECOVERY;
         let has_ping = replica.ping_count.swap(0, Relaxed) > 0;
         let mut other_hosts = replica.list_voter_hosts();
         other_hosts.remove(&replica.id.host);
         let is_silent = !has_ping
-            && (pings_followers || (pings_leader && view.is_leader))
             && !other_hosts.is_empty()
             && replica.is_voter()
             && *replica.is_connected.borrow();
@@ -54,7 +50,7 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
         let is_unreachable = silent_count >= MAX_SILENT_INTERVAL_COUNT;
         if has_ping || other_hosts.is_empty() {
             lacks_pings = false;
-        } else if is_unreachable && pings_followers && !replace(&mut lacks_pings, true) {
+        } else if is_unreachable && !replace(&mut lacks_pings, true) {
             tracing::error!("no ping of another replica arrives; check the port and the path MTU");
         }
         (replica.is_unreachable).store(lacks_pings || is_cut_off, Relaxed);
@@ -66,13 +62,11 @@ pub async fn check_leader_reachability(replica: Arc<Replica>) -> Result<(), Repl
         } else if view.is_leader && is_requested {
             grant_handover(&replica, &other_hosts).await;
         }
-        if view.is_leader && pings_followers {
+        if view.is_leader {
             join_all(other_hosts.iter().map(|&host| send_ping(&replica, host))).await;
         }
         let has_failed = match view.leader {
-            Some(leader) if !view.is_leader && pings_leader => {
-                !send_ping(&replica, leader.host).await
-            }
+            Some(leader) if !view.is_leader => !send_ping(&replica, leader.host).await,
             _ => false,
         };
         failed_ping_count = if has_failed {

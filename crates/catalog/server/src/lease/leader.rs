@@ -234,10 +234,8 @@ impl LeaseLeader<'_> {
             } else {
                 lineage.get_last_index(other.incarnation)
             };
-            other.index <= last_index
-                && (other.branch == position.branch && other.incarnation == position.incarnation
-                    || !(other.branch)
-                        .is_some_and(|id| branches.conflicts_with_commit(id, other.index)))
+            let branch = other.branch.unwrap_or_default();
+            other.index <= last_index && !branches.conflicts_with_commit(branch, other.index)
         };
         Ok(self.tracker.decide_step(&CatalogState {
             confirmed_at,

@@ -24,8 +24,7 @@ use coravel_protocol::status::{
 use coravel_runtime::read_wall_clock_ms;
 use coravel_transport::Stream;
 use coravel_types::{
-    CatalogIncarnation, FeatureLevel, FeatureRange, GatewayId, Identity, NodeId, OperatorId,
-    SegmentId,
+    CatalogIncarnation, FeatureRange, GatewayId, Identity, NodeId, OperatorId, SegmentId,
 };
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -163,12 +162,11 @@ async fn maintain_membership(replica: &Replica) {
     }
 }
 
-/// Applies every earlier commit, and starts the first incarnation of a new catalog. Returns the
-/// result of `start_branch`.
+/// Applies every earlier commit, starts the first incarnation of a new catalog, and starts `branch`.
 async fn prepare_leadership(
     replica: &Replica,
     branch: &LazyLock<Branch>,
-) -> Result<bool, RequestError> {
+) -> Result<(), RequestError> {
     wait_for_commits(replica).await?;
     // Report streams end while this is false, which it briefly is after a long election.
     wait_for_flag(&replica.is_connected, true).await;
@@ -197,26 +195,9 @@ async fn prepare_leadership(
         return Err(build_unavailable("too few catalog hosts have joined").into());
     }
     super::level_gate::wait_for_served_level(replica).await?;
-    start_branch(
-        replica,
-        replica.clocks.resume_catalog_clock(&replica.state),
-        branch,
-    )
-    .await
-}
-
-/// Returns whether it has started a branch, which the feature level may not allow yet.
-async fn start_branch(
-    replica: &Replica,
-    clock: CatalogClock,
-    branch: &LazyLock<Branch>,
-) -> Result<bool, RequestError> {
-    if replica.state.get_map().membership.feature_level < FeatureLevel::STRICT_RECOVERY {
-        return Ok(false);
-    }
-    let command = InternalCommand::StartBranch(**branch);
-    run_internal_commands(replica, clock, vec![command]).await??;
-    Ok(true)
+    let clock = replica.clocks.resume_catalog_clock(&replica.state);
+    let commands = vec![InternalCommand::StartBranch(**branch)];
+    Ok(run_internal_commands(replica, clock, commands).await??)
 }
 
 async fn run_monitor(replica: &Replica) {
@@ -226,13 +207,10 @@ async fn run_monitor(replica: &Replica) {
         started_unix_ms: read_wall_clock_ms(),
     });
     let branch = &branch;
-    let mut has_branch = loop {
-        match prepare_leadership(replica, branch).await {
-            Ok(has_branch) => break has_branch,
-            Err(error) => tracing::debug!(%error, "the leader is not ready"),
-        }
+    while let Err(error) = prepare_leadership(replica, branch).await {
+        tracing::debug!(%error, "the leader is not ready");
         sleep(RETRY_DELAY).await;
-    };
+    }
     let (config, state) = (replica.config.monitor.clone(), replica.state.clone());
     let monitor = run_blocking(move || Monitor::new(config, &state, Instant::now())).await;
     let Ok(monitor) = monitor.map_err(|error| replica.stop_with_error(error)) else {
@@ -250,14 +228,7 @@ async fn run_monitor(replica: &Replica) {
         ended: CancellationToken::new(),
     });
     replica.leadership.send_replace(Some(leadership.clone()));
-    let start_branch_after_upgrade = async {
-        while !has_branch {
-            sleep(POLL_INTERVAL).await;
-            has_branch = (start_branch(replica, leadership.clock, branch).await).unwrap_or(false);
-        }
-    };
     tokio::join!(
-        start_branch_after_upgrade,
         watch_host_replacement(replica),
         maintain_lease(replica, &leadership),
         publish_hints(replica, &leadership),
