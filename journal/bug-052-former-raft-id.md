@@ -18,4 +18,5 @@ and `disk_with_another_raft_id_is_not_the_fourth_witness` fails with it. They re
 
 **Cost.** The first report's case waits again for the fifth host or `confirm-disk`. The log now names the host that does not count.
 
-**Expected failure:** `image_before_refill`.
+**A documented limit.** `image_before_refill` asserts that the catalog waits, and that it recovers after `confirm-disk`. The lease does not
+change that: the entry may be unsettled, so no head would reveal its loss.

@@ -32,6 +32,7 @@ FIXED_CASES = {
     "gaps_during_upgrade",
     "handover_limit",
     "hedged_listings",
+    "image_before_refill",
     "isolated_nodes_serve_revoked",
     "isolated_target_with_wrong_bytes",
     "leader_clock_step",

@@ -1,5 +1,6 @@
-"""CAT-2: all replicas restart with one dead and one old disk, and must recover by themselves. The old disk is an
-image from before that host's last refill. --control takes the image after the refill.
+"""All replicas restart, with one dead and one on an image from before its host's last refill. The other three
+cannot show that their disks are current, so the catalog must wait, and must recover after `confirm-disk`.
+--control takes the image after the refill, and must recover by itself.
 """
 
 import shutil
@@ -29,7 +30,11 @@ def check_recovery():
             cluster.start_process(f"catalog{host}")
         recovery_s = cluster.wait_until_ready(hosts, 15)
         log_message(f"{recovery_s=}", cluster.read_log("catalog0", 1))
-        return recovery_s is None
+        if IS_CONTROL or recovery_s is not None:
+            return IS_CONTROL == (recovery_s is None)
+        for host in hosts[:3]:
+            cluster.run_command("catalog", "confirm-disk", str(host), "--config", cluster.description["admin_config"])
+        return cluster.wait_until_ready(hosts, 30) is None
 
 
 run_case(check_recovery)
