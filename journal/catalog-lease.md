@@ -1,0 +1,70 @@
+# The catalog's lease
+
+## Problem
+
+A restore or a rollback of two disks creates a catalog that lacks commits, possibly beside the old one. Up to 0.6.0, each
+process looked for that by itself: replicas probed hosts and compared clocks, gateways polled nodes, nodes polled each other
+and compared Raft terms. Each check had a topology that defeated it. An isolated old quorum kept its nodes and deleted data,
+an abandoned restore served stale reads, and an intended one waited for a fast clock. No check made the catalog itself stop.
+
+## Options
+
+| Option | Cost | Result |
+|---|---|---|
+| More probes | None on requests | Each earlier probe left a case open |
+| A synchronous witness log on the nodes | A round trip and an fsync for every write | Loses nothing. Not built |
+| A lease from any one node per slot | Cheapest renewal | The fence would need every node of four slots |
+| A majority of all nodes | Simple | One large operator would decide |
+| A fence at every election | No state to inherit | Failover would wait for the nodes |
+| **Signed heads in the background, and a lease from half of four slots** | One fsync per node and second while the catalog commits | Chosen. Unsettled commits can still be lost |
+
+Only the last was built. Its cost on hard disks and at 1,000 nodes has not been measured.
+
+## Decisions
+
+- **Heads have their own stream.** A node reports only once it has a map, and a catalog without a lease sends none.
+- **The round's number is not in the head.** An idle catalog repeats one head, which a node acknowledges without a write. The
+  leader verifies no statement that it has just sent or seen from that node, so an idle cluster costs one signature per second.
+- **A fence uses only the rosters of the catalog's own record.** A head that the history includes is at most as recent as that record. Any other head stops
+  the catalog, and accepting its loss copies its rosters into the record. So the fence needs no loop over rosters.
+- **Nodes report how long they have renewed nothing.** A fixed wait of 66 s would follow every restore, although the old catalog has
+  usually been dead for longer. The leader takes the best fence quorum, so a liar can neither shorten nor prolong the wait.
+- **The duration belongs to the epoch.** If each leader used its own setting, a follower could hold a 60 s lease while the
+  highest head said 5 s. It changes only when the old lease is void or has been awaited.
+- **Accepting a head is not `accept-loss INCARNATION`.** That command declares the lost writes salvaged, and salvage needs
+  a catalog that serves. `--through` only lets it serve, and the gateways' reports of the loss stay.
+- **A joint roster is never abandoned.** Replacing (A, B) with (A, C) looked safe, since both contain A. It is not across epochs: one catalog can
+  fence (A, B) and move to C, while another has seen the later head (B) and fences only B. Instead the leader enters a joint roster only
+  if the connected nodes are a quorum of the new one.
+- **A fence starts only when a fence quorum is connected.** A promise ends the renewals at that node, so one node with a higher promise
+  could otherwise cost a catalog its lease.
+
+## The model
+
+`lease/model.rs` runs the real tracker, deadline and node record. 4,000 seeds of 600 ticks with faults passed once; the suite runs 400.
+The first failing seed of each weaker variant, from an earlier run of the same model:
+
+| Variant | Seed | Violation |
+|---|---|---|
+| No fence after a restart | 1 | A settled head is lost silently |
+| No check of the history | 1 | The same |
+| A wiped disk counts | 76 | The same |
+| No wait for the old lease | 2 | Two catalogs serve |
+| Clocks drift by 40% | 6 | The same |
+| A follower counts the remainder from the reply | 17 | The same |
+| Nodes ignore promises | 67 | The same |
+| The backup's rosters are fenced | 101 | The same |
+| No joint rosters | 117 | The same |
+| Two lying operators | 190 | The same |
+
+It omits signatures, placement maps, a deposed leader that still runs, and catalogs whose lease is not enforced yet.
+
+## What went wrong
+
+- The mark "a head is lost" named only the revision of the epoch record. A restart that lowered the revision left a replica
+  refusing requests (seed 109). It now names the restart epoch too.
+- The map stream first needed a lease for every caller. `dev up` reads the map before it starts the nodes, so a stopped cluster could not start.
+- The lease was first part of the readiness that `confirm-disk` reads. A quorum without a lease would then have looked like no quorum.
+- A restore on three hosts served reads in 0.6.0 without committing anything. A fence must commit, so a confirmed restore now starts
+  on three voters and accepts writes, each on two disks until a fourth host joins.
+- The lease deletes less than planned for now: level 6 has no heads, so the earlier checks stay until its support ends.
