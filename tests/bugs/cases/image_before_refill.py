@@ -31,7 +31,7 @@ def check_recovery():
         recovery_s = cluster.wait_until_ready(hosts, 15)
         log_message(f"{recovery_s=}", cluster.read_log("catalog0", 1))
         if IS_CONTROL or recovery_s is not None:
-            return IS_CONTROL == (recovery_s is None)
+            return (recovery_s is None) == IS_CONTROL
         for host in hosts[:3]:
             cluster.run_command("catalog", "confirm-disk", str(host), "--config", cluster.description["admin_config"])
         return cluster.wait_until_ready(hosts, 30) is None
