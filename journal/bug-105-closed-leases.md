@@ -12,6 +12,9 @@ Removing only the leases that no segment row refers to would need no age, and wa
 that returns late keeps whole projections for good, to save 100 bytes. And a delayed `RenewLease` would reopen the lease without its
 outcomes, so a delayed mutation could take effect twice.
 
+Treating an absent lease as dead "in a catalog that never lost commits" was reconsidered with feature level 7, and left out. A rollback can still lose unsettled commits, a lease's among them,
+and stay unreported while its gateway is down. The rows cost about 10 MB per gateway and year.
+
 **Expected failure:** `closed_leases_do_not_grow_the_state`.
 
 **Groups from before a restore** stay until their objects are deleted. The restore may be repeated from a later archive that names this node

@@ -266,6 +266,10 @@ impl MockCatalog {
                 self.update_state(|state| state.head_streams.insert(node, stream));
                 Ok(())
             }
+            CatalogRequest::GetCatalogAddresses(_) => {
+                let addresses = self.get_state().map.membership.catalog_addresses.clone();
+                stream.send_message(&CatalogReply::Ok(addresses)).await
+            }
             CatalogRequest::WatchCluster { .. } => self.send_maps(stream).await,
             request => panic!("a node sent {request:?}"),
         }
