@@ -16,7 +16,11 @@ use tokio::time::{Instant, sleep};
 const BUCKET: &str = "scans";
 
 async fn start_writer() -> (Cluster, Writer) {
-    let cluster = Cluster::start().await;
+    let mut cluster = Cluster::create();
+    // An election that a busy machine causes would invalidate the tickets.
+    cluster.adjust_config =
+        Box::new(|config| config.replication.election_timeout = Duration::from_secs(3));
+    cluster.start_hosts(&HOSTS).await;
     let writer = Writer::open(cluster.create_client(GATEWAY)).await;
     writer.create_bucket(BUCKET).await.unwrap();
     (cluster, writer)
