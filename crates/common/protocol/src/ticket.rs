@@ -15,8 +15,7 @@ pub const MAX_TICKET_AGE: Duration = Duration::from_secs(30);
 
 /// Returns whether gateways order mutations by tickets, and the catalog refuses all others.
 pub fn uses_tickets(level: FeatureLevel) -> bool {
-    const IS_ENABLED: bool = true;
-    IS_ENABLED && level >= FeatureLevel::TICKETS_AND_LEASES
+    level >= FeatureLevel::TICKETS_AND_LEASES
 }
 
 /// The catalog's time in microseconds. It exceeds every commit index.

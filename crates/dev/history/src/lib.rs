@@ -102,7 +102,8 @@ impl Event {
     }
 }
 
-/// The gateway's tolerance, less the resolution of the kernel's arrival times.
+/// The gateway's tolerance at feature level 6, which is half of that with tickets, less the resolution
+/// of the kernel's arrival times.
 pub const MIN_STALL_US: i64 = 90_000;
 
 /// The causes of I11's refusal that lie outside the code under test.

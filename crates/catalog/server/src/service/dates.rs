@@ -11,8 +11,9 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_state::StateMachine;
 use coravel_protocol::catalog::{CatalogFailure, DatedOutcome};
 use coravel_protocol::query::Query;
+use coravel_protocol::ticket::uses_tickets;
 use coravel_runtime::read_wall_clock_ms;
-use coravel_types::{CatalogHostId, FeatureLevel, Identity};
+use coravel_types::{CatalogHostId, Identity};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -71,7 +72,7 @@ fn read_own_clock() -> ClockReading {
 }
 
 fn has_ticket_level(state: &StateMachine) -> bool {
-    state.get_map().membership.feature_level >= FeatureLevel::TICKETS_AND_LEASES
+    uses_tickets(state.get_map().membership.feature_level)
 }
 
 impl Default for ReplicaClocks {

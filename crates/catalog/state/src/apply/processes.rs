@@ -9,7 +9,7 @@ use crate::query::processes::{build_party_key, build_process_key};
 use crate::tables::PROCESSES;
 use coravel_protocol::command::Refusal;
 use coravel_protocol::process::{ProcessHealth, ProcessRecord};
-use coravel_protocol::ticket::TicketTime;
+use coravel_protocol::ticket::{TicketTime, uses_tickets};
 use coravel_types::{FeatureLevel, FeatureRange, Identity, Software};
 use std::collections::BTreeMap;
 
@@ -104,7 +104,7 @@ impl Batch<'_> {
     pub(super) fn raise_feature_level(&mut self, level: FeatureLevel) -> RequestResult<()> {
         let level = level.max(self.state.map.membership.feature_level);
         (FeatureRange::READABLE.check_level(level)).map_err(StateError::from)?;
-        if level >= FeatureLevel::TICKETS_AND_LEASES {
+        if uses_tickets(level) {
             let now = TicketTime::from_unix_ms(self.unix_ms);
             self.state.header.first_ticket.get_or_insert(now);
         }

@@ -1,0 +1,67 @@
+# Write order and dates in the catalog
+
+Up to feature level 6 a gateway estimated a write's position from polled commit indexes, dated it by its own clock, and the catalog corrected
+both. Five releases added cases to those corrections, and eight writers of one key still got 503 without a fault.
+From level 7 the leader assigns the order and the date. [The gateway's side](write-order-gateway.md) has its own entry.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A deadline and a check of the connection alone | A proxy hides the disconnect |
+| `100 Continue` as proof of a live client | A buffering proxy sends it itself |
+| Success without effect for an overtaken write, as before | Wrong beside conditions, tags and completions (bugs 8, 22 and 500) |
+| Tickets and fences without a queue | Safe, but every pair of writes that commits out of ticket order has a refusal |
+| Tickets, fences and a queue in the leader's memory | Chosen |
+| Dates from the catalog's time | It lags by every outage |
+| Strictly increasing seconds, or a wait at the commit | Future dates, or one write per key and second |
+| Dates from the median of the voters' clocks | Chosen |
+
+## Results
+
+Development builds (opt-level 1) of one commit with tickets off and on, in three alternating runs. The cluster had two gateways and its
+data in tmpfs. Other work kept the 32-core machine at a load of 150 to 210, so only the comparison is meaningful.
+The clients were closed-loop, on keep-alive connections, without retries.
+
+| Measurement | Estimates | Tickets |
+|---|---|---|
+| 1,000 sequential 4 KiB PUTs, median | 8.3, 8.9, 11.2 ms | 6.6, 7.7, 10.0 ms |
+| The same, 99th percentile | 18.9, 20.0, 20.7 ms | 15.6, 16.7, 18.9 ms |
+| Eight writers of one 4 KiB key, PUTs a second | 297, 221, 172 | 424, 416, 359 |
+| The same, 503s in 1,200 | 0, 0, 0 | 0, 0, 0 |
+| Eight writers of one 8 MiB key, 503s in 96 | 9, 11, 20 | 1, 2, 2 |
+
+A ticket replaces a linearizable query and needs no quorum round, which probably explains the lower latency.
+An earlier run, beside three clusters under fault tests, had 32 refusals in 96 with tickets and 17 with release 0.6.0.
+
+The queue cannot prevent these refusals. Each refused PUT of the three runs took at least 250 ms, which fits a ticket that followed the
+request's arrival by over 200 ms: its fence then precedes the tickets of concurrent writes. That happens whenever a gateway reads
+its socket late, so slow nodes can cause it as a busy CPU does. Rows could store an upper bound of their request's arrival instead of its ticket,
+so that equally delayed writers do not conflict. That was not built: salvage ranks versions by fences, which would no longer ascend.
+
+## Decisions
+
+- **No stream or task per ticket on the leader.** A ticket bound to its stream would be released when its gateway dies, but every small PUT would hold
+  a stream open. It is one short request instead, and the mutation closes it. A dead gateway delays its keys for 5 s.
+- **A ticket closes when its mutation is enqueued, not at its commit.** So one log entry can hold many writes of a key. That needed
+  ordered appends: the proposer had spawned a task per entry, and two tasks could reach Raft in either order.
+- **A waiting mutation watches only its nearest predecessor,** so a release wakes one waiter of a key.
+- **The leader answers `QueueTimeout` after 2 s.** With renewals a wait can last 30 s, and the client would report an unknown outcome after 10 s
+  for a mutation that was never logged.
+- **Tickets reuse the fields of order indexes.** A time in microseconds exceeds every index, so the upgrade stores one number and rewrites no row.
+  The cost: an overwrite whose fence precedes `upgrade finalize` gets 503.
+- **A new leader counts the election.** The catalog's time had stopped between leaders. A request that waited 2 s for a new leader then had a fence
+  before a write that was acknowledged 1 s before it arrived. The time since the last applied command is not enough, because the new leader may
+  be the one that commits it. Each replica keeps the least delayed command of the branch, less 0.1% for drift.
+- **Every replica samples the voters' clocks.** A leader that started sampling at its election would wait for the dead host's timeout, or date writes by
+  its own clock. With missing readings, the date is the latest time that a majority has reached: the median of three readings can be one of two fast clocks.
+- **A reply's round trip is no clock offset.** A reading is the value nearest to the replica's own clock that explains the reply, so synchronized hosts
+  get exactly their wall clock.
+- **A mutation's date caps those of reads until Raft resolves its entry,** also after the 5 s in which its gateway is told that the outcome is unknown.
+
+## Wrong guesses
+
+- A lead of over a day was first ignored at each read, and kept. At half speed it shrinks below a day, and the clock would then have jumped forward
+  by a day. It is now discarded when the median changes.
+- A mutation's start was to be the oldest map version of its segments. That brought back bug 74, so it is the ticket's position.
+- Renewal was expected to save the test that pauses a gateway for over 5 s. A paused gateway renews nothing; renewal only helps slow writes and copies.
