@@ -28,6 +28,17 @@ Blocked senders had filled 67 to 100% of the receive buffer in 12 runs, so the t
 and the kernel grows it only for fast senders, so the gateway grows it to 1 MiB after a connection's first 128 KiB.
 A stall then lasts until the response. The earlier rule ended it after a pause of the sender, which an outage between proxy and gateway imitates.
 
+A read gap first counted from 200 ms, like a pause. That was a mistake under CPU contention, because upload threads have a low priority.
+Refusals of 96 PUTs, by eight writers of one 8 MiB key through two gateways, on 32 shared cores with a load average of 110 to 215 (0.7.0 as a debug build):
+
+| Read gap | Refusals | 0.6.0, alternately |
+|---|---|---|
+| 200 ms | 8, 7, 9 | 1, 1, 4 |
+| 500 ms, as in 0.6.0 | 0, 0, 2 | 4, 0, 11 |
+| 500 ms, with the cluster at nice -10 | 0, 0 | 3, 0 |
+
+The other load varied between the runs, so the table shows only that 500 ms is no worse than 0.6.0.
+
 ## The ticket
 
 - It is requested when the body has ended, before the last chunk is encoded and hashed. A task of its own receives it, so neither delays the fence.

@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep};
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 /// A longer pause may have included the kernel, as in a paused VM, so its timestamps do not count.
 const MAX_PROCESS_PAUSE: Duration = Duration::from_secs(1);
+/// A shorter gap between two reads, as under the backpressure of busy nodes, is part of the transfer.
+const MAX_READ_GAP: Duration = Duration::from_millis(500);
 /// A socket that was empty within this duration is not worth the system calls of an inspection.
 const ARRIVAL_RESOLUTION: Duration = Duration::from_millis(20);
 
@@ -147,7 +149,7 @@ impl ArrivalClock {
         // A blocked sender's first window probe carries data, and renews the kernel's time after
         // about 250 ms. So the gateway's own record of its stalls dates a full socket.
         let polled_at = self.waiting_since.take().unwrap_or(now);
-        let has_read_gap = polled_at - self.served_at > FENCE_TOLERANCE;
+        let has_read_gap = polled_at - self.served_at > MAX_READ_GAP;
         let pause_starts = (self.list_pauses(received_at, now))
             .filter(|pause| may_block_sender || pause.end - pause.start > MAX_PROCESS_PAUSE)
             .map(|pause| pause.start);
@@ -277,18 +279,18 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn short_stall_dates_only_a_request_whose_sender_it_may_have_blocked() {
-        for is_pause in [false, true] {
+        for (is_pause, duration) in [(false, MAX_READ_GAP + SHORT_PAUSE), (true, SHORT_PAUSE)] {
             for (unread_data, expected_age) in [
                 (UnreadData::default(), Duration::ZERO),
-                (FULL_SOCKET, SHORT_PAUSE),
+                (FULL_SOCKET, duration),
             ] {
                 let mut clock = start_clock();
                 read_after_wait(&mut clock, Duration::ZERO).await;
                 if is_pause {
                     clock.record_empty_socket();
-                    advance(SHORT_PAUSE).await;
+                    advance(duration).await;
                 } else {
-                    sleep(SHORT_PAUSE).await;
+                    sleep(duration).await;
                 }
                 assert_eq!(read_socket(&mut clock, unread_data), expected_age);
                 assert_eq!(
