@@ -8,8 +8,8 @@ use coravel_protocol::status::ClusterHints;
 use coravel_runtime::{Priority, run_with_timeout};
 use coravel_transport::Endpoint;
 use coravel_types::{
-    ClusterMap, FeatureLevel, Identity, MapVersion, MaskPublicKey, NodeId, NodeRecord, OperatorId,
-    PublicKey, Slot, UnsupportedLevel,
+    ClusterMap, Identity, MapVersion, MaskPublicKey, NodeId, NodeRecord, OperatorId, PublicKey,
+    Slot, UnsupportedLevel,
 };
 use parking_lot::RwLock;
 use std::collections::HashMap;
@@ -242,13 +242,10 @@ impl ClusterView {
 async fn report_positions(catalog: CatalogClient, maps: watch::Receiver<Arc<ClusterMap>>) {
     loop {
         sleep(POSITION_REPORT_INTERVAL).await;
-        let level = maps.borrow().membership.feature_level;
+        let has_map = maps.borrow().version != MapVersion::default();
         // A command-line tool has a gateway's identity, but not its record.
-        let is_complete =
-            level >= FeatureLevel::STRICT_RESTORE && catalog.get_acknowledgements().has_record();
-        if level >= FeatureLevel::STRICT_ORDERING
-            && let Err(error) = catalog.report_positions(is_complete).await
-        {
+        let is_complete = catalog.get_acknowledgements().has_record();
+        if has_map && let Err(error) = catalog.report_positions(is_complete).await {
             tracing::debug!(%error, "cannot report the last acknowledged mutations");
         }
     }

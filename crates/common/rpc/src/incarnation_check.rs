@@ -7,7 +7,7 @@ use coravel_protocol::head::has_catalog_lease;
 use coravel_protocol::node::NodeRequest;
 use coravel_transport::{PermanentRevocations, StreamOptions};
 use coravel_types::{
-    CatalogIncarnation, ClusterMap, FeatureLevel, Identity, NodeId, NodeState, OperatorId, Slot,
+    CatalogIncarnation, ClusterMap, Identity, NodeId, NodeState, OperatorId, Slot,
 };
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
@@ -150,9 +150,6 @@ impl NodeClient {
     ) -> bool {
         let map = self.get_view().get_map();
         reports.remove_obsolete_reports(&map);
-        if map.membership.feature_level < FeatureLevel::STRICT_RECOVERY {
-            return true;
-        }
         let get_slot = |node: NodeId| map.get_grant(node.operator).map(|grant| grant.slot);
         let mut rng =
             StdRng::seed_from_u64(u64::from(node.operator.0) << 32 | u64::from(node.index));

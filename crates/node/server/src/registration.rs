@@ -8,7 +8,7 @@ use coravel_protocol::command::Command;
 use coravel_protocol::query::{GetPosition, Verdict};
 use coravel_rpc::CatalogError;
 use coravel_service::{ProblemKind, Readiness};
-use coravel_types::{ClusterMap, FeatureLevel, GroupId, MapVersion, NodeRegistration, SegmentId};
+use coravel_types::{ClusterMap, GroupId, MapVersion, NodeRegistration, SegmentId};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{sleep, timeout};
@@ -37,7 +37,6 @@ pub async fn maintain_registration(
             map.nodes.get(&context.id).cloned(),
             map.version != MapVersion::default(),
         );
-        let stores_mount_point = map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY;
         let groups = update_segment_counts(context, &map, &mut segment_counts).await;
         let incarnation = map.version.incarnation;
         drop(map);
@@ -54,8 +53,7 @@ pub async fn maintain_registration(
             disk_incarnation: context.store.get_disk_incarnation(),
             unassigned_groups: recorded_groups,
             certificate_chain: context.view.get_endpoint().get_credentials().get_chain(),
-            mount_point: (mount.as_ref().filter(|_| stores_mount_point))
-                .and_then(DataMount::format_mount_point),
+            mount_point: mount.as_ref().and_then(DataMount::format_mount_point),
         };
         if let (Some(mount), Some(record)) = (&mount, &record)
             && let Err(error) =
@@ -123,8 +121,7 @@ async fn update_segment_counts(
     segment_counts: &mut BTreeMap<GroupId, Option<u32>>,
 ) -> BTreeMap<GroupId, u32> {
     let known_counts = std::mem::take(segment_counts);
-    let is_restored = map.membership.feature_level >= FeatureLevel::STRICT_RECOVERY
-        && !(context.view.get_endpoint().get_superseded_incarnations()).is_empty();
+    let is_restored = !(context.view.get_endpoint().get_superseded_incarnations()).is_empty();
     if !is_restored {
         return BTreeMap::new();
     }

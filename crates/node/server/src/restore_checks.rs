@@ -4,10 +4,9 @@
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
 use crate::reconciler::handle_rollback;
-use coravel_protocol::head::has_catalog_lease;
 use coravel_rpc::{NodeClient, RestoreReports};
 use coravel_service::{ProblemKind, Readiness};
-use coravel_types::{FeatureLevel, Identity};
+use coravel_types::Identity;
 use std::convert::Infallible;
 use std::time::Duration;
 use tokio::sync::Mutex;
@@ -30,12 +29,7 @@ pub struct RestoreChecks {
 pub async fn check_commit_history(context: &NodeContext) -> Result<(), MaintenanceError> {
     let record = &context.safety_record;
     let seen_position = record.get_seen_position();
-    // A node without a map does not know the level, and may have seen a commit before its restart.
-    if seen_position.is_some() && context.view.get_map().version == Default::default() {
-        context.wait_for_current_map().await?;
-    }
-    let level = context.view.get_map().membership.feature_level;
-    if level < FeatureLevel::STRICT_ORDERING || has_catalog_lease(level) {
+    if context.has_catalog_lease().await? {
         return Ok(());
     }
     let history = context.view.get_catalog().get_commit_history().await?;

@@ -11,7 +11,7 @@ use coravel_protocol::query::IndexCursor;
 use coravel_protocol::status::MAX_SEEN_INCARNATION_COUNT;
 use coravel_store::{ProjectionStore, StoreError};
 use coravel_types::tagged::{append_value, decode_value};
-use coravel_types::{CatalogIncarnation, ClusterMap, CommitIndex, FeatureLevel, GroupId};
+use coravel_types::{CatalogIncarnation, ClusterMap, CommitIndex, GroupId};
 use minicbor::{Decode, Encode};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -235,12 +235,11 @@ impl Checkpointer {
 }
 
 /// Returns the record of a stored group that a lost checkpoint listed. If the catalog has never been
-/// restored, only the incarnation of `map` can have assigned it. Below level 4 that is unknown.
+/// restored, only the incarnation of `map` can have assigned it.
 /// Otherwise the record permits only a release by a move that follows the node's first map of it.
 pub fn infer_group_record(context: &NodeContext, map: &ClusterMap) -> Option<GroupRecord> {
     let endpoint = context.view.get_endpoint();
-    let is_only_incarnation = map.membership.feature_level >= FeatureLevel::STRICT_ORDERING
-        && endpoint.get_superseded_incarnations().is_empty();
+    let is_only_incarnation = endpoint.get_superseded_incarnations().is_empty();
     let epoch = match is_only_incarnation {
         true => CommitIndex(0),
         false => {
