@@ -2,9 +2,11 @@
 
 mod administration;
 mod disks;
+mod restores;
 
 pub use administration::{build_object_name, find_operator};
 pub use disks::DISK_CAPACITY_BYTES;
+pub use restores::accept_lost_heads;
 
 use crate::engine::{
     HostId, HostModel, Processes, get_address, start_engine, wake_process, with_world,
@@ -47,6 +49,8 @@ pub struct ClusterOptions {
     /// The greatest difference between two wall clocks.
     pub max_clock_skew: Duration,
     pub may_lose_power: bool,
+    /// Whether each gateway keeps the positions of its last mutations in a file.
+    pub records_acknowledgements: bool,
     pub node_model: HostModel,
     /// Of replicas and gateways.
     pub server_model: HostModel,
@@ -66,6 +70,7 @@ pub struct Operator {
 struct Member {
     identity: Identity,
     credentials: Credentials,
+    catalog_addresses: BTreeMap<CatalogHostId, String>,
     shutdown: CancellationToken,
     /// Finishes with the role's result. `None` while the process is down.
     main_task: Option<JoinHandle<Result<()>>>,
@@ -93,8 +98,7 @@ pub struct Cluster {
 }
 
 fn list_catalog_addresses() -> BTreeMap<CatalogHostId, String> {
-    let format_entry = |host| (CatalogHostId(host as u32), get_address(host).to_string());
-    (0..REPLICA_COUNT).map(format_entry).collect()
+    restores::list_addresses(0..REPLICA_COUNT)
 }
 
 fn create_endpoint(credentials: Credentials) -> Result<Endpoint> {
@@ -213,10 +217,30 @@ impl Cluster {
         Ok(operator)
     }
 
+    /// Starts a gateway that has never run.
+    pub fn add_gateway(&mut self) -> Result<HostId> {
+        let (hospital, index) = (HospitalId(1), self.gateways.len());
+        let model = HostModel {
+            site: FIRST_OTHER_SITE + REPLICA_COUNT + index,
+            ..self.options.server_model
+        };
+        let host = self.processes.add_host(format!("gateway{index}"), model);
+        self.gateways.push(host);
+        let index = index as u32;
+        self.add_member(host, Identity::Gateway(GatewayId { hospital, index }))?;
+        Ok(host)
+    }
+
     fn add_member(&mut self, host: HostId, identity: Identity) -> Result<()> {
+        self.register_member(host, identity);
+        self.start_process(host)
+    }
+
+    fn register_member(&mut self, host: HostId, identity: Identity) {
         let member = Member {
             identity,
             credentials: self.pki.issue_credentials(identity),
+            catalog_addresses: list_catalog_addresses(),
             shutdown: CancellationToken::new(),
             main_task: None,
             client: SharedClient::default(),
@@ -230,7 +254,6 @@ impl Cluster {
             world.hosts[host].wall_clock_offset = offset;
             world.hosts[host].page_cache.is_enabled = self.options.may_lose_power;
         });
-        self.start_process(host)
     }
 
     fn get_member(&mut self, host: HostId) -> &mut Member {
@@ -251,6 +274,8 @@ impl Cluster {
         let mut catalog_config = CatalogConfig::new(data_dir.clone(), get_address(host));
         catalog_config.storage.reserved_bytes = Some(1 << 20);
         (self.options.configure_catalog)(&mut catalog_config);
+        let acknowledgements_path =
+            (self.options.records_acknowledgements).then(|| data_dir.join("acknowledged"));
         let mut node_config = NodeConfig::new(data_dir, get_address(host));
         node_config.host = Some(get_host_name(host));
         node_config.capacity_bytes = Some(NODE_CAPACITY_BYTES);
@@ -260,9 +285,10 @@ impl Cluster {
         member.shutdown = CancellationToken::new();
         let (identity, credentials) = (member.identity, member.credentials.clone());
         let (shutdown, shared_client) = (member.shutdown.clone(), member.client.clone());
+        let catalog_addresses = member.catalog_addresses.clone();
         let main_task = self.processes.spawn_task(host, async move {
             let endpoint = create_endpoint(credentials)?;
-            let mut context = ServiceContext::new(endpoint, list_catalog_addresses());
+            let mut context = ServiceContext::new(endpoint, catalog_addresses);
             context.shutdown = shutdown;
             tokio::spawn(ProcessRecorder::new(&context).maintain_record());
             match identity {
@@ -272,6 +298,9 @@ impl Cluster {
                 Identity::Node(_) => coravel_node::run_node(context, node_config).await?,
                 _ => {
                     let client = Client::start(&context, client_config, keyring)?;
+                    if let Some(path) = acknowledgements_path {
+                        client.record_acknowledgements(path).await?;
+                    }
                     client.wait_until_ready().await;
                     *shared_client.lock() = Some(client.clone());
                     context.shutdown.cancelled().await;

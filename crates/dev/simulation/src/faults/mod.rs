@@ -5,6 +5,8 @@ mod injection;
 mod plan;
 mod settings;
 
+pub use settings::choose_cluster_options;
+
 use crate::cluster::{Cluster, REPLICA_COUNT, get_host_name};
 use crate::engine::{HostId, get_elapsed_time, wake_process, with_world};
 use anyhow::{Context, Result, ensure};
@@ -107,7 +109,7 @@ pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
 impl Run {
     fn start(options: &SeedOptions) -> Result<Self> {
         let mut random = SmallRng::seed_from_u64(options.seed);
-        let cluster_options = settings::choose_cluster_options(&mut random);
+        let cluster_options = choose_cluster_options(&mut random);
         let mut cluster = Cluster::start(cluster_options)?;
         let unsynced_hosts = match options.plant {
             Some(PlantedBug::NoNodeSyncs) => cluster.list_nodes(),

@@ -38,6 +38,7 @@ pub fn choose_cluster_options(random: &mut SmallRng) -> ClusterOptions {
         max_clock_skew: Duration::from_secs(choose_one(&[0, 20])),
         seed: random.random(),
         may_lose_power: true,
+        records_acknowledgements: false,
         node_model: model,
         server_model: model,
         configure_catalog: Box::new(move |config| {

@@ -4,6 +4,7 @@ mod load;
 mod options;
 mod table;
 
+pub use load::DataSet;
 pub use options::MeasureOptions;
 pub use table::{TableOptions, print_table};
 
@@ -12,7 +13,7 @@ use crate::cluster::find_operator;
 use crate::engine::{HostId, get_elapsed_time, with_world};
 use anyhow::{Result, ensure};
 use coravel_types::Slot;
-use load::{DataSet, ReadLoad};
+use load::ReadLoad;
 use options::{Activity, Impairment, Party};
 use rand::{SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
