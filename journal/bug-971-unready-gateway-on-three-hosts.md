@@ -4,5 +4,7 @@
 
 **Cause.** Readiness needs a lease, which is a command. Three restored hosts accept none, and run no monitor.
 
-**Open.** No fix was tried. The same wait starts the gateway's keyring check, access key maintenance and position tracking, and readiness now implies that a first write can succeed.
-Expected failure: `unready_gateway_on_three_hosts`.
+**Fixed** at feature level 7: a confirmed restore on three hosts fences the nodes, and then accepts commands.
+
+**Before that,** no fix was tried. The same wait starts the gateway's keyring check, access key maintenance and position tracking, and readiness now implies that a first write can succeed.
+Test: `unready_gateway_on_three_hosts`.

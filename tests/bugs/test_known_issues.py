@@ -34,8 +34,10 @@ FIXED_CASES = {
     "hedged_listings",
     "image_before_refill",
     "isolated_nodes_serve_revoked",
+    "isolated_old_quorum",
     "isolated_target_with_wrong_bytes",
     "leader_clock_step",
+    "lease_on_full_disks",
     "mark_in_during_scrub",
     "overwrite_during_lookups",
     "paused_gateway_refuses_lookups",
@@ -49,8 +51,9 @@ FIXED_CASES = {
     "small_catalog_file_system",
     "stale_findings",
     "unnamed_repair_failures",
-    "writes_across_finalization",
+    "unready_gateway_on_three_hosts",
     "unverified_sources",
+    "writes_across_finalization",
 }
 EXPECTED_FAILURE = pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)
 MISSING_CAPABILITY_EXIT_STATUS = 77

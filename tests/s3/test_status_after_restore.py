@@ -1,5 +1,6 @@
 """The status after the restore of a catalog backup that is older than `grace_period`."""
 
+import re
 import shutil
 import time
 import urllib.request
@@ -33,11 +34,20 @@ def restore_catalog(cluster, backup_path):
     run_command(BINARY, "catalog", "restore", "--from", backup_path, "--config", replicas[0]["config_file"])
     for replica in replicas:
         cluster.spawn_process(replica)
+
+    def find_advice():
+        problems = cluster.get_status()["problems"]
+        return re.search(r"accept-loss \d+ --through \d+", str(problems))
+
+    wait_until(find_advice, "the report of the lost commits", timeout_s=60)
+    cluster.run_admin_command("catalog", *find_advice()[0].split())
+    wait_until(lambda: cluster.get_status()["writable"], "the catalog's lease", timeout_s=60)
     wait_until(lambda: all(map(cluster.is_ready, replicas)), "readiness of the replicas", timeout_s=60)
 
 
 def test_intact_segments_do_not_count_as_unrecoverable():
-    with start_cluster("--set", "catalog.monitor.grace_period=1s") as cluster:
+    settings = ["--set", "catalog.monitor.grace_period=1s", "--set", "catalog.replication.lease_duration=6s"]
+    with start_cluster(*settings) as cluster:
         s3, bucket, backup_path = cluster.create_client(), cluster.create_bucket(), cluster.directory / "backup"
         for index in range(DELETED_COUNT + INTACT_COUNT):
             s3.put_object(Bucket=bucket, Key=str(index), Body=build_body(index))

@@ -10,14 +10,14 @@ import shutil
 import time
 
 from harness import log_message, run_case
-from restore_support import IS_CONTROL, RestoreCluster, check_precondition
+from restore_support import IS_CONTROL, SHORT_LEASE_SETTINGS, RestoreCluster, check_precondition
 
 SETTINGS = {"catalog.archive.directory": '"../archives"', "catalog.archive.log_interval": '"200ms"'}
 DAMAGE_SIZES, RESTORE_COUNT = [512, 1024, 2048, 4096], 3
 
 
 def find_bug():
-    with RestoreCluster("foreign-first-block", settings=SETTINGS) as cluster:
+    with RestoreCluster("foreign-first-block", settings=SETTINGS | SHORT_LEASE_SETTINGS) as cluster:
         archives = cluster.directory / "archives"
 
         def list_last_logs():

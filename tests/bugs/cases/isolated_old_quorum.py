@@ -1,5 +1,5 @@
-"""After a catalog restore, no node may delete a projection of an object that the restored catalog has, even if it
-reaches only three replicas of the superseded one. --control lets it reach the restored catalog. Needs root and nft.
+"""A restored catalog must not serve while the nodes reach only three replicas of the one that it replaces. Once it has
+served, those replicas must make no node delete a projection of an object that it has. Needs root and nft.
 """
 
 import re
@@ -8,7 +8,6 @@ from pathlib import Path
 
 from harness import log_message, run_case, wait_until
 from known_support import (
-    IS_CONTROL,
     enter_network_namespace,
     pause_process,
     require_condition,
@@ -17,14 +16,15 @@ from known_support import (
     set_filter_rules,
     sum_metric,
 )
-from restore_support import RestoreCluster, add_catalog_hosts
+from restore_support import SHORT_LEASE_SETTINGS, RestoreCluster, add_catalog_hosts
 
 PARTITIONED_GROUP_ID, OLD_REPLICAS = 61000, ["catalog2", "catalog3", "catalog4"]
 
 
 def find_bug():
     enter_network_namespace()
-    with RestoreCluster("isolated-old-quorum", settings={"catalog.monitor.grace_period": '"30s"'}) as cluster:
+    settings = SHORT_LEASE_SETTINGS | {"catalog.monitor.grace_period": '"30s"'}
+    with RestoreCluster("isolated-old-quorum", settings=settings) as cluster:
         nodes = cluster.list_names("node")
         for name in [*nodes, *OLD_REPLICAS]:
             cluster.processes[name]["command"][:0] = ["setpriv", f"--regid={PARTITIONED_GROUP_ID}", "--keep-groups"]
@@ -39,13 +39,24 @@ def find_bug():
         add_catalog_hosts(cluster, (5, 6, 7))
         ports = re.findall(r'(?m)^\d+ = ".*:(\d+)"', Path(cluster.description["admin_config"]).read_text())
         rules = [f"meta skgid {PARTITIONED_GROUP_ID} tcp dport {{ {', '.join(ports)} }} drop"]
-        if not IS_CONTROL:
-            set_filter_rules(rules)
+        set_filter_rules(rules)
         exit_status, output = cluster.run_restore("catalog0", backup_path)
         require_condition(exit_status == 0, output)
         for host in (0, 1, 5, 6, 7):
             cluster.start_process(f"catalog{host}")
-        require_ready(cluster, ["catalog0", "catalog1"])
+        require_condition(wait_until(cluster.get_status, 60) is not None, "the restored catalog has no status")
+
+        def is_serving():
+            cluster.accept_lost_head()
+            status = cluster.get_status()
+            return not any("refuses requests" in it["description"] for it in status["problems"])
+
+        if wait_until(is_serving, 15) is not None:
+            log_message("the restored catalog serves without an answer of any node")
+            return True
+        set_filter_rules([])
+        require_condition(wait_until(is_serving, 60) is not None, "the restored catalog does not serve")
+        set_filter_rules(rules)
         for name in OLD_REPLICAS:
             cluster.send_signal(name, signal.SIGCONT)
 

@@ -1,4 +1,4 @@
-"""After a confirmed restore on three hosts, a gateway that starts is never ready, and `status` fails.
+"""After a confirmed restore on three hosts, a gateway that starts must become ready.
 
 --control starts four hosts.
 """
@@ -7,7 +7,7 @@ import http.client
 import time
 
 from harness import log_message, run_case, wait_until
-from restore_support import IS_CONTROL, RestoreCluster, check_precondition
+from restore_support import IS_CONTROL, SHORT_LEASE_SETTINGS, RestoreCluster, check_precondition
 
 
 def fetch_readiness(cluster, name):
@@ -18,7 +18,7 @@ def fetch_readiness(cluster, name):
 
 
 def check_readiness():
-    with RestoreCluster("three-hosts") as cluster:
+    with RestoreCluster("three-hosts", settings=SHORT_LEASE_SETTINGS) as cluster:
         objects = cluster.put_objects(["key"])
         check_precondition(cluster.wait_for_redundancy(20), "no initial redundancy")
         backup = cluster.write_backup("backup")
@@ -31,7 +31,12 @@ def check_readiness():
         if not IS_CONTROL:  # Release 0.5.0 needs no confirmation, and refuses it.
             cluster.run_unchecked("catalog", "confirm-disk", 0, "--config", cluster.description["admin_config"])
         cluster.start_process("gateway0")
-        check_precondition(wait_until(lambda: not cluster.list_failed_reads(objects), 20), "a direct GET fails")
+
+        def is_readable():
+            cluster.accept_lost_head()
+            return not cluster.list_failed_reads(objects)
+
+        check_precondition(wait_until(is_readable, 60), "a direct GET fails")
         elapsed_s = wait_until(lambda: fetch_readiness(cluster, "gateway0")[0] == 200, 20)
         log_message("readiness:", fetch_readiness(cluster, "gateway0"))
         exit_status, output = cluster.run_unchecked("status", "--config", cluster.description["admin_config"])

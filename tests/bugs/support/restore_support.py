@@ -14,6 +14,8 @@ from harness import Cluster, reserve_port, wait_until
 
 IS_CONTROL = "--control" in sys.argv[2:]
 THREAD_SETTINGS = {"runtime.foreground_thread_count": 2, "runtime.background_thread_count": 2}
+# A restored catalog waits for the expiry of the previous lease.
+SHORT_LEASE_SETTINGS = {"catalog.replication.lease_duration": '"6s"'}
 
 
 class PreconditionError(Exception):
@@ -54,17 +56,24 @@ class RestoreCluster(Cluster):
             "catalog", "restore", *sources, *options, "--config", self.processes[name]["config_file"]
         )
 
+    def accept_lost_head(self):
+        """Run the `catalog accept-loss` command that the status advises, if there is one."""
+        admin_options = ["--config", self.description["admin_config"]]
+        _, status = self.run_unchecked("status", "--json", *admin_options)
+        if advice := re.search(r"accept-loss \d+ --through \d+", status):
+            self.run_unchecked("catalog", *advice[0].split(), *admin_options)
+
     def start_replicas(self, names=None):
         names = names or self.list_names("catalog")
         for name in names:
             self.start_process(name)
 
-        def has_voters(status):
+        def has_voters():
+            self.accept_lost_head()
+            status = self.get_status()
             return sum(it["is_voter"] for it in status["catalog"]["replicas"]) == len(names) and status["writable"]
 
-        check_precondition(
-            wait_until(lambda: has_voters(self.get_status()), 60), "the restored catalog is not writable after 60 s"
-        )
+        check_precondition(wait_until(has_voters, 120), "the restored catalog is not writable after 120 s")
 
     def restore_catalog(self, *paths, options=()):
         """Perform steps 1 to 3 of docs/runbook.md#whole-catalog."""

@@ -21,12 +21,9 @@ pub const HEAD_INTERVAL: Duration = Duration::from_secs(1);
 /// The size limit on each message of the reply to `HeadAction::SendPlacement`.
 pub const PLACEMENT_CHUNK_SIZE: usize = 1 << 20;
 
-/// False until the catalog, the nodes and the gateways all implement the lease.
-const IS_LEASE_ENABLED: bool = false;
-
 /// Returns whether a catalog at `level` issues heads.
 pub fn has_catalog_lease(level: FeatureLevel) -> bool {
-    IS_LEASE_ENABLED && level >= FeatureLevel::TICKETS_AND_LEASES
+    level >= FeatureLevel::TICKETS_AND_LEASES
 }
 
 /// The heads between two fences, which all belong to one history.

@@ -3,6 +3,7 @@
 use crate::support::*;
 use coravel_admin::Role;
 use coravel_client::{ErrorKind, ObjectWriter};
+use coravel_devcluster::ClusterOptions;
 use coravel_protocol::query::{GetVerdicts, Verdict};
 use coravel_rpc::CatalogClient;
 use coravel_types::{SegmentId, Slot};
@@ -97,7 +98,9 @@ async fn rotated_lease_stays_open_until_its_last_write_has_committed() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn write_that_spans_a_restore_is_refused_and_the_client_continues() {
-    let mut fixture = Fixture::start(1, |_| {}).await;
+    let mut options = ClusterOptions::new(BINARY);
+    options.overrides = vec!["catalog.replication.lease_duration=6s".parse().unwrap()];
+    let mut fixture = Fixture::start_with_options(&options, |_| {}).await;
     let content = generate_content(2 * SEGMENT_SIZE, 4);
     let (writer, marker) = start_write(&fixture, &content).await;
     let (replicas, directory) = (
@@ -124,7 +127,7 @@ async fn write_that_spans_a_restore_is_refused_and_the_client_continues() {
         &replica.unwrap().config_file,
     );
     fixture.cluster.start_processes(&replicas).unwrap();
-    fixture.cluster.wait_until_ready(&replicas).await.unwrap();
+    fixture.cluster.accept_lost_heads().await.unwrap();
 
     wait_until("a write", async || {
         fixture.put_object("other", &content).await.is_ok()

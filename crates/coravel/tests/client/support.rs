@@ -69,7 +69,14 @@ impl Fixture {
     pub async fn start(nodes_per_operator: u16, configure: impl FnOnce(&mut ClientConfig)) -> Self {
         let mut options = ClusterOptions::new(BINARY);
         options.nodes_per_operator = NonZeroU16::new(nodes_per_operator);
-        let cluster = DevCluster::start_temporary(&std::env::temp_dir(), &options)
+        Self::start_with_options(&options, configure).await
+    }
+
+    pub async fn start_with_options(
+        options: &ClusterOptions,
+        configure: impl FnOnce(&mut ClientConfig),
+    ) -> Self {
+        let cluster = DevCluster::start_temporary(&std::env::temp_dir(), options)
             .await
             .unwrap();
         let config_file = &cluster

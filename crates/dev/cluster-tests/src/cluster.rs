@@ -199,6 +199,13 @@ impl TestCluster {
         Ok(self.wait_until_ready(names).await?)
     }
 
+    /// Lets a restored catalog serve although its nodes are down.
+    pub async fn accept_unfenced_restore(&self) -> Result<()> {
+        let arguments = ["catalog", "accept-loss", "--unfenced"];
+        retry_until_ok("accept-loss", async || self.run_command(&arguments).await).await?;
+        self.wait_for_catalog_voters().await.map(drop)
+    }
+
     /// Starts the operator `new` and signs the slot of `old` over to it.
     pub async fn replace_operator(&mut self, old: &str, new: &str) -> Result<()> {
         self.add_operator(new, None).await?;

@@ -1,6 +1,8 @@
 //! Bounded waits for a cluster's status and for its processes' readiness.
 
 use crate::{DevCluster, DevClusterError};
+use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::head::{Head, LeaseStatus};
 use coravel_protocol::status::ClusterStatus;
 use std::net::SocketAddr;
 use std::path::Path;
@@ -14,6 +16,8 @@ pub(crate) const STARTUP_TIMEOUT: Duration = Duration::from_secs(120);
 pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const EXIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const LOG_TAIL_LINE_COUNT: usize = 10;
+/// Covers the expiry of an earlier lease of the default duration.
+const LEASE_TIMEOUT: Duration = Duration::from_secs(150);
 
 impl DevCluster {
     /// Polls the status until `is_satisfied` accepts it. `condition` names it in the error.
@@ -43,6 +47,38 @@ impl DevCluster {
                 None => "the catalog has not answered".to_owned(),
             },
         })
+    }
+
+    /// Accepts each head that a restored catalog lacks, until it has a lease. Returns the last one.
+    pub async fn accept_lost_heads(&self) -> Result<Option<CatalogPosition>, DevClusterError> {
+        let catalog = self.administrator.get_catalog();
+        let (mut accepted, mut last_state) = (None, "the catalog has not answered".to_owned());
+        let polling = async {
+            loop {
+                match catalog.get_lease_status().await {
+                    Ok(status) if status.problem.is_none() && status.settled.is_some() => return,
+                    Ok(LeaseStatus {
+                        lost_head: Some(Head { position, .. }),
+                        ..
+                    }) => {
+                        let (incarnation, index) = (position.incarnation, position.index);
+                        accepted = Some(CatalogPosition { incarnation, index });
+                        let result = catalog.accept_lost_head(accepted, false).await;
+                        last_state = format!("the acceptance of {accepted:?} gave {result:?}");
+                    }
+                    result => last_state = format!("{result:?}"),
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        };
+        match timeout(LEASE_TIMEOUT, polling).await {
+            Ok(()) => Ok(accepted),
+            Err(_) => Err(DevClusterError::Timeout {
+                timeout: LEASE_TIMEOUT,
+                condition: "the catalog's lease".to_owned(),
+                last_state,
+            }),
+        }
     }
 
     pub async fn wait_for_redundancy(

@@ -42,6 +42,37 @@ fn seeds_pass_and_replay() {
     assert_ne!(reports[0]["trace_hash"], reports[2]["trace_hash"]);
 }
 
+fn run_recovery_script(script: &str) {
+    for seed in 1..=3 {
+        run_for_report(&format!("recovery {script} {seed}"));
+    }
+}
+
+#[test]
+fn lease_survives_a_lost_operator_a_paused_one_and_an_election() {
+    run_recovery_script("lost-operators");
+}
+
+#[test]
+fn restored_catalog_adopts_the_groups_of_absent_nodes() {
+    run_recovery_script("restore");
+}
+
+#[test]
+fn old_quorum_never_serves_after_a_restored_catalog() {
+    run_recovery_script("old-quorum");
+}
+
+#[test]
+fn abandoned_restore_beside_three_empty_hosts_serves_no_stale_read() {
+    run_recovery_script("abandoned-restore");
+}
+
+#[test]
+fn rollback_cannot_lose_the_registration_of_a_first_run() {
+    run_recovery_script("rollback");
+}
+
 /// Asserts that one of the first seeds fails with `bug`, with one of `expected_messages`.
 fn assert_bug_is_detected(bug: &str, expected_messages: &[&str]) {
     let is_detected = (1..=12).any(|seed| {

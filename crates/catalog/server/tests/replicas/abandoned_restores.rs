@@ -152,17 +152,3 @@ async fn restore_that_has_met_the_old_quorum_resumes_while_a_host_is_down() {
     cluster.start_hosts(&HOSTS[1..4]).await;
     cluster.create_bucket("first").await;
 }
-
-#[tokio::test]
-#[should_panic = "known issue"]
-async fn abandoned_restore_beside_three_empty_hosts_serves_no_stale_read() {
-    let mut cluster = Cluster::start().await;
-    restore_first_host(&mut cluster).await;
-    commit_on_last_host(&cluster).await;
-    cluster.crash_hosts(&HOSTS[1..]).await;
-    HOSTS[1..4].iter().for_each(|&host| cluster.wipe_disk(host));
-    HOSTS[..4].iter().for_each(|&host| cluster.spawn_host(host));
-    cluster.describe_host(0).await;
-    let is_serving = is_restore_serving(&cluster, 14 * JOIN_TIMEOUT).await;
-    assert!(!is_serving, "known issue");
-}

@@ -207,26 +207,19 @@ fn abort_after_a_reported_rollback_keeps_the_earlier_parts() {
     );
 }
 
-/// Returns the verdict of a part whose upload is aborted before the report of a rollback.
-fn get_verdict_after_early_abort(is_report_in_grace_period: bool) -> Verdict {
+#[test]
+fn rollback_report_keeps_the_parts_that_are_in_their_grace_period() {
     let (mut harness, parts) = create_upload();
     let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::STRICT_RECOVERY);
     harness.apply_internal(command).unwrap();
     let overwritten = get_first_segment(&harness.put_object("b"));
     harness.put_object("b");
     harness.mutate_now(build_abort()).unwrap();
-    if !is_report_in_grace_period {
-        harness.end_grace_periods(u64::MAX);
-    }
     (harness.apply_internal(InternalCommand::RecordRollback(GATEWAY))).unwrap();
     harness.end_grace_periods(u64::MAX);
     assert_eq!(harness.get_verdict(overwritten), Verdict::Dead);
-    harness.get_verdict(get_first_segment(&parts[0].1))
-}
-
-#[test]
-fn rollback_report_keeps_the_parts_that_are_in_their_grace_period() {
-    assert_eq!(get_verdict_after_early_abort(true), Verdict::Unknown);
+    let verdict = harness.get_verdict(get_first_segment(&parts[0].1));
+    assert_eq!(verdict, Verdict::Unknown);
 }
 
 #[test]
@@ -320,14 +313,6 @@ fn stopped_gateway_keeps_only_parts_from_before_an_election_until_its_revocation
         .unwrap();
     apply_due_commands(&harness, &mut monitor);
     assert_eq!(harness.get_verdict(segment), Verdict::Dead);
-}
-
-/// The catalog has lost the reporting gateway's only registration too.
-#[test]
-#[should_panic = "known issue"]
-fn late_rollback_report_of_a_first_run_keeps_the_parts() {
-    let verdict = get_verdict_after_early_abort(false);
-    assert_eq!(verdict, Verdict::Unknown, "known issue: nodes delete them");
 }
 
 /// Aborts an upload after an election since which `stopped_gateway` has been silent. Returns that

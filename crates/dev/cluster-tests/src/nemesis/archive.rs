@@ -53,6 +53,8 @@ impl Nemesis<'_> {
         }
         restored_index.context("the intact archives were refused")?;
         self.cluster.start_processes(&replicas)?;
+        // The archives may lack the last renewals of upload leases.
+        self.cluster.accept_lost_heads().await?;
         self.cluster.wait_for_catalog_voters().await?;
         self.workload.read_all_keys().await.map(drop)
     }

@@ -8,6 +8,13 @@ use coravel_protocol::status::OperatorStatus;
 use coravel_types::CatalogHostId;
 use std::path::Path;
 
+/// A restored catalog waits for the expiry of the previous lease.
+const SHORT_LEASE: &str = "catalog.replication.lease_duration=6s";
+
+fn build_restore_options() -> TestOptions {
+    TestOptions::default().with_settings(&[SHORT_LEASE])
+}
+
 fn format_path(path: &Path) -> String {
     path.display().to_string()
 }
@@ -118,7 +125,7 @@ async fn restored_backup_serves_its_objects_and_keeps_later_data_for_salvage() -
         "catalog.monitor.grace_period=200ms",
         "node.sweep_interval=300ms",
     ];
-    let mut cluster = TestCluster::start(&TestOptions::default().with_settings(&settings)).await?;
+    let mut cluster = TestCluster::start(&build_restore_options().with_settings(&settings)).await?;
     let mut objects = preload_objects(&cluster, "backed-up", 8).await?;
     let backup_file = format_path(&cluster.get_directory().join("backup"));
     cluster
@@ -152,7 +159,7 @@ async fn restored_backup_serves_its_objects_and_keeps_later_data_for_salvage() -
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_or_accepted()
 -> Result<()> {
-    let mut cluster = TestCluster::start(&TestOptions::default()).await?;
+    let mut cluster = TestCluster::start(&build_restore_options()).await?;
     let directory = cluster.get_directory().to_owned();
     let [stale, complete] = ["stale", "complete"].map(|name| format_path(&directory.join(name)));
     cluster
@@ -166,8 +173,9 @@ async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_
         .run_command(&["catalog", "backup", "--output", &complete])
         .await?;
 
-    restore_catalog(&mut cluster, &stale).await?;
+    start_restored_catalog(&mut cluster, &stale).await?;
     cluster.start_processes(&nodes)?;
+    cluster.accept_lost_heads().await?;
     let first_incarnation = wait_for_lost_incarnation(&cluster).await?;
     // An empty catalog has full redundancy before any node has listed this incarnation.
     preload_objects(&cluster, "lost", 1).await?;
@@ -196,7 +204,7 @@ async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_
 /// The restored catalog stops, so the old replicas find it no more than across a partition.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn gateway_that_missed_a_restore_refuses_the_old_quorum() -> Result<()> {
-    let mut cluster = TestCluster::start(&TestOptions::default().with_gateways(2)).await?;
+    let mut cluster = TestCluster::start(&build_restore_options().with_gateways(2)).await?;
     let backup_file = format_path(&cluster.get_directory().join("backup"));
     (cluster.run_command(&["catalog", "backup", "--output", &backup_file])).await?;
     cluster.kill_processes(&["gateway1"])?;
@@ -212,7 +220,7 @@ async fn gateway_that_missed_a_restore_refuses_the_old_quorum() -> Result<()> {
     for name in &replicas {
         cluster.roll_back_disk(name)?;
     }
-    cluster.start_and_wait(&replicas).await?;
+    cluster.start_processes(&replicas)?;
     cluster.start_processes(&["gateway1"])?;
     let get_status = async || {
         let result = cluster.s3[1].get_object("study").await;
@@ -243,7 +251,9 @@ async fn nodes_remember_a_grant_that_the_trust_and_the_catalog_have_lost() -> Re
     cluster.stop_processes(&nodes)?;
 
     std::fs::write(&records_path, records)?;
-    restore_catalog(&mut cluster, &backup_file).await?;
+    start_restored_catalog(&mut cluster, &backup_file).await?;
+    // A fence would return the grant with the nodes' placement map.
+    cluster.accept_unfenced_restore().await?;
     cluster.start_and_wait(&nodes).await?;
     let error = replace_operator(&cluster, "op1").await.unwrap_err();
     assert!(error.to_string().contains("bound to slot 0"), "{error}");
@@ -252,6 +262,12 @@ async fn nodes_remember_a_grant_that_the_trust_and_the_catalog_have_lost() -> Re
 }
 
 async fn restore_catalog(cluster: &mut TestCluster, source: &str) -> Result<()> {
+    start_restored_catalog(cluster, source).await?;
+    cluster.accept_lost_heads().await?;
+    cluster.wait_for_catalog_voters().await.map(drop)
+}
+
+async fn start_restored_catalog(cluster: &mut TestCluster, source: &str) -> Result<()> {
     let replicas = cluster.list_names(Role::Catalog);
     cluster.wipe_processes(&replicas)?;
     let config_file = format_path(&cluster.get_process(&replicas[2])?.config_file);
@@ -269,8 +285,7 @@ async fn restore_catalog(cluster: &mut TestCluster, source: &str) -> Result<()> 
             .await?
             .contains("The last commit is from 20")
     );
-    cluster.start_processes(&replicas)?;
-    cluster.wait_for_catalog_voters().await.map(drop)
+    Ok(cluster.start_processes(&replicas)?)
 }
 
 /// Returns the incarnation that the status advises to pass to `catalog accept-loss`.

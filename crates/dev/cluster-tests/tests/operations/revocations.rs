@@ -73,26 +73,18 @@ async fn restored_catalog_gets_every_revocation_back() -> Result<()> {
     })
     .await?;
 
-    // Only gateway 1 returns, so its own record is the one source of the revocations.
+    // Only gateway 1 returns with its disk, so its own record is the one source of the revocations.
     cluster.stop_processes(&["gateway0", "gateway1", "gateway2"])?;
-    cluster.kill_processes(&cluster.list_names(Role::Node))?;
+    let nodes = cluster.list_names(Role::Node);
+    cluster.wipe_processes(&nodes)?;
     let replicas = cluster.list_names(Role::Catalog);
     cluster.wipe_processes(&replicas)?;
     let restore = "catalog restore --from DIR/backup --config DIR/catalog0/config.toml";
     run_words(&cluster, restore).await?;
     cluster.start_processes(&replicas)?;
-    cluster.start_processes(&["gateway1"])?;
-    retry_until_ok(
-        "gateway1 to lack only the nodes' confirmation",
-        async || {
-            let response = cluster
-                .request_monitoring("gateway1", "/health/ready")
-                .await?;
-            ensure!(response.contains("too few nodes confirm"), "{response}");
-            Ok(())
-        },
-    )
-    .await?;
+    cluster.accept_unfenced_restore().await?;
+    cluster.start_processes(&nodes)?;
+    cluster.start_and_wait(&["gateway1"]).await?;
     assert_eq!(get_read_status(&client).await, Some(403));
     for directory in ["disclosed", "gateway2/credentials", "op5-node0/credentials"] {
         wait_for_refusal(&cluster, &load_credentials(&cluster, directory)?).await?;

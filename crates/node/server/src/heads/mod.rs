@@ -14,7 +14,7 @@ use coravel_protocol::head::{
 use coravel_runtime::run_blocking;
 use coravel_service::{ProblemKind, Readiness};
 use coravel_transport::{Stream, TransportError};
-use coravel_types::{CatalogHostId, CommitIndex, FeatureRange, MapVersion};
+use coravel_types::{CatalogHostId, CommitIndex, MapVersion};
 use parking_lot::Mutex;
 use std::convert::Infallible;
 use std::io;
@@ -58,9 +58,6 @@ pub async fn exchange_heads(
     store: HeadStore,
     readiness: Readiness,
 ) -> Infallible {
-    if !has_catalog_lease(FeatureRange::SERVED.max) {
-        return std::future::pending().await;
-    }
     let mut exchange = HeadExchange {
         context,
         readiness,

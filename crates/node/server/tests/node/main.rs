@@ -2,6 +2,7 @@
 
 mod cluster;
 mod collection;
+mod heads;
 mod limits;
 mod media_errors;
 mod mock_catalog;

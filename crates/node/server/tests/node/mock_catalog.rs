@@ -23,6 +23,7 @@ pub struct CatalogState {
     /// A segment without an entry is `Retained`.
     pub verdicts: BTreeMap<SegmentId, Verdict>,
     pub is_unavailable: bool,
+    pub are_maps_refused: bool,
     /// Queries of verdicts wait while this is set.
     pub are_verdicts_blocked: bool,
     /// The next verdict of this segment is `Retained`, as from a replica with a wrong row.
@@ -270,6 +271,7 @@ impl MockCatalog {
                 let addresses = self.get_state().map.membership.catalog_addresses.clone();
                 stream.send_message(&CatalogReply::Ok(addresses)).await
             }
+            CatalogRequest::WatchCluster { .. } if self.get_state().are_maps_refused => Ok(()),
             CatalogRequest::WatchCluster { .. } => self.send_maps(stream).await,
             request => panic!("a node sent {request:?}"),
         }

@@ -144,11 +144,14 @@ async fn assignment_from_a_backup_does_not_release_a_node_without_its_checkpoint
 }
 
 #[tokio::test]
-#[should_panic = "known issue: the group stays"]
 async fn node_deletes_a_confirmed_group_from_before_a_restore() {
-    let cluster = Cluster::start();
-    let ([_owner, holder], projection) = restore_moved_group(&cluster, true).await;
-    let erasure = wait_until("the erasure", || !holder.find_stored(&projection).exists());
-    let result = tokio::time::timeout(Duration::from_secs(5), erasure).await;
-    result.expect("known issue: the group stays");
+    for keeps_checkpoint in [true, false] {
+        let cluster = Cluster::start();
+        cluster.catalog.update_state(|state| {
+            state.map.membership.feature_level = coravel_types::FeatureLevel::TICKETS_AND_LEASES;
+        });
+        let ([owner, holder], projection) = restore_moved_group(&cluster, keeps_checkpoint).await;
+        wait_until("the erasure", || !holder.find_stored(&projection).exists()).await;
+        owner.assert_stored(&projection).await;
+    }
 }
