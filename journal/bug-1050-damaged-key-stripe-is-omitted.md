@@ -6,3 +6,5 @@ others in one data stripe. Every GET failed, and the command listed nothing.
 **Cause.** A gateway requests the key stripe from every source, so that projection serves no stripe. The command counted it for its other stripes.
 
 **Fix.** The attempt was undone before any release, and the object is listed again.
+
+**Test.** `damaged_key_stripe`.

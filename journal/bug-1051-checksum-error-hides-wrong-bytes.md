@@ -6,3 +6,5 @@ wrong bytes with valid checksums in a common one. Every GET failed, and the comm
 **Cause.** The command trusted every block with a valid checksum.
 
 **Fix.** The attempt was undone before any release, and the object is listed again.
+
+**Test.** `checksum_errors_hide_wrong_bytes`.

@@ -24,3 +24,5 @@ no guard reads it. Earlier releases ignore the new field. Tests: `segments_outsi
 **Open.** That bound is too high if the gaps overlap little, which their sizes and hashes do not show. There is none while the owners list a group again,
 which they do periodically beyond 4,096 failed repairs each. Expected failure: `segments_inside_disjoint_gaps_count_as_readable`.
 Its reports are also those of gaps that share a segment, so no safe fix exists without more data in each report.
+
+**Later.** In 0.7.0, [the record of gaps](gap-record.md) closed what remained open.

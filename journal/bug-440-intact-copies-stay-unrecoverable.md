@@ -15,3 +15,5 @@ mark, and the scrub left the repair pending.
 **Open.** While the disk is full, the records still count as missing, because they are not known to be durable. Reporting them as held would let the
 guards rely on them, which is [bug 16](bug-016-failed-sync-adopted.md). A third state in the report, readable but not durable, was not tried.
 Expected failure: `readable_copy_on_a_full_copy_on_write_disk_is_not_unrecoverable`.
+
+**Later.** In 0.7.0, [the record of gaps](gap-record.md) closed what remained open.

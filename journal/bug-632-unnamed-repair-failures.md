@@ -20,3 +20,5 @@ would name intact objects. A paged request for a node's failed repairs would lac
 `incomplete_list_warning` check the warning.
 
 **Cost.** A new request, which earlier releases refuse. Each source reads its projection once more, as class Maintenance, per round of failed attempts.
+
+**Later.** In 0.7.0, [the record of gaps](gap-record.md) closed what remained open.

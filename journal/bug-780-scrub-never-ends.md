@@ -23,3 +23,5 @@ so `endless_scrub` stays an expected failure.
 **Failed attempts.** Two earlier ones addressed only the first cause.
 
 **Cost.** On a node with over 4,096 failed repairs, new damage can wait for the next pass. Until then the node sends no summary of that group's gaps.
+
+**Later.** In 0.7.0, [the record of gaps](gap-record.md) closed what remained open.

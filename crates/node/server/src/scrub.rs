@@ -92,6 +92,7 @@ pub async fn run_full_scrub(context: Arc<NodeContext>) -> Result<ScrubSummary, M
 
 async fn scrub_and_sweep(context: Arc<NodeContext>) -> Result<ScrubSummary, MaintenanceError> {
     context.wait_for_current_map().await?;
+    context.update_planner(Planner::clear_expected_attempts);
     let mut scrub = Scrub::new(&context, ScrubPosition::default(), None);
     while scrub.position.is_some() {
         scrub.scrub_page().await?;
@@ -365,7 +366,10 @@ impl<'a> Scrub<'a> {
             Ok(Some(copy)) => {
                 add_damaged_segment(self.context, segment, copy);
                 self.summary.damaged_count += 1;
-                if self.damaged.len() < MAX_TRACKED_DAMAGE_COUNT {
+                // Only a scrub without a rate limit waits for its repairs.
+                if self.bytes_per_second.is_none() && self.damaged.len() < MAX_TRACKED_DAMAGE_COUNT
+                {
+                    (self.context).update_planner(|it| it.expect_attempt(segment.descriptor.id));
                     self.damaged.push(segment);
                 }
             }
@@ -388,16 +392,22 @@ impl<'a> Scrub<'a> {
         let context = self.context;
         let untracked_count =
             self.summary.damaged_count - self.summary.unrepaired_count - self.damaged.len() as u64;
-        context.update_planner(|planner| planner.request_attempts(&self.damaged));
-        // A parked repair's backoff can be as long as `REPAIR_STALL_TIMEOUT`.
-        for segment in &self.damaged {
-            context.repairer.request_retry(segment.descriptor.id);
+        let mut unattempted = self.damaged.clone();
+        context.update_planner(|planner| {
+            unattempted.retain(|segment| planner.awaits_attempt(segment));
+            planner.request_attempts(&unattempted);
+        });
+        self.request_retries(&unattempted);
+        while self.awaits_any_attempt() {
+            sleep(REPAIR_POLL_INTERVAL).await;
         }
+        // Other nodes may have restored their projections since the failures.
+        self.request_retries(&self.damaged);
         let mut progress = (context.repairer.get_restored_bytes(), Instant::now());
         let untracked_backlog = loop {
             let backlog_count = self.remove_restored_segments().min(untracked_count);
             let restored_bytes = context.repairer.get_restored_bytes();
-            if restored_bytes != progress.0 || self.awaits_any_outcome() {
+            if restored_bytes != progress.0 {
                 progress = (restored_bytes, Instant::now());
             }
             let is_done = self.damaged.is_empty() && backlog_count == 0;
@@ -413,7 +423,14 @@ impl<'a> Scrub<'a> {
         Ok(remaining.len() as u64 + untracked_backlog)
     }
 
-    fn awaits_any_outcome(&self) -> bool {
+    /// A parked repair's backoff can be as long as `REPAIR_STALL_TIMEOUT`.
+    fn request_retries(&self, segments: &[LiveSegment]) {
+        for segment in segments {
+            self.context.repairer.request_retry(segment.descriptor.id);
+        }
+    }
+
+    fn awaits_any_attempt(&self) -> bool {
         let planner = self.context.planner.lock();
         (self.damaged.iter()).any(|segment| planner.awaits_attempt(segment))
     }

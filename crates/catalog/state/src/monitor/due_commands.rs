@@ -420,7 +420,7 @@ impl Monitor {
         let map = &view.state.map;
         let mut gateways = view.tables.list_gateways(map)?;
         gateways.retain(|gateway| !self.checked_gateways.contains(gateway));
-        if gateways.is_empty() || map.membership.feature_level < FeatureLevel::STRICT_RESTORE {
+        if gateways.is_empty() {
             return Ok(InternalCommand::EndGracePeriods { through_unix_ms });
         }
         gateways.dedup_by_key(|gateway| gateway.hospital);

@@ -92,7 +92,7 @@ pub struct Planner<Handle> {
     parked_count: usize,
     /// Segments that were parked after the last verdict round.
     newly_parked: BTreeSet<SegmentId>,
-    /// The segments of `request_attempts` of which no repair has ended since.
+    /// The segments of `expect_attempt` of which no repair has ended since.
     awaited_segments: BTreeSet<SegmentId>,
     /// Where the rotations of `plan_listing` continue.
     last_listed_groups: [GroupId; 3],
@@ -355,10 +355,17 @@ impl<Handle> Planner<Handle> {
         has_deferred
     }
 
-    /// Gives each of `segments` one more attempt without a delay, and makes `awaits_attempt` true
-    /// for it until that ends. Replaces the previous call's segments.
+    /// Makes `awaits_attempt` true for `segment` until its next repair ends.
+    pub fn expect_attempt(&mut self, segment: SegmentId) {
+        self.awaited_segments.insert(segment);
+    }
+
+    pub fn clear_expected_attempts(&mut self) {
+        self.awaited_segments.clear();
+    }
+
+    /// Lets the failed gaps of `segments` enter the window without waiting for a pass.
     pub fn request_attempts(&mut self, segments: &[LiveSegment]) {
-        self.awaited_segments = segments.iter().map(|it| it.descriptor.id).collect();
         for segment in segments {
             if let Some(gap) = self.find_owned_gap(segment)
                 && matches!(gap.state.schedule, Schedule::Deferred | Schedule::RetryDue)

@@ -70,6 +70,14 @@ pub struct Gap {
     pub state: GapState,
 }
 
+impl Gap {
+    fn merge_neighbour(&mut self, other: Self) {
+        (self.start, self.end) = (self.start.min(other.start), self.end.max(other.end));
+        self.size.count += other.size.count;
+        self.size.bytes += other.size.bytes;
+    }
+}
+
 #[derive(Default)]
 pub struct GapRecord {
     /// By start. Gaps are disjoint, and adjacent ones differ in their states.
@@ -108,26 +116,21 @@ impl GapRecord {
 
     /// `gap` must overlap no other.
     pub fn insert_gap(&mut self, mut gap: Gap) {
-        let previous = self.gaps.range(..gap.start).next_back();
-        debug_assert!(previous.is_none_or(|(_, previous)| previous.end <= gap.start));
-        debug_assert!(self.gaps.range(gap.start..gap.end).next().is_none());
-        let previous = previous.filter(|(_, previous)| previous.end == gap.start);
-        let starts = [previous, self.gaps.get_key_value(&gap.end)].map(|neighbour| {
-            let (&start, _) = neighbour.filter(|(_, other)| other.state == gap.state)?;
-            Some(start)
-        });
-        for start in starts.into_iter().flatten() {
-            let other = self.remove_gap(start);
-            (gap.start, gap.end) = (gap.start.min(other.start), gap.end.max(other.end));
-            gap.size.count += other.size.count;
-            gap.size.bytes += other.size.bytes;
+        if !matches!(gap.state.schedule, Schedule::Pending(_)) {
+            let previous = self.gaps.range(..gap.start).next_back();
+            let previous = previous.filter(|(_, previous)| previous.end == gap.start);
+            let starts = [previous, self.gaps.get_key_value(&gap.end)].map(|neighbour| {
+                let (&start, _) = neighbour.filter(|(_, other)| other.state == gap.state)?;
+                Some(start)
+            });
+            for start in starts.into_iter().flatten() {
+                gap.merge_neighbour(self.remove_gap(start));
+            }
+            self.waiting.insert((gap.state.schedule, gap.start));
         }
         self.size.count += gap.size.count;
         self.size.bytes += gap.size.bytes;
         self.unrecoverable_count += u64::from(gap.state.is_unrecoverable()) * gap.size.count;
-        if !matches!(gap.state.schedule, Schedule::Pending(_)) {
-            self.waiting.insert((gap.state.schedule, gap.start));
-        }
         self.gaps.insert(gap.start, gap);
     }
 
@@ -198,20 +201,30 @@ impl GapRecord {
             let previous = self.remove_gap(previous.start);
             self.insert_gap(Gap { end, ..previous });
         }
+        let mut new_gaps: Vec<Gap> = Vec::new();
         for (index, &(start, bytes)) in live.iter().enumerate() {
             let old_gap = old_gaps.get(old_gaps.partition_point(|gap| gap.end <= start));
             let old_state = old_gap
                 .filter(|gap| gap.start <= start)
                 .map(|gap| gap.state);
-            if let Some(state) = get_state(index, old_state) {
-                self.insert_gap(Gap {
-                    start,
-                    end: live.get(index + 1).map_or(span.end, |next| next.0),
-                    size: Backlog { count: 1, bytes },
-                    state,
-                });
+            let Some(state) = get_state(index, old_state) else {
+                continue;
+            };
+            let gap = Gap {
+                start,
+                end: live.get(index + 1).map_or(span.end, |next| next.0),
+                size: Backlog { count: 1, bytes },
+                state,
+            };
+            match new_gaps
+                .last_mut()
+                .filter(|last| (last.end, last.state) == (start, state))
+            {
+                Some(last) => last.merge_neighbour(gap),
+                None => new_gaps.push(gap),
             }
         }
+        new_gaps.into_iter().for_each(|gap| self.insert_gap(gap));
         old_gaps
     }
 

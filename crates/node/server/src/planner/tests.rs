@@ -336,6 +336,13 @@ impl Simulation {
             .flat_map(|group| group.record.list_gaps());
         let pending = gaps.filter(|gap| matches!(gap.state.schedule, Schedule::Pending(_)));
         assert_eq!(pending.count(), self.planner.pending.len());
+        for group in self.planner.groups.values() {
+            let bounds = group
+                .record
+                .list_gaps()
+                .flat_map(|gap| [gap.start, gap.end]);
+            assert!(bounds.is_sorted());
+        }
         if self.random.random_ratio(1, 8) {
             let [range_count, edit_count] = [40, 8].map(|max| self.random.random_range(0..max));
             self.check_report(EditBudget {
@@ -635,6 +642,9 @@ fn deferred_segment_awaits_one_attempt_per_scrub() {
     };
     simulation.run_pass();
     for _ in 0..2 {
+        for segment in &segments {
+            simulation.planner.expect_attempt(segment.descriptor.id);
+        }
         simulation.planner.request_attempts(&segments);
         assert_eq!(count_awaited(&simulation), 100);
         simulation.run_pass();

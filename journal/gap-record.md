@@ -1,0 +1,65 @@
+# One record of gaps
+
+## Problem
+
+A node described what it lacks in seven partial ways: a watermark, 128 names, a hash of the set, the last lost commit, a lost range of
+moving groups, and two samples of failed repairs. Its planner forgot failures beyond 4,096. The leader combined these under row budgets, and
+reported what remained unknown as unrecoverable. About 30 bugs had this cause (27, 89, 351, 440, 632, 750, 780 and 902 among them), and five were open.
+
+## The node's record
+
+| Option | Result |
+|---|---|
+| One entry per missing segment | Exact and simplest. About 70 bytes each, so 110 MB for a wiped disk of 1.6 million segments (estimate). Not built |
+| The `rangemap` crate | It clones a value when it splits a range and merges only equal values, so a range cannot carry its count and size. Not built |
+| Ranges with a count, in a `BTreeMap` (chosen) | A wiped disk is one range per group, and the window of at most 14,336 single segments |
+
+A range ends at the next live segment, so neighbours with one state merge. A listing replaces the ranges of the commits that it covers, which
+also removes deleted segments. It must cover whole commits, because within one the index is ordered by lease numbers, which only the catalog knows.
+A page that ends inside its first commit is continued. Doubling the page size would not suffice: a commit can have 131,072 segments, and a page 65,536.
+
+The parked set stayed. The scheduler's demotion of failed segments needs their history, and it has its own tests under load.
+
+## The leader's copy
+
+| Option | Result |
+|---|---|
+| The leader requests pages of ranges when counts do not suffice | Needs connections from the leader to the nodes, a background task, and a rule for pages that a later loss has outdated. A revocation would wait for it. Not built |
+| Reports carry edits of the ranges (chosen) | The report stream is ordered and ends with the leader's term, so the copy is as current as the watermarks. It costs up to 65,536 ranges of 72 bytes per node, also where counts suffice |
+
+A group whose ranges exceed a limit is reported as listed up to the first omitted one. So a limit makes segments unverified, and never readable or unreadable.
+
+Intersecting ranges needs no rows. Counting the segments inside an intersection does, so each status continues a scan of 16,384 rows, and keeps the
+result until the group's evidence or contents change.
+
+## Damaged stripes
+
+The plan was to report which stripes are damaged, and to count intact blocks. That is the attempt which [bug 902](bug-902-pending-stripes-are-listed.md) undid, and no
+set of stripes avoids [bug 1051](bug-1051-checksum-error-hides-wrong-bytes.md): the digest covers a whole projection, so nothing verifies the other
+stripes of a damaged one. A damaged copy therefore never counts, and its segment is unverified until the repair decides.
+
+## Measurements
+
+One node of six was wiped and restarted, alternately with 0.6.0 and with this change, in one cluster of 0.6.0. Both were development builds, the data was on tmpfs,
+and other work shared the 32 cores. The time runs from the start of the process to `full_redundancy`.
+
+| Variant | Objects | Load average | Runs | 0.6.0: median (range) | Record: median (range) |
+|---|---|---|---|---|---|
+| Listing ahead every 50 ms | 60,000 of 16 kB | 17 to 19 | 5 | 0.81 s (0.80 to 0.85) | 0.98 s (0.93 to 1.18) |
+| The same | 10,000 of 300 kB | 18 to 20 | 5 | 0.55 s (0.39 to 0.76) | 0.56 s (0.44 to 0.90) |
+| Only after 50 ms with a full window | 60,000 of 16 kB | 62 to 83 | 8 | 4.5 s (3.6 to 6.1) | 4.9 s (2.8 to 6.8) |
+| The same | 60,000 of 16 kB | 93 to 121 | 8 | 2.5 s (1.7 to 4.2) | 2.3 s (1.8 to 5.8) |
+
+In the last row the node's median CPU time was 2.65 s and 3.05 s, and it listed 60,000 entries and 64,000 to 104,000. The slower the repairs, the more it lists twice.
+
+## Wrong guesses
+
+- Listing ahead every 50 ms was expected to be free. It lists a segment twice, and with small objects the listing is the bottleneck. It now waits until the window has been full for 50 ms.
+- A pass over deferred gaps first waited only for the previous pass's retries. The test of [bug 780](bug-780-scrub-never-ends.md) showed that it must also wait for first attempts.
+- A requested scrub first asked for a second attempt at every segment after its reads. With 8,000 irreparable projections per node at a load average of 160, the reads took 110 s,
+  and 456 segments still awaited their first attempt 25 s later. It now waits for one attempt from the time at which it finds the damage.
+
+## Not done
+
+- A node that falsely reports failed repairs makes its groups unverified, and the status does not name it. Its claims do not count against its own revocation.
+- A suspect copy on a previous owner is not read again. The owner's repair decides.
