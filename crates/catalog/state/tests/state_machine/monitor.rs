@@ -814,7 +814,6 @@ fn second_plan_counts_uncopied_groups_beside_deleted_data() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn drain_in_a_restored_catalog_counts_used_bytes() {
     let (mut leader, node) = (Leader::new(), build_node_id(0, 0));
     let restore = InternalCommand::StartRestoredIncarnation {
@@ -825,9 +824,11 @@ fn drain_in_a_restored_catalog_counts_used_bytes() {
     // All data is written after the restore, so `used_bytes` includes none that a recipient gains.
     leader.harness.rotate_lease();
     let health = build_disk_health(fill_nodes(&mut leader, 50), [80; 2]);
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::TICKETS_AND_LEASES);
+    leader.harness.apply_internal(command).unwrap();
     let command = Command::Administer(AdminCommand::DrainNode { node });
     let outcome = (leader.harness).apply_planned(Identity::Admin, &command, &health);
-    assert!(outcome.is_err(), "known issue");
+    assert_invalid(outcome, "the data does not fit");
 }
 
 #[test]

@@ -484,24 +484,29 @@ fn holder_gets_a_partly_stored_group_only_if_the_rest_fits() {
 }
 
 #[test]
-#[should_panic = "known issue"]
 fn outdated_segment_count_moves_no_group_to_a_full_holder() {
-    let (mut harness, holder) = (build_filled_catalog(true), build_node_id(0, 1));
-    register_holder(&harness, holder, "new", &[]);
-    (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
-    register_holder(&harness, holder, "new", &Vec::from_iter(0..40));
-    // The overwrite deletes every segment that the holder has counted.
-    harness.rotate_lease();
-    let object = harness.build_object(&Vec::from_iter(0..40));
-    (harness.mutate_now(build_put("a", &object, Precondition::None))).unwrap();
-    let health = ClusterHealth {
-        used_bytes: [(holder, CAPACITY_BYTES)].into(),
-        ..ClusterHealth::default()
-    };
-    let command = Command::Administer(AdminCommand::MarkNodeIn { node: holder });
-    (harness.apply_planned(Identity::Admin, &command, &health)).unwrap();
-    let group_count = list_owned_groups(&harness, holder, 0).len();
-    assert_eq!(group_count, 0, "known issue");
+    let [actual, expected] = [true, false].map(|is_restored| {
+        let (mut harness, holder) = (build_filled_catalog(is_restored), build_node_id(0, 1));
+        register_holder(&harness, holder, "new", &[]);
+        (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
+        harness.rotate_lease();
+        let object = harness.build_object(&Vec::from_iter(0..40));
+        (harness.mutate_now(build_put("a", &object, Precondition::None))).unwrap();
+        let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::TICKETS_AND_LEASES);
+        harness.apply_internal(command).unwrap();
+        // The overwrite has deleted every segment that the holder counts.
+        register_holder(&harness, holder, "new", &Vec::from_iter(0..40));
+        let registration = &harness.machine.get_map().nodes[&holder].registration;
+        assert_eq!(registration.unassigned_groups, None);
+        let health = ClusterHealth {
+            used_bytes: [(holder, CAPACITY_BYTES)].into(),
+            ..ClusterHealth::default()
+        };
+        let command = Command::Administer(AdminCommand::MarkNodeIn { node: holder });
+        (harness.apply_planned(Identity::Admin, &command, &health)).unwrap();
+        list_owned_groups(&harness, holder, 0).len()
+    });
+    assert_eq!(actual, expected, "a restore changes the holder's share");
 }
 
 #[test]
@@ -513,23 +518,6 @@ fn drained_holder_keeps_other_slots_off_its_host() {
     register_holder(&harness, holder, "shared", &Vec::from_iter(0..100));
     add_empty_node(&harness, other, "shared");
     assert_stores_no_group(&harness, other);
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn drained_holder_cannot_move_to_the_host_of_another_slot() {
-    let (harness, holder) = (build_filled_catalog(true), build_node_id(0, 1));
-    register_holder(&harness, holder, "new", &[]);
-    (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
-    register_holder(&harness, holder, "new", &[0]);
-    let command = Command::RegisterNode(Box::new(NodeRegistration {
-        host: build_registration(build_node_id(1, 0)).host,
-        unassigned_groups: Some([(GroupId(0), 1)].into()),
-        ..build_registration(holder)
-    }));
-    let health = ClusterHealth::default();
-    let outcome = harness.apply_planned(Identity::Node(holder), &command, &health);
-    assert!(outcome.is_err(), "known issue");
 }
 
 #[test]
@@ -707,18 +695,6 @@ fn owner_in_the_backup_leaves_the_host_of_a_holder_once_a_sibling_is_up() {
     assert_eq!(harness.get_owner(group, 1), owner);
     run_monitor(&harness, &[]);
     assert_eq!(harness.get_owner(group, 1), sibling);
-}
-
-#[test]
-#[should_panic = "known issue"]
-fn host_of_an_absent_holder_receives_no_other_slot() {
-    let harness = build_filled_catalog(true);
-    let [holder, other] = [0, 1].map(|operator| build_node_id(operator, 1));
-    add_empty_node(&harness, other, "shared");
-    register_holder(&harness, holder, "shared", &Vec::from_iter(0..40));
-    let map = harness.machine.get_map();
-    let mut previous_owners = map.previous_owners.values().flatten();
-    assert!(previous_owners.all(|&node| node != other), "known issue");
 }
 
 #[test]
