@@ -43,6 +43,7 @@ FIXED_CASES = {
     "paused_gateway_refuses_lookups",
     "pending_repair_by_stripes",
     "replace_host_without_leader_route",
+    "restore_adopts_placement",
     "retired_node_with_half_full_successor",
     "returned_previous_owner",
     "revocation_during_restart",
