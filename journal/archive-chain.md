@@ -35,7 +35,7 @@ and the nodes' heads reveal any settled commit that it lacks.
 ## Wrong guesses
 
 - *The `diverged` markers are obsolete.* A generation that starts right after a rollback can precede the new leader's branch, and is then a prefix of the lost history.
-  `archive_of_a_host_that_missed_the_rollback_counts_as_diverged` failed in one of three runs until the reader used the markers again.
+  `archive_of_a_host_that_missed_the_rollback_counts_as_diverged` failed intermittently until the reader used the markers again.
 - *Salts are obsolete.* Without them, a block of another generation with higher indexes is an unlinked record above the end, and fails a restore that lacks nothing.
 - *An equal last entry lets the archiver resume.* It would then extend another history with a valid chain. It now compares the chain with the replica's state first.
 
