@@ -264,7 +264,8 @@ async fn released_group_stays_until_the_release_is_settled() {
     cluster.assign_group(owner.id, &[previous.id]);
     owner.wait_until_complete().await;
     commit_unsettled(&cluster, || cluster.release_previous_owners()).await;
-    previous.run_scrub().await;
+    // A node that ignored the query would delete the projection within milliseconds.
+    tokio::time::sleep(HEAD_INTERVAL).await;
     previous.assert_stored(&projection).await;
     set_unsettled(&cluster, false);
     wait_until("the erasure", || {
