@@ -51,6 +51,10 @@ and other work shared the 32 cores. The time runs from the start of the process 
 | The same | 60,000 of 16 kB | 93 to 121 | 8 | 2.5 s (1.7 to 4.2) | 2.3 s (1.8 to 5.8) |
 
 In the last row the node's median CPU time was 2.65 s and 3.05 s, and it listed 60,000 entries and 64,000 to 104,000. The slower the repairs, the more it lists twice.
+Merging a page's gaps before their insertion changed little: at a load average of 160 to 190, the CPU times were 3.2 s and 3.6 s. No run of the final code had an idle machine.
+
+`endless_scrub` passed within its 60 s at a load average near 20, before the scrub waited for only one attempt. At 160 to 290, the scrub's reads at idle priority
+alone exceed that limit. With a limit of 330 s, the final code exited with 1 and counted all 24,000 projections.
 
 ## Wrong guesses
 
