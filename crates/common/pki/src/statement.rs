@@ -8,7 +8,7 @@ use coravel_types::{CertificateChain, Identity};
 use rcgen::SigningKey;
 
 /// Returns the signed bytes. They differ from DER and from TLS's signed content.
-fn encode_statement(domain: &str, payload: &[u8]) -> Vec<u8> {
+pub(crate) fn encode_statement(domain: &str, payload: &[u8]) -> Vec<u8> {
     [b"coravel 1 statement ", domain.as_bytes(), b"\0", payload].concat()
 }
 

@@ -416,3 +416,37 @@ fn revocation_is_valid_only_for_its_target_and_cluster() {
             .is_err()
     );
 }
+
+#[test]
+fn statement_binds_its_domain_payload_and_signer() {
+    let (cluster, other_cluster) = (TestCluster::new(), TestCluster::new());
+    let identity = parse_subject("catalog 1").to_identity().unwrap();
+    let [signer, renewed] = [(); 2].map(|()| cluster.issue_credentials(identity));
+    let signature = signer.sign_statement("head", b"payload").unwrap();
+    let verify_statement = |cluster: &TestCluster, domain, payload, holder: &Credentials| {
+        let anchor = cluster.get_trust_anchor();
+        (anchor.verify_statement(domain, payload, &holder.get_chain(), &signature)).ok()
+    };
+    let results = [
+        verify_statement(&cluster, "head", b"payload", &signer),
+        verify_statement(&cluster, "epoch", b"payload", &signer),
+        verify_statement(&cluster, "head", b"changed", &signer),
+        verify_statement(&cluster, "head", b"payload", &renewed),
+        verify_statement(&other_cluster, "head", b"payload", &signer),
+    ];
+    assert_eq!(results, [Some(identity), None, None, None, None]);
+}
+
+#[test]
+fn statement_outlasts_its_certificate() {
+    let (root, anchor) = Forger::generate_root();
+    let signer = root.sign_modified("catalog 1", |parameters| {
+        parameters.not_before = (SystemTime::now() - 2 * HOUR).into();
+        parameters.not_after = (SystemTime::now() - HOUR).into();
+    });
+    assert!(!signer.is_accepted(&anchor));
+    let message = crate::statement::encode_statement("head", b"payload");
+    let signature = rcgen::SigningKey::sign(&*signer.keys.signing_key, &message).unwrap();
+    let result = anchor.verify_statement("head", b"payload", &signer.chain, &signature);
+    assert_eq!(result.ok(), parse_subject("catalog 1").to_identity().ok());
+}

@@ -7,6 +7,7 @@ mod causes;
 mod damage;
 mod garbage;
 mod histories;
+mod lease;
 mod membership;
 mod reads;
 mod resources;

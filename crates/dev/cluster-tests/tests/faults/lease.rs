@@ -1,0 +1,66 @@
+//! The catalog's lease ends without a quorum of the nodes, and returns with one.
+
+use crate::support::*;
+use anyhow::{Result, ensure};
+use coravel_cluster_tests::{TestCluster, TestOptions, retry_until_ok, wait_until};
+use coravel_devcluster::Role;
+
+const THREE_NODES: [&str; 3] = ["op0-node0", "op2-node0", "op5-node0"];
+
+async fn start_with_short_lease() -> Result<TestCluster> {
+    let settings = ["catalog.replication.lease_duration=10s"];
+    let cluster = TestCluster::start(&TestOptions::default().with_settings(&settings)).await?;
+    wait_for_replica_metric(&cluster, "catalog_lease_remaining_seconds", true).await?;
+    Ok(cluster)
+}
+
+async fn wait_for_replica_metric(cluster: &TestCluster, name: &str, is_set: bool) -> Result<()> {
+    for replica in cluster.list_names(Role::Catalog) {
+        let has_value = async || Ok((cluster.read_metric(&replica, name).await? > 0.0) == is_set);
+        wait_until(name, has_value).await?;
+    }
+    Ok(())
+}
+
+/// Waits until no replica is ready and the status contains `cause`, and checks that a deletion,
+/// which needs no node, fails.
+async fn wait_for_missing_lease(cluster: &TestCluster, cause: &str) -> Result<()> {
+    wait_for_replica_metric(cluster, "catalog_is_ready", false).await?;
+    retry_until_ok(cause, async || {
+        let status = cluster.run_command(&["status"]).await?;
+        ensure!(status.contains(cause), "{status}");
+        Ok(())
+    })
+    .await?;
+    ensure!(
+        cluster.s3[0].delete_object("absent").await.is_err(),
+        "the catalog answered"
+    );
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lease_expires_without_three_operators_and_returns_with_them() -> Result<()> {
+    let mut cluster = start_with_short_lease().await?;
+    let objects = preload_objects(&cluster, "object", 4).await?;
+    cluster.kill_processes(&THREE_NODES)?;
+    wait_for_missing_lease(&cluster, "3 are absent or have a new disk [0.0, 2.0, 5.0]").await?;
+    cluster.start_and_wait(&THREE_NODES).await?;
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarted_catalog_counts_no_new_disk_until_it_starts_unfenced() -> Result<()> {
+    let mut cluster = start_with_short_lease().await?;
+    let replicas = cluster.list_names(Role::Catalog);
+    cluster.kill_processes(&replicas)?;
+    cluster.kill_processes(&THREE_NODES)?;
+    cluster.wipe_processes(&THREE_NODES)?;
+    cluster.start_processes(&THREE_NODES)?;
+    cluster.start_processes(&replicas)?;
+    wait_for_missing_lease(&cluster, "after its restore or restart").await?;
+    (cluster.run_command(&["catalog", "accept-loss", "--unfenced"])).await?;
+    cluster.wait_until_ready(&THREE_NODES).await?;
+    wait_for_replica_metric(&cluster, "catalog_lease_remaining_seconds", true).await?;
+    cluster.finish()
+}
