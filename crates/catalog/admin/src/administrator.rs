@@ -80,9 +80,26 @@ impl Administrator {
     /// Returns a view whose map includes every change committed before this call.
     pub async fn open_view(&self) -> Result<ClusterView, DeploymentError> {
         let view = ClusterView::start(self.catalog.clone());
+        self.wait_for_current_map(&view).await?;
+        Ok(view)
+    }
+
+    /// Like `open_view`, but the catalog needs no lease, so a restore may have superseded the map.
+    pub async fn open_view_without_lease(&self) -> Result<ClusterView, DeploymentError> {
+        let view = ClusterView::start(self.catalog.clone());
+        let mut maps = view.subscribe_map();
+        // A stream's first map includes every committed change. The query names a failure's cause.
+        tokio::select! {
+            Ok(_) = maps.wait_for(|map| map.version != Default::default()) => {}
+            result = self.wait_for_current_map(&view) => result?,
+        }
+        Ok(view)
+    }
+
+    async fn wait_for_current_map(&self, view: &ClusterView) -> Result<(), DeploymentError> {
         let position = self.catalog.run_query(GetPosition {}).await?;
         view.wait_for_version(position.map_version).await?;
-        Ok(view)
+        Ok(())
     }
 
     pub async fn run_command(&self, command: AdminCommand) -> Result<(), DeploymentError> {

@@ -101,11 +101,18 @@ impl DevCluster {
     async fn start_catalog(&mut self) -> Result<(), DevClusterError> {
         let names = collect_names(self.description.list_processes(Role::Catalog));
         self.spawn_processes(&names)?;
-        let waiting = async {
+        let raising = async {
             while self.raise_to_served_level().await.is_none() {
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
-            (self.wait_for_status("the catalog", STARTUP_TIMEOUT, |_| true)).await
+            std::future::pending().await
+        };
+        // A restarted catalog answers no query until its nodes run, but it has a status.
+        let waiting = async {
+            tokio::select! {
+                result = self.wait_for_status("the catalog", STARTUP_TIMEOUT, |_| true) => result,
+                result = raising => result,
+            }
         };
         self.supervise_startup(&names, "the catalog", waiting)
             .await
@@ -210,7 +217,8 @@ impl DevCluster {
 
     /// A revoked process can never become ready, so it is not started.
     async fn list_unrevoked_names(&self, role: Role) -> Result<Vec<String>, DevClusterError> {
-        let map = self.administrator.open_view().await?.get_map();
+        let view = self.administrator.open_view_without_lease().await?;
+        let map = view.get_map();
         let processes = self.description.list_processes(role);
         Ok(collect_names(
             processes.filter(|it| !map.is_revoked(it.identity)),
