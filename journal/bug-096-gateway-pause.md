@@ -10,5 +10,8 @@
 
 **A second cause.** The script later showed one 503 again, and then passed six runs. With 48 clients of mixed requests and three pauses of 21 s, 0.6.0 answered 7 of 7,494
 with "no replica answered within 10s": a request that was waiting for the catalog, not for nodes, counted the pause too. So did the timeouts of the access keys' refresh, the admission queue,
-a node's transfer and the wait for a map. They now use the stepped timer that a client's timeouts already had, and a catalog request moves its deadline by its timer's delay.
+a node's transfer and the wait for a map. They now use the stepped timer that a client's timeouts already had.
 That timer keeps its schedule unless it is over 250 ms late, so overload does not stretch the queue's timeout. Test: `paused_gateway_refuses_lookups`.
+
+A catalog request at first moved its deadline by each timer's delay instead. A second model found that it then never ended while every timer was late.
+The stepped timer ends after 16 steps. Test: `request_times_out_although_every_timer_is_late`.

@@ -14,7 +14,7 @@ use coravel_protocol::revocation::{RevocationNonce, SignedRevocationList};
 use coravel_protocol::status::{
     AffectedObjectCursor, AffectedObjectPage, ClusterStatus, FaultReport,
 };
-use coravel_runtime::{MAX_TIMER_DELAY, Priority};
+use coravel_runtime::{Priority, SteppedSleep};
 use coravel_transport::{Endpoint, Stream, StreamOptions, TransportError, TunnelOpener};
 use coravel_types::tagged::Tagged;
 use coravel_types::{CatalogHostId, CommitIndex, Identity, MapVersion, NodeId, SegmentId};
@@ -68,14 +68,6 @@ pub(crate) fn decode_outcome<Q: TypedQuery>(
     Q::decode_response(&outcome?).map_err(|error| CatalogError::Unavailable {
         reason: format!("cannot decode the query's response: {error}"),
     })
-}
-
-/// Returns for how long this process was not running after a timer's `due_time`. That time is no
-/// evidence against a replica.
-fn measure_pause(due_time: Instant) -> Duration {
-    Some(due_time.elapsed())
-        .filter(|&delay| delay > MAX_TIMER_DELAY)
-        .unwrap_or_default()
 }
 
 fn build_stream_options() -> StreamOptions {
@@ -353,8 +345,9 @@ impl CatalogClient {
         request: &CatalogRequest,
         undecided_count: &AtomicUsize,
     ) -> Result<(T, Stream), String> {
-        let mut next_attempt_at = Instant::now();
-        let mut deadline = next_attempt_at + REQUEST_TIMEOUT;
+        let started_at = Instant::now();
+        let mut next_attempt_at = started_at;
+        let mut expiry = SteppedSleep::new(REQUEST_TIMEOUT);
         let mut next_host = self.router.lock().get_first_host(route);
         let mut redirect = None;
         let mut attempts = FuturesUnordered::new();
@@ -364,18 +357,6 @@ impl CatalogClient {
         let mut last_error = format!("no replica answered within {REQUEST_TIMEOUT:?}");
         loop {
             let now = Instant::now();
-            deadline += measure_pause(next_attempt_at.min(deadline));
-            if now >= deadline {
-                if let Some((follower, leader)) = last_redirect
-                    && !answered_hosts.contains(&leader)
-                {
-                    self.report_unreachable_leader(follower, leader);
-                    return Err(format!(
-                        "the leader, catalog {leader}, did not answer within {REQUEST_TIMEOUT:?}"
-                    ));
-                }
-                return Err(last_error);
-            }
             if now >= next_attempt_at
                 && redirect.is_none()
                 && self.is_receiving_large_reply(route, &hosts_in_flight)
@@ -401,9 +382,9 @@ impl CatalogClient {
             let (host, is_redirected, result) = tokio::select! {
                 biased;
                 Some(finished) = attempts.next() => finished,
-                () = sleep_until(next_attempt_at.min(deadline)) => continue,
+                () = &mut expiry => break,
+                () = sleep_until(next_attempt_at) => continue,
             };
-            deadline += measure_pause(next_attempt_at.min(deadline));
             let error = match result {
                 Ok(answer) => {
                     self.router.lock().record_answer(route, host);
@@ -433,7 +414,7 @@ impl CatalogClient {
                 if hosts_in_flight.contains(&leader) {
                     // The leader is slow or about to be replaced. If it is overloaded, frequent
                     // attempts by every waiting request would keep it so.
-                    retry_delay = (Instant::now() - (deadline - REQUEST_TIMEOUT)) / 4;
+                    retry_delay = started_at.elapsed().min(REQUEST_TIMEOUT) / 4;
                 } else if !is_redirected {
                     redirect = Some(leader);
                 }
@@ -441,6 +422,15 @@ impl CatalogClient {
             last_error = format!("catalog {host}: {error}");
             next_attempt_at = Instant::now() + retry_delay;
         }
+        if let Some((follower, leader)) = last_redirect
+            && !answered_hosts.contains(&leader)
+        {
+            self.report_unreachable_leader(follower, leader);
+            return Err(format!(
+                "the leader, catalog {leader}, did not answer within {REQUEST_TIMEOUT:?}"
+            ));
+        }
+        Err(last_error)
     }
 
     /// Returns whether a replica with an attempt in flight is sending a large reply. The awaited

@@ -2,12 +2,14 @@
 
 use coravel_pki::TestCluster;
 use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest};
-use coravel_rpc::CatalogClient;
-use coravel_runtime::Executors;
+use coravel_rpc::{CatalogClient, CatalogError};
+use coravel_runtime::{Executors, MAX_TIMER_DELAY};
 use coravel_transport::{Endpoint, Stream};
 use coravel_types::{CatalogHostId, Identity};
 use std::collections::BTreeMap;
 use std::net::TcpListener;
+use std::time::Duration;
+use tokio::time::timeout;
 
 /// Each client starts at a random replica.
 const CLIENT_COUNT: usize = 40;
@@ -58,4 +60,25 @@ async fn replica_that_names_a_restarted_leader_does_not_hide_the_new_one() {
 async fn replicas_that_name_each_other_do_not_hide_the_leader() {
     let [first, second, third, fourth] = [1, 0, 3, 2].map(build_redirect);
     check_leader_is_found([first, second, third, fourth, Ok(())]).await;
+}
+
+#[tokio::test]
+async fn request_times_out_although_every_timer_is_late() {
+    let (pki, host) = (TestCluster::new(), CatalogHostId(0));
+    let [replica, endpoint] = [Identity::Catalog(host), Identity::Admin].map(|identity| {
+        let credentials = pki.issue_credentials(identity);
+        Endpoint::new(credentials, Executors::from_current_runtime()).unwrap()
+    });
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = [(host, listener.local_addr().unwrap().to_string())].into();
+    // Keeps the stream open without a reply, and blocks the runtime's only thread.
+    let handle_stream = async |_stream: Stream| loop {
+        std::thread::sleep(2 * MAX_TIMER_DELAY);
+        tokio::task::yield_now().await;
+    };
+    tokio::spawn(async move { replica.serve_streams(listener, handle_stream).await });
+    let client = CatalogClient::new(endpoint, addresses);
+    let result = timeout(Duration::from_secs(60), client.get_status()).await;
+    let error = result.expect("no timeout within 60 s").unwrap_err();
+    assert!(matches!(error, CatalogError::Unavailable { .. }), "{error}");
 }
