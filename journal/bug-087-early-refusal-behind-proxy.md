@@ -21,5 +21,6 @@ other proxy was run.
 
 **That cost, removed.** The AWS Common Runtime is such a client (`crt_client_loses_refusal_body`). It does not wait for `100 Continue`, and only a client that
 withholds its body can desynchronize a proxy. So the length is now omitted only if no byte has followed the header, in hyper's input or in the socket.
+The first version compared the input's last bytes with an empty line. A second model found that every `aws-chunked` body ends with one, so the stream now follows the header to its end.
 Polling the body would have told the same, but makes hyper send `100 Continue`. Choosing by `User-Agent` would miss programs that set their own.
 Test: `test_refusal_has_a_length_if_the_client_does_not_wait_for_100_continue`.

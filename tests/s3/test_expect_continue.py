@@ -63,12 +63,23 @@ def test_refusal_before_100_continue_ends_with_the_connection(each_cluster, head
     check_object(s3, bucket, "k", b"original")
 
 
-@pytest.mark.parametrize("size", [4, 60_000_000])
-def test_refusal_has_a_length_if_the_client_does_not_wait_for_100_continue(each_cluster, size):
+@pytest.mark.parametrize(("size", "content"), [(4, b"scan"), (60_000_000, b"scan"), (5, b"0\r\n\r\n")])
+def test_refusal_has_a_length_if_the_client_does_not_wait_for_100_continue(each_cluster, size, content):
     """The AWS Common Runtime sends its body at once, and reads a response without a length as empty."""
     raw, bucket = RawClient(each_cluster), each_cluster.create_bucket()
     with raw.open_connection() as connection:
-        connection.sendall(encode_put(raw, f"/{bucket}/k", size, {"x-amz-unknown": "1"}) + b"scan")
+        connection.sendall(encode_put(raw, f"/{bucket}/k", size, {"x-amz-unknown": "1"}) + content)
         response = read_response(connection)
     assert response.outcome == (501, "NotImplemented")
     assert int(response.headers["content-length"]) > 0
+
+
+def test_body_of_the_previous_request_does_not_count_as_that_of_a_refused_one(each_cluster):
+    raw, bucket = RawClient(each_cluster), each_cluster.create_bucket()
+    path = f"/{bucket}/k"
+    with raw.open_connection() as connection:
+        connection.sendall(raw.encode_head("PUT", path, raw.sign_v4("PUT", path, {"content-length": "4"})) + b"\n\nab")
+        assert read_response(connection).status == 200
+        connection.sendall(b"\r\n\r\n" + encode_put(raw, path, 4, {"x-amz-unknown": "1"}))
+        response = read_response(connection)
+    assert (response.outcome, response.headers["content-length"]) == ((501, "NotImplemented"), None)

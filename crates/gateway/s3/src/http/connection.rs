@@ -330,8 +330,9 @@ impl HttpServer {
                     .insert(CONNECTION, HeaderValue::from_static("close"));
             }
             // Only a client that withholds its body needs a response without a length.
+            let has_body_input = interim_response.take_has_body_input();
             let is_close_delimited = response.body().is_close_delimited
-                && interim_response.is_input_at_header_end()
+                && !has_body_input
                 && !requester.has_unread_data();
             response.body_mut().is_close_delimited = is_close_delimited;
             if is_close_delimited {

@@ -27,6 +27,17 @@ pub(super) fn expects_continue<B>(request: &Request<B>) -> bool {
         && values.any(|value| value.as_bytes().eq_ignore_ascii_case(b"100-continue"))
 }
 
+/// Where the bytes end that hyper has read since the last response.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum InputPosition {
+    #[default]
+    BeforeHeader,
+    InLine,
+    LineStart,
+    HeaderEnd,
+    Body,
+}
+
 /// Shared by one connection's service and its `InterimStream`.
 #[derive(Default)]
 pub(super) struct InterimResponse {
@@ -35,8 +46,7 @@ pub(super) struct InterimResponse {
     completion: Notify,
     /// Replaces the next bytes that hyper writes.
     replacement_bytes: Mutex<&'static [u8]>,
-    /// The last bytes that hyper has read.
-    input_suffix: Mutex<[u8; 3]>,
+    input_position: Mutex<InputPosition>,
 }
 
 impl InterimResponse {
@@ -47,15 +57,22 @@ impl InterimResponse {
         }
     }
 
-    /// Returns whether hyper may have read a request's header and nothing after it.
-    pub fn is_input_at_header_end(&self) -> bool {
-        matches!(&*self.input_suffix.lock(), b"\n\r\n" | [_, b'\n', b'\n'])
+    /// Returns whether hyper has read a byte after the request's header. Call once for each response.
+    pub fn take_has_body_input(&self) -> bool {
+        std::mem::take(&mut *self.input_position.lock()) == InputPosition::Body
     }
 
     fn record_input(&self, bytes: &[u8]) {
-        let mut suffix = self.input_suffix.lock();
-        for &byte in &bytes[bytes.len().saturating_sub(suffix.len())..] {
-            *suffix = [suffix[1], suffix[2], byte];
+        let mut position = self.input_position.lock();
+        for &byte in bytes {
+            *position = match (*position, byte) {
+                (InputPosition::Body, _) => return,
+                (InputPosition::HeaderEnd, _) => InputPosition::Body,
+                (InputPosition::BeforeHeader, b'\r' | b'\n') => InputPosition::BeforeHeader,
+                (InputPosition::LineStart, b'\n') => InputPosition::HeaderEnd,
+                (InputPosition::LineStart, b'\r') | (_, b'\n') => InputPosition::LineStart,
+                _ => InputPosition::InLine,
+            };
         }
     }
 
