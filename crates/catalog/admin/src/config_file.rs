@@ -164,8 +164,11 @@ fn check_decimal_point(text: &str) -> Result<(), &'static str> {
 /// Parses a byte count with an optional unit. The result is below 2^63.
 pub fn parse_size(text: &str) -> Result<u64, &'static str> {
     let text = text.trim();
-    check_decimal_point(text)?;
     let unit = text.trim_start_matches(|character: char| !character.is_alphabetic());
+    // No disk has thousands of terabytes, and tools print the size of one as "3.638 TiB".
+    if !unit.starts_with(['t', 'T', 'p', 'P', 'e', 'E']) {
+        check_decimal_point(text)?;
+    }
     if text.contains('.') && ["", "b", "B"].contains(&unit) {
         return Err("expected a size in whole bytes, without a point");
     }
@@ -257,7 +260,7 @@ mod tests {
 
     #[test]
     fn point_that_can_be_a_thousands_separator_is_refused() {
-        for value in ["500.000", "500.000 MB", "1.500TB"] {
+        for value in ["500.000", "500.000 MB", "1.500GB"] {
             let message = parse_size(value).unwrap_err();
             assert!(
                 message.contains("thousands separator"),
@@ -270,6 +273,8 @@ mod tests {
         let error = parse_text(&format!("{VALID}sweep_interval = '1.000 ms'")).unwrap_err();
         assert!(error.to_string().contains("thousands separator"), "{error}");
         assert_eq!(parse_size("0.125GB"), Ok(125_000_000));
+        assert_eq!(parse_size("1.125TB"), Ok(1_125_000_000_000));
+        assert_eq!(parse_size("3.625 TiB"), Ok(29 << 37));
         assert_eq!(parse_size("1.1250GB"), Ok(1_125_000_000));
     }
 
