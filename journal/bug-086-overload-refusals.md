@@ -31,3 +31,5 @@ also counts the wait for one of its 6,000 connections, which grows until its tim
 No pacing meets both goals: a refusal costs a fifth of a small read, so refusing four times the capacity promptly takes 80% of the core.
 Without pacing, [goodput fell to 7%](admission.md). A default of 600 connections per core would meet the goal, but would close the 5,500 slow transfers that one core serves today, so it is advice in the manual.
 Test: `delay_of_refusals_grows_with_the_connections_per_thread`.
+
+A second model checked the argument, and that the test asserts the behaviour which the manual states.

@@ -22,3 +22,5 @@ On loopback, a full receive buffer of 8 MiB accepted no byte until its client ha
 buffer that `SO_RCVBUF` could set. At that ratio 32 MiB takes 13 minutes, so a limit of ten would bring this bug back.
 
 So it is a limit in the manual, tested by `stopped_reader_with_any_window_expires_within_36_minutes`.
+
+A second model checked the argument, and that the test asserts the behaviour which the manual states.

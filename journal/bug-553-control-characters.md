@@ -22,3 +22,5 @@ repeats a listing that it cannot parse with `encoding-type=url`.
 | XML 1.1 | Fails |
 
 **Test of the limit:** `test_listing_of_a_control_character_needs_encoding_type`.
+
+A second model checked the argument, and that the test asserts the behaviour which the manual states.

@@ -12,3 +12,5 @@ commits before their queries, each gets the new manifest.
 no longer pass the limiter at all, and a cold read of over 4 GiB costs one more query. A replica of 0.6.0 ignores the bound, so nothing limits the transfers from it during an upgrade.
 
 **Test.** `overwrite_during_lookups` counts the transfers for an object of 300 segments; it used an empty one, whose manifest is now meant to be sent. Its `--large` shows the 503s.
+
+A second model checked the changed `overwrite_during_lookups`: 0.6.0 fails it, with up to 155 transfers against the unchanged limit of 8.

@@ -35,11 +35,11 @@ impl NodeClient {
                 }
             }
             tokio::select! {
-                            Some(node) = relays.next() => {
-             active_nodes.remove(&node);
+                Some(node) = relays.next() => {
+                    active_nodes.remove(&node);
+                }
+                () = sleep(HINT_CHECK_INTERVAL) => {}
             }
-                            () = sleep(HINT_CHECK_INTERVAL) => {}
-                        }
         }
     }
 
