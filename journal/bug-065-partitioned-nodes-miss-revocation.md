@@ -33,3 +33,9 @@ The rule waits for feature level 7, because older gateways relay nothing.
 
 **Tests.** `revocation_age` in the node's tests. `isolated_nodes_serve_revoked` demanded the impossible refusal within 10 s. It now sets `max_revocation_age` to 8 s, and checks both
 that a valid gateway still reads and that the revoked one's download ends.
+
+**Independent check.** A second model found the argument sound. With `max_revocation_age` at 10 minutes the changed case fails, so only the age ends its download.
+With the lease on, two isolated nodes served every read through a catalog outage of twice that age and an election, and a second gateway delivered the revocation.
+
+It also found that `revoke` failed without the catalog's lease: the command first read the map's version, with a query that needs one. It now uses the first map of its stream,
+which is as current. Test: `revocation_without_lease`, which fails without the fix.

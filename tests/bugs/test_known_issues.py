@@ -47,6 +47,7 @@ FIXED_CASES = {
     "retired_node_with_half_full_successor",
     "returned_previous_owner",
     "revocation_during_restart",
+    "revocation_without_lease",
     "silent_sibling",
     "silent_successor",
     "small_catalog_file_system",

@@ -178,7 +178,7 @@ impl Administrator {
 
     /// Looks `name` up in the cluster map, so the root key is not needed.
     pub async fn find_operator(&self, name: &str) -> Result<OperatorId, DeploymentError> {
-        let map = self.open_view().await?.get_map();
+        let map = self.open_view_without_lease().await?.get_map();
         let mut operators = map.membership.operators.iter();
         let operator = operators.find_map(|(id, record)| (record.name == name).then_some(*id));
         operator.ok_or_else(|| DeploymentError::UnknownParty {

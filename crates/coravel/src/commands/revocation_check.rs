@@ -58,7 +58,7 @@ async fn find_key_users(administrator: &Administrator, key: PublicKey) -> Result
         !credentials.get_trust_anchor().is_root_key(key),
         "nothing was revoked: {key} is the root key, on which every process depends"
     );
-    let map = administrator.open_view().await?.get_map();
+    let map = administrator.open_view_without_lease().await?.get_map();
     let mut identities = Vec::new();
     for (&id, node) in &map.nodes {
         if list_public_keys(&node.registration.certificate_chain)?.contains(&key) {

@@ -71,7 +71,7 @@ impl RevokeArguments {
             RevokedKind::Hospital => Revocation::Hospital(resolve_hospital(name)?),
             RevokedKind::Key => Revocation::Key(resolve_key(name)?),
         };
-        let nodes = NodeClient::new(administrator.open_view().await?);
+        let nodes = NodeClient::new(administrator.open_view_without_lease().await?);
         if self.force {
             administrator.revoke(revocation).await?;
         } else {
