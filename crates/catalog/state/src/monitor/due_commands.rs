@@ -417,8 +417,7 @@ impl Monitor {
         view: &View,
         through_unix_ms: u64,
     ) -> StateResult<InternalCommand> {
-        let map = &view.state.map;
-        let mut gateways = view.tables.list_gateways(map)?;
+        let mut gateways = view.tables.list_gateways(&view.state.map)?;
         gateways.retain(|gateway| !self.checked_gateways.contains(gateway));
         if gateways.is_empty() {
             return Ok(InternalCommand::EndGracePeriods { through_unix_ms });
