@@ -6,10 +6,15 @@ use coravel_cluster_tests::history::check_history;
 use coravel_cluster_tests::{Release, TestCluster, TestOptions, wait_until};
 use coravel_devcluster::Role;
 use coravel_protocol::catalog::CatalogReply;
+use coravel_protocol::command::{Command, Mutation, MutationOrder, Operation, RequestId};
+use coravel_protocol::history::BranchId;
 use coravel_protocol::node::NodeReply;
+use coravel_protocol::query::GetPosition;
+use coravel_protocol::ticket::{Ticket, TicketOrder, TicketScope, TicketTime};
 use coravel_rpc::CatalogClient;
 use coravel_runtime::Executors;
-use coravel_types::FeatureLevel;
+use coravel_types::{FeatureLevel, LeaseId};
+use std::time::Duration;
 
 const FINALIZE: [&str; 2] = ["upgrade", "finalize"];
 
@@ -38,6 +43,35 @@ fn connect_as_gateway(cluster: &TestCluster) -> Result<CatalogClient> {
         context.endpoint,
         context.catalog_addresses,
     ))
+}
+
+/// Checks that the leader refuses a ticket request, and a mutation that has a ticket.
+async fn check_level_7_refusals(cluster: &TestCluster) -> Result<()> {
+    let catalog = connect_as_gateway(cluster)?;
+    let operation = Operation::DeleteBucket {
+        bucket: "missing".into(),
+    };
+    let scope = TicketScope::for_operation(&operation);
+    let request_id = RequestId {
+        lease: LeaseId([1; _]),
+        sequence: 1,
+    };
+    let start = catalog.run_query(GetPosition {}).await?.position;
+    let ticket = Ticket {
+        branch: BranchId(1),
+        time: TicketTime(1),
+    };
+    let order = MutationOrder::Ticket(TicketOrder::new(ticket, Duration::ZERO));
+    let mutation = Mutation::new(request_id, start, operation, order);
+    for result in [
+        catalog.acquire_ticket(scope).await.map(drop),
+        catalog.run_command(Command::Mutate(mutation.into())).await,
+    ] {
+        let error = result.err().context("a request of level 7 succeeded")?;
+        let message = error.to_string();
+        ensure!(message.contains("needs feature level 7"), "{message}");
+    }
+    Ok(())
 }
 
 /// Upgrades one process at a time. Checks that no request fails before the gateways' turn.
@@ -102,6 +136,10 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
     let mut objects = preload_objects(&cluster, "before-upgrade", 4).await?;
     let mut load = Load::start(&cluster);
     upgrade_processes(&mut cluster, &mut load).await?;
+    // Every process supports level 7, and none may use it. This replica receives the following
+    // entries as release 0.6.0, which would stop at one of level 7.
+    cluster.stop_processes(&["catalog1"])?;
+    check_level_7_refusals(&cluster).await?;
     objects.extend(
         cluster
             .put_objects("after-upgrade", [1000, 300_000])
@@ -112,7 +150,9 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
     cluster
         .install_release(&first_names, Release::Previous)
         .await?;
-    // An emptied replica applies the whole log, and would stop at an entry of level 7.
+    let snapshot_count = (cluster.read_metric("catalog1", "catalog_snapshots_installed")).await?;
+    assert_eq!(snapshot_count, 0.0);
+    // An emptied replica of release 0.6.0 refills from the others.
     cluster.wipe_processes(&["catalog3"])?;
     cluster.start_and_wait(&["catalog3"]).await?;
     check_blockers(&cluster, &first_names).await?;
