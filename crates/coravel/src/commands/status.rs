@@ -173,7 +173,9 @@ fn format_reads(status: &ClusterStatus) -> String {
         count_unreadable_segments(status),
         status.unverified_segment_count,
     ) {
-        (0, 0) => "served".to_owned(),
+        (0, 0) if status.readable => "served".to_owned(),
+        // No segment explains it, so the catalog lacks a lease.
+        (0, 0) => "REFUSED: see the PROBLEMS below".to_owned(),
         (0, unverified) => format!("UNVERIFIED for {unverified} of {total} segments"),
         (count, 0) => format!("FAILING for {count} of {total} segments"),
         (count, unverified) => {

@@ -1,7 +1,7 @@
 //! Catalog replicas with empty or old disks, a new host, and a restored backup (I13, I14).
 
 use crate::support::*;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use coravel_cluster_tests::{Objects, TestCluster, TestOptions, retry_until_ok, wait_until};
 use coravel_devcluster::Role;
 use coravel_protocol::status::OperatorStatus;
@@ -175,6 +175,14 @@ async fn status_reports_the_commits_that_a_restore_lost_until_they_are_restored_
 
     start_restored_catalog(&mut cluster, &stale).await?;
     cluster.start_processes(&nodes)?;
+    let text = retry_until_ok("the advice to accept the loss", async || {
+        let text = cluster.run_command(&["status"]).await?;
+        ensure!(text.contains("--through"), "{text}");
+        Ok(text)
+    })
+    .await?;
+    let first_words = Vec::from_iter(text.split_whitespace().take(2));
+    assert_eq!(first_words, ["Reads:", "REFUSED:"], "{text}");
     cluster.accept_lost_heads().await?;
     let first_incarnation = wait_for_lost_incarnation(&cluster).await?;
     // An empty catalog has full redundancy before any node has listed this incarnation.
