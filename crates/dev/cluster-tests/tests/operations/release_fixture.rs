@@ -348,6 +348,53 @@ define_fixture_tests! {
     release_0_6: "0.6.0.tar.xz", 6;
 }
 
+/// Finalizes level 7, and then restores the fixture's backup, which lacks the nodes' heads.
+async fn check_restore_after_finalization(fixture: Fixture) -> Result<()> {
+    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    let replicas = cluster.list_names(Role::Catalog);
+    for name in &replicas {
+        cluster.set_config_value(name, "catalog.replication.lease_duration", "6s")?;
+    }
+    start_and_raise_level(&mut cluster, fixture.level).await?;
+    let catalog = cluster.get_administrator().get_catalog().clone();
+    run_words(&cluster, FINALIZE).await?;
+    retry_until_ok("a settled head", async || {
+        let status = catalog.get_lease_status().await?;
+        status.settled.context("no head is settled")
+    })
+    .await?;
+
+    cluster.kill_processes(&replicas)?;
+    restore_catalog(&cluster, "backup").await?;
+    cluster.start_processes(&replicas)?;
+    if fixture.level < FeatureRange::SERVED.min {
+        wait_for_raise_advice(&cluster, "catalog0", fixture.level).await?;
+        retry_until_ok("the raise", async || run_words(&cluster, FINALIZE).await).await?;
+    }
+    retry_until_ok("the advice to accept the loss", async || {
+        let text = run_words(&cluster, "status").await?;
+        ensure!(text.contains("--through"), "{text}");
+        Ok(())
+    })
+    .await?;
+    assert!(cluster.accept_lost_heads().await?.is_some());
+    let status = cluster.wait_for("writable", |it| it.writable).await?;
+    assert_eq!(status.processes.feature_level, FeatureRange::SERVED.max);
+    let names = list_process_names(&cluster);
+    cluster.wait_until_ready(&names).await?;
+    finish_with_digests(cluster, &index, index.before_backup.clone()).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_of_level_5_is_restored_after_the_finalization() -> Result<()> {
+    check_restore_after_finalization(release_0_5::FIXTURE).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_of_level_6_is_restored_after_the_finalization() -> Result<()> {
+    check_restore_after_finalization(release_0_6::FIXTURE).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn running_process_of_an_older_release_blocks_the_raise() -> Result<()> {
     let fixture = release_0_6_unfinalized::FIXTURE;
