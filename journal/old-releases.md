@@ -28,3 +28,16 @@ They were recorded with a date in the past. Their authorities' certificates expi
 deletion failed: a node first asks three other operators whether a restore has superseded its catalog. The mock cluster now has them.
 
 **Cost.** A backup from before level 6 serves no read on three hosts, because the raise is a commit, which a restored catalog makes only with four.
+
+## Independent check
+
+A second model compared the deleted and retargeted tests with those of 0.6.0, and ran the real binaries of 0.2.0 to 0.6.0.
+
+- The retargeted tests keep their assertions, and the deleted ones covered deleted code, with one exception: nothing checked that an unfinalized
+  cluster refuses level 7. The roll-back test does again.
+- That test assumed that an emptied replica replays the log, but it passed with an entry of level 7 in it. A stopped replica now receives
+  the entries as 0.6.0, and the test fails if the leader omits its check of the level.
+- The fixture tests fail without each of the gate's three parts: the refusal of requests, the wait for the command, and the search for older processes.
+- A backup of level 5 or 6 is now also restored while the nodes store heads. There, `status` said that reads were served by a catalog without a lease.
+- The two upgrade tests under load failed 1 of 18 runs at load averages of 150 to 270. Every refusal came from a gateway of 0.6.0, for a write of a
+  contended key that took over 160 ms. In the failed run such writes took 570 to 900 ms, and the probe recorded repeated stalls. The limits are unchanged.
