@@ -14,3 +14,5 @@ no longer pass the limiter at all, and a cold read of over 4 GiB costs one more 
 **Test.** `overwrite_during_lookups` counts the transfers for an object of 300 segments; it used an empty one, whose manifest is now meant to be sent. Its `--large` shows the 503s.
 
 A second model checked the changed `overwrite_during_lookups`: 0.6.0 fails it, with up to 155 transfers against the unchanged limit of 8.
+
+`test_concurrent_reads_of_a_new_version_transfer_at_most_four_manifests` was overlooked, and failed because its objects had one segment. They now have 300; with 200 it fails.
