@@ -17,7 +17,7 @@ use std::time::Duration;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
-struct CompleteRequest {
+pub struct CompleteRequest {
     arrived_at: Instant,
 }
 
@@ -32,7 +32,7 @@ impl Requester for CompleteRequest {
 }
 
 /// Returns a request that has arrived, and whose gateway has then stalled.
-async fn start_stalled_request() -> Arc<CompleteRequest> {
+pub async fn start_stalled_request() -> Arc<CompleteRequest> {
     let arrived_at = Instant::now();
     sleep(2 * FENCE_TOLERANCE).await;
     Arc::new(CompleteRequest { arrived_at })

@@ -1,7 +1,8 @@
 //! Operators that alter or discard data, and the commands that examine or salvage objects.
 
+use crate::delayed_commits::start_stalled_request;
 use crate::support::*;
-use coravel_client::ProjectionState;
+use coravel_client::{ClientError, ProjectionState, run_for_requester};
 use coravel_store::testing::StoredProjection;
 use coravel_store::{ProjectionStore, StoreConfig};
 use coravel_types::{Identity, SegmentDescriptor, SegmentId};
@@ -81,6 +82,18 @@ async fn falsify_block(
 
 fn run_coravel(arguments: &[&dyn AsRef<OsStr>]) -> Output {
     Command::new(BINARY).args(arguments).output().unwrap()
+}
+
+/// Stops the cluster, and salvages the disks of `operators` into the returned directory.
+fn salvage_cluster(fixture: &mut Fixture, operators: &[usize]) -> (tempfile::TempDir, Output) {
+    fixture.cluster.stop_cluster().unwrap();
+    let output = tempfile::tempdir().unwrap();
+    let data_dirs = Vec::from_iter(operators.iter().map(|&index| get_data_dir(fixture, index)));
+    let keyring = &fixture.gateway.keyring_file;
+    let mut command = Command::new(BINARY);
+    command.args(["salvage", "--keyring"]).arg(keyring);
+    command.arg("--output").arg(output.path()).args(data_dirs);
+    (output, command.output().unwrap())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -258,27 +271,38 @@ async fn commands_inspect_verify_and_salvage_an_object() {
     );
     assert_eq!(projections[3]["digest"].as_str().unwrap().len(), 64);
 
-    fixture.cluster.stop_cluster().unwrap();
-    let output = tempfile::tempdir().unwrap();
-    let [first, second, third, fourth] = [0, 2, 3, 5].map(|index| get_data_dir(&fixture, index));
-    let keyring = &fixture.gateway.keyring_file;
-    let result = run_coravel(&[
-        &"salvage",
-        &"--keyring",
-        keyring,
-        &"--output",
-        &output.path(),
-        &first,
-        &second,
-        &third,
-        &fourth,
-    ]);
+    let (output, result) = salvage_cluster(&mut fixture, &[0, 2, 3, 5]);
     let summary: Value = serde_json::from_slice(&result.stdout).unwrap();
     assert_eq!(summary["ambiguous_key_count"], 1);
     assert_eq!(summary["incomplete_count"], 0);
     assert_eq!(result.status.code(), Some(1));
     let newest_path = output.path().join("candidates/1/objects/scans/key");
     assert!(fs::read(newest_path).unwrap() == content);
+}
+
+/// The refused write has the later ticket, so only the fence in its recovery record can rank it.
+#[tokio::test(flavor = "multi_thread")]
+async fn salvage_ranks_no_stalled_write_before_the_write_that_refused_it() {
+    let mut fixture = Fixture::start(1, |_| {}).await;
+    let [stalled, newer] = ["stalled", "newer"].map(Into::into);
+    let request = start_stalled_request().await;
+    fixture.put_object("key", &newer).await.unwrap();
+    let result = run_for_requester(request, fixture.put_object("key", &stalled)).await;
+    assert!(
+        matches!(result, Err(ClientError::OrderUnknown)),
+        "{result:?}"
+    );
+
+    let (output, _) = salvage_cluster(&mut fixture, &[0, 1, 2, 3, 4, 5]);
+    let report = fs::read_to_string(output.path().join("report.jsonl")).unwrap();
+    let get_rank = |content: &[u8]| {
+        let mut lines = (report.lines()).map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let line = lines.find(|line| line["size"] == content.len());
+        line.and_then(|line| line["rank"].as_u64())
+    };
+    assert_eq!(get_rank(&newer), Some(1), "{report}");
+    // Versions share a rank if the one with the lower fence is dated over 1 s later.
+    assert!(matches!(get_rank(&stalled), Some(1 | 2)), "{report}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
