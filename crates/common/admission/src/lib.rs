@@ -44,6 +44,8 @@ pub enum Overloaded {
     QueueAge { age: Duration },
     #[error("the request did not start within {timeout:?}")]
     QueueTimeout { timeout: Duration },
+    #[error("the write waits for an earlier one, and delays the caller's queued requests")]
+    BlockedWrite,
     #[error("{size} more bytes exceed the caller's share of the memory")]
     MemoryShare { size: usize },
 }

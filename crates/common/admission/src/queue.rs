@@ -154,6 +154,12 @@ impl QueuePermit {
         self.poll_start(None).is_ready()
     }
 
+    /// Returns whether requests of this permit's tenant are waiting to start.
+    pub fn has_tenant_waiters(&self) -> bool {
+        let state = self.queue.0.lock();
+        (state.tenants.get(&self.tenant)).is_some_and(|tenant| !tenant.waiters.is_empty())
+    }
+
     /// Cancel-safe. The caller must set a timeout.
     pub async fn wait_for_start(&self) {
         poll_fn(|context| self.poll_start(Some(context.waker()))).await;

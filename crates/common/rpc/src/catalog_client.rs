@@ -163,12 +163,15 @@ impl CatalogClient {
 
     /// Retries `command` unchanged, so a mutation keeps its request ID.
     pub async fn run_command(&self, command: Command) -> Result<(), CatalogError> {
-        self.commit_command(command).await.map(drop)
+        self.commit_command(command, || true).await.map(drop)
     }
 
+    /// Sends a mutation again after `QueueTimeout`, while `may_wait` holds or an attempt is undecided,
+    /// as a hedge to a slow follower is.
     pub(crate) async fn commit_command(
         &self,
         command: Command,
+        may_wait: impl Fn() -> bool,
     ) -> Result<Acknowledgement, CatalogError> {
         // Nodes delete the segments of a closed lease, also those whose commit was lost.
         let has_branch =
@@ -180,12 +183,18 @@ impl CatalogClient {
         let is_mutation = min_position.is_some();
         let request = CatalogRequest::Command(command, self.get_fence());
         let undecided_count = AtomicUsize::new(0);
-        let result = self.send_request::<Result<Acknowledgement, Refusal>>(
-            Route::Leader,
-            &request,
-            &undecided_count,
-        );
-        let result = result.await;
+        let result = loop {
+            let result = self.send_request::<Result<Acknowledgement, Refusal>>(
+                Route::Leader,
+                &request,
+                &undecided_count,
+            );
+            match result.await {
+                Ok((Err(Refusal::QueueTimeout), _))
+                    if undecided_count.load(Relaxed) > 0 || may_wait() => {}
+                result => break result,
+            }
+        };
         let may_have_applied = undecided_count.into_inner() > 0;
         match result {
             Ok((Err(refusal), _))

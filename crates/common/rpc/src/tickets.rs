@@ -109,13 +109,17 @@ impl HeldTicket {
     /// Like `CatalogClient::run_command`, for a `mutation` with this ticket. Waits for the lower
     /// tickets that cover it, and returns `Acknowledgement::date_unix_ms`.
     pub async fn commit_mutation(&self, mutation: &Mutation) -> Result<u64, CatalogError> {
-        let result = loop {
-            let command = Command::Mutate(Box::new(mutation.clone()));
-            match self.catalog.commit_command(command).await {
-                Err(CatalogError::Refused(Refusal::QueueTimeout)) => {}
-                result => break result,
-            }
-        };
+        self.commit_mutation_while(mutation, || true).await
+    }
+
+    /// Like `commit_mutation`, but may return `QueueTimeout` once `may_wait` is false.
+    pub async fn commit_mutation_while(
+        &self,
+        mutation: &Mutation,
+        may_wait: impl Fn() -> bool,
+    ) -> Result<u64, CatalogError> {
+        let command = Command::Mutate(Box::new(mutation.clone()));
+        let result = self.catalog.commit_command(command, may_wait).await;
         self.is_open.store(result.is_err(), Relaxed);
         Ok(result?.date_unix_ms.unwrap_or(self.grant.date_unix_ms))
     }

@@ -2,13 +2,17 @@
 
 use coravel_pki::TestCluster;
 use coravel_protocol::catalog::{CatalogFailure, CatalogReply, CatalogRequest};
+use coravel_protocol::command::*;
 use coravel_rpc::{CatalogClient, CatalogError};
 use coravel_runtime::{Executors, MAX_TIMER_DELAY};
 use coravel_transport::{Endpoint, Stream};
-use coravel_types::{CatalogHostId, Identity};
+use coravel_types::{CatalogHostId, Identity, LeaseId};
 use std::collections::BTreeMap;
 use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 /// Each client starts at a random replica.
@@ -19,32 +23,44 @@ fn build_redirect(leader: u32) -> CatalogReply<()> {
     Err(CatalogFailure::NotLeader { leader })
 }
 
-/// Host `i` answers every request with `replies[i]`.
-async fn check_leader_is_found(replies: [CatalogReply<()>; 5]) {
+/// Starts five replicas whose `handle_request` gets the host's index and the stream of each
+/// request. Returns a function that creates a client.
+fn start_replicas<F: Future<Output = ()> + Send + 'static>(
+    handle_request: impl Fn(usize, Stream) -> F + Clone + Send + Sync + 'static,
+) -> impl Fn() -> CatalogClient {
     let pki = TestCluster::new();
     let create_endpoint = |identity| {
         let credentials = pki.issue_credentials(identity);
         Endpoint::new(credentials, Executors::from_current_runtime()).unwrap()
     };
     let mut addresses = BTreeMap::new();
-    for (host, reply) in (0..).map(CatalogHostId).zip(replies) {
+    for host in (0..5).map(CatalogHostId) {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         addresses.insert(host, listener.local_addr().unwrap().to_string());
         let endpoint = create_endpoint(Identity::Catalog(host));
+        let handle_request = handle_request.clone();
         let handle_stream = move |mut stream: Stream| {
-            let reply = reply.clone();
+            let handle_request = handle_request.clone();
             async move {
                 if stream.receive_message::<CatalogRequest>().await.is_ok() {
-                    drop(stream.send_message(&reply).await);
+                    handle_request(host.0 as usize, stream).await;
                 }
             }
         };
         tokio::spawn(async move { endpoint.serve_streams(listener, handle_stream).await });
     }
     let endpoint = create_endpoint(Identity::Admin);
+    move || CatalogClient::new(endpoint.clone(), addresses.clone())
+}
+
+/// Host `i` answers every request with `replies[i]`.
+async fn check_leader_is_found(replies: [CatalogReply<()>; 5]) {
+    let create_client = start_replicas(move |index, mut stream| {
+        let reply = replies[index].clone();
+        async move { drop(stream.send_message(&reply).await) }
+    });
     for _ in 0..CLIENT_COUNT {
-        let client = CatalogClient::new(endpoint.clone(), addresses.clone());
-        client.open_report_stream().await.unwrap();
+        create_client().open_report_stream().await.unwrap();
     }
 }
 
@@ -60,6 +76,49 @@ async fn replica_that_names_a_restarted_leader_does_not_hide_the_new_one() {
 async fn replicas_that_name_each_other_do_not_hide_the_leader() {
     let [first, second, third, fourth] = [1, 0, 3, 2].map(build_redirect);
     check_leader_is_found([first, second, third, fourth, Ok(())]).await;
+}
+
+#[tokio::test]
+async fn queued_mutation_is_sent_again_beside_an_undecided_hedge() {
+    let (has_hedge, reply_count) = (Arc::new(Notify::new()), Arc::new(AtomicUsize::new(0)));
+    let create_client = start_replicas(move |index, mut stream| {
+        let (has_hedge, reply_count) = (has_hedge.clone(), reply_count.clone());
+        async move {
+            if index > 0 {
+                has_hedge.notify_one();
+                return std::future::pending().await;
+            }
+            let refusal = if reply_count.fetch_add(1, Relaxed) == 0 {
+                has_hedge.notified().await;
+                Refusal::QueueTimeout
+            } else {
+                Refusal::BucketNotEmpty
+            };
+            let reply: CatalogReply<Result<(), Refusal>> = Ok(Err(refusal));
+            drop(stream.send_message(&reply).await);
+        }
+    });
+    let mutation = Mutation {
+        request_id: RequestId {
+            lease: LeaseId([1; 16]),
+            sequence: 0,
+        },
+        start: CatalogPosition {
+            incarnation: Default::default(),
+            index: Default::default(),
+        },
+        operation: Operation::DeleteBucket {
+            bucket: "scans".into(),
+        },
+        order: MutationOrder::StartOrConflict,
+        tags_index: None,
+        signature: None,
+        proposed_unix_ms: None,
+        sent_unix_ms: None,
+    };
+    let command = Command::Mutate(Box::new(mutation));
+    let result = create_client().run_command(command).await;
+    assert_eq!(result, Err(Refusal::BucketNotEmpty.into()));
 }
 
 #[tokio::test]

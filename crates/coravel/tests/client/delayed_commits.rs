@@ -3,8 +3,8 @@
 use crate::commits::{list_replicas, start_ordered_write};
 use crate::support::*;
 use coravel_client::{
-    Client, ClientError, DateStrength, FENCE_TOLERANCE, Precondition, Requester, StoredPart,
-    run_for_requester,
+    Client, ClientError, DateStrength, Direction, FENCE_TOLERANCE, Precondition, Requester,
+    StoredPart, run_for_requester,
 };
 use coravel_protocol::command::*;
 use coravel_protocol::query::{GetPosition, ListParts, LookupObject};
@@ -73,6 +73,31 @@ async fn running_write_keeps_its_order_beyond_the_ticket_timeout() {
     fixture.assert_content("key", &content).await;
     let current = fixture.client.lookup_object(&name).await.unwrap();
     assert!(older.unwrap().modified_unix_ms <= current.get_info().modified_unix_ms);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_behind_a_running_one_is_refused_if_it_delays_its_access_key() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let [older, blocked] = ["older", "blocked"].map(Into::into);
+    let writer = start_ordered_write(&fixture, &older).await;
+    let admit_write = || fixture.client.admit_request("modality", Direction::Write);
+    let permit = admit_write().await.unwrap();
+    let fill_queue = async {
+        let mut permits = Vec::new();
+        loop {
+            permits.push(admit_write().await);
+        }
+    };
+    let result = tokio::select! {
+        result = permit.run_in_scope(fixture.put_object("key", &blocked)) => result,
+        never = fill_queue => never,
+    };
+    assert!(
+        matches!(result, Err(ClientError::Overloaded(_))),
+        "{result:?}"
+    );
+    commit_object(writer).await.unwrap();
+    fixture.assert_content("key", &older).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -106,6 +106,15 @@ pub fn has_met_overload() -> bool {
     PERMIT.try_with(has_met_overload).unwrap_or(false)
 }
 
+/// Returns whether the request in the enclosing `RequestPermit::run_in_scope` runs in a queue in
+/// which others of its tenant wait.
+pub(crate) fn is_delaying_own_tenant() -> bool {
+    let has_waiters = |permit: &RequestPermit| {
+        (permit.state.lock().stages.iter().flatten()).any(QueuePermit::has_tenant_waiters)
+    };
+    PERMIT.try_with(has_waiters).unwrap_or(false)
+}
+
 /// Counts one tenant's upload to one node until it is dropped. The node divides the hospital's
 /// share by these counts, without learning the access key.
 pub(crate) struct OpenUpload {

@@ -4,9 +4,11 @@
 //! ticket is requested after the request's last byte, and the mutation's fence precedes it by any
 //! delay beyond `FENCE_TOLERANCE`. The catalog refuses a mutation that would discard a later one.
 
+use crate::admission::is_delaying_own_tenant;
 use crate::lease::Lease;
 use crate::requester::{build_signature, check_requester, get_arrival_interval, record_date};
 use crate::{Client, ClientError, Result};
+use coravel_admission::Overloaded;
 use coravel_protocol::command::{Mutation, MutationOrder, MutationSignature, Operation, Refusal};
 use coravel_protocol::ticket::{
     FENCE_TOLERANCE, TicketGrant, TicketOrder, TicketScope, TicketTime, uses_tickets,
@@ -196,7 +198,9 @@ impl RequestTicket {
             proposed_unix_ms: None,
             sent_unix_ms: None,
         };
-        let send = || self.held.commit_mutation(&mutation);
+        // The writes of one key behind a long copy must not occupy their access key's whole queue.
+        let may_wait = || !is_delaying_own_tenant();
+        let send = || self.held.commit_mutation_while(&mutation, may_wait);
         let date_unix_ms = client.send_until_decided(lease, send).await?;
         record_date(date_unix_ms);
         Ok(date_unix_ms)
@@ -207,6 +211,7 @@ impl RequestTicket {
 pub(crate) fn convert_commit_error(error: CatalogError) -> ClientError {
     match error {
         CatalogError::Refused(Refusal::Conflict) => ClientError::OrderUnknown,
+        CatalogError::Refused(Refusal::QueueTimeout) => Overloaded::BlockedWrite.into(),
         CatalogError::Refused(refusal @ Refusal::StaleTicket) => ClientError::CatalogUnavailable {
             reason: refusal.to_string(),
         },
