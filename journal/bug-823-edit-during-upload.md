@@ -15,4 +15,4 @@ that the present date does not give:
 and the edit can precede that run. The last two results also exclude an earlier date for new keys only. The gateway cannot refuse the upload instead,
 because its requests are the same with and without the edit.
 
-**Expected failure:** `test_multipart_object_is_dated_before_an_edit_during_its_upload`. `test_multipart_object_is_dated_after_a_listing_that_lacked_it` fails with the attempt.
+It is a limit of P2. `test_multipart_object_is_dated_after_a_listing_that_lacked_it` fails with the attempt.

@@ -65,3 +65,22 @@ so that equally delayed writers do not conflict. That was not built: salvage ran
   by a day. It is now discarded when the median changes.
 - A mutation's start was to be the oldest map version of its segments. That brought back bug 74, so it is the ticket's position.
 - Renewal was expected to save the test that pauses a gateway for over 5 s. A paused gateway renews nothing; renewal only helps slow writes and copies.
+
+## Independent check
+
+A second model compared the changed tests with those of 0.6.0, and checked the argument of each limit of P2. It repeated the runs against MinIO (2025-01-20, one process),
+with the results that P2 states.
+
+- The tests that now assert a 503 or a shared date state limits. The others are as strict as before, except that a write whose gateway stops for over 5 s is now refused.
+  The test of eight writers also passes on 0.6.0, so `mutations_that_arrive_in_reverse_ticket_order_all_succeed` is the one that needs the queue.
+- Whole seconds in listings are a choice: with milliseconds, `aws s3 sync` would see an overwrite in the second of its copy.
+- Two nodes were paused during an abandoned PUT behind a proxy. It undid a later deletion after pauses of 0.25 and 0.35 s, and not after 0.45 s or more.
+  On 0.6.0 it also did after 0.45 s.
+- Recorded histories of PUTs, copies and conditional writes were linearizable, with ascending dates, under elections, drains, and a paused or killed gateway.
+
+600 small PUTs of one key behind a copy of 400 MiB showed two bugs:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| One PUT in 600 got 500 | `QueueTimeout` counted as an unknown outcome while a hedge to a follower was in flight, and a second one ended the request | The mutation is sent again, and its undecided attempts stay counted |
+| A PUT of another key waited 7 s, or got `SlowDown` after 10 s | The waiting PUTs filled their access key's queue until the copy ended | After `QueueTimeout`, a write that delays others of its access key gets `SlowDown`. Removing its weight instead would let thousands of waiting writes use up the hospital's request memory in the catalog |

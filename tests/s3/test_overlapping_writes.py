@@ -103,12 +103,13 @@ def test_eight_writers_of_one_large_key_are_not_refused(cluster, s3, bucket):
         for _ in range(10):
             probe = start_overlap_probe(cluster)
             responses = list(pool.map(put_content, range(len(contents))))
-            assert any(response.status == 200 for response in responses)
+            acknowledged = [contents[index] for index, response in enumerate(responses) if response.status == 200]
+            is_acknowledged = s3.get_object(Bucket=bucket, Key="k")["Body"].read() in acknowledged
+            assert is_acknowledged
             for response in responses:
                 assert response.status == 200 or probe.is_refused_by_stall(response.status, response.body), (
                     response.body
                 )
-    assert s3.get_object(Bucket=bucket, Key="k")["Body"].read() in contents
 
 
 def test_stalled_copy_undoes_no_write_that_followed_its_last_byte(cluster, s3, bucket):

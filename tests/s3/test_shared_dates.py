@@ -55,3 +55,18 @@ def test_versions_of_one_second_share_a_date_and_differ_in_their_etags(s3, bucke
     assert len(set(dates)) < len(dates)
     with expect_error("PreconditionFailed"):
         s3.get_object(Bucket=bucket, Key="key", IfMatch=versions[-2]["ETag"])
+
+
+def test_overwrite_in_the_second_of_a_copy_is_listed_with_the_date_of_that_copy(s3, bucket):
+    """So `aws s3 sync` between buckets skips the overwrite if its size is equal."""
+
+    def has_equal_dates():
+        s3.put_object(Bucket=bucket, Key="source", Body=b"older")
+        s3.copy_object(Bucket=bucket, Key="mirror", CopySource=f"{bucket}/source")
+        s3.put_object(Bucket=bucket, Key="source", Body=b"newer")
+        mirror, source = s3.list_objects_v2(Bucket=bucket)["Contents"]
+        assert mirror["ETag"] != source["ETag"]
+        assert mirror["LastModified"] <= source["LastModified"]
+        return mirror["LastModified"] == source["LastModified"]
+
+    wait_until(has_equal_dates, "a copy and an overwrite of one second", 60)

@@ -181,6 +181,27 @@ async fn every_replica_dates_a_read_before_the_next_mutation() {
     }
 }
 
+/// A limit of P2: a reader's own clock passes the date of a version that it cannot read yet.
+#[tokio::test]
+async fn mutation_is_dated_before_its_commit_ends() {
+    let (cluster, writer) = start_writer().await;
+    let (ticket, mutation) = prepare_delete(&writer).await;
+    let leader = cluster.find_leader().await;
+    let stall = cluster.stall_state_machine(leader).await;
+    let end_stall = async {
+        sleep(Duration::from_millis(1500)).await;
+        let unix_ms = read_wall_clock_ms();
+        drop(stall);
+        unix_ms
+    };
+    let commit = async {
+        let date_unix_ms = ticket.commit_mutation(&mutation).await.unwrap();
+        (date_unix_ms, read_wall_clock_ms())
+    };
+    let (stall_end_unix_ms, (date_unix_ms, commit_unix_ms)) = tokio::join!(end_stall, commit);
+    assert!((date_unix_ms + 1..=commit_unix_ms).contains(&stall_end_unix_ms));
+}
+
 #[tokio::test]
 async fn only_a_gateway_gets_a_ticket_and_a_forged_one_is_refused() {
     let (cluster, writer) = start_writer().await;
