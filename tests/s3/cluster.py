@@ -22,6 +22,7 @@ from botocore.exceptions import ClientError
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = str(Path(os.environ.get("CORAVEL_BINARY", REPOSITORY / "target/release/coravel")).resolve())
+PREVIOUS_BINARY = str(os.environ.get("CORAVEL_0_6_BINARY", REPOSITORY / "target/tools/release-0.6/coravel"))
 STRIPE_SIZE = 256 << 10
 SEGMENT_SIZE = 16 << 20
 MIN_PART_SIZE = 5 << 20
@@ -174,18 +175,18 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(*arguments: object, nodes_per_operator: int = 1) -> Iterator[Cluster]:
+def start_cluster(*arguments: object, nodes_per_operator: int = 1, binary: str = BINARY) -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="coravel-s3-") as directory:
         cluster = Cluster(Path(directory) / "cluster")
         try:
             run_command(
-                *(BINARY, "dev", "up", "--dir", cluster.directory, "--detach"),
+                *(binary, "dev", "up", "--dir", cluster.directory, "--detach"),
                 *("--nodes-per-operator", nodes_per_operator, *arguments),
             )
             yield cluster
         finally:
             if (cluster.directory / "cluster.json").exists():
-                run_command(BINARY, "dev", "down", "--dir", cluster.directory)
+                run_command(binary, "dev", "down", "--dir", cluster.directory)
             for child in cluster.restarted.values():
                 child.kill()
                 child.wait()

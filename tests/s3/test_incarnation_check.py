@@ -1,10 +1,17 @@
-"""A gateway needs the nodes to tell it whether a restore has superseded its catalog."""
+"""Before `upgrade finalize`, a gateway needs the nodes to tell it whether a restore has superseded its catalog.
+
+From feature level 7 the catalog's lease replaces this check. Needs scripts/build-previous-release.
+"""
 
 import urllib.error
 import urllib.request
 
-from cluster import expect_error, start_cluster, wait_until
+from cluster import BINARY, PREVIOUS_BINARY, expect_error, start_cluster, wait_until
 from raw_client import RawClient
+
+
+def spawn_upgraded_process(cluster, process):
+    cluster.spawn_process(process | {"command": [BINARY, *process["command"][1:]]})
 
 
 def wait_for_unconfirmed_catalog(gateway):
@@ -22,12 +29,12 @@ def wait_for_unconfirmed_catalog(gateway):
 
 
 def test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog():
-    with start_cluster() as cluster:
+    with start_cluster(binary=PREVIOUS_BINARY) as cluster:
         s3, bucket, gateway = cluster.create_client(), cluster.create_bucket(), cluster.get_gateway()
         nodes = cluster.list_processes(role="node")
         for process in [gateway, *nodes[:4]]:
             cluster.stop_process(process)
-        cluster.spawn_process(gateway)
+        spawn_upgraded_process(cluster, gateway)
         wait_for_unconfirmed_catalog(gateway)
         with expect_error("ServiceUnavailable"):
             s3.list_objects_v2(Bucket=bucket)
@@ -38,11 +45,11 @@ def test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog()
 
 
 def test_gateway_without_nodes_names_the_problem_and_is_not_ready():
-    with start_cluster() as cluster:
+    with start_cluster(binary=PREVIOUS_BINARY) as cluster:
         gateway = cluster.get_gateway()
         for process in [gateway, *cluster.list_processes(role="node")]:
             cluster.stop_process(process)
-        cluster.spawn_process(gateway)
+        spawn_upgraded_process(cluster, gateway)
         wait_for_unconfirmed_catalog(gateway)
         assert RawClient(cluster).send_signed("GET", "/").status == 503
         assert not cluster.is_ready(gateway)
