@@ -7,7 +7,7 @@ import shutil
 import struct
 import subprocess
 
-from harness import MIB, log_message, wait_until
+from harness import MIB, log_message, wait_until, wait_while_progressing
 from known_support import create_cluster, generate_body, list_extents, put_objects, require_redundancy
 from restore_support import check_precondition
 
@@ -43,10 +43,13 @@ def provoke_repair_failures(cluster, object_count):
     objects = put_damaged_objects(cluster, object_count)
     cluster.start_process(EMPTIED_NODE)
 
-    def have_repairs_failed():
-        return cluster.get_status()["repair"]["unrecoverable_count"] >= object_count
+    def get_failure_count():
+        return cluster.get_status()["repair"]["unrecoverable_count"]
 
-    check_precondition(wait_until(have_repairs_failed, 30), "not every repair has failed after 30 s")
+    have_repairs_failed = wait_while_progressing(
+        lambda: get_failure_count() >= object_count, lambda: [get_failure_count()], 30, 0.5
+    )
+    check_precondition(have_repairs_failed, f"failure_count={get_failure_count()} of {object_count=} stalled for 30 s")
     return objects
 
 
