@@ -53,8 +53,18 @@ and other work shared the 32 cores. The time runs from the start of the process 
 In the last row the node's median CPU time was 2.65 s and 3.05 s, and it listed 60,000 entries and 64,000 to 104,000. The slower the repairs, the more it lists twice.
 Merging a page's gaps before their insertion changed little: at a load average of 160 to 190, the CPU times were 3.2 s and 3.6 s. No run of the final code had an idle machine.
 
-`endless_scrub` passed within its 60 s at a load average near 20, before the scrub waited for only one attempt. At 160 to 290, the scrub's reads at idle priority
-alone exceed that limit. With a limit of 330 s, the final code exited with 1 and counted all 24,000 projections.
+`endless_scrub` had a limit of 60 s, which measured the machine: the scrub runs at background priority, and took 54 s to 186 s at load averages of 80 to 250.
+It now fails after 30 s without a new maximum of verified bytes, damaged projections or failed repairs, each limited to one pass. In one concurrent run of release builds at a load average near 140,
+0.6.0 stalled and failed, and this code exited after 66 s. In another run 0.6.0 passed, after 176 s, so one run does not always tell them apart.
+
+## Independent check
+
+A second model compared the changed tests with those of 0.6.0. Each deleted test covered a deleted mechanism, and its scenario has a successor with exact counts.
+Two now allow more: `counts_and_list_*` checks only the sum of unreadable and unverified segments, which `results_agree_with_a_model_of_the_disks` separates,
+and `pending_repair_by_stripes` accepts a readable object that is listed as unverified. The reason for that ([Damaged stripes](#damaged-stripes)) holds, and the manual states it.
+
+It also compared `status --unrecoverable` with a GET of every object, with two operators down. The sets were equal with 6,900 scattered gaps in 14,000 objects, after an election and a
+node's restart, during two chained drains, and after a restore during a refill. A record that is zeroed on disk counts as present until it is read, as in 0.6.0.
 
 ## Wrong guesses
 
@@ -65,5 +75,5 @@ alone exceed that limit. With a limit of 330 s, the final code exited with 1 and
 
 ## Not done
 
-- A node that falsely reports failed repairs makes its groups unverified, and the status does not name it. Its claims do not count against its own revocation.
+- A node that falsely reports failed repairs makes its groups unverified, and blocks the revocation of other operators without `--force`. The status names it. Its claims do not count against its own revocation.
 - A suspect copy on a previous owner is not read again. The owner's repair decides.

@@ -261,6 +261,11 @@ pub struct ClusterStatus {
     #[cbor(n(15), default)]
     #[serde(default)]
     pub unverified_segment_count: u64,
+    /// Nodes that report repairs which failed because of a helper's reply. Such a segment does not
+    /// count as readable, whatever the other nodes report.
+    #[cbor(n(16), default)]
+    #[serde(default)]
+    pub repair_failing_nodes: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

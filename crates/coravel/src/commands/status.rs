@@ -390,6 +390,10 @@ fn format_unrecoverable(status: &ClusterStatus) -> String {
     for object in &status.unrecoverable_objects {
         text += &format!("\n  {}", format_object(object));
     }
+    if !status.repair_failing_nodes.is_empty() {
+        let names = format_node_names(&status.repair_failing_nodes);
+        text += &format!("\nNodes whose repairs have failed because of a helper's reply: {names}");
+    }
     text
 }
 

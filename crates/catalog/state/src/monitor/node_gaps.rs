@@ -62,6 +62,10 @@ impl NodeGaps {
         self.0.get(&group)
     }
 
+    pub fn has_source_failure(&self) -> bool {
+        self.0.values().any(GroupRecord::has_source_failure)
+    }
+
     /// Moves the descriptions of gaps out of the stream's next `report`, whose `groups` are sorted.
     /// No index may exceed `commit_index`, so that the record does not cover later commits.
     pub fn apply_report(

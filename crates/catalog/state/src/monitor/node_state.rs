@@ -135,6 +135,11 @@ impl NodeObservation {
         })
     }
 
+    /// Returns whether the node reports a repair that failed because of a helper's reply.
+    pub fn has_source_failure(&self) -> bool {
+        self.is_up() && self.is_report_current && self.gaps.has_source_failure()
+    }
+
     pub fn get_silence(&self, now: Instant) -> Duration {
         now.saturating_duration_since(self.last_heard_at)
     }

@@ -158,6 +158,10 @@ impl Monitor {
             unverified_segment_count: counts.unverified_count,
             segments_by_reachable_projections: counts.by_projections,
             redundancy_lag_seconds: lag.as_millis() as f64 / 1000.0,
+            repair_failing_nodes: (self.nodes.iter())
+                .filter(|(_, node)| node.has_source_failure())
+                .map(|(&id, _)| id)
+                .collect(),
             repair_blocking_nodes: (self.nodes.iter())
                 .filter(|(_, node)| is_repair_blocked(node))
                 .map(|(&id, _)| id)

@@ -332,6 +332,23 @@ fn every_object_whose_repair_has_a_source_failure_is_listed() {
 }
 
 #[test]
+fn status_names_a_node_while_it_reports_a_source_failure() {
+    let mut leader = Leader::new();
+    let range = build_range(&leader.put_live_segments("b", &[0]), Absent);
+    let node = leader.harness.get_owner(0, 0);
+    leader.send_reports_except(&[]);
+    leader.send_owner_ranges(1, &[range]);
+    leader.send_owner_ranges(0, &[add_source_failure(range)]);
+    assert_eq!(leader.count_affected_segments(), (0, 1));
+    assert_eq!(leader.get_status().repair_failing_nodes, [node]);
+
+    leader.stop_nodes(&[node]);
+    assert_eq!(leader.get_status().repair_failing_nodes, []);
+    leader.send_owner_ranges(0, &[range]);
+    assert_eq!(leader.get_status().repair_failing_nodes, []);
+}
+
+#[test]
 fn undurable_copy_counts_for_reads_but_not_for_a_revocation() {
     let mut leader = Leader::new();
     let segments = leader.put_live_segments("b", &[0]);
