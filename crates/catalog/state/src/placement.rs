@@ -32,14 +32,19 @@ pub(crate) struct Placement<'a> {
 pub(crate) struct CopyLimits {
     /// The estimated size of one slot of each group.
     pub group_bytes: Vec<u128>,
+    /// A lower bound of that size.
+    pub min_group_bytes: Vec<u128>,
     /// A node without an entry receives no group.
     pub nodes: BTreeMap<NodeId, NodeCopyLimit>,
 }
 
 pub(crate) struct NodeCopyLimit {
     pub free_bytes: u128,
-    /// The node may own this many groups regardless of `free_bytes`.
+    /// The node may own this many groups regardless of `free_bytes`, as far as their
+    /// `min_group_bytes` fit in `max_free_bytes`.
     pub exempt_group_count: usize,
+    /// An upper bound of the space that is left on the node's disk.
+    pub max_free_bytes: u128,
     /// The part of each group of another owner that is already deducted from `free_bytes`.
     pub stored_bytes: BTreeMap<usize, u128>,
     /// Whether the node copies data only to take it off a host that has another slot of it.
@@ -137,6 +142,7 @@ impl Placement<'_> {
     pub fn rebalance_slot(self, map: &mut ClusterMap, slot: Slot, mut limits: CopyLimits) {
         let mut planner = self.build_planner(map, slot, &BTreeSet::new());
         planner.group_bytes = limits.group_bytes;
+        planner.min_group_bytes = limits.min_group_bytes;
         for candidate in &mut planner.candidates {
             candidate.limit = limits.nodes.remove(&candidate.id);
             candidate.is_available = candidate.limit.is_some();
@@ -234,6 +240,7 @@ struct SlotPlanner {
     mostly_stored_groups: BTreeSet<usize>,
     /// Empty unless a candidate has a `limit`.
     group_bytes: Vec<u128>,
+    min_group_bytes: Vec<u128>,
     total_weight: u128,
     /// Groups whose owner is not a candidate or shares a host.
     pending_groups: Vec<usize>,
@@ -279,6 +286,7 @@ impl SlotPlanner {
             holders: BTreeMap::new(),
             mostly_stored_groups: BTreeSet::new(),
             group_bytes: Vec::new(),
+            min_group_bytes: Vec::new(),
             total_weight: (nodes
                 .iter()
                 .map(|id| u128::from(map.nodes[id].get_weight())))
@@ -351,12 +359,20 @@ impl SlotPlanner {
         })
     }
 
+    fn compute_min_copy_bytes(&self, candidate: usize, group: usize) -> u128 {
+        (self.candidates[candidate].limit.as_ref()).map_or(0, |limit| {
+            let stored_bytes = limit.stored_bytes.get(&group).unwrap_or(&0);
+            self.min_group_bytes[group].saturating_sub(*stored_bytes)
+        })
+    }
+
     fn can_store_group(&self, index: usize, group: usize) -> bool {
         let candidate = &self.candidates[index];
         candidate.is_available
             && self.can_own_group(index, group)
             && candidate.limit.as_ref().is_none_or(|limit| {
-                candidate.groups.len() < limit.exempt_group_count
+                (candidate.groups.len() < limit.exempt_group_count
+                    && self.compute_min_copy_bytes(index, group) <= limit.max_free_bytes)
                     || self.compute_copy_bytes(index, group) <= limit.free_bytes
             })
     }
@@ -369,7 +385,9 @@ impl SlotPlanner {
 
     fn assign_group(&mut self, candidate: usize, group: usize) {
         let copy_bytes = self.compute_copy_bytes(candidate, group);
+        let min_copy_bytes = self.compute_min_copy_bytes(candidate, group);
         if let Some(limit) = &mut self.candidates[candidate].limit {
+            limit.max_free_bytes = limit.max_free_bytes.saturating_sub(min_copy_bytes);
             limit.free_bytes = limit.free_bytes.saturating_sub(copy_bytes);
         }
         self.edit_groups(candidate, |groups| groups.push(group));

@@ -106,7 +106,7 @@ impl Draft<'_> {
             let capacity_bytes = self.get_capacity(id, health);
             let used_bytes = self.estimate_used_bytes(id, health).unwrap_or(0);
             // The estimate is too high for small objects, so a node may always reach the load that
-            // one already has.
+            // one already has, unless its disk lacks the space for the live bytes alone.
             let usable_bytes = capacity_bytes.saturating_sub(usage.unassigned_bytes);
             let exempt_group_count = max_load.map_or(0, |(numerator, denominator)| {
                 (numerator * usable_bytes / denominator).div_ceil(2)
@@ -115,6 +115,8 @@ impl Draft<'_> {
                 free_bytes: (capacity_bytes * max_fill_percent / 100)
                     .saturating_sub(usage.sum_bytes().max(used_bytes)),
                 exempt_group_count: exempt_group_count.try_into().unwrap_or(usize::MAX),
+                max_free_bytes: (capacity_bytes + self.estimate_released_bytes(id, slot, health))
+                    .saturating_sub(used_bytes),
                 stored_bytes: usage.stored_bytes,
                 is_deferred: tracks_unassigned_groups(self.view)
                     && !health.stable_nodes.contains(&id),
@@ -127,6 +129,9 @@ impl Draft<'_> {
             nodes: nodes.map(build_limit).collect(),
             group_bytes: (self.map.list_groups())
                 .map(|(group, _)| self.estimate_group_bytes(group))
+                .collect(),
+            min_group_bytes: (self.map.list_groups())
+                .map(|(group, _)| self.view.state.groups.get(group).live_bytes.into())
                 .collect(),
         };
         (self.get_placement()).rebalance_slot(&mut self.map, slot, limits);

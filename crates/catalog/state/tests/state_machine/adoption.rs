@@ -398,3 +398,28 @@ fn logged_adoption_needs_its_level_its_base_and_registered_sources() {
         "unregistered node",
     );
 }
+
+#[test]
+fn periodic_rebalancing_converges() {
+    let mut changed_count = 0;
+    for seed in 0..20 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let (harness, _) = build_filled_catalog(2);
+        raise_level(&harness);
+        for _ in 0..30 {
+            apply_random_change(&harness, &mut random);
+        }
+        let list_owners = || {
+            let map = harness.machine.get_map();
+            Vec::from_iter(map.groups.iter().flatten().map(|it| it.owner))
+        };
+        let initial_owners = list_owners();
+        crate::placement::run_monitor(&harness, &[]);
+        crate::placement::run_monitor(&harness, &[]);
+        changed_count += usize::from(list_owners() != initial_owners);
+        let map = harness.machine.get_map();
+        crate::placement::run_monitor(&harness, &[]);
+        assert_eq!(harness.machine.get_map().groups, map.groups, "seed {seed}");
+    }
+    assert!(changed_count > 0);
+}

@@ -4,6 +4,7 @@ use crate::fixture::*;
 use crate::harness::*;
 use coravel_catalog_state::{ClusterHealth, InternalCommand, Monitor, MonitorConfig};
 use coravel_protocol::command::{AdminCommand, Command, Precondition};
+use coravel_protocol::status::NodeReport;
 use coravel_types::*;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -369,7 +370,15 @@ fn register_holder(harness: &Harness, node: NodeId, host: &str, groups: &[u16]) 
 }
 
 /// Runs a new leader's monitor for twice `mark_in_delay`.
-fn run_monitor(harness: &Harness, down_nodes: &[NodeId]) {
+pub fn run_monitor(harness: &Harness, down_nodes: &[NodeId]) {
+    run_monitor_with_reports(harness, down_nodes, |_, _| {});
+}
+
+fn run_monitor_with_reports(
+    harness: &Harness,
+    down_nodes: &[NodeId],
+    edit_report: impl Fn(NodeId, &mut NodeReport),
+) {
     let (machine, config, start) = (&harness.machine, MonitorConfig::default(), Instant::now());
     let mut monitor = Monitor::new(config.clone(), machine, start).unwrap();
     let (mut now, mut streams) = (start, BTreeMap::new());
@@ -378,7 +387,8 @@ fn run_monitor(harness: &Harness, down_nodes: &[NodeId]) {
         for &node in map.nodes.keys().filter(|node| !down_nodes.contains(node)) {
             let stream =
                 *(streams.entry(node)).or_insert_with(|| monitor.handle_stream_opened(node, now));
-            let report = build_report(&map, node, machine.get_position().index);
+            let mut report = build_report(&map, node, machine.get_position().index);
+            edit_report(node, &mut report);
             monitor.handle_report(machine, node, stream, report, now);
         }
         for command in monitor
@@ -485,10 +495,12 @@ fn holder_gets_a_partly_stored_group_only_if_the_rest_fits() {
 
 #[test]
 fn outdated_segment_count_moves_no_group_to_a_full_holder() {
-    let [actual, expected] = [true, false].map(|is_restored| {
+    for is_restored in [true, false] {
         let (mut harness, holder) = (build_filled_catalog(is_restored), build_node_id(0, 1));
         register_holder(&harness, holder, "new", &[]);
         (harness.apply_admin(AdminCommand::DrainNode { node: holder })).unwrap();
+        run_monitor(&harness, &[]);
+        assert_stores_no_group(&harness, holder);
         harness.rotate_lease();
         let object = harness.build_object(&Vec::from_iter(0..40));
         (harness.mutate_now(build_put("a", &object, Precondition::None))).unwrap();
@@ -504,9 +516,18 @@ fn outdated_segment_count_moves_no_group_to_a_full_holder() {
         };
         let command = Command::Administer(AdminCommand::MarkNodeIn { node: holder });
         (harness.apply_planned(Identity::Admin, &command, &health)).unwrap();
-        list_owned_groups(&harness, holder, 0).len()
-    });
-    assert_eq!(actual, expected, "a restore changes the holder's share");
+        let count_groups = || list_owned_groups(&harness, holder, 0).len();
+        assert_eq!(count_groups(), 0, "is_restored={is_restored}");
+        run_monitor_with_reports(&harness, &[], |node, report| {
+            if node == holder {
+                (report.used_bytes, report.free_bytes) = (CAPACITY_BYTES, 0);
+            }
+        });
+        assert_eq!(count_groups(), 0, "is_restored={is_restored}");
+        // The holder has collected the deleted segments.
+        run_monitor(&harness, &[]);
+        assert_eq!(count_groups(), 20, "is_restored={is_restored}");
+    }
 }
 
 #[test]
