@@ -46,3 +46,9 @@ Generations from before level 7 have no chain, and `backup/unchained/` reads the
 (`foreign_block_without_a_chain_is_reported_as_another_history`). Rotation replaces those generations after `snapshot_count` new ones.
 
 The record format only appends a value, so the old reader can also replay a chained log. That lets the last old generation replace a damaged first new snapshot.
+
+## Independent check
+
+A second model disabled, in two builds, the link check, the epoch ranking, the `diverged` markers, the comparison before resuming, the generation at finalization, and the distrust
+of damaged logs. Five of the six `archive_chain` tests and both changed `foreign_block_*` tests failed; nothing was disabled for `archives_that_each_have_every_second_record_*`.
+With both sides of a fork damaged in one epoch, a restore failed and named both files. The limit of unchained generations can lose commits, so the README names it.

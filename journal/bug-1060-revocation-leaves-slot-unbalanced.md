@@ -8,4 +8,4 @@ was full when the operator was 78% full. 0.5.0 gave each 64.
 **That fix stays,** because without it the groups are not rebuilt while their recipient is down. There was no time for an automatic rebalancing.
 The runbook has the remedy.
 
-**Test.** `revocation_during_restart`, expected to fail.
+**Test.** `revocation_during_restart`. The [periodic rebalance](map-adoption.md#capacity-and-balance) fixed it.

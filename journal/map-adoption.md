@@ -31,6 +31,15 @@ With the map adopted, no node stores a group that the catalog does not know, so 
   The reported bytes alone miss a plan that follows within one report. Counting every unreported group blocks plans after each restart, so only groups gained since the node came up count.
 - Placement reacted only to events, so a node that was down during a revocation never got its share. A slot is now rebalanced every `mark_in_delay` while all its `In` nodes have been healthy for that long.
   Rebalancing during an outage was rejected: it would rebuild groups of a node that is about to return.
+- A node could always reach the load of its siblings, because the estimate is too high for small objects. That gave a full disk 20 of 40 groups.
+  Subtracting deleted data from its capacity would deny an equal successor its last group, so the exemption instead ends where the live bytes alone do not fit.
+
+## Independent check
+
+A second model found that `outdated_segment_count_*` had been weakened to accept those 20 groups. It expects none again, and the share once the space is free.
+`host_of_an_absent_holder_*` and `drained_holder_cannot_move_*` fail without the adoption, `second_plan_*` without `pending_bytes`, and
+`drain_in_a_restored_catalog_*` with the lists of level 6, each at its intended assertion. On real clusters, all objects were readable after restores that followed
+a replacement, drains, added nodes and revocations, after a second and higher head, and after `--unfenced`.
 
 ## What remains
 
