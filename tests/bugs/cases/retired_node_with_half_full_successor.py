@@ -1,4 +1,4 @@
-"""After a restore, a node that was drained and retired after the backup must be marked out if its data fits.
+"""After a restore, the objects of a node that was drained and retired after the backup must be readable.
 
 Three operators move to a new node, whose disk is then about 55% full. --control fills it to about 30%. Needs root.
 """
@@ -8,13 +8,14 @@ from functools import partial
 
 from harness import MIB, log_message, run_case, wait_until
 from known_support import require_ready, stop_process
-from restore_support import IS_CONTROL, RestoreCluster, check_precondition
+from restore_support import IS_CONTROL, SHORT_LEASE_SETTINGS, RestoreCluster, check_precondition
 
 OPERATORS = ["op0", "op1", "op2"]
+SETTINGS = {**SHORT_LEASE_SETTINGS, "catalog.monitor.mark_out_timeout": "5s"}
 
 
 def find_bug():
-    with RestoreCluster("retired-fill", settings={"catalog.monitor.mark_out_timeout": "5s"}) as cluster:
+    with RestoreCluster("retired-fill", settings=SETTINGS) as cluster:
         objects = cluster.put_objects([f"study{index}" for index in range(25 if IS_CONTROL else 50)], 4 * MIB)
         check_precondition(cluster.wait_for_redundancy(30), "no full redundancy after 30 s")
         backup = cluster.write_backup("backup")
@@ -39,11 +40,8 @@ def find_bug():
         for operator in OPERATORS:
             cluster.kill_process(f"{operator}-node0")
         check_precondition(not cluster.list_failed_reads(objects), "a GET failed before the restore")
-        cluster.wipe_replicas()
-        check_precondition(cluster.run_restore("catalog0", backup)[0] == 0, "the restore failed")
-        for name in cluster.list_names("catalog"):
-            cluster.start_process(name)
-        time.sleep(15)  # The gateway reads with its old map until it learns of the restore.
+        cluster.restore_catalog(backup)
+        cluster.restart_process("gateway0")  # It would read with its map from before the restore.
         readable_after_s = wait_until(lambda: not cluster.list_failed_reads(objects), 30, 2)
         log_message(cluster.run_admin_command("status", "--nodes"))
         log_message(f"{readable_after_s=} failed_read_count={len(cluster.list_failed_reads(objects))}")
