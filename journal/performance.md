@@ -9,6 +9,33 @@ stated, objects are 60 MB on tmpfs, with 2 nodes per operator and 4 gateways, an
 | 12 cores | The same, confined to 12 reserved cores, at 3/8 of the load | Memory bandwidth and the host's threads are still shared |
 | Zen 3 | 32 vCPUs, AVX2 with VAES, idle | The foreground load alone fills about 80% of it |
 
+## Release 0.7: a check for regressions
+
+Tickets, the catalog's lease and the planner's record of gaps were timed against 0.6.0 (`754f220`), in three alternating runs of release
+builds without a warm-up. The machine was an idle Zen 3 (AMD EPYC, family 25, model 1) with 300 objects on a tmpfs with huge pages. Its vCPUs
+waited 31 to 113 s per run for the host's. An independent open-loop S3 client sent 83 reads and 15 uploads a second for 30 s; throughput used 32
+closed-loop clients. MinIO (conda-forge's build, 4+2, no TLS) ran after each run of `23ec3f8`, and none of its rebuilds stalled.
+
+| | 0.6.0 | `23ec3f8` | MinIO |
+|---|---|---|---|
+| PUT, GB/s | 1.78, 2.85, 2.82 | 2.94, 2.72, 2.88 | 4.28, 4.30, 4.34 |
+| CPU-s per GB written | 14.1, 8.43, 8.67 | 8.74, 8.63, 8.60 | 6.31, 6.27, 6.26 |
+| GET, GB/s | 6.64, 7.00, 7.09 | 7.19, 6.96, 7.04 | |
+| CPU-s per GB read | 3.76, 3.44, 3.45 | 3.43, 3.40, 3.41 | |
+| Rebuild without load, GB/s | 1.77, 1.92, 1.95 | 1.92, 1.92, 1.90 | |
+| CPU-s per restored GB | 13.9, 12.4, 12.3 | 12.5, 12.3, 12.5 | |
+| Rebuild under load, GB/s | 0.132, 0.137, 0.143 | 0.138, 0.149, 0.147 | 0.552, 0.600, 0.614 |
+| Read median during it, ms | 488, 301, 261 | 322, 256, 241 | 135, 125, 123 |
+| Read p99 during it, ms | over 1% failed, 925, 596 | 650, 628, 539 | 251, 238, 229 |
+| Upload p99, s | 24.4, 20.4, 15.2 | 21.4, 17.1, 15.9 | 0.40, 0.39, 0.36 |
+| Failed requests | 180, 73, 18 | 105, 29, 19 | 0, 0, 0 |
+
+Nothing regressed, and no gain is claimed: the ranges overlap, both versions improved from run to run, and 0.6.0 had the fresh machine's first run.
+All six Coravel rebuilds outlasted the load, so their rates overstate the rate under load.
+
+The manual's previous figures came from `coravel bench rebuild` with 4 KiB pages, and are not comparable: `36a1aec` restored 0.12, 0.14 and 0.12 GB/s
+at a read p99 of 679, 803 and 655 ms, with 403, 227 and 323 failed requests. Release 0.5.0 gave 0.09, 0.15 and 0.11 GB/s; 3,291, 619 and 801 ms; and 537, 241 and 451.
+
 ## Release 0.3: tuning the new data path
 
 Each variant ran once, in its own cluster, with 160 to 240 objects, huge pages and 4 to 6 s of load. The host

@@ -39,6 +39,30 @@ request's arrival by over 200 ms: its fence then precedes the tickets of concurr
 its socket late, so slow nodes can cause it as a busy CPU does. Rows could store an upper bound of their request's arrival instead of its ticket,
 so that equally delayed writers do not conflict. That was not built: salvage ranks versions by fences, which would no longer ascend.
 
+### On an idle machine
+
+Release builds in three alternating runs, on 32 idle vCPUs of an AMD EPYC (Zen 3), with `dev up --gateways 2`. The disk is ext4 on a virtual
+device. The independent S3 client of [the rebuild measurements](performance.md) ran in its closed-loop mode, without retries: 3 s per row with distinct
+keys, and intervals of 6 s with one key until 400 PUTs were sent. No request failed.
+
+| Measurement | Storage | 0.6.0 | `23ec3f8` |
+|---|---|---|---|
+| One writer, 4 KiB, median in ms | Disk | 6.31, 6.96, 6.31 | 5.30, 5.29, 6.18 |
+| | tmpfs | 3.83, 4.03, 4.15 | 3.46, 3.84, 4.15 |
+| One writer, 0.3 MB, median in ms | Disk | 7.14, 7.92, 6.59 | 6.55, 6.64, 5.81 |
+| | tmpfs | 4.68, 5.32, 5.17 | 4.74, 5.32, 5.19 |
+| 32 writers, 4 KiB, PUTs a second | Disk | 1,830, 1,722, 1,860 | 1,949, 2,094, 1,971 |
+| | tmpfs | 4,734, 3,663, 3,605 | 4,933, 4,408, 4,360 |
+| 32 writers, 0.3 MB, PUTs a second | Disk | 1,081, 920, 995 | 1,015, 1,015, 993 |
+| | tmpfs | 3,391, 2,595, 2,593 | 3,385, 2,911, 3,093 |
+| Eight writers of one 8 MB key, 503s | Disk | 0 of 506, 461, 468 | 0 of 592, 586, 578 |
+| | tmpfs | 0 of 774, 731, 697 | 0 of 1,117, 1,108, 1,130 |
+| The same, PUTs a second in the first 6 s | Disk | 52, 51, 52 | 98, 95, 95 |
+| | tmpfs | 128, 121, 115 | 185, 184, 188 |
+
+Only 0.6.0 needed a second interval on the disk, in which it fell to 27, 22 and 24 PUTs a second. It had no refusal either, so these runs show
+a higher rate on one key, and not that tickets remove refusals.
+
 ## Decisions
 
 - **No stream or task per ticket on the leader.** A ticket bound to its stream would be released when its gateway dies, but every small PUT would hold
