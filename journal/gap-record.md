@@ -55,7 +55,7 @@ Merging a page's gaps before their insertion changed little: at a load average o
 
 `endless_scrub` had a limit of 60 s, which measured the machine: the scrub runs at background priority, and took 54 s to 186 s at load averages of 80 to 250.
 It now fails after 30 s without a new maximum of verified bytes, damaged projections or failed repairs, each limited to one pass. In one concurrent run of release builds at a load average near 140,
-0.6.0 stalled and failed, and this code exited after 66 s. In another run 0.6.0 passed, after 176 s, so one run does not always tell them apart.
+0.6.0 stalled and failed, and this code exited after 66 s. In another run 0.6.0 passed, after 176 s, so one run does not always tell them apart. 0.4.0, which has [bug 780](bug-780-scrub-never-ends.md), failed its one run.
 
 ## Independent check
 
