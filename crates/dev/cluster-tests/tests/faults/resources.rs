@@ -65,9 +65,11 @@ async fn read_errors_are_bypassed_and_delete_nothing() -> Result<()> {
             projection_count += 1;
         }
     }
+    // The replacement is atomic: a group that loads while its extent is absent is repaired at once.
+    let link_path = cluster.get_directory().join("link");
     for path in &paths {
-        fs::remove_file(path)?;
-        std::os::unix::fs::symlink(path, path)?;
+        std::os::unix::fs::symlink(path, &link_path)?;
+        fs::rename(&link_path, path)?;
     }
     cluster.check_objects(&objects).await?;
     // The gateway may prefer the four intact nodes. While one is paused, a read must try the others.
