@@ -68,3 +68,17 @@ It omits signatures, placement maps, a deposed leader that still runs, and catal
 - A restore on three hosts served reads in 0.6.0 without committing anything. A fence must commit, so a confirmed restore now starts
   on three voters and accepts writes, each on two disks until a fourth host joins.
 - The lease deletes less than planned for now: level 6 has no heads, so the earlier checks stay until its support ends.
+
+## Independent check
+
+A second model ran real clusters through full restarts in each order, pauses beyond the lease, elections, replacements, drains, full and read-only
+disks, a rollback of two catalog disks, and a restore beside an old quorum. Each recovered by itself or by the command in `status`.
+
+- **A backup taken after `accept-loss --unfenced` served without a fence**, because its record was not enforced. A record of another incarnation now
+  always requires a lease. A backup without a record cannot be told from that of a cluster which never issued a head, so it remains a limit.
+- **File-level copies of three operators' directories stop the catalog**, where 0.6.0 served. A copy may lack a promise, so it must not count.
+- `isolated_old_quorum` is stricter than before, and `unready_gateway_on_three_hosts` keeps its assertions.
+- `image_before_refill` is a sound limit: the four running disks are the same with and without one more commit. Heads would bound that loss to unsettled commits, not prevent it.
+- The simulation's `rollback` script shows that a first registration survives, and `rollback_report_after_the_grace_period_keeps_the_parts` that a registered
+  gateway's parts are kept. No single test covers both steps.
+- The unit test of an intended restore mocks the probe, so `restore_gains_replicas_beside_an_old_replica_with_later_commits` runs it on processes.

@@ -42,7 +42,10 @@ impl DevCluster {
             timeout: wait_timeout,
             condition: condition.to_owned(),
             last_state: match last_result {
-                Some(Ok(status)) => format!("{:?}, {:?}", status.operators, status.repair),
+                Some(Ok(status)) => format!(
+                    "{:?}, {:?}, {:?}",
+                    status.processes.problems, status.operators, status.repair
+                ),
                 Some(Err(error)) => error.to_string(),
                 None => "the catalog has not answered".to_owned(),
             },

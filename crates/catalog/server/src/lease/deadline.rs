@@ -26,7 +26,7 @@ pub struct LeaseTransfer {
 
 impl LeaseDeadline {
     /// Returns whether the replica has a lease or needs none. `get_record` returns the revision of its
-    /// epoch record and `EpochRecord::is_enforced`; it is not called in ordinary operation.
+    /// epoch record and whether that requires a lease; it is not called in ordinary operation.
     pub fn may_serve(
         &self,
         restart_epoch: u32,

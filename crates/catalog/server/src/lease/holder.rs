@@ -5,6 +5,7 @@ use crate::error::build_unavailable;
 use crate::internal::PeerRequest;
 use crate::replica::Replica;
 use coravel_catalog_raft::{ReplicaError, restart::Epoch};
+use coravel_catalog_state::EpochRecord;
 use coravel_protocol::catalog::CatalogFailure;
 use futures::future::join_all;
 use std::sync::Arc;
@@ -21,8 +22,14 @@ pub(super) fn get_restart_epoch(replica: &Replica) -> u32 {
     Epoch::from_term(replica.view.borrow().vote.leader_id.term).0
 }
 
+/// A restored catalog must fence the nodes even if its backup needed no lease, because the earlier
+/// incarnation may have settled heads since.
+fn requires_lease(replica: &Replica, record: &EpochRecord) -> bool {
+    record.is_enforced || record.incarnation != replica.state.get_position().incarnation
+}
+
 pub fn is_lease_enforced(replica: &Replica) -> bool {
-    (replica.state.get_epoch_record()).is_some_and(|record| record.is_enforced)
+    (replica.state.get_epoch_record()).is_some_and(|record| requires_lease(replica, &record))
 }
 
 /// Returns whether the replica has a lease or needs none.
@@ -30,7 +37,9 @@ pub fn may_serve(replica: &Replica) -> bool {
     let lease = *replica.lease.borrow();
     lease.may_serve(get_restart_epoch(replica), Instant::now(), || {
         let record = replica.state.get_epoch_record();
-        record.map_or((0, false), |record| (record.revision, record.is_enforced))
+        record.map_or((0, false), |record| {
+            (record.revision, requires_lease(replica, &record))
+        })
     })
 }
 

@@ -375,7 +375,7 @@ fn describe_missing_lease(progress: &Progress) -> String {
     format!(
         "the catalog has no lease, and refuses requests {requirement} of the nodes of each of four \
          operators answer and can write; {} are absent or have a new disk [{listed}]: start them, \
-         or if their disks are lost run `coravel catalog accept-loss --unfenced`",
+         or if their disks are lost, copied or read-only run `coravel catalog accept-loss --unfenced`",
         nodes.len()
     )
 }

@@ -15,7 +15,7 @@ fn build_restore_options() -> TestOptions {
     TestOptions::default().with_settings(&[SHORT_LEASE])
 }
 
-fn format_path(path: &Path) -> String {
+pub fn format_path(path: &Path) -> String {
     path.display().to_string()
 }
 
@@ -275,7 +275,7 @@ async fn restore_catalog(cluster: &mut TestCluster, source: &str) -> Result<()> 
     cluster.wait_for_catalog_voters().await.map(drop)
 }
 
-async fn start_restored_catalog(cluster: &mut TestCluster, source: &str) -> Result<()> {
+pub async fn start_restored_catalog(cluster: &mut TestCluster, source: &str) -> Result<()> {
     let replicas = cluster.list_names(Role::Catalog);
     cluster.wipe_processes(&replicas)?;
     let config_file = format_path(&cluster.get_process(&replicas[2])?.config_file);

@@ -1,5 +1,6 @@
 //! The catalog's lease ends without a quorum of the nodes, and returns with one.
 
+use crate::catalog::{format_path, start_restored_catalog};
 use crate::support::*;
 use anyhow::{Result, ensure};
 use coravel_cluster_tests::{TestCluster, TestOptions, retry_until_ok, wait_until};
@@ -62,5 +63,64 @@ async fn restarted_catalog_counts_no_new_disk_until_it_starts_unfenced() -> Resu
     (cluster.run_command(&["catalog", "accept-loss", "--unfenced"])).await?;
     cluster.wait_until_ready(&THREE_NODES).await?;
     wait_for_replica_metric(&cluster, "catalog_lease_remaining_seconds", true).await?;
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_of_an_unfenced_catalog_needs_a_fence_after_its_restore() -> Result<()> {
+    let mut cluster = start_with_short_lease().await?;
+    cluster.kill_processes(&THREE_NODES)?;
+    wait_for_missing_lease(&cluster, "3 are absent").await?;
+    cluster.accept_unfenced_restore().await?;
+    let backup_file = format_path(&cluster.get_directory().join("backup"));
+    (cluster.run_command(&["catalog", "backup", "--output", &backup_file])).await?;
+    cluster.start_and_wait(&THREE_NODES).await?;
+    wait_for_replica_metric(&cluster, "catalog_lease_remaining_seconds", true).await?;
+
+    let nodes = cluster.list_names(Role::Node);
+    cluster.kill_processes(&nodes)?;
+    start_restored_catalog(&mut cluster, &backup_file).await?;
+    wait_for_missing_lease(&cluster, "after its restore or restart").await?;
+    cluster.accept_unfenced_restore().await?;
+    cluster.finish()
+}
+
+/// A fast clock on the old replica's host looks the same to the empty replicas.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_gains_replicas_beside_an_old_replica_with_later_commits() -> Result<()> {
+    let mut cluster = start_with_short_lease().await?;
+    let objects = preload_objects(&cluster, "object", 4).await?;
+    let backup_file = format_path(&cluster.get_directory().join("backup"));
+    (cluster.run_command(&["catalog", "backup", "--output", &backup_file])).await?;
+    cluster.wipe_processes(&["catalog0"])?;
+    // A restore refuses while an old replica answers.
+    let old_replicas = ["catalog1", "catalog2", "catalog3", "catalog4"];
+    cluster.pause_processes(&old_replicas)?;
+    cluster.wait_until_paused(&old_replicas).await?;
+    let config_file = format_path(&cluster.get_process("catalog0")?.config_file);
+    let arguments = [
+        "catalog",
+        "restore",
+        "--from",
+        &backup_file,
+        "--config",
+        &config_file,
+    ];
+    cluster.run_command(&arguments).await?;
+    cluster.resume_processes(&old_replicas)?;
+    retry_until_ok("a commit after the restore", async || {
+        Ok(cluster.s3[0].put_object("lost", vec![1; 1000]).await?)
+    })
+    .await?;
+
+    cluster.wipe_processes(&["catalog1", "catalog3", "catalog4"])?;
+    let restored_replicas = ["catalog0", "catalog1", "catalog3", "catalog4"];
+    cluster.start_processes(&restored_replicas)?;
+    cluster.accept_lost_heads().await?;
+    cluster.wait_until_ready(&restored_replicas).await?;
+    retry_until_ok("the objects", async || {
+        cluster.check_objects(&objects).await
+    })
+    .await?;
     cluster.finish()
 }
