@@ -97,7 +97,7 @@ with the results that P2 states.
 
 - The tests that now assert a 503 or a shared date state limits. The others are as strict as before, except that a write whose gateway stops for over 5 s is now refused.
   The test of eight writers also passes on 0.6.0, so `mutations_that_arrive_in_reverse_ticket_order_all_succeed` is the one that needs the queue.
-- Whole seconds in listings are a choice: with milliseconds, `aws s3 sync` would see an overwrite in the second of its copy.
+- Whole seconds in listings are a choice: with milliseconds, `aws s3 sync` would see an overwrite in the second of its copy, but [two other uses would regress](listing-dates.md).
 - Two nodes were paused during an abandoned PUT behind a proxy. It undid a later deletion after pauses of 0.25 and 0.35 s, and not after 0.45 s or more.
   On 0.6.0 it also did after 0.45 s.
 - Recorded histories of PUTs, copies and conditional writes were linearizable, with ascending dates, under elections, drains, and a paused or killed gateway.

@@ -71,6 +71,8 @@ def test_aws_cli(each_cluster, source_directory, tmp_path):
     run_aws("s3", "mv", "--recursive", "s3://aws-cli/a", "s3://aws-cli/b")
     run_aws("s3", "sync", "s3://aws-cli/b", tmp_path)
     assert hash_files(tmp_path) == hash_files(source_directory)
+    # aws-cli truncates a download's mtime to seconds, so a listed date with milliseconds would never equal it.
+    assert run_aws("s3", "sync", "--exact-timestamps", "s3://aws-cli/b", tmp_path) == ""
     run_aws("s3", "rb", "--force", "s3://aws-cli")
 
 
