@@ -63,6 +63,24 @@ keys, and intervals of 6 s with one key until 400 PUTs were sent. No request fai
 Only 0.6.0 needed a second interval on the disk, in which it fell to 27, 22 and 24 PUTs a second. It had no refusal either, so these runs show
 a higher rate on one key, and not that tickets remove refusals.
 
+A second series on the same kind of machine had only the eight writers, on the disk: 20 s on all CPUs, then 12 s on a new cluster that
+shared two vCPUs with the client (`taskset -c 0,1`).
+
+| Eight writers of one 8 MB key | CPUs | 0.6.0 | `f71d7fc` |
+|---|---|---|---|
+| 503s | 32 | 0 of 734, 901, 665 | 0 of 1,309, 1,194, 1,371 |
+| | 2 | 92 of 342, 103 of 328, 116 of 348 | 29 of 425, 26 of 409, 21 of 470 |
+| Successful PUTs a second | 32 | 36, 44, 33 | 65, 60, 69 |
+| | 2 | 21, 19, 19 | 33, 32, 37 |
+| Their median, ms | 32 | 136, 166, 181 | 80, 91, 82 |
+| | 2 | 236, 249, 231 | 217, 223, 197 |
+| Their 99th percentile, ms | 32 | 524, 554, 558 | 398, 300, 309 |
+| | 2 | 689, 726, 691 | 400, 404, 357 |
+
+With saturated CPUs, tickets reduce the refusals from 31% to 6%, and miss the goal of none. The median PUT then takes about the fence's 200 ms,
+which fits the late tickets described above; the refused requests were not traced. The remedy changes what rows store and how salvage
+ranks versions, and remains unbuilt.
+
 ## Decisions
 
 - **No stream or task per ticket on the leader.** A ticket bound to its stream would be released when its gateway dies, but every small PUT would hold
