@@ -39,6 +39,40 @@ Refusals of 96 PUTs, by eight writers of one 8 MiB key through two gateways, on 
 
 The other load varied between the runs, so the table shows only that 500 ms is no worse than 0.6.0.
 
+### Large overwrites on a saturated gateway
+
+One run per release suggested a regression: 3 successful PUTs against 39 on 0.6.0, with 48 writers of one 16 MiB key beside copies to it.
+Three alternating runs did not confirm it. Each had boto3 without retries for 6 s, one gateway and data in tmpfs, on 32 shared cores
+with a load average that rose from 70 to 183. `d71d074b` was a development build (opt-level 1), and 0.6.0 a release build. The table counts successes.
+
+| Cluster's CPUs | Copying clients | PUTs, 0.6.0 | PUTs, `d71d074b` | Copies, 0.6.0 | Copies, `d71d074b` |
+|---|---|---|---|---|---|
+| 32 | 0 | 68, 29, 6 | 74, 202, 49 | | |
+| 32 | 4 | 37, 31, 25 | 126, 117, 29 | 0, 0, 0 | 24, 22, 16 |
+| 4 | 0 | 5, 2, 3 | 5, 11, 3 | | |
+| 4 | 4 | 4, 2, 2 | 4, 24, 3 | 0, 0, 0 | 9, 12, 8 |
+
+Single runs vary by over ten times. Of two earlier pairs on 32 CPUs without copies, one without `Expect: 100-continue` favoured 0.6.0 (115 against 75).
+Both releases refuse most PUTs once the gateway is saturated, for one reason: a body that waits unread counts as a stall, which fixes its
+request's arrival, and any write of the key after that time refuses it. A build that logged each request's first stall showed, in 5 s without copies:
+
+| Writers | Cluster's CPUs | Keys | Successes | Refusals | Stalls at the body's start | Stalls later in the body |
+|---|---|---|---|---|---|---|
+| 48 | 32 | One | 174 | 70 | 22 | 55 |
+| 24 | 32 | One | 355 | 13 | 0 | 14 |
+| 48 | 4 | One | 7 | 70 | 38 | 35 |
+| 24 | 4 | One | 51 | 78 | 1 | 83 |
+| 48 | 4 | Distinct | 226 | 0 | 18 | 91 |
+
+- The admission queue runs 32 such transfers, so only 48 writers wait at the start. The later stalls are mostly unread bytes over 200 ms old.
+- A copy has no body, so it does not stall and now commits, which refuses the stalled PUTs of its key. With 24 writers on 4 CPUs, four copying clients
+  lowered the successful PUTs from 51 to 18. That may explain the first observation.
+- A deadlock between tickets and admission was a wrong guess. A copy does hold its ticket in the admission queue, but a PUT releases its weight
+  before it waits for lower tickets.
+
+Nothing was changed. The rest of an unread body may be waiting in a proxy whose client has left, so a later arrival would break P2's bound of 0.2 s.
+Admitting fewer transfers would move the stall to the start of the body, and was not tried.
+
 ## The ticket
 
 - It is requested when the body has ended, before the last chunk is encoded and hashed. A task of its own receives it, so neither delays the fence.
