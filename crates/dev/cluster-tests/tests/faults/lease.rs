@@ -5,6 +5,7 @@ use crate::support::*;
 use anyhow::{Result, ensure};
 use coravel_cluster_tests::{TestCluster, TestOptions, retry_until_ok, wait_until};
 use coravel_devcluster::Role;
+use std::time::Duration;
 
 const THREE_NODES: [&str; 3] = ["op0-node0", "op2-node0", "op5-node0"];
 
@@ -108,6 +109,8 @@ async fn restore_gains_replicas_beside_an_old_replica_with_later_commits() -> Re
     ];
     cluster.run_command(&arguments).await?;
     cluster.resume_processes(&old_replicas)?;
+    // For 2 s after a pause, a replica does not record the time of a commit.
+    tokio::time::sleep(Duration::from_secs(4)).await;
     retry_until_ok("a commit after the restore", async || {
         Ok(cluster.s3[0].put_object("lost", vec![1; 1000]).await?)
     })
