@@ -1,4 +1,4 @@
-"""Runs each script in cases/. Those outside FIXED_CASES are the README's known issues, and are expected to fail.
+"""Runs each script in cases/. Those in KNOWN_ISSUES are rows of the README, and are expected to fail.
 
 A script takes the binary's path, and exits with 1 if its bug shows, 0 if not, 2 if its set-up fails, and 77 if
 the machine lacks a capability that it names. Only the last is a skip: a crash or a timeout fails, in a known issue too.
@@ -16,47 +16,7 @@ import pytest
 
 DIRECTORY = Path(__file__).parent
 CASES = sorted(path.stem for path in DIRECTORY.glob("cases/*.py"))
-# These must pass.
-FIXED_CASES = {
-    "bad_archive_directory",
-    "checksum_errors_hide_wrong_bytes",
-    "damaged_key_stripe",
-    "delayed_overwrite_date",
-    "documented_proxy_settings",
-    "endless_scrub",
-    "early_pause_refuses_upload",
-    "expired_lease",
-    "foreign_first_archive_block",
-    "full_catalog",
-    "full_catalog_with_long_keys",
-    "gaps_during_upgrade",
-    "handover_limit",
-    "hedged_listings",
-    "image_before_refill",
-    "isolated_nodes_serve_revoked",
-    "isolated_old_quorum",
-    "isolated_target_with_wrong_bytes",
-    "leader_clock_step",
-    "lease_on_full_disks",
-    "mark_in_during_scrub",
-    "overwrite_during_lookups",
-    "paused_gateway_refuses_lookups",
-    "pending_repair_by_stripes",
-    "replace_host_without_leader_route",
-    "restore_adopts_placement",
-    "retired_node_with_half_full_successor",
-    "returned_previous_owner",
-    "revocation_during_restart",
-    "revocation_without_lease",
-    "silent_sibling",
-    "silent_successor",
-    "small_catalog_file_system",
-    "stale_findings",
-    "unnamed_repair_failures",
-    "unready_gateway_on_three_hosts",
-    "unverified_sources",
-    "writes_across_finalization",
-}
+KNOWN_ISSUES = {"refill_does_not_fit"}
 EXPECTED_FAILURE = pytest.mark.xfail(reason="known issue", raises=AssertionError, strict=False)
 MISSING_CAPABILITY_EXIT_STATUS = 77
 CORES_PER_CASE = 4
@@ -95,7 +55,7 @@ def results(request):
 
 
 @pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=() if name in FIXED_CASES else EXPECTED_FAILURE) for name in CASES]
+    "name", [pytest.param(name, marks=EXPECTED_FAILURE if name in KNOWN_ISSUES else ()) for name in CASES]
 )
 def test_known_issue(results, name):
     exit_status, output, duration_s = results[name].result()
