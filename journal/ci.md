@@ -33,18 +33,22 @@ Merging the test executables was not tried: they are about a quarter of the comp
 
 ## Measurements
 
-Single runs on 32 cores, before any test was added. Other jobs kept the load between 25 and 50.
+One run in a fresh clone on 32 idle cores, with release 0.6.0 already cached. Its build takes about 24 CPU-minutes more.
 
 | Stage | Before, estimated | After |
 |---|---|---|
-| Rust tests, without those that need an old release and the client suite | 7 min | 251 s |
-| `tests/s3` and the cases | 3 + 3 min | 152 s together |
+| Builds and linters | 13 min | 221 s |
+| Rust tests | 7 min | 384 s for 1,404 tests |
+| `tests/s3` and the cases | 3 + 3 min | 157 s together |
+| Total | 27 min, measured | 13 min 36 s |
 
 ## What failed
 
 - A checkout on tmpfs fails `keyring_copy_on_its_own_file_system_*` and `frozen_archive_*`. Both need `target/tmp` on a disk,
   because the product does not count a copy on tmpfs as a backup.
 - A `rustc` wrapper written for `dash` dropped `CARGO_BIN_EXE_coravel-simulation`, whose name has a hyphen.
+- A second run, without root, failed `failed_disks_are_reported_*`: a running node created `head.1` while the test removed its
+  directory. The test now pauses the nodes for the removal; its assertions are unchanged.
 
 ## Changed cases
 

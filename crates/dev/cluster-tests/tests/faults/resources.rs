@@ -113,9 +113,13 @@ async fn read_errors_are_bypassed_and_delete_nothing() -> Result<()> {
 async fn failed_disks_are_reported_and_acknowledge_nothing() -> Result<()> {
     let mut cluster = TestCluster::start(&TestOptions::default()).await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
+    // A running node can create a head file during the removal, which then fails.
+    cluster.pause_processes(&TWO_NODES)?;
+    cluster.wait_until_paused(&TWO_NODES).await?;
     for name in TWO_NODES {
         fs::remove_dir_all(&cluster.get_process(name)?.data_dir)?;
     }
+    cluster.resume_processes(&TWO_NODES)?;
     check_refusal(cluster.s3[0].put_object("refused", vec![1; 1000]).await)?;
     for name in TWO_NODES {
         wait_for_node(&cluster, name, "a failed disk", |it| {
