@@ -26,6 +26,8 @@ impl FeatureLevel {
     pub const STRICT_RESTORE: Self = Self(6);
     /// The level of release 0.7 (docs/protocol.md).
     pub const TICKETS_AND_LEASES: Self = Self(7);
+    /// The level of release 0.8 (docs/protocol.md).
+    pub const VERSIONS_AND_NODE_MAPS: Self = Self(8);
 }
 
 impl Default for FeatureLevel {
@@ -54,7 +56,7 @@ impl FeatureRange {
     /// The levels whose state files, logs, backups and archives this release opens and replays.
     pub const READABLE: Self = Self {
         min: FeatureLevel::INITIAL,
-        max: FeatureLevel::TICKETS_AND_LEASES,
+        max: FeatureLevel::VERSIONS_AND_NODE_MAPS,
     };
     /// The levels at which this release serves requests. Only code that reads stored data needs to
     /// know a lower one.
