@@ -10,6 +10,8 @@ scrape_configs:
     static_configs:
       - targets: ["127.0.0.1:9700"]
         labels: {role: catalog}
+      - targets: ["127.0.0.1:9702"]
+        labels: {role: issuer}
       - targets: ["127.0.0.1:9800"]
         labels: {role: node}
       - targets: ["127.0.0.1:9701"]

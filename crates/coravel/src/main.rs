@@ -3,8 +3,10 @@
 mod bench;
 mod commands;
 mod demo;
+mod install;
 mod server;
 mod terminal;
+mod timestamp;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
@@ -49,6 +51,10 @@ enum Command {
     /// Enrol a hospital
     #[command(subcommand)]
     Hospital(enrolment::HospitalCommand),
+    /// Run or set up the service with which an operator or a hospital certifies its machines
+    Issuer(issuer::IssuerArguments),
+    /// Set up this machine's nodes or gateway with a token, or add a disk to it
+    Join(Box<join::JoinArguments>),
     /// Request, issue, install and renew certificates
     #[command(subcommand)]
     Certificate(certificate::CertificateCommand),
@@ -88,6 +94,8 @@ impl Command {
             Self::Trust(command) => command.run_command().await,
             Self::Operator(command) => command.run_command().await,
             Self::Hospital(command) => command.run_command().await,
+            Self::Issuer(arguments) => arguments.run_command().await,
+            Self::Join(arguments) => arguments.run_command().await,
             Self::Certificate(command) => command.run_command(),
             Self::Revoke(arguments) => arguments.run_command().await,
             Self::Keyring(command) => command.run_command().await,

@@ -4,9 +4,11 @@ use anyhow::{Context, Result, bail};
 use coravel_admin::{ConfigFile, Role};
 use coravel_runtime::{Executors, Priority};
 use coravel_service::{CredentialsReloader, ProcessRecorder, ServiceContext, TerminationSignals};
-use coravel_service::{initialize_logging, serve_monitoring};
+use coravel_service::{MetricsRegistry, Readiness};
+use coravel_service::{initialize_logging, renew_automatically, serve_monitoring};
 use serde::de::DeserializeOwned;
 use std::error::Error;
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 use tokio::net::TcpListener;
@@ -45,13 +47,15 @@ where
 
     let (metrics, readiness) = (context.metrics.clone(), context.readiness.clone());
     let endpoint = context.endpoint.clone();
+    let directory = service.credentials_dir.clone();
+    tokio::spawn(renew_automatically(
+        endpoint.clone(),
+        directory,
+        readiness.clone(),
+    ));
     let reloader = CredentialsReloader::new(endpoint, service.credentials_dir, &metrics, hangup);
     tokio::spawn(reloader.watch_credentials(readiness.clone()));
-    if let Some(address) = service.metrics_address {
-        let listener = (TcpListener::bind(address).await)
-            .with_context(|| format!("{}: metrics_address = \"{address}\"", describe_file()))?;
-        tokio::spawn(serve_monitoring(listener, metrics, readiness.clone()));
-    }
+    start_monitoring(config_path, service.metrics_address, &metrics, &readiness).await?;
 
     let (identity, shutdown) = (context.endpoint.get_identity(), context.shutdown.clone());
     tracing::info!(%identity, version = env!("CARGO_PKG_VERSION"), "starting");
@@ -73,6 +77,26 @@ where
             bail!("the shutdown did not finish within {SHUTDOWN_TIMEOUT:?}")
         }
     }
+}
+
+/// Serves metrics and health checks at `address`, if the file at `config_path` has one.
+pub async fn start_monitoring(
+    config_path: &Path,
+    address: Option<SocketAddr>,
+    metrics: &MetricsRegistry,
+    readiness: &Readiness,
+) -> Result<()> {
+    if let Some(address) = address {
+        let listener = TcpListener::bind(address).await.with_context(|| {
+            format!("{}: metrics_address = \"{address}\"", config_path.display())
+        })?;
+        tokio::spawn(serve_monitoring(
+            listener,
+            metrics.clone(),
+            readiness.clone(),
+        ));
+    }
+    Ok(())
 }
 
 /// Runs `task`, or drops it on SIGTERM or SIGINT so that its destructors clean up.

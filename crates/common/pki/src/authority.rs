@@ -1,7 +1,7 @@
 //! Issuing of certificates, slot grants and revocations.
 
 use crate::certificate::{
-    MAX_VALIDITY, YEAR, build_parameters, encode_mask_key, encode_shared_key,
+    MAX_VALIDITY, YEAR, build_parameters, encode_mask_key, encode_shared_key, parse_public_key,
 };
 use crate::{
     CertificateBundle, Credentials, PkiError, PrivateKeys, SigningRequest, Subject, TrustAnchor,
@@ -9,10 +9,13 @@ use crate::{
 };
 use bytes::Bytes;
 use coravel_types::{
-    CertificateChain, Identity, OperatorId, Revocation, SignedRevocation, Slot, SlotGrant,
+    CertificateChain, Identity, OperatorId, PublicKey, Revocation, SignedRevocation, Slot,
+    SlotGrant,
 };
 use rcgen::{Issuer, SigningKey};
-use std::{path::Path, time::Duration};
+use rustls_pki_types::{CertificateDer, PrivateKeyDer};
+use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 pub const DEFAULT_LEAF_VALIDITY: Duration = YEAR;
 pub const DEFAULT_INTERMEDIATE_VALIDITY: Duration = YEAR.saturating_mul(10);
@@ -59,6 +62,31 @@ impl Authority {
 
     pub fn get_trust_anchor(&self) -> &TrustAnchor {
         self.bundle.get_trust_anchor()
+    }
+
+    pub fn get_public_key(&self) -> Result<PublicKey, PkiError> {
+        self.bundle.get_public_key()
+    }
+
+    pub fn get_expiry(&self) -> SystemTime {
+        self.bundle.get_expiry()
+    }
+
+    /// Returns the certificate and key with which the authority's issuer proves its identity.
+    pub fn get_tls_certificate(&self) -> (CertificateDer<'static>, PrivateKeyDer<'static>) {
+        let certificate = self.bundle.get_certificate().to_vec().into();
+        (certificate, self.keys.get_tls_private_key())
+    }
+
+    /// Returns whether `chain` is valid now, and this authority's key has signed its leaf.
+    pub fn has_issued(&self, chain: &CertificateChain) -> bool {
+        let anchor = self.get_trust_anchor();
+        let Ok(identity) = anchor.verify_chain(chain, SystemTime::now()) else {
+            return false;
+        };
+        let issuer_key = parse_public_key(chain.0.get(1).unwrap_or(&anchor.certificate));
+        Subject::Leaf(identity).get_issuer() == self.get_subject()
+            && issuer_key.is_ok_and(|key| key.0 == self.keys.signing_key.public_key_raw())
     }
 
     /// Certifies the keys of `request` as `subject`, if this authority is that subject's issuer.

@@ -1,6 +1,6 @@
 //! An issued certificate with its issuers.
 
-use crate::certificate::{parse_certificate, parse_public_key};
+use crate::certificate::{MAX_CLOCK_SKEW, parse_certificate, parse_public_key};
 use crate::keys::encode_pem;
 use crate::{PkiError, PrivateKeys, Subject, TrustAnchor};
 use bytes::Bytes;
@@ -14,6 +14,8 @@ pub struct CertificateBundle {
     anchor: TrustAnchor,
     subject: Subject,
     expiry: SystemTime,
+    /// By the issuer's clock.
+    pub(crate) issue_time: SystemTime,
 }
 
 impl CertificateBundle {
@@ -21,26 +23,32 @@ impl CertificateBundle {
     pub(crate) fn new(chain: CertificateChain, anchor: TrustAnchor) -> Result<Self, PkiError> {
         let root = parse_certificate(&anchor.certificate)?;
         let (mut subject, mut expiry) = (root.subject, root.expiry);
+        let mut validity_start = root.validity_start;
         for certificate in chain.0.iter().rev() {
             let fields = parse_certificate(certificate)?;
             fields.subject.check_issuer(subject)?;
             (subject, expiry) = (fields.subject, expiry.min(fields.expiry));
+            validity_start = fields.validity_start;
         }
         Ok(Self {
             chain,
             anchor,
             subject,
             expiry,
+            issue_time: validity_start + MAX_CLOCK_SKEW,
         })
     }
 
     pub fn from_pem(text: &str) -> Result<Self, PkiError> {
         let item = "certificate bundle";
         let blocks = pem::parse_many(text).map_err(|error| PkiError::new_malformed(item, error))?;
-        let mut chain: Vec<Bytes> = (blocks.into_iter())
+        let mut chain: Vec<Bytes> = blocks
+            .into_iter()
             .map(|block| block.into_contents().into())
             .collect();
-        let root = (chain.pop()).ok_or_else(|| PkiError::new_malformed(item, "no PEM block"))?;
+        let root = chain
+            .pop()
+            .ok_or_else(|| PkiError::new_malformed(item, "no PEM block"))?;
         Self::new(CertificateChain(chain), TrustAnchor::from_der(root)?)
     }
 
@@ -66,6 +74,10 @@ impl CertificateBundle {
         parse_public_key(self.get_certificate())
     }
 
+    pub(crate) fn get_issuer_key(&self) -> Result<PublicKey, PkiError> {
+        parse_public_key(self.chain.0.get(1).unwrap_or(&self.anchor.certificate))
+    }
+
     pub(crate) fn get_certificate(&self) -> &[u8] {
         self.chain.0.first().unwrap_or(&self.anchor.certificate)
     }
@@ -73,7 +85,10 @@ impl CertificateBundle {
     /// Checks that the certificate is valid now and certifies `keys`.
     pub(crate) fn verify_keys(&self, keys: &PrivateKeys) -> Result<(), PkiError> {
         let fields = parse_certificate(self.get_certificate())?;
-        let mask_key = (self.subject.is_node()).then(|| keys.mask_secret.get_public_key());
+        let mask_key = self
+            .subject
+            .is_node()
+            .then(|| keys.mask_secret.get_public_key());
         if fields.public_key != keys.signing_key.public_key_raw() || fields.mask_key != mask_key {
             return Err(PkiError::KeyMismatch(self.subject));
         }

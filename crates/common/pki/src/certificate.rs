@@ -15,7 +15,7 @@ const MASK_KEY_URI_PREFIX: &str = "urn:coravel:1:mask-key:";
 /// Precedes a hospital's decryption key, sealed for the gateway, in hexadecimal.
 const SHARED_KEY_URI_PREFIX: &str = "urn:coravel:1:shared-key:";
 /// Certificates are backdated by this much, so that a peer with a slow clock accepts them.
-const MAX_CLOCK_SKEW: Duration = Duration::from_secs(24 * 3600);
+pub(crate) const MAX_CLOCK_SKEW: Duration = Duration::from_secs(24 * 3600);
 pub(crate) const YEAR: Duration = Duration::from_secs(365 * 24 * 3600);
 pub(crate) const MAX_VALIDITY: Duration = YEAR.saturating_mul(100);
 

@@ -1,8 +1,8 @@
 //! What a process presents to its peers.
 
 use crate::{CertificateBundle, MaskSecret, PkiError, PrivateKeys, TrustAnchor, directory};
-use coravel_types::{CertificateChain, Identity};
-use rustls_pki_types::PrivateKeyDer;
+use coravel_types::{CertificateChain, Identity, PublicKey};
+use rustls_pki_types::{CertificateDer, PrivateKeyDer};
 use std::{path::Path, time::SystemTime};
 
 /// A leaf certificate with its private keys. Construction verifies the chain.
@@ -55,11 +55,26 @@ impl Credentials {
         self.bundle.get_expiry()
     }
 
+    /// Returns the time at which the leaf certificate was signed.
+    pub fn get_issue_time(&self) -> SystemTime {
+        self.bundle.issue_time
+    }
+
+    /// Returns the key that signed the leaf certificate.
+    pub fn get_issuer_key(&self) -> Result<PublicKey, PkiError> {
+        self.bundle.get_issuer_key()
+    }
+
     pub fn get_private_keys(&self) -> &PrivateKeys {
         &self.keys
     }
 
+    pub fn get_tls_chain(&self) -> Vec<CertificateDer<'static>> {
+        let chain = self.bundle.chain.0.iter();
+        chain.map(|der| der.to_vec().into()).collect()
+    }
+
     pub fn get_tls_private_key(&self) -> PrivateKeyDer<'static> {
-        PrivateKeyDer::Pkcs8(self.keys.signing_key.serialize_der().into())
+        self.keys.get_tls_private_key()
     }
 }

@@ -5,6 +5,7 @@ use crate::certificate::{build_name, decode_mask_key, encode_mask_key};
 use aws_lc_rs::agreement::{self, UnparsedPublicKey, X25519};
 use coravel_types::{MaskPublicKey, PublicKey};
 use rcgen::{CertificateParams, CertificateSigningRequestParams, KeyPair, PKCS_ED25519, SanType};
+use rustls_pki_types::PrivateKeyDer;
 use std::{fmt, sync::Arc};
 use zeroize::Zeroizing;
 
@@ -76,6 +77,10 @@ impl PrivateKeys {
         parameters.distinguished_name = build_name("signing request");
         parameters.subject_alt_names = vec![encode_mask_key(self.mask_secret.public_key)?];
         SigningRequest::from_pem(&parameters.serialize_request(&*self.signing_key)?.pem()?)
+    }
+
+    pub(crate) fn get_tls_private_key(&self) -> PrivateKeyDer<'static> {
+        PrivateKeyDer::Pkcs8(self.signing_key.serialize_der().into())
     }
 
     pub(crate) fn to_pem(&self) -> Zeroizing<String> {

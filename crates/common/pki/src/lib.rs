@@ -27,6 +27,7 @@ mod subject;
 mod test_cluster;
 #[cfg(test)]
 mod tests;
+pub mod tls;
 
 pub use anchor::TrustAnchor;
 pub use authority::{Authority, DEFAULT_INTERMEDIATE_VALIDITY, DEFAULT_LEAF_VALIDITY};

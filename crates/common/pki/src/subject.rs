@@ -26,6 +26,24 @@ impl Subject {
         }
     }
 
+    /// Returns the node or gateway that this authority certifies under `index`.
+    pub fn get_process(self, index: u32) -> Option<Identity> {
+        match self {
+            Self::Operator(operator) => Some(Identity::Node(NodeId { operator, index })),
+            Self::Hospital(hospital) => Some(Identity::Gateway(GatewayId { hospital, index })),
+            Self::Root | Self::Leaf(_) => None,
+        }
+    }
+
+    /// Returns the number of a node or gateway within its issuer.
+    pub fn get_index(self) -> Option<u32> {
+        match self {
+            Self::Leaf(Identity::Node(node)) => Some(node.index),
+            Self::Leaf(Identity::Gateway(gateway)) => Some(gateway.index),
+            _ => None,
+        }
+    }
+
     pub(crate) fn check_issuer(self, issuer: Self) -> Result<(), PkiError> {
         if self == Self::Root || self.get_issuer() != issuer {
             let subject = self;

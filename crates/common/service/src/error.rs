@@ -15,5 +15,9 @@ pub enum ServiceError {
     #[error(transparent)]
     Credentials(#[from] coravel_pki::PkiError),
     #[error(transparent)]
+    Task(#[from] tokio::task::JoinError),
+    #[error(transparent)]
+    Issuance(#[from] coravel_issuance::IssuanceError),
+    #[error(transparent)]
     Transport(#[from] coravel_transport::TransportError),
 }

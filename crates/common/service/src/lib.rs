@@ -1,5 +1,6 @@
 //! Metrics, health endpoints, logging, signals and certificate renewal for every Coravel role.
 
+mod automatic_renewal;
 mod context;
 mod error;
 mod logging;
@@ -11,6 +12,7 @@ mod process_record;
 mod readiness;
 mod renewal;
 
+pub use automatic_renewal::renew_automatically;
 pub use context::ServiceContext;
 pub use error::ServiceError;
 pub use logging::{LogConfig, LogFormat, flush_log, initialize_logging};
@@ -20,5 +22,5 @@ pub use panics::{install_panic_hook, isolate_panics};
 pub use process::{TerminationSignals, raise_open_file_limit};
 pub use process_record::ProcessRecorder;
 pub use readiness::{ProblemKind, Readiness};
-pub use renewal::{CredentialsReloader, describe_expiry};
+pub use renewal::{CredentialsReloader, describe_expiry, register_certificate_expiry};
 pub use tokio_util::sync::CancellationToken;

@@ -9,6 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ProblemKind {
     Certificate,
+    /// The issuer has not renewed a certificate that is due.
+    Renewal,
     /// The catalog does not have the process's release yet.
     Registration,
     /// The catalog refuses a node's record, as for a change of its host.
@@ -32,7 +34,7 @@ impl ProblemKind {
     fn allows_readiness(self) -> bool {
         matches!(
             self,
-            Self::FullDisk | Self::HeadStore | Self::UnreachableNodes
+            Self::Renewal | Self::FullDisk | Self::HeadStore | Self::UnreachableNodes
         )
     }
 }

@@ -21,6 +21,20 @@ pub fn describe_expiry(endpoint: &Endpoint) -> Option<String> {
     is_expired.then(|| format!("the certificate of {} has expired", endpoint.get_identity()))
 }
 
+pub fn register_certificate_expiry(
+    metrics: &MetricsRegistry,
+    get_expiry: impl Fn() -> SystemTime + Send + Sync + 'static,
+) {
+    metrics.register_gauge_function(
+        "certificate_expiry_timestamp_seconds",
+        "Unix time at which the certificate chain in use expires",
+        move || {
+            let since_epoch = get_expiry().duration_since(UNIX_EPOCH);
+            since_epoch.unwrap_or_default().as_secs_f64()
+        },
+    );
+}
+
 pub struct CredentialsReloader {
     endpoint: Endpoint,
     directory: PathBuf,
@@ -41,15 +55,9 @@ impl CredentialsReloader {
         hangup: Signal,
     ) -> Self {
         let gauge_endpoint = endpoint.clone();
-        metrics.register_gauge_function(
-            "certificate_expiry_timestamp_seconds",
-            "Unix time at which the certificate chain in use expires",
-            move || {
-                let expiry = gauge_endpoint.get_credentials().get_expiry();
-                let since_epoch = expiry.duration_since(UNIX_EPOCH).unwrap_or_default();
-                since_epoch.as_secs_f64()
-            },
-        );
+        register_certificate_expiry(metrics, move || {
+            gauge_endpoint.get_credentials().get_expiry()
+        });
         Self {
             endpoint,
             directory,

@@ -1,6 +1,7 @@
 //! An address in a configuration file or on a command line.
 
 use serde::{Deserialize, Serialize};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::num::NonZeroU16;
 use std::str::FromStr;
 
@@ -8,6 +9,18 @@ use std::str::FromStr;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct HostAndPort(pub String);
+
+impl HostAndPort {
+    /// Returns the address on which a server listens to be reached at this one.
+    pub fn to_wildcard_address(&self) -> SocketAddr {
+        let port = self.0.rsplit(':').next().and_then(|port| port.parse().ok());
+        if self.0.starts_with('[') {
+            (Ipv6Addr::UNSPECIFIED, port.unwrap_or(0)).into()
+        } else {
+            (Ipv4Addr::UNSPECIFIED, port.unwrap_or(0)).into()
+        }
+    }
+}
 
 impl TryFrom<String> for HostAndPort {
     type Error = &'static str;

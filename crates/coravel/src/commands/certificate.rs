@@ -4,6 +4,7 @@ use crate::terminal::print_line;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand, ValueEnum};
 use coravel_admin::{OutputFile, OutputKind, issue_into_directory, read_text_file};
+use coravel_issuer::MachineRegistry;
 use coravel_pki::{Authority, CertificateBundle, DEFAULT_LEAF_VALIDITY};
 use coravel_pki::{SigningRequest, Subject, directory};
 use coravel_types::{CatalogHostId, GatewayId, Identity, NodeId};
@@ -94,6 +95,9 @@ impl IssueArguments {
         let authority = Authority::load(&self.authority)?;
         let identity = self.build_identity(authority.get_subject())?;
         let validity = self.validity.unwrap_or(DEFAULT_LEAF_VALIDITY);
+        if let Some(index) = self.index {
+            MachineRegistry::new(&self.authority).reserve_index(index)?;
+        }
         if let (Some(request), Some(output)) = (&self.request, &self.output) {
             let request = read_request(request)?;
             let bundle = authority.issue_certificate(&request, identity.into(), validity)?;

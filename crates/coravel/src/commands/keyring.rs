@@ -186,7 +186,7 @@ fn back_up_keyring(path: &Path, backup_path: &Path, policy: &BackupPolicy) -> Re
     Ok(message)
 }
 
-fn merge_into_file(mut keyring: Keyring, source: &Path, destination: &Path) -> Result<String> {
+pub fn merge_into_file(mut keyring: Keyring, source: &Path, destination: &Path) -> Result<String> {
     if destination.exists() {
         let merged =
             Keyring::load(destination).and_then(|existing| keyring.merge_keyring(&existing));

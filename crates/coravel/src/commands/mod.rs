@@ -7,6 +7,8 @@ pub mod certificate;
 pub mod dev;
 pub mod enrolment;
 pub mod gateway;
+pub mod issuer;
+pub mod join;
 pub mod keyring;
 pub mod node;
 pub mod object;

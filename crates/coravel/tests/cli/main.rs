@@ -4,6 +4,7 @@ mod deployment;
 mod dev_cluster;
 mod files;
 mod guards;
+mod join;
 mod outdated_records;
 mod scenarios;
 mod support;

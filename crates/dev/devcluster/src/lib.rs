@@ -16,8 +16,8 @@ mod temporary;
 mod waiting;
 
 pub use cluster::DevCluster;
-pub use coravel_admin::Role;
+pub use coravel_admin::{ConfigOverride, Role};
 pub use description::{ClusterDescription, ProcessDescription, S3Access};
 pub use error::DevClusterError;
-pub use options::{ClusterOptions, ConfigOverride};
+pub use options::ClusterOptions;
 pub use process::ResourceUsage;

@@ -32,4 +32,5 @@ mod uploads;
 pub use config::NodeConfig;
 pub use coravel_repair::RepairConfig;
 pub use error::NodeRunError;
+pub use registration::read_host_name;
 pub use service::run_node;

@@ -1,18 +1,17 @@
 //! rustls configurations that authenticate both ends against the Trust's root.
 
 use crate::TransportError;
-use bytes::Bytes;
 use coravel_pki::{Credentials, PkiError, TrustAnchor, find_chain_expiry, list_public_keys};
+use coravel_pki::{define_signature_methods, tls::copy_chain};
 use coravel_runtime::Priority;
-use coravel_types::{CertificateChain, Identity, PublicKey};
-use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::crypto::{CryptoProvider, WebPkiSupportedAlgorithms, aws_lc_rs};
+use coravel_types::{Identity, PublicKey};
+use rustls::client::danger::{ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{
-    CertificateError, ClientConfig, CommonState, DigitallySignedStruct, DistinguishedName,
-    OtherError, ServerConfig, SignatureScheme,
+    CertificateError, ClientConfig, CommonState, DistinguishedName, OtherError, ServerConfig,
 };
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -46,8 +45,7 @@ impl TlsConfig {
             ..aws_lc_rs::default_provider()
         });
         let verifier = create_verifier(&credentials);
-        let chain = credentials.get_chain().0.into_iter();
-        let chain = chain.map(|der| der.to_vec().into()).collect();
+        let chain = credentials.get_tls_chain();
         let key = CertifiedKey::from_der(chain, credentials.get_tls_private_key(), &provider)?;
         let resolver = Arc::new(SingleCertAndKey::from(key));
         let versions = [&rustls::version::TLS13];
@@ -101,11 +99,6 @@ impl TlsConfig {
     }
 }
 
-fn copy_chain<'a>(chain: impl IntoIterator<Item = &'a CertificateDer<'a>>) -> CertificateChain {
-    let certificates = chain.into_iter().map(|der| Bytes::copy_from_slice(der));
-    CertificateChain(certificates.collect())
-}
-
 fn convert_error(error: PkiError) -> rustls::Error {
     CertificateError::Other(OtherError(Arc::new(error))).into()
 }
@@ -114,13 +107,11 @@ fn convert_error(error: PkiError) -> rustls::Error {
 #[derive(Debug)]
 pub(super) struct Verifier {
     anchor: TrustAnchor,
-    algorithms: WebPkiSupportedAlgorithms,
 }
 
 pub(super) fn create_verifier(credentials: &Credentials) -> Arc<Verifier> {
     Arc::new(Verifier {
         anchor: credentials.get_trust_anchor().clone(),
-        algorithms: aws_lc_rs::default_provider().signature_verification_algorithms,
     })
 }
 
@@ -137,34 +128,6 @@ impl Verifier {
             .verify_chain(&chain, time)
             .map_err(convert_error)
     }
-}
-
-/// The methods that rustls's two verifier traits have in common.
-macro_rules! define_signature_methods {
-    () => {
-        fn verify_tls12_signature(
-            &self,
-            _message: &[u8],
-            _certificate: &CertificateDer<'_>,
-            _signature: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, rustls::Error> {
-            Err(rustls::PeerIncompatible::Tls12NotOfferedOrEnabled.into())
-        }
-
-        fn verify_tls13_signature(
-            &self,
-            message: &[u8],
-            certificate: &CertificateDer<'_>,
-            signature: &DigitallySignedStruct,
-        ) -> Result<HandshakeSignatureValid, rustls::Error> {
-            let algorithms = &self.algorithms;
-            rustls::crypto::verify_tls13_signature(message, certificate, signature, algorithms)
-        }
-
-        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
-            vec![SignatureScheme::ED25519]
-        }
-    };
 }
 
 impl ServerCertVerifier for Verifier {

@@ -1,18 +1,17 @@
 //! The Trust's root directory: the root key, and the records of what it has signed.
 
-use crate::records::{FORMAT_VERSION, ListedOperator, TrustRecords};
-use crate::{AdminConfig, CatalogAddresses, ConfigFile, DeploymentError, Enrolment};
-use crate::{lock_file, write_private_file};
+use crate::records::{ListedOperator, TrustRecords};
+use crate::{AdminConfig, CatalogAddresses, DeploymentError, Enrolment};
+use crate::{RecordFile, write_private_file};
 use coravel_pki::{Authority, CertificateBundle, Subject, directory, find_operator_keys};
 use coravel_pki::{DEFAULT_INTERMEDIATE_VALIDITY, DEFAULT_LEAF_VALIDITY};
 use coravel_types::{ClusterMap, HospitalId, Identity, OperatorId, Slot, SlotGrant};
-use serde::Serialize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 const ROOT_DIRECTORY_NAME: &str = "root";
 const ADMIN_DIRECTORY_NAME: &str = "admin";
-const RECORDS_FILE_NAME: &str = "records.toml";
+const RECORDS_NAME: &str = "records";
 
 /// Creates `root/`, `admin/` and `admin.toml` in `directory`. Returns the path of `admin.toml`.
 pub fn initialize_trust(
@@ -28,10 +27,7 @@ pub fn initialize_trust(
     }
     let root = Authority::generate_root()?;
     root.save(&root_directory)?;
-    write_toml_file(
-        &root_directory.join(RECORDS_FILE_NAME),
-        &TrustRecords::new(),
-    )?;
+    RecordFile::<TrustRecords>::new(&root_directory, RECORDS_NAME).create_files()?;
     issue_into_directory(
         &root,
         Identity::Admin,
@@ -43,7 +39,8 @@ pub fn initialize_trust(
         root_dir: Some(ROOT_DIRECTORY_NAME.into()),
         catalog_addresses,
     };
-    write_toml_file(&config_path, &config)?;
+    let text = toml::to_string(&config).expect("the configuration is representable in TOML");
+    write_private_file(&config_path, text)?;
     Ok(config_path)
 }
 
@@ -63,14 +60,15 @@ pub fn issue_into_directory(
 /// Signs with the root key. A signature is returned only after its record is durable.
 pub struct Trust {
     root: Authority,
-    directory: PathBuf,
+    records: RecordFile<TrustRecords>,
 }
 
 impl Trust {
     pub fn open(config: &AdminConfig) -> Result<Self, DeploymentError> {
         let directory = config.root_dir.clone().ok_or(DeploymentError::NoRootKey)?;
         let root = Authority::load(&directory)?;
-        Ok(Self { root, directory })
+        let records = RecordFile::new(&directory, RECORDS_NAME);
+        Ok(Self { root, records })
     }
 
     pub fn get_root(&self) -> &Authority {
@@ -88,7 +86,7 @@ impl Trust {
         let key = enrolment.request.get_public_key()?;
         let has_unknown_key =
             listed.is_some_and(|(id, _)| !find_operator_keys(map).contains(&(key, id)));
-        let operator = self.update_records(|records| {
+        let operator = self.records.update_records(|records| {
             // Outdated records have no key to compare, and the listed ID may hold a slot.
             if has_unknown_key
                 && !enrolment.allow_new_key
@@ -114,13 +112,15 @@ impl Trust {
         &self,
         enrolment: &Enrolment,
     ) -> Result<CertificateBundle, DeploymentError> {
-        let hospital = self.update_records(|records| records.enrol_hospital(enrolment))?;
+        let hospital = self
+            .records
+            .update_records(|records| records.enrol_hospital(enrolment))?;
         self.certify_party(enrolment, Subject::Hospital(hospital))
     }
 
     /// Binds operator `name` to `slot` for life, unless it is bound to another.
     pub fn grant_slot(&self, name: &str, slot: Slot) -> Result<SlotGrant, DeploymentError> {
-        let (operator, _) = self.update_records(|records| {
+        let (operator, _) = self.records.update_records(|records| {
             records.bind_slot(name, slot)?;
             records.find_operator(name)
         })?;
@@ -129,7 +129,7 @@ impl Trust {
 
     /// Returns the operator's ID and the slot that it was granted.
     pub fn find_operator(&self, name: &str) -> Result<(OperatorId, Option<Slot>), DeploymentError> {
-        self.read_records()?.find_operator(name)
+        self.records.read_records()?.find_operator(name)
     }
 
     /// Like `find_operator`, and takes from `map` a grant that outdated records lack.
@@ -139,7 +139,8 @@ impl Trust {
         map: &ClusterMap,
     ) -> Result<(OperatorId, Option<Slot>), DeploymentError> {
         let listed = self.find_listed_operator(map, name);
-        self.update_records(|records| records.adopt_listing(name, listed))?;
+        self.records
+            .update_records(|records| records.adopt_listing(name, listed))?;
         (listed.filter(|(_, slot)| slot.is_some())).map_or_else(|| self.find_operator(name), Ok)
     }
 
@@ -152,7 +153,7 @@ impl Trust {
     }
 
     pub fn find_hospital(&self, name: &str) -> Result<HospitalId, DeploymentError> {
-        self.read_records()?.find_hospital(name)
+        self.records.read_records()?.find_hospital(name)
     }
 
     fn certify_party(
@@ -163,37 +164,4 @@ impl Trust {
         let validity = DEFAULT_INTERMEDIATE_VALIDITY;
         Ok((self.root).issue_certificate(enrolment.request, subject, validity)?)
     }
-
-    fn read_records(&self) -> Result<TrustRecords, DeploymentError> {
-        let path = self.directory.join(RECORDS_FILE_NAME);
-        let records: TrustRecords = ConfigFile::read(&path)?.parse_all()?;
-        if !(1..=FORMAT_VERSION).contains(&records.format_version) {
-            return Err(DeploymentError::InvalidSetting {
-                path,
-                setting: format!("format_version = {}", records.format_version),
-                reason: format!("expected 1 to {FORMAT_VERSION}"),
-            });
-        }
-        Ok(records)
-    }
-
-    fn update_records<T>(
-        &self,
-        update: impl FnOnce(&mut TrustRecords) -> Result<T, DeploymentError>,
-    ) -> Result<T, DeploymentError> {
-        let _lock = lock_file(&self.directory.join("records.lock"))?;
-        let previous = self.read_records()?;
-        let mut records = previous.clone();
-        let result = update(&mut records)?;
-        if records != previous {
-            records.format_version = FORMAT_VERSION;
-            write_toml_file(&self.directory.join(RECORDS_FILE_NAME), &records)?;
-        }
-        Ok(result)
-    }
-}
-
-fn write_toml_file(path: &Path, value: &impl Serialize) -> Result<(), DeploymentError> {
-    let text = toml::to_string(value).expect("the Trust's files are representable in TOML");
-    write_private_file(path, text)
 }

@@ -6,8 +6,20 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
+/// Reads UTF-8, or the encoding that the file's byte order mark names.
 pub fn read_text_file(path: &Path) -> Result<String, DeploymentError> {
-    fs::read_to_string(path).map_err(DeploymentError::with_path(path))
+    let bytes = fs::read(path).map_err(DeploymentError::with_path(path))?;
+    let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
+    if is_malformed {
+        return Err(DeploymentError::InvalidFile {
+            path: path.to_owned(),
+            reason: format!(
+                "the file is not valid {}; save it as UTF-8",
+                encoding.name()
+            ),
+        });
+    }
+    Ok(text.into_owned())
 }
 
 /// Creates `path` and its missing parents with mode 0700.

@@ -23,6 +23,11 @@ pub enum DeploymentError {
     #[error("this command signs with the root key, but the admin configuration has no root_dir")]
     NoRootKey,
     #[error(
+        "an issuer takes an operator's or a hospital's key. The root key stays offline: certify \
+         catalog hosts with `coravel certificate issue`"
+    )]
+    RootIssuer,
+    #[error(
         "invalid name {name:?}: expected an ASCII letter and up to 62 letters, digits, '-', '_' or '.'"
     )]
     InvalidName { name: String },

@@ -48,7 +48,7 @@ impl Administrator {
         Self::with_credentials(config, credentials)
     }
 
-    fn with_credentials(
+    pub(crate) fn with_credentials(
         config: AdminConfig,
         credentials: Credentials,
     ) -> Result<Self, DeploymentError> {

@@ -2,14 +2,12 @@
 //!
 //! The catalog is not trusted to prevent a second slot for an operator, so this list does.
 
-use crate::DeploymentError;
+use crate::{DeploymentError, Records};
 use coravel_pki::SigningRequest;
 use coravel_types::{HospitalId, OperatorId, PublicKey, SLOT_COUNT, Slot};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
-/// Version 1 lacks `public_keys`, and is rewritten by the next change.
-pub(crate) const FORMAT_VERSION: u32 = 2;
 const MAX_NAME_LENGTH: usize = 63;
 const HASHED_OPERATOR_ID_COUNT: u32 = 100_000_000;
 
@@ -42,7 +40,6 @@ impl<'a> Enrolment<'a> {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct TrustRecords {
-    pub format_version: u32,
     #[serde(default)]
     operators: Vec<PartyRecord>,
     #[serde(default)]
@@ -71,14 +68,12 @@ pub fn check_party_name(name: &str) -> Result<(), DeploymentError> {
     (is_valid.then_some(())).ok_or(DeploymentError::InvalidName { name })
 }
 
-impl TrustRecords {
-    pub fn new() -> Self {
-        Self {
-            format_version: FORMAT_VERSION,
-            ..Self::default()
-        }
-    }
+impl Records for TrustRecords {
+    /// Version 1 lacks `public_keys`, and is rewritten by the next change.
+    const FORMAT_VERSION: u32 = 2;
+}
 
+impl TrustRecords {
     /// `slot` must be vacant or the operator's own. `listed` supplies what outdated records lack.
     pub fn enrol_operator(
         &mut self,
@@ -260,7 +255,7 @@ mod tests {
 
     #[test]
     fn operator_never_gets_a_second_slot() {
-        let mut records = TrustRecords::new();
+        let mut records = TrustRecords::default();
         for name in ["a", "b"] {
             enrol_operator(&mut records, name, &PrivateKeys::generate().unwrap()).unwrap();
         }
@@ -285,8 +280,8 @@ mod tests {
                 .enrol_hospital(&Enrolment::new(name, &request))
                 .unwrap()
         };
-        let forgotten_id = enrol_hospital(&mut TrustRecords::new(), "a");
-        let mut outdated = TrustRecords::new();
+        let forgotten_id = enrol_hospital(&mut TrustRecords::default(), "a");
+        let mut outdated = TrustRecords::default();
         assert_ne!(enrol_hospital(&mut outdated, "b"), forgotten_id);
         assert_eq!(enrol_hospital(&mut outdated, "a"), forgotten_id);
         outdated.hospitals[1].name = "same-hash".into();
@@ -296,14 +291,14 @@ mod tests {
     #[test]
     fn outdated_records_do_not_reuse_an_operator_id() {
         let [keys, other_keys] = [(); 2].map(|()| PrivateKeys::generate().unwrap());
-        let enrol = |keys| enrol_operator(&mut TrustRecords::new(), "standby", keys).unwrap();
+        let enrol = |keys| enrol_operator(&mut TrustRecords::default(), "standby", keys).unwrap();
         assert_ne!(enrol(&keys), enrol(&other_keys));
         assert_eq!(enrol(&keys), enrol(&keys));
     }
 
     #[test]
     fn key_is_enrolled_under_one_name() {
-        let mut records = TrustRecords::new();
+        let mut records = TrustRecords::default();
         let [old_request, request] = [(); 2].map(|()| {
             let keys = PrivateKeys::generate().unwrap();
             keys.create_signing_request().unwrap()
@@ -337,7 +332,7 @@ mod tests {
 
     #[test]
     fn name_is_renewed_only_for_its_key() {
-        let mut records = TrustRecords::new();
+        let mut records = TrustRecords::default();
         let [keys, other_keys] = [(); 2].map(|()| PrivateKeys::generate().unwrap());
         let id = enrol_operator(&mut records, "a", &keys).unwrap();
         assert_eq!(enrol_operator(&mut records, "a", &keys).unwrap(), id);
