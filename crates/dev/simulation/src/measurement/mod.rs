@@ -1,5 +1,6 @@
 //! Rebuild rates and read latencies on modelled links and disks.
 
+mod disk_usage;
 mod load;
 mod options;
 mod table;
@@ -12,8 +13,10 @@ use crate::cluster::Cluster;
 use crate::cluster::find_operator;
 use crate::engine::{HostId, get_elapsed_time, with_world};
 use anyhow::{Result, ensure};
-use coravel_types::Slot;
-use load::ReadLoad;
+use coravel_disk::DeviceCounters;
+use coravel_types::{Slot, WorkClass};
+use disk_usage::{OperationCounts, SteadyPhase, sum_counters};
+use load::ClientLoad;
 use options::{Activity, Impairment, Party};
 use rand::{SeedableRng, rngs::SmallRng};
 use serde::{Deserialize, Serialize};
@@ -36,6 +39,12 @@ const VERIFIED_BYTES: usize = 200_000_000;
 pub struct Figures {
     /// Projection bytes per second and target node, from the replacement to the last segment.
     pub rebuild_mb_per_second: Option<f64>,
+    /// The same from 10% to 80% of the bytes, which omits the start and the tail.
+    pub steady_mb_per_second: Option<f64>,
+    pub helper_operations_per_gb: Option<OperationCounts>,
+    pub target_operations_per_gb: Option<OperationCounts>,
+    /// The seeks of all disks for gateways' reads, per measured read.
+    pub seeks_per_read: Option<u64>,
     pub round_count: usize,
     pub read_count: usize,
     pub failed_read_count: usize,
@@ -53,13 +62,22 @@ struct Measurement<'a> {
     random: SmallRng,
     latencies: Vec<Duration>,
     rebuild_time: Duration,
+    steady_bytes: u64,
+    steady_time: Duration,
+    /// Of the targets' repairs, in each round.
+    target_counters: Vec<DeviceCounters>,
+    read_seek_count: u64,
 }
 
 pub fn run_measurement(options: &MeasureOptions) -> Result<Figures> {
+    for (name, rate) in [("read", options.read_rate), ("write", options.write_rate)] {
+        ensure!(rate >= 0.0, "--{name}-rate is {rate}, expected at least 0");
+    }
     ensure!(
-        options.read_rate >= 0.0,
-        "--read-rate is {}, expected at least 0",
-        options.read_rate
+        options.study_size <= options.objects,
+        "--study-size is {}, expected at most --objects, which is {}",
+        options.study_size,
+        options.objects
     );
     let mut measurement = Measurement {
         options,
@@ -68,6 +86,10 @@ pub fn run_measurement(options: &MeasureOptions) -> Result<Figures> {
         random: SmallRng::seed_from_u64(options.seed),
         latencies: Vec::new(),
         rebuild_time: Duration::ZERO,
+        steady_bytes: 0,
+        steady_time: Duration::ZERO,
+        target_counters: Vec::new(),
+        read_seek_count: 0,
     };
     measurement.store_objects()?;
     let mut round_count = 0;
@@ -138,9 +160,22 @@ impl Measurement<'_> {
         }
     }
 
-    fn start_reads(&mut self) -> ReadLoad {
-        let rate = self.options.read_rate;
-        ReadLoad::start(&mut self.cluster, &self.data_set, rate, &mut self.random)
+    fn start_load(&mut self) -> ClientLoad {
+        ClientLoad::start(
+            &mut self.cluster,
+            &self.data_set,
+            self.options,
+            &mut self.random,
+        )
+    }
+
+    fn count_read_seeks(&self) -> u64 {
+        sum_counters(&self.cluster, &self.cluster.list_nodes(), WorkClass::Read).seek_count
+    }
+
+    /// A projection is a quarter of its segment.
+    fn get_slot_size(&self) -> f64 {
+        (self.data_set.object_count * self.data_set.object_size) as f64 / 4.0
     }
 
     /// The reads of the outage cannot be served, so they are not measured.
@@ -148,7 +183,7 @@ impl Measurement<'_> {
         if self.options.impairment == Some(Impairment::PausedAfterOutage) {
             let operators = &self.cluster.operators[3..];
             let hosts = Vec::from_iter(operators.iter().flat_map(|it| it.hosts.clone()));
-            let reads = self.start_reads();
+            let reads = self.start_load();
             self.set_paused(&hosts, true);
             self.cluster.processes.advance_time(OUTAGE_DURATION);
             self.set_paused(&hosts, false);
@@ -163,13 +198,14 @@ impl Measurement<'_> {
         impaired_hosts: &[HostId],
         run_activity: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<()> {
-        let reads = self.start_reads();
+        let (earlier_seek_count, reads) = (self.count_read_seeks(), self.start_load());
         if let Some(Impairment::Paused | Impairment::PausedAfterOutage) = self.options.impairment {
             self.cluster.processes.advance_time(PAUSE_DELAY);
             self.set_paused(impaired_hosts, true);
         }
         run_activity(self)?;
         self.latencies.extend(reads.finish(&mut self.cluster)?);
+        self.read_seek_count += self.count_read_seeks() - earlier_seek_count;
         self.set_paused(impaired_hosts, false);
         Ok(())
     }
@@ -187,6 +223,7 @@ impl Measurement<'_> {
     fn run_rebuild_round(&mut self) -> Result<()> {
         let operator = self.cluster.add_operator(REPLACED_SLOT)?;
         let (id, impaired_hosts) = (operator.id, self.list_impaired_hosts());
+        let targets = operator.hosts.clone();
         let previous_hosts = self.cluster.operators[REPLACED_SLOT.to_index()]
             .hosts
             .clone();
@@ -202,6 +239,10 @@ impl Measurement<'_> {
         self.cluster.replace_operator(REPLACED_SLOT, operator)?;
         let start_time = get_elapsed_time();
         self.run_round(&impaired_hosts, |this| {
+            let phase = SteadyPhase::new(targets.clone(), this.get_slot_size());
+            let (size, duration) = phase.wait_for_end(&mut this.cluster).unwrap_or_default();
+            this.steady_bytes += size;
+            this.steady_time += duration;
             this.cluster.wait_for_status("the rebuild", move |status| {
                 find_operator(status, id).is_some_and(|it| it.slot.is_some() && !it.rebuilding)
             })?;
@@ -210,6 +251,7 @@ impl Measurement<'_> {
             this.rebuild_time += duration;
             Ok(())
         })?;
+        (self.target_counters).push(sum_counters(&self.cluster, &targets, WorkClass::Repair));
         previous_hosts
             .iter()
             .try_for_each(|&host| self.cluster.wipe_process(host))
@@ -265,13 +307,22 @@ impl Measurement<'_> {
                 .get(index)
                 .map_or(0.0, |it| it.as_secs_f64() * 1e3)
         };
-        // A projection is a quarter of its segment.
-        let restored_mb =
-            (round_count * self.data_set.object_count * self.data_set.object_size) as f64 / 4e6;
-        let node_seconds =
-            self.rebuild_time.as_secs_f64() * f64::from(self.options.nodes_per_operator);
+        let compute_rate = |size: f64, duration: Duration| {
+            let node_seconds = duration.as_secs_f64() * f64::from(self.options.nodes_per_operator);
+            (node_seconds > 0.0).then(|| size / 1e6 / node_seconds)
+        };
+        let restored_size = round_count as f64 * self.get_slot_size();
+        let helpers = &self.cluster.list_nodes()[self.options.nodes_per_operator as usize..];
+        let helper_counters = sum_counters(&self.cluster, helpers, WorkClass::Repair);
+        let target_counters = self.target_counters.iter().copied().sum();
         Figures {
-            rebuild_mb_per_second: (node_seconds > 0.0).then(|| restored_mb / node_seconds),
+            rebuild_mb_per_second: compute_rate(restored_size, self.rebuild_time),
+            steady_mb_per_second: compute_rate(self.steady_bytes as f64, self.steady_time),
+            helper_operations_per_gb: OperationCounts::from_counters(helper_counters),
+            target_operations_per_gb: OperationCounts::from_counters(target_counters),
+            seeks_per_read: self
+                .read_seek_count
+                .checked_div(self.latencies.len() as u64),
             round_count,
             read_count: self.latencies.len(),
             failed_read_count: self

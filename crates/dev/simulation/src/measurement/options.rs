@@ -56,6 +56,12 @@ pub struct MeasureOptions {
     /// Reads per second at each gateway.
     #[arg(long, default_value_t = 2.0)]
     pub read_rate: f64,
+    /// Uploads per second at each gateway, during the reads.
+    #[arg(long, default_value_t = 0.0)]
+    pub write_rate: f64,
+    /// Each read or upload is of this many consecutive objects, 32 at a time.
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub study_size: u32,
     #[arg(long, default_value_t = 60_000_000, value_parser = value_parser!(u32).range(1..))]
     pub object_size: u32,
     #[arg(long, default_value_t = 24, value_parser = value_parser!(u32).range(1..))]

@@ -47,12 +47,26 @@ pub struct DeviceCounters {
     pub written_bytes: u64,
 }
 
+impl std::iter::Sum for DeviceCounters {
+    fn sum<I: Iterator<Item = Self>>(counters: I) -> Self {
+        counters.fold(Self::default(), |sum, other| Self {
+            read_count: sum.read_count + other.read_count,
+            write_count: sum.write_count + other.write_count,
+            flush_count: sum.flush_count + other.flush_count,
+            seek_count: sum.seek_count + other.seek_count,
+            read_bytes: sum.read_bytes + other.read_bytes,
+            written_bytes: sum.written_bytes + other.written_bytes,
+        })
+    }
+}
+
 pub(super) struct Device(Mutex<DeviceState>);
 
 #[derive(Default)]
 struct DeviceState {
     timing: Option<DeviceTiming>,
-    counters: DeviceCounters,
+    /// Indexed by class.
+    counters: [DeviceCounters; WorkClass::ALL.len()],
     /// The inode and the offset at which the last transfer ended.
     head_position: (u64, u64),
     busy_until: Option<Instant>,
@@ -81,15 +95,15 @@ impl Device {
         self.0.lock().timing
     }
 
-    pub fn get_counters(&self) -> DeviceCounters {
-        self.0.lock().counters
+    pub fn get_counters(&self, class: WorkClass) -> DeviceCounters {
+        self.0.lock().counters[class as usize]
     }
 }
 
 impl DeviceState {
     /// Counts `request`, and returns the time of its completion unless it takes none.
-    fn enqueue_request(&mut self, request: Request) -> Option<Instant> {
-        let counters = &mut self.counters;
+    fn enqueue_request(&mut self, class: WorkClass, request: Request) -> Option<Instant> {
+        let counters = &mut self.counters[class as usize];
         let transfer = match request {
             Request::Metadata => return None,
             Request::Flush => {
@@ -138,7 +152,7 @@ impl Dispatcher for Arc<SimulatedDispatcher> {
         }
         let mut remainder = Some(job);
         while let Some(job) = remainder {
-            self.device.0.lock().enqueue_request(job.request);
+            self.device.0.lock().enqueue_request(class, job.request);
             remainder = job.run_step();
         }
     }
@@ -161,7 +175,11 @@ impl SimulatedDispatcher {
             create_sleep(start_time.into()).await;
         }
         let start_time = Instant::now();
-        let completion_time = self.device.0.lock().enqueue_request(job.request);
+        let completion_time = self
+            .device
+            .0
+            .lock()
+            .enqueue_request(ticket.class, job.request);
         if let Some(completion_time) = completion_time {
             create_sleep(completion_time).await;
         }

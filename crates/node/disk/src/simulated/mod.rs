@@ -9,6 +9,7 @@ pub use device::{DeviceCounters, DeviceTiming};
 
 use crate::Disk;
 use contents::convert_to_blocks;
+use coravel_types::WorkClass;
 use device::Device;
 use file_system::{SimulatedFileSystem, State};
 use parking_lot::Mutex;
@@ -198,7 +199,12 @@ impl SimulatedDisk {
     }
 
     pub fn get_counters(&self) -> DeviceCounters {
-        self.device.get_counters()
+        let classes = WorkClass::ALL.into_iter();
+        classes.map(|class| self.get_class_counters(class)).sum()
+    }
+
+    pub fn get_class_counters(&self, class: WorkClass) -> DeviceCounters {
+        self.device.get_counters(class)
     }
 }
 
