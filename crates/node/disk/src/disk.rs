@@ -68,6 +68,12 @@ impl Disk {
         self.dispatcher.get_status().stall_duration
     }
 
+    /// Returns whether most recent requests took over 3 ms per `BACKGROUND_REQUEST_SIZE`, as on a
+    /// spinning disk. Fewer and longer transfers are then worth their memory.
+    pub fn is_slow(&self) -> bool {
+        self.dispatcher.get_status().is_slow
+    }
+
     /// Fails with `AlreadyExists` if `path` exists, and with `NotFound` if its parent does not.
     pub async fn create_directory(
         &self,

@@ -45,6 +45,9 @@ pub trait RepairHost: Send + Sync + 'static {
 
     /// A helper of `group` has returned, so its earlier failures say nothing about the present.
     fn reset_failures(&self, group: GroupId);
+
+    /// Returns whether the node's disk needs long transfers, as a spinning one does.
+    fn is_disk_slow(&self) -> bool;
 }
 
 /// What the batch tasks share.
@@ -242,6 +245,7 @@ impl<Host: RepairHost> Driver<Host> {
         }
         if now >= self.next_tick {
             self.next_tick = now + PROGRESS_INTERVAL;
+            self.scheduler.set_disk_slow(self.host.is_disk_slow());
             for (&batch, (control, _)) in &self.batches {
                 self.scheduler
                     .handle_event(control.build_progress_event(batch), now);

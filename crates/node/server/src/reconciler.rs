@@ -387,6 +387,10 @@ impl RepairHost for NodeContext {
         self.update_planner(|planner| planner.set_urgent_groups(groups));
     }
 
+    fn is_disk_slow(&self) -> bool {
+        self.store.is_disk_slow()
+    }
+
     fn reset_failures(&self, group: GroupId) {
         self.update_planner(|planner| planner.reset_failures(group));
     }

@@ -5,15 +5,22 @@ use crate::group::{ExistingCopy, Group};
 use crate::location::Span;
 use crate::reader::{MAX_GAP_SIZE, MAX_READ_SIZE, Preload, ReadPlan};
 use crate::record::{Record, get_record_size};
+use crate::store::acquire_bytes;
 use crate::{ProjectionReader, ProjectionStore, RecordBuffer, StoreError, VerifiedRecord};
+use bytes::Bytes;
+use coravel_runtime::Buffer;
 use coravel_types::{BatchItem, GroupId, ProjectionHeader, SegmentId, WorkClass};
 use std::collections::VecDeque;
 use std::ops::Range;
-use tokio::sync::oneshot;
+use std::sync::Arc;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 /// A larger batch takes several commits.
 const MAX_APPEND_SIZE: u64 = 64 << 20;
+/// What a slow disk reads of a background batch at once: the records of 16 MiB of projections.
+/// A seek is then under a tenth of the time (journal/hard-disks.md).
+const MAX_LONG_RUN_SIZE: u64 = 18 << 20;
 
 /// Opens the items of a batch in order.
 pub struct BatchReader {
@@ -37,9 +44,33 @@ struct Prefetch {
     sender: oneshot::Sender<Preload>,
 }
 
+/// Holds its window's share of the budget for long runs until the last slice is dropped.
+struct RunBuffer {
+    buffer: Buffer,
+    _permit: Option<Arc<OwnedSemaphorePermit>>,
+}
+
+impl AsRef<[u8]> for RunBuffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.buffer
+    }
+}
+
+impl PlannedItem {
+    /// Returns the size of the record's start that one read covers.
+    fn get_prefetch_size(&self, is_long_run: bool) -> u64 {
+        get_record_size(if is_long_run {
+            self.plan.find_end_within(0..0, MAX_READ_SIZE)
+        } else {
+            self.plan.find_read_end(0..0)
+        })
+    }
+}
+
 impl ProjectionStore {
     /// Starts to read the stripes of `items`, `read_ahead_size` bytes at a time in the order of the
-    /// disk. The caller accounts for that memory. Gaps between the records can double it.
+    /// disk. The caller accounts for that memory. Gaps between the records can double it. On a slow
+    /// disk a background batch reads further, while the store has memory for that.
     pub fn read_batch(
         &self,
         items: &[BatchItem],
@@ -126,12 +157,28 @@ impl BatchReader {
         )
     }
 
+    /// Returns the memory of the next window, if it is to exceed `read_ahead_size`.
+    fn reserve_long_run(&self) -> Option<OwnedSemaphorePermit> {
+        if self.store.class < WorkClass::Repair || !self.store.is_disk_slow() {
+            return None;
+        }
+        let sizes = (self.later_items.iter()).map(|item| item.get_prefetch_size(true));
+        let budget = &self.store.shared.long_run_budget;
+        let size =
+            (sizes.sum::<u64>().min(MAX_LONG_RUN_SIZE)).min(budget.available_permits() as u64);
+        let first_size = self.later_items.front()?.get_prefetch_size(true);
+        (size > self.read_ahead_size && size >= first_size).then(|| acquire_bytes(budget, size))?
+    }
+
     fn start_window(&mut self) {
+        let permit = self.reserve_long_run();
+        let max_size =
+            (permit.as_ref()).map_or(self.read_ahead_size, |permit| permit.num_permits() as u64);
         let (mut prefetches, mut window_size) = (Vec::new(), 0);
         while let Some(item) = self.later_items.front() {
-            let (segment, size) = (item.segment, get_record_size(item.plan.find_read_end(0..0)));
+            let (segment, size) = (item.segment, item.get_prefetch_size(permit.is_some()));
             window_size += size;
-            if window_size > self.read_ahead_size && !self.window.is_empty() {
+            if window_size > max_size && !self.window.is_empty() {
                 break;
             }
             let (sender, receiver) = oneshot::channel();
@@ -149,15 +196,21 @@ impl BatchReader {
         let store = self.store.clone();
         let task = tokio::spawn(async move {
             if let Ok(group) = store.load_group(group).await {
-                prefetch_records(&group, store.class, prefetches).await;
+                prefetch_records(&group, store.class, prefetches, permit.map(Arc::new)).await;
             }
         });
         self.prefetch_task = Some(AbortOnDropHandle::new(task));
     }
 }
 
-/// Reads in the order of the disk, with one request for each run of neighbouring records.
-async fn prefetch_records(group: &Group, class: WorkClass, prefetches: Vec<Prefetch>) {
+/// Reads in the order of the disk, with one transfer for each run of neighbouring records.
+async fn prefetch_records(
+    group: &Group,
+    class: WorkClass,
+    prefetches: Vec<Prefetch>,
+    long_run_permit: Option<Arc<OwnedSemaphorePermit>>,
+) {
+    let max_run_size = long_run_permit.as_ref().map_or(MAX_READ_SIZE, |_| u64::MAX);
     let locate = |prefetch: Prefetch| {
         let span = group.get_location(prefetch.segment)?.span;
         let start = span.get_range().start;
@@ -177,7 +230,7 @@ async fn prefetch_records(group: &Group, class: WorkClass, prefetches: Vec<Prefe
             span.get_sequence() == sequence
                 && range.start
                     <= run.end + MAX_GAP_SIZE.min(gap_allowance + range.end - range.start)
-                && range.end <= run.start + MAX_READ_SIZE
+                && range.end - run.start <= max_run_size
         }) {
             gap_allowance += next.1.end - next.1.start;
             gap_allowance -= next.1.start.saturating_sub(run.end);
@@ -190,7 +243,8 @@ async fn prefetch_records(group: &Group, class: WorkClass, prefetches: Vec<Prefe
         let Ok(buffer) = file.read_range(class, run.clone()).await else {
             continue;
         };
-        let bytes = buffer.into_bytes();
+        let _permit = long_run_permit.clone();
+        let bytes = Bytes::from_owner(RunBuffer { buffer, _permit });
         for (span, range, sender) in members {
             let range = (range.start - run.start) as usize..(range.end - run.start) as usize;
             if range.end <= bytes.len() {

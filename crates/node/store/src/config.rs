@@ -28,6 +28,8 @@ pub struct StoreLimits {
     pub upload_buffer_size: usize,
     /// The memory that readers use for blocks that their callers have not requested yet.
     pub read_ahead_buffer_size: usize,
+    /// The memory of the background batches that a slow disk reads whole.
+    pub long_run_buffer_size: usize,
 }
 
 impl StoreConfig {
@@ -53,6 +55,7 @@ impl Default for StoreLimits {
             step_size: 8 << 20,
             upload_buffer_size: 256 << 20,
             read_ahead_buffer_size: 128 << 20,
+            long_run_buffer_size: 256 << 20,
         }
     }
 }

@@ -48,6 +48,8 @@ pub(super) struct BatchTable {
     last_id: BatchId,
     usages: [ClassUsage; WorkClass::ALL.len()],
     omission_counts: [u32; SLOT_COUNT],
+    /// No count is 0.
+    group_counts: BTreeMap<GroupId, u32>,
 }
 
 impl BatchTable {
@@ -59,6 +61,7 @@ impl BatchTable {
         if let Some(slot) = batch.omitted_slot {
             self.omission_counts[slot.to_index()] += 1;
         }
+        *self.group_counts.entry(batch.group).or_default() += 1;
         self.last_id.0 += 1;
         self.batches.insert(self.last_id, batch);
         self.last_id
@@ -73,7 +76,15 @@ impl BatchTable {
         if let Some(slot) = batch.omitted_slot {
             self.omission_counts[slot.to_index()] -= 1;
         }
+        match self.count_group_batches(batch.group) {
+            1 => self.group_counts.remove(&batch.group),
+            count => self.group_counts.insert(batch.group, count - 1),
+        };
         Some(batch)
+    }
+
+    pub fn count_group_batches(&self, group: GroupId) -> u32 {
+        self.group_counts.get(&group).copied().unwrap_or(0)
     }
 
     pub fn get_batch(&self, id: BatchId) -> Option<&Batch> {

@@ -3,7 +3,7 @@
 use super::batches::Batch;
 use super::queue::{Demotion, QueuedSegment, ReadyQueue, SegmentState};
 use super::{BatchPlan, RepairAction, RepairMethod, Scheduler};
-use coravel_chain::{MAX_BATCH_ITEM_COUNT, Source};
+use coravel_chain::{MAX_BATCH_ITEM_COUNT, MAX_BATCH_SIZE, Source};
 use coravel_protocol::query::LiveSegment;
 use coravel_types::{GroupId, Slot, WorkClass};
 use rand::{SeedableRng, rngs::SmallRng};
@@ -13,10 +13,11 @@ use tokio::time::Instant;
 /// Batches of urgent segments that run as reads, beside `max_in_flight`. The others run as repairs,
 /// so that the loss of a second operator does not put a whole rebuild ahead of uploads.
 pub(super) const MAX_READ_BATCH_COUNT: usize = 4;
-/// Holds two projections of full segments, and is long enough for a spinning disk. The chain permits
-/// 16 MiB, which halves the chains in the buffer budget and leaves helpers idle
-/// (journal/repair-scheduling.md).
+/// Holds two projections of full segments. `MAX_BATCH_SIZE` halves the chains in the buffer budget,
+/// which leaves helpers idle unless the target's disk is the limit (journal/repair-scheduling.md).
 const MAX_SCHEDULED_SIZE: u64 = 17 << 19;
+/// Batches for a slow disk grow only while this many fit in the buffer budget.
+const MIN_LONG_BATCH_COUNT: u64 = 8;
 
 /// The segments and the method of a batch that has not started.
 struct BatchContents {
@@ -111,9 +112,7 @@ impl Scheduler {
                 is_urgent,
                 demotion,
             };
-            let previous = self.last_groups[queue.to_index()];
-            let group = self.queue.find_next_group(previous, queue)?;
-            Some((group, queue, is_reserved))
+            Some((self.find_least_busy_group(queue)?, queue, is_reserved))
         };
         let find_preferred = |is_urgent| {
             self.reservation_orders[usize::from(is_urgent)]
@@ -143,6 +142,15 @@ impl Scheduler {
             })
     }
 
+    /// Returns the next group in the rotation of `queue` among those with the fewest batches.
+    /// Otherwise a group with slow helpers would collect the batches, and set every group's rate.
+    fn find_least_busy_group(&self, queue: ReadyQueue) -> Option<GroupId> {
+        let list_groups = || (self.queue).list_rotation(self.last_groups[queue.to_index()], queue);
+        let count_batches = |group: &GroupId| self.batches.count_group_batches(*group);
+        let idle_group = list_groups().find(|group| count_batches(group) == 0);
+        idle_group.or_else(|| list_groups().min_by_key(count_batches))
+    }
+
     pub(super) fn can_reserve_batch(&self, is_urgent: bool) -> bool {
         if is_urgent {
             let usage = self.batches.get_usage(WorkClass::Read);
@@ -157,11 +165,17 @@ impl Scheduler {
     fn find_capacity(&self, first_size: u64, may_run_as_read: bool) -> Option<(WorkClass, u64)> {
         let divisor = 2 * u64::from(self.config.max_in_flight.get());
         // Batches shrink with the remaining work, so that all of them end at about the same time.
-        let max_size = MAX_SCHEDULED_SIZE.min(self.queue.get_active_bytes() / divisor);
+        let mut max_size = MAX_SCHEDULED_SIZE.min(self.queue.get_active_bytes() / divisor);
         if may_run_as_read
             && self.batches.get_usage(WorkClass::Read).batch_count < MAX_READ_BATCH_COUNT
         {
             return Some((WorkClass::Read, max_size));
+        }
+        // Each batch costs a seek at five disks and a flush (journal/hard-disks.md).
+        if self.is_disk_slow {
+            max_size = MAX_BATCH_SIZE
+                .min(self.config.max_buffer_bytes / MIN_LONG_BATCH_COUNT)
+                .max(max_size);
         }
         let max_size = max_size.min(self.config.max_buffer_bytes);
         // A batch waits for its full size. Filling each remainder would fragment the budget.

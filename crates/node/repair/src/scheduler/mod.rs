@@ -73,6 +73,7 @@ pub struct Scheduler {
     active_since: Option<Instant>,
     /// Whether a change of reachability, hints or `stalled_groups` may have changed a segment's queue.
     is_urgency_stale: bool,
+    is_disk_slow: bool,
     rng: SmallRng,
 }
 
@@ -103,6 +104,7 @@ impl Scheduler {
             unrecoverable_groups: BTreeMap::new(),
             active_since: None,
             is_urgency_stale: true,
+            is_disk_slow: false,
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -113,6 +115,11 @@ impl Scheduler {
 
     pub fn get_peers(&self) -> &PeerTable {
         &self.peers
+    }
+
+    /// A target with a slow disk forms longer batches.
+    pub fn set_disk_slow(&mut self, is_disk_slow: bool) {
+        self.is_disk_slow = is_disk_slow;
     }
 
     pub fn is_idle(&self) -> bool {

@@ -148,12 +148,16 @@ impl SegmentQueue {
         Some(entry)
     }
 
-    /// Returns the group that follows `previous` in the rotation of `queue`. Each group has other
-    /// helpers, so the rotation spreads the load.
-    pub fn find_next_group(&self, previous: GroupId, queue: ReadyQueue) -> Option<GroupId> {
+    /// Yields each group of `queue` once, starting after `previous`. Each group has other helpers,
+    /// so the rotation spreads the load.
+    pub fn list_rotation(
+        &self,
+        previous: GroupId,
+        queue: ReadyQueue,
+    ) -> impl Iterator<Item = GroupId> {
         let groups = &self.ready[queue.to_index()];
-        let mut rotation = groups.range((Excluded(previous), Unbounded)).chain(groups);
-        rotation.next().map(|(group, _)| *group)
+        let later_groups = groups.range((Excluded(previous), Unbounded));
+        (later_groups.chain(groups.range(..=previous))).map(|(group, _)| *group)
     }
 
     pub fn has_ready(&self, queue: ReadyQueue) -> bool {

@@ -151,3 +151,45 @@ async fn unreadable_block_fails_only_its_own_stripes_of_a_batch() {
         [projections[1].get_id()].into()
     );
 }
+
+/// Reads two batches in turns, as a helper of two chains does. Returns the number of seeks.
+async fn count_interleaved_seeks(timing: DeviceTiming, long_run_buffer_size: usize) -> u64 {
+    let mut node = SimulatedStore::new(1);
+    node.config.limits = StoreLimits {
+        long_run_buffer_size,
+        ..StoreLimits::default()
+    };
+    node.device.set_timing(Some(timing));
+    let store = node.reopen_store().await;
+    let generate = |counter| Projection::generate(counter, 4_000_000, counter.into());
+    let projections: Vec<_> = (0..16).map(generate).collect();
+    for projection in &projections {
+        projection.upload_to(&store).await.unwrap();
+    }
+    let earlier_count = node.device.get_counters().seek_count;
+    let read_batch = async |projections: &[Projection]| {
+        let to_item =
+            |projection: &Projection| BatchItem::from_segment(projection.get_descriptor());
+        let items: Vec<_> = projections.iter().map(to_item).collect();
+        let mut batch = store.read_batch(&items, WorkClass::Repair, 1 << 20);
+        for projection in projections {
+            let reader = batch.open_next().await.unwrap().unwrap();
+            let blocks = reader.read_blocks(projection.get_stripes()).await.unwrap();
+            assert!(blocks[..] == projection.get_blocks(projection.get_stripes())[..]);
+        }
+    };
+    tokio::join!(read_batch(&projections[8..]), read_batch(&projections[..8]));
+    node.device.get_counters().seek_count - earlier_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_slow_disk_with_free_memory_reads_a_batch_as_one_run() {
+    let fast_disk = DeviceTiming {
+        bytes_per_second: 2_000_000_000,
+        ..DeviceTiming::SATA_SSD
+    };
+    let spinning_disk = DeviceTiming::SPINNING_DISK;
+    assert_eq!(count_interleaved_seeks(spinning_disk, 32 << 20).await, 2);
+    assert!(count_interleaved_seeks(spinning_disk, 0).await >= 16);
+    assert!(count_interleaved_seeks(fast_disk, 32 << 20).await >= 16);
+}

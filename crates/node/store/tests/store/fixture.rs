@@ -84,6 +84,7 @@ impl SimulatedStore {
             step_size: 32 << 10,
             upload_buffer_size: 64 << 10,
             read_ahead_buffer_size: 64 << 10,
+            long_run_buffer_size: 64 << 10,
         };
         Self {
             process_disk: device.open_disk(),

@@ -108,3 +108,27 @@ fn rate_recovers_within_three_seconds_of_a_pause() {
         );
     }
 }
+
+#[test]
+fn target_with_a_slow_disk_forms_long_batches_to_the_end() {
+    let mut model = build_model(0);
+    model.scheduler.set_disk_slow(true);
+    model.add_segments(8 * 400, SMALL_SIZE, 8);
+    model.run_to_completion();
+    assert_eq!(model.plans.len(), 8 * 2);
+}
+
+#[test]
+fn group_with_slow_helpers_does_not_collect_the_batches() {
+    let mut model = build_model(0);
+    let segments = model.add_segments(2400, LARGE_SIZE, 16);
+    let slow_nodes = [0, 1, 2, 3, 4].map(|slot| model.get_helper(segments[0], slot));
+    model.set_behavior(&slow_nodes, Behavior::Serving(HELPER_SPEED / 4.0));
+    for _ in 0..20 {
+        model.run_for(0.5);
+        let get_group = |plan: &BatchPlan| plan.segments[0].descriptor.id.group;
+        let groups = model.list_running_plans().map(get_group);
+        let batch_count = groups.filter(|group| *group == segments[0].group).count();
+        assert!(batch_count <= 1, "batch_count={batch_count}");
+    }
+}
