@@ -5,11 +5,12 @@
 
 use crate::format_fixture::{compute_digest, run_tar};
 use crate::support::*;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use coravel_cluster_tests::{
     BUCKET, Release, TestCluster, TestOptions, generate_content, retry_until_ok, wait_until,
 };
 use coravel_devcluster::{ClusterOptions, DevCluster, Role};
+use coravel_protocol::command::CatalogPosition;
 use coravel_s3_client::{S3Client, S3Config};
 use coravel_types::{FeatureLevel, FeatureRange, GatewayId, Identity, NodeState};
 use serde::Deserialize;
@@ -135,7 +136,8 @@ async fn extract_cluster(
     Ok((cluster, index))
 }
 
-/// Starts every process, and takes the administrator's step if the catalog is below level 6.
+/// Starts every process, and takes the administrator's step: a raise below level 6, and from level
+/// 7 a start without a fence, because the nodes' directories are copies.
 async fn start_and_raise_level(cluster: &mut TestCluster, level: FeatureLevel) -> Result<()> {
     let names = list_process_names(cluster);
     cluster.start_processes(&names)?;
@@ -146,12 +148,33 @@ async fn start_and_raise_level(cluster: &mut TestCluster, level: FeatureLevel) -
         let text = run_words(cluster, FINALIZE).await?;
         ensure!(text.contains(&format!("from {level} to 6")), "{text}");
     }
+    if level >= FeatureLevel::TICKETS_AND_LEASES {
+        accept_copied_nodes(cluster).await?;
+    }
     cluster.wait_until_ready(&names).await?;
     cluster.wait_for_catalog_voters().await?;
     cluster
         .wait_for("writable", |status| status.writable)
         .await
         .map(drop)
+}
+
+/// Also accepts the loss of the commits after a backup, if the nodes report one.
+async fn accept_copied_nodes(cluster: &TestCluster) -> Result<()> {
+    let catalog = cluster.get_administrator().get_catalog();
+    retry_until_ok("a lease", async || {
+        let status = catalog.get_lease_status().await?;
+        if status.problem.is_none() && status.settled.is_some() {
+            return Ok(());
+        }
+        let position = status.lost_head.map(|head| CatalogPosition {
+            incarnation: head.position.incarnation,
+            index: head.position.index,
+        });
+        catalog.accept_lost_head(position, true).await?;
+        bail!("{status:?}")
+    })
+    .await
 }
 
 async fn wait_for_raise_advice(
@@ -226,7 +249,9 @@ async fn check_upgrade_and_rebuild(fixture: Fixture) -> Result<()> {
     }
     check_digests(&cluster.s3[0], &digests).await?;
     let text = run_words(&cluster, FINALIZE).await?;
-    ensure!(text.contains("from 6 to 7"), "{text}");
+    let FeatureRange { min, max } = FeatureRange::SERVED;
+    let expected = format!("from {} to {max}", fixture.level.max(min));
+    ensure!(text.contains(&expected), "{text}");
 
     let map = cluster.get_administrator().open_view().await?.get_map();
     let get_identity = |name| anyhow::Ok(cluster.get_process(name)?.identity);
@@ -291,12 +316,16 @@ async fn finish_with_digests(
     cluster.finish()
 }
 
-/// Starts the cluster as `coravel dev up` does, which raises the level itself.
+/// Below level 7, starts the cluster as `coravel dev up` does, which raises the level itself.
 async fn check_archive_restore(fixture: Fixture) -> Result<()> {
     let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
     restore_catalog(&cluster, "archive/host-0").await?;
-    let options = ClusterOptions::new(Release::Current.find_binary()?);
-    *cluster = DevCluster::start(cluster.get_directory(), &options).await?;
+    if fixture.level >= FeatureLevel::TICKETS_AND_LEASES {
+        start_and_raise_level(&mut cluster, fixture.level).await?;
+    } else {
+        let options = ClusterOptions::new(Release::Current.find_binary()?);
+        *cluster = DevCluster::start(cluster.get_directory(), &options).await?;
+    }
     cluster.wait_for_catalog_voters().await?;
     let mut digests = index.before_backup.clone();
     digests.extend(index.after_backup.clone());
@@ -346,9 +375,10 @@ define_fixture_tests! {
     release_0_5: "0.5.0.tar.xz", 5;
     release_0_6_unfinalized: "0.6.0-unfinalized.tar.xz", 5;
     release_0_6: "0.6.0.tar.xz", 6;
+    release_0_7: "0.7.0.tar.xz", 7;
 }
 
-/// Finalizes level 7, and then restores the fixture's backup, which lacks the nodes' heads.
+/// Finalizes the latest level, and then restores the fixture's backup, which lacks the nodes' heads.
 async fn check_restore_after_finalization(fixture: Fixture) -> Result<()> {
     let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
     let replicas = cluster.list_names(Role::Catalog);
