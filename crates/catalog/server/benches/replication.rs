@@ -340,6 +340,7 @@ impl Gateway {
             object,
             sealed_tags: None,
             precondition: Precondition::None,
+            lock: None,
         };
         self.run_operation(u64::from(counter) + 1, put).await;
     }
@@ -353,6 +354,7 @@ impl Gateway {
                 name: get_name(index),
                 cached_version: None,
                 max_segment_count: None,
+                version: None,
             })
             .await;
         assert_eq!(

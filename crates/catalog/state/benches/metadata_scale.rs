@@ -223,6 +223,7 @@ impl Workload {
                 name: build_name(&build_key(number, number)),
                 cached_version: None,
                 max_segment_count: None,
+                version: None,
             };
             measure_time(|| {
                 let response = self.catalog.run_query(Identity::Gateway(GATEWAY), query);

@@ -2,7 +2,11 @@
 
 use crate::records::{BucketNumber, LeaseNumber, SegmentKey};
 use coravel_protocol::command::SettingName;
-use coravel_types::{CommitIndex, GroupId, HospitalId, NodeId, OperatorId, SegmentId, UploadId};
+use coravel_protocol::ticket::TicketTime;
+use coravel_protocol::versions::VersionName;
+use coravel_types::{
+    CommitIndex, GroupId, HospitalId, NodeId, OperatorId, SegmentId, UploadId, VersionId,
+};
 
 /// Greater than the first byte of every field but raw bytes.
 const PREFIX_END: u8 = 0xff;
@@ -23,7 +27,7 @@ enum MarkerKind {
     HashedDeletedObject = 9,
     /// From feature level 6: like `ReplacedDate`, for a part.
     ReplacedPartDate = 10,
-    /// From feature level 6: a signer's latest date for a bucket's name or for a setting.
+    /// From feature level 6: a signer's latest date for a bucket's name, a setting or a version.
     BucketDate = 11,
 }
 
@@ -77,6 +81,25 @@ impl Key {
 
     pub fn for_object(bucket: BucketNumber, key: &str) -> Self {
         Self::from_integer(bucket.0).add_text(key)
+    }
+
+    /// The versions of a key sort from the newest to the oldest.
+    pub fn for_version(bucket: BucketNumber, key: &str, position: TicketTime) -> Self {
+        Self::for_object(bucket, key).add_integer(!position.0)
+    }
+
+    pub fn for_version_position(bucket: BucketNumber, key: &str, name: VersionName) -> Self {
+        match name {
+            VersionName::Null => Self::for_object(bucket, key),
+            VersionName::Unique { ticket, .. } => Self::for_version(bucket, key, ticket),
+        }
+    }
+
+    /// Identifies a version in the hash of a date marker. No key of a bucket or setting equals it.
+    pub fn for_version_dates(bucket: BucketNumber, key: &str, version: VersionId) -> Self {
+        Self::from_bytes(&[PREFIX_END])
+            .add_bytes(Self::for_object(bucket, key).as_bytes())
+            .add_bytes(&version.0)
     }
 
     pub fn for_upload(bucket: BucketNumber, key: &str, upload: UploadId) -> Self {
@@ -136,7 +159,7 @@ impl Key {
         (part_key.clone()).hash_with_signer(MarkerKind::ReplacedPartDate, signer)
     }
 
-    /// `row_key` is the key of a bucket or a setting.
+    /// `row_key` is the key of a bucket or a setting, or from `for_version_dates`.
     pub fn for_bucket_date_marker(row_key: &Self, signer: u32) -> Self {
         (row_key.clone()).hash_with_signer(MarkerKind::BucketDate, signer)
     }

@@ -18,7 +18,7 @@ use crate::state_file::{StateFile, open_database};
 use crate::state_hash::{HashHistory, RunningHashes, Scrub, StateHash};
 use crate::tables::{META, ReadTables, Table, WriteTables};
 use arc_swap::ArcSwap;
-use coravel_protocol::catalog::{CommandOutcome, QueryOutcome};
+use coravel_protocol::catalog::{Acknowledgement, CommandOutcome, QueryOutcome};
 use coravel_protocol::command::{CatalogPosition, RequestId};
 use coravel_protocol::history::{BranchId, BranchPosition};
 use coravel_protocol::query::Query;
@@ -390,9 +390,15 @@ impl StateMachine {
         self.0.view.load().state.header.last_date_unix_ms
     }
 
-    /// Returns `Acknowledgement::date_unix_ms` of a mutation that has succeeded under an open lease.
-    pub fn find_mutation_date(&self, id: RequestId) -> Result<Option<u64>, StateError> {
-        self.run_guarded(|| self.0.view.load().tables.find_mutation_date(id))
+    /// Returns the reply to a mutation that has succeeded under an open lease.
+    pub fn build_acknowledgement(&self, id: RequestId) -> Result<Acknowledgement, StateError> {
+        let record = self.run_guarded(|| self.0.view.load().tables.find_mutation_record(id))?;
+        let record = record.unwrap_or_default();
+        Ok(Acknowledgement {
+            position: self.get_branch_position(),
+            date_unix_ms: record.date_unix_ms,
+            versions: record.versions,
+        })
     }
 
     /// Returns whether the placement waives separate hosts, as that of a development cluster does.

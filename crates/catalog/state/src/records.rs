@@ -1,15 +1,21 @@
 //! Table values. A field that is added takes the next number, and a default for older rows.
 
+use crate::keys::Key;
 use crate::limits::Limits;
+use crate::tables::{OBJECTS, Table, VERSIONS};
 use bytes::Bytes;
 use coravel_protocol::command::{CatalogPosition, SignatureDate};
 use coravel_protocol::ticket::TicketTime;
+use coravel_protocol::versions::{
+    BucketVersioning, Retention, VersionHistory, VersionName, VersionOutcome,
+};
 use coravel_types::tagged;
 use coravel_types::{
     CatalogIncarnation, CommitIndex, Digest, GatewayId, Geometry, GroupId, LeaseId,
     ManifestSummary, OperatorId, SLOT_COUNT, SlotSet,
 };
 use minicbor::{Decode, Encode};
+use std::borrow::Cow;
 
 /// The index of the command that opened a lease. It replaces the 16-byte ID in keys and records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Encode, Decode)]
@@ -68,6 +74,9 @@ pub(crate) struct Header {
     /// The leader's date clock at the last mutation with a ticket.
     #[n(14)]
     pub last_date_unix_ms: Option<u64>,
+    /// The rows of `VERSIONS` that are not delete markers. `None` until the first one.
+    #[n(15)]
+    pub noncurrent_version_count: Option<u64>,
 }
 
 impl Header {
@@ -96,11 +105,26 @@ pub(crate) struct OpenLease {
 }
 
 /// The outcome of a mutation that has succeeded. Without a date it has the encoding of `()`.
-#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct MutationRecord {
-    /// As in `Acknowledgement`.
+    /// As in `Acknowledgement`, like `versions`.
     #[n(0)]
     pub date_unix_ms: Option<u64>,
+    #[cbor(n(1), decode_with = "tagged::decode_strictly")]
+    pub versions: Option<VersionOutcome>,
+}
+
+impl MutationRecord {
+    /// `name` is that of the version or the delete markers that the mutation added.
+    pub fn new(date_unix_ms: u64, name: Option<VersionName>) -> Self {
+        Self {
+            date_unix_ms: Some(date_unix_ms),
+            versions: name.map(|name| VersionOutcome {
+                name: Some(name),
+                deletions: Vec::new(),
+            }),
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -115,6 +139,11 @@ pub(crate) struct BucketRecord {
     /// `None` below feature level 7.
     #[n(3)]
     pub ticket: Option<TicketTime>,
+    #[cbor(n(4), decode_with = "tagged::decode_strictly")]
+    pub versioning: Option<BucketVersioning>,
+    /// The ticket of the last change of `versioning` after the bucket's creation.
+    #[n(5)]
+    pub versioning_ticket: Option<TicketTime>,
 }
 
 impl BucketRecord {
@@ -140,7 +169,7 @@ pub(crate) struct WriteOrder {
     pub signature: Option<SignatureDate>,
 }
 
-/// The current version of a key.
+/// A version of a key. A delete marker has no segments and no row in the names table.
 #[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct ObjectRecord {
     /// First, so that a listing decodes nothing else.
@@ -151,9 +180,9 @@ pub(crate) struct ObjectRecord {
     /// The key of the object's row in the names table.
     #[n(2)]
     pub named_at: CommitIndex,
-    /// Reserved for retained versions; always 0.
+    /// Always 0. Replicas compare the bytes of rows, so it is still written.
     #[n(3)]
-    pub noncurrent_version_count: u32,
+    pub reserved: u32,
     /// A hash of the upload ID and part list that completed the object.
     #[cbor(n(4), with = "minicbor::bytes")]
     pub completion: Option<[u8; 16]>,
@@ -183,9 +212,127 @@ pub(crate) struct ObjectRecord {
     /// As in `LookupResponse`. False is stored as `None`.
     #[n(13)]
     pub is_date_shared: Option<bool>,
+    /// `None` for a current object that was written without `BucketVersioning`.
+    #[cbor(n(14), decode_with = "tagged::decode_strictly")]
+    pub fields: Option<Box<VersionFields>>,
+}
+
+/// What a version needs in a bucket with `BucketVersioning`.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) struct VersionFields {
+    #[n(0)]
+    pub name: VersionName,
+    /// As in `VersionEntry`, like `is_latest` and `history`.
+    #[n(1)]
+    pub position: TicketTime,
+    #[n(2)]
+    pub is_latest: bool,
+    #[n(3)]
+    pub history: VersionHistory,
+    #[cbor(n(4), decode_with = "tagged::decode_strictly")]
+    pub retention: Option<RetentionRecord>,
+    #[n(5)]
+    pub legal_hold: Option<bool>,
+    /// The ticket of the last change of its lock, or of its tags while it was noncurrent.
+    #[n(6)]
+    pub changed_at: Option<TicketTime>,
+}
+
+impl VersionFields {
+    pub fn new(name: VersionName, position: TicketTime) -> Self {
+        Self {
+            name,
+            position,
+            is_latest: true,
+            history: VersionHistory::default(),
+            retention: None,
+            legal_hold: None,
+            changed_at: None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(crate) struct RetentionRecord {
+    #[n(0)]
+    pub retention: Retention,
+    /// The end of the retention's duration on the catalog's time.
+    #[n(1)]
+    pub expires_unix_ms: u64,
 }
 
 impl ObjectRecord {
+    pub fn new(
+        summary: ManifestSummary,
+        order: WriteOrder,
+        named_at: CommitIndex,
+        segments: Vec<SegmentKey>,
+    ) -> Self {
+        Self {
+            summary,
+            order,
+            named_at,
+            reserved: 0,
+            completion: None,
+            sealed_tags: None,
+            tags_start: CommitIndex(0),
+            segments,
+            committed_unix_ms: None,
+            tags_locked_until_unix_ms: None,
+            committed_at: None,
+            is_date_weak: None,
+            date_before_tags: None,
+            is_date_shared: None,
+            fields: None,
+        }
+    }
+
+    /// Without stored fields it is the null version, at the position of its write.
+    pub fn get_fields(&self) -> Cow<'_, VersionFields> {
+        let position = TicketTime(self.order.start.0);
+        let build_default = || Cow::Owned(VersionFields::new(VersionName::Null, position));
+        self.fields
+            .as_deref()
+            .map_or_else(build_default, Cow::Borrowed)
+    }
+
+    pub fn edit_fields(&mut self) -> &mut VersionFields {
+        let position = TicketTime(self.order.start.0);
+        self.fields
+            .get_or_insert_with(|| VersionFields::new(VersionName::Null, position).into())
+    }
+
+    pub fn get_name(&self) -> VersionName {
+        self.get_fields().name
+    }
+
+    pub fn get_position(&self) -> TicketTime {
+        self.get_fields().position
+    }
+
+    pub fn is_delete_marker(&self) -> bool {
+        self.segments.is_empty()
+    }
+
+    pub fn is_current_object(&self) -> bool {
+        self.get_fields().is_latest && !self.is_delete_marker()
+    }
+
+    /// Returns the table and the key of the row.
+    pub fn locate_row(&self, bucket: BucketNumber, key: &str) -> (Table<Self>, Key) {
+        if self.is_current_object() {
+            (OBJECTS, Key::for_object(bucket, key))
+        } else {
+            (VERSIONS, Key::for_version(bucket, key, self.get_position()))
+        }
+    }
+
+    /// Returns the outcome of the mutation that has stored this version.
+    pub fn build_outcome(&self) -> MutationRecord {
+        let name = self.fields.as_ref().map(|fields| fields.name);
+        MutationRecord::new(self.summary.get_date_unix_ms(), name)
+    }
+
     pub fn get_times(&self) -> VersionTimes {
         VersionTimes {
             modified_unix_ms: self.summary.get_date_unix_ms(),
@@ -251,6 +398,9 @@ pub(crate) struct NameRecord {
     pub bucket: BucketNumber,
     #[n(1)]
     pub key: String,
+    /// `None` for an upload, and for a version that has always been current.
+    #[cbor(n(2), decode_with = "tagged::decode_strictly")]
+    pub version: Option<VersionName>,
 }
 
 /// Live segments of a deleted or overwritten object, or of an aborted upload.

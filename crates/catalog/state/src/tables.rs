@@ -9,6 +9,7 @@ use crate::state_hash::RunningHashes;
 use coravel_protocol::command::Refusal;
 use coravel_protocol::process::ProcessRecord;
 use coravel_protocol::query::Setting;
+use coravel_protocol::ticket::TicketTime;
 use coravel_types::tagged::{self, DecodeError};
 use coravel_types::{CommitIndex, HospitalId, MapDelta};
 use minicbor::{Decode, Decoder, Encode};
@@ -140,6 +141,10 @@ define_tables! {
     21 PROCESSES: ProcessRecord;
     /// Former key in `NAMES`, chunk index, `is_kept`. Empty below feature level 5.
     22 SUPERSEDE_QUEUE: UnnamedSegments;
+    /// Bucket number, key, complement of the position. Every version but the current objects.
+    23 VERSIONS: ObjectRecord;
+    /// Bucket number, key, and the ticket of a unique name. The null and promoted rows of `VERSIONS`.
+    24 VERSION_POSITIONS: TicketTime;
 }
 
 pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {

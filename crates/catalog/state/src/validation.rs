@@ -8,6 +8,7 @@ use coravel_protocol::command::{
     SettingName, StoredManifest,
 };
 use coravel_protocol::process::{MAX_PROBLEM_COUNT, MAX_PROBLEM_SIZE};
+use coravel_protocol::versions::{VersionChange, VersionOperation};
 use coravel_types::{
     ClusterMap, FeatureLevel, GatewayId, Identity, MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE,
     MAX_PART_COUNT, MAX_SEGMENTS_PER_OBJECT, NodeId, NodeRegistration, Revocation, SLOT_COUNT,
@@ -216,6 +217,26 @@ fn validate_operation(operation: &Operation) -> Validation {
             validate_setting_name(name)?;
             let size = sealed.as_ref().map_or(0, Bytes::len);
             check_range("setting size", size, 0..=MAX_SETTING_SIZE)
+        }
+        Operation::Versions(operation) => validate_version_operation(operation),
+    }
+}
+
+fn validate_version_operation(operation: &VersionOperation) -> Validation {
+    match operation {
+        VersionOperation::ChangeBucket { bucket, .. } => validate_bucket(bucket),
+        VersionOperation::DeleteVersions { bucket, deletions } => {
+            validate_bucket(bucket)?;
+            check_range("key count", deletions.len(), 0..=MAX_DELETED_KEY_COUNT)?;
+            deletions
+                .iter()
+                .try_for_each(|entry| validate_key(&entry.key))
+        }
+        VersionOperation::ChangeVersion { name, change, .. } => {
+            if let VersionChange::SetTags { sealed_tags, .. } = change {
+                validate_tags(sealed_tags)?;
+            }
+            validate_object_name(name)
         }
     }
 }

@@ -6,6 +6,7 @@ use crate::query::Query;
 use crate::revocation::RevocationNonce;
 use crate::status::{AffectedObjectCursor, ClusterHints, FaultReport};
 use crate::ticket::{Ticket, TicketScope};
+use crate::versions::VersionOutcome;
 use coravel_types::{CatalogHostId, CatalogIncarnation, ClusterMap, MapDelta, MapVersion};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -144,7 +145,7 @@ pub type QueryOutcome = Result<ByteVec, Refusal>;
 pub type CommandOutcome = Result<(), Refusal>;
 
 /// Without a position it has the encoding of `()`, which releases before 0.5.0 send and expect.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct Acknowledgement {
     /// A commit at or after a mutation, from `FeatureLevel::STRICT_RECOVERY`.
     #[n(0)]
@@ -153,6 +154,8 @@ pub struct Acknowledgement {
     /// date at which the leader logged it.
     #[n(1)]
     pub date_unix_ms: Option<u64>,
+    #[cbor(n(2), decode_with = "coravel_types::tagged::decode_strictly")]
+    pub versions: Option<VersionOutcome>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

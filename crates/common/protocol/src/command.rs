@@ -4,6 +4,7 @@
 
 use crate::process::ProcessHealth;
 use crate::ticket::TicketOrder;
+use crate::versions::{VersionLock, VersionOperation};
 use bytes::Bytes;
 use coravel_types::tagged;
 use coravel_types::{
@@ -84,6 +85,9 @@ impl Command {
     /// Returns the lowest level at which the command may be sent and logged.
     pub fn get_feature_level(&self) -> FeatureLevel {
         match self {
+            Self::Mutate(mutation) if mutation.operation.needs_versions() => {
+                FeatureLevel::VERSIONS_AND_NODE_MAPS
+            }
             Self::Mutate(mutation) if matches!(mutation.order, MutationOrder::Ticket(_)) => {
                 FeatureLevel::TICKETS_AND_LEASES
             }
@@ -277,7 +281,7 @@ pub enum Operation {
         #[n(1)]
         created_unix_ms: u64,
     },
-    /// Refused while the bucket has objects. Aborts its uploads and removes its settings.
+    /// Refused while the bucket has a version or a delete marker. Aborts its uploads and removes its settings.
     #[n(1)]
     DeleteBucket {
         #[n(0)]
@@ -294,8 +298,11 @@ pub enum Operation {
         sealed_tags: Option<Bytes>,
         #[n(3)]
         precondition: Precondition,
+        /// Refused with `LockNotEnabled` in a bucket without Object Lock.
+        #[cbor(n(4), decode_with = "tagged::decode_strictly")]
+        lock: Option<VersionLock>,
     },
-    /// Deleting an absent key succeeds.
+    /// Deleting an absent key succeeds. With `BucketVersioning`, each key gets a delete marker.
     #[n(3)]
     DeleteObjects {
         #[n(0)]
@@ -353,6 +360,9 @@ pub enum Operation {
         sealed_tags: Option<Bytes>,
         #[n(5)]
         precondition: Precondition,
+        /// As in `PutObject`.
+        #[cbor(n(6), decode_with = "tagged::decode_strictly")]
+        lock: Option<VersionLock>,
     },
     #[n(8)]
     AbortUpload {
@@ -371,6 +381,19 @@ pub enum Operation {
         #[cbor(n(2), with = "tagged::optional_bytes", has_nil)]
         sealed: Option<Bytes>,
     },
+    #[n(200)]
+    Versions(#[n(0)] VersionOperation),
+}
+
+impl Operation {
+    pub fn needs_versions(&self) -> bool {
+        matches!(
+            self,
+            Self::Versions(_)
+                | Self::PutObject { lock: Some(_), .. }
+                | Self::CompleteUpload { lock: Some(_), .. }
+        )
+    }
 }
 
 /// Names a document that a hospital's gateways share, such as access keys or CORS rules.
@@ -556,6 +579,28 @@ pub enum Refusal {
     #[error("a mutation with a lower ticket is still in progress")]
     #[n(131)]
     QueueTimeout,
+    /// From feature level 8, like the following variants. A lookup with a `version` gets it earlier.
+    #[error("the version does not exist")]
+    #[n(200)]
+    NoSuchVersion,
+    #[error("the version is a delete marker")]
+    #[n(201)]
+    DeleteMarker {
+        /// The text of its `VersionName`.
+        #[n(0)]
+        version_id: String,
+        #[n(1)]
+        date_unix_ms: u64,
+    },
+    #[error("a retention or a legal hold protects the version")]
+    #[n(202)]
+    VersionLocked,
+    #[error("the bucket does not have Object Lock")]
+    #[n(203)]
+    LockNotEnabled,
+    #[error("Object Lock needs the bucket's versioning to be enabled, and to stay so")]
+    #[n(204)]
+    InvalidBucketState,
 }
 
 impl Refusal {

@@ -15,3 +15,4 @@ pub mod revocation;
 pub mod roster;
 pub mod status;
 pub mod ticket;
+pub mod versions;

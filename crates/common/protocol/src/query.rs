@@ -3,6 +3,7 @@
 use crate::command::{CatalogPosition, ObjectName, SettingName};
 use crate::process::ProcessResponse;
 use crate::ticket::TicketTime;
+use crate::versions::{BucketVersioning, VersionEntry, VersionName, VersionState};
 use bytes::Bytes;
 use coravel_types::tagged::{self, DecodeError, Tagged};
 use coravel_types::{
@@ -66,10 +67,12 @@ define_queries! {
     /// Gateways.
     3: LookupObject {
         #[n(0)] name: ObjectName,
-        /// The segment list is omitted if this is the current version.
+        /// The segment list is omitted if this is the selected version.
         #[n(1)] cached_version: Option<VersionId>,
         /// A manifest with more segments is omitted. Release 0.6.0 ignores this.
         #[n(2)] max_segment_count: Option<u32>,
+        /// `None` selects the latest version. Releases before 0.8.0 ignore this.
+        #[cbor(n(3), decode_with = "tagged::decode_strictly")] version: Option<VersionName>,
     } -> LookupResponse;
     /// Gateways.
     4: ListObjects { #[n(0)] bucket: String, #[n(1)] range: ListRange } -> ListPage<ObjectEntry>;
@@ -103,6 +106,13 @@ define_queries! {
     /// Every role. The feature level and the caller's own record. Servers before release 0.7.0 send
     /// no `feature_levels`.
     20: GetProcess { #[n(0)] feature_levels: Option<FeatureRange> } -> ProcessResponse;
+    /// Gateways; from feature level 8. Ordered by key, then from the latest version to the oldest.
+    200: ListVersions {
+        #[n(0)] bucket: String,
+        #[n(1)] range: ListRange,
+        /// Also lists the versions of the key `range.start_after` that are older than this one.
+        #[cbor(n(2), decode_with = "tagged::decode_strictly")] after_version: Option<VersionName>,
+    } -> ListPage<VersionEntry>;
 }
 
 impl GetProcess {
@@ -131,6 +141,9 @@ pub struct BucketEntry {
     pub bucket: String,
     #[n(1)]
     pub created_unix_ms: u64,
+    /// `None` if versioning has never been enabled or suspended.
+    #[cbor(n(2), decode_with = "tagged::decode_strictly")]
+    pub versioning: Option<BucketVersioning>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -157,6 +170,9 @@ pub struct LookupResponse {
     /// Whether the version is not the query's `cached_version`, and exceeds its `max_segment_count`.
     #[n(6)]
     pub is_manifest_too_large: Option<bool>,
+    /// `None` in a bucket without `BucketVersioning`.
+    #[cbor(n(7), decode_with = "tagged::decode_strictly")]
+    pub state: Option<VersionState>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]

@@ -52,7 +52,7 @@ pub struct Ticket {
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
 pub enum TicketScope {
-    /// The current versions of `keys`, and their tags.
+    /// The versions of `keys`, with their tags and locks.
     #[n(0)]
     Keys {
         #[n(0)]
@@ -115,6 +115,7 @@ impl TicketScope {
                 Self::Completion(name.clone(), *upload)
             }
             Operation::SetSetting { name, .. } => Self::Setting(name.clone()),
+            Operation::Versions(operation) => operation.build_scope(),
         }
     }
 }

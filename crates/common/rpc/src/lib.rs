@@ -18,4 +18,4 @@ pub use cluster_view::{CertificationError, CertifiedNode, ClusterView, StaleMap}
 pub use incarnation_check::RestoreReports;
 pub use node_client::{NodeClient, NodeError, receive_reply};
 pub use settlement::Urgency;
-pub use tickets::HeldTicket;
+pub use tickets::{Commit, HeldTicket};

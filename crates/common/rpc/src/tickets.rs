@@ -7,6 +7,7 @@ use coravel_protocol::catalog::{CatalogRequest, DatedOutcome};
 use coravel_protocol::command::{Command, Mutation, Refusal};
 use coravel_protocol::query::TypedQuery;
 use coravel_protocol::ticket::{TICKET_TIMEOUT, TicketGrant, TicketOrder, TicketScope};
+use coravel_protocol::versions::VersionOutcome;
 use coravel_runtime::Priority;
 use futures::future::BoxFuture;
 use std::convert::Infallible;
@@ -24,6 +25,14 @@ pub struct HeldTicket {
     grant: TicketGrant,
     received_at: Instant,
     is_open: AtomicBool,
+}
+
+/// The reply to a mutation with a ticket.
+#[derive(Clone, Debug, Default)]
+pub struct Commit {
+    /// As in `Acknowledgement`, like `versions`.
+    pub date_unix_ms: u64,
+    pub versions: VersionOutcome,
 }
 
 /// Finishes an acquisition whose caller was cancelled, so that its ticket is released.
@@ -109,7 +118,8 @@ impl HeldTicket {
     /// Like `CatalogClient::run_command`, for a `mutation` with this ticket. Waits for the lower
     /// tickets that cover it, and returns `Acknowledgement::date_unix_ms`.
     pub async fn commit_mutation(&self, mutation: &Mutation) -> Result<u64, CatalogError> {
-        self.commit_mutation_while(mutation, || true).await
+        let commit = self.commit_mutation_while(mutation, || true).await?;
+        Ok(commit.date_unix_ms)
     }
 
     /// Like `commit_mutation`, but may return `QueueTimeout` once `may_wait` is false.
@@ -117,11 +127,15 @@ impl HeldTicket {
         &self,
         mutation: &Mutation,
         may_wait: impl Fn() -> bool,
-    ) -> Result<u64, CatalogError> {
+    ) -> Result<Commit, CatalogError> {
         let command = Command::Mutate(Box::new(mutation.clone()));
         let result = self.catalog.commit_command(command, may_wait).await;
         self.is_open.store(result.is_err(), Relaxed);
-        Ok(result?.date_unix_ms.unwrap_or(self.grant.date_unix_ms))
+        let reply = result?;
+        Ok(Commit {
+            date_unix_ms: reply.date_unix_ms.unwrap_or(self.grant.date_unix_ms),
+            versions: reply.versions.unwrap_or_default(),
+        })
     }
 }
 

@@ -140,6 +140,7 @@ async fn overwrite_is_not_dated_before_a_version_with_a_later_date() {
         name: name.clone(),
         cached_version: None,
         max_segment_count: None,
+        version: None,
     };
     let response = catalog.run_query(lookup).await.unwrap();
     let map = view.wait_for_version(response.map_version).await.unwrap();
@@ -175,6 +176,7 @@ async fn overwrite_is_not_dated_before_a_version_with_a_later_date() {
             },
             sealed_tags: None,
             precondition: Precondition::None,
+            lock: None,
         },
         order: MutationOrder::Ticket(ticket.build_order(None)),
         tags_index: None,

@@ -23,9 +23,10 @@ impl Client {
         };
         self.run_mutation(TicketScope::Bucket(bucket.into()), build_operation)
             .await
+            .map(drop)
     }
 
-    /// Refused while the bucket has objects. Aborts its uploads and removes its settings.
+    /// Refused while the bucket has a version or a delete marker. Aborts its uploads and removes its settings.
     pub async fn delete_bucket(&self, bucket: &str) -> Result<()> {
         self.run_operation(Operation::DeleteBucket {
             bucket: bucket.into(),

@@ -3,7 +3,7 @@
 use coravel_protocol::command::Refusal;
 use coravel_rpc::CatalogError;
 use coravel_segment::{SealError, SegmentError};
-use coravel_types::{InvalidGeometry, SegmentId, WRITE_QUORUM};
+use coravel_types::{FeatureLevel, InvalidGeometry, SegmentId, WRITE_QUORUM};
 
 pub type Result<T, E = ClientError> = std::result::Result<T, E>;
 
@@ -32,6 +32,14 @@ pub enum ClientError {
         key: &'static str,
         expected: String,
         value: String,
+    },
+    #[error(
+        "versions and Object Lock need feature level {required_level}, and the cluster is at level \
+         {level} until `coravel upgrade finalize`"
+    )]
+    VersionsUnavailable {
+        level: FeatureLevel,
+        required_level: FeatureLevel,
     },
     #[error("the body has {actual} bytes, but its declared size is {expected}")]
     WrongBodySize { expected: u64, actual: u64 },
@@ -76,6 +84,7 @@ impl ClientError {
         match self {
             Self::Refused(_) => ErrorKind::Refused,
             Self::InvalidConfig { .. }
+            | Self::VersionsUnavailable { .. }
             | Self::WrongBodySize { .. }
             | Self::InvalidRange { .. }
             | Self::TooManySegments { .. }

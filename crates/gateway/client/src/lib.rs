@@ -24,6 +24,7 @@ mod requester;
 #[cfg(test)]
 mod test_support;
 mod tickets;
+mod versions;
 mod write;
 
 pub use admission::{Direction, RequestPermit, has_met_overload};
@@ -36,6 +37,10 @@ pub use coravel_protocol::command::{
 };
 pub use coravel_protocol::query::{BucketEntry, ListPage, ListRange};
 pub use coravel_protocol::ticket::{FENCE_TOLERANCE, TicketScope};
+pub use coravel_protocol::versions::{
+    BucketChange, BucketVersioning, DefaultRetention, Deletion, DeletionOutcome, Retention,
+    RetentionMode, RetentionPeriod, VersionChange, VersionLock, VersionName, VersionOutcome,
+};
 pub use coravel_segment::{
     Checksum, ChecksumAlgorithm, ETag, Keyring, ObjectAttributes, ObjectMetadata,
 };
@@ -45,4 +50,5 @@ pub use multipart::{PartList, StoredPart, UploadInfo};
 pub use objects::{DateStrength, ListedObject, ObjectInfo, StoredObject, Tags};
 pub use read::{ObjectReader, OpenObject};
 pub use requester::{Requester, SignedHeader, run_for_requester, run_with_signed_header};
-pub use write::{ObjectWriter, PartWriter};
+pub use versions::ListedVersion;
+pub use write::{CommitOptions, ObjectWriter, PartWriter};

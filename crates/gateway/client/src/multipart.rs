@@ -2,8 +2,8 @@
 
 use crate::objects::convert_page;
 use crate::write::VersionWriter;
-use crate::{Client, ObjectInfo, Result, Tags};
-use coravel_protocol::command::{ObjectName, Operation, Precondition, Refusal};
+use crate::{Client, CommitOptions, ObjectInfo, Result, Tags};
+use coravel_protocol::command::{ObjectName, Operation, Refusal};
 use coravel_protocol::query::{ListPage, ListParts, ListRange, ListUploads, UploadEntry};
 use coravel_protocol::ticket::TicketScope;
 use coravel_runtime::read_wall_clock_ms;
@@ -183,8 +183,9 @@ impl Client {
         parts: &[StoredPart],
         attributes: &ObjectAttributes,
         tags: &Tags,
-        precondition: Precondition,
+        options: impl Into<CommitOptions>,
     ) -> Result<ObjectInfo> {
+        let CommitOptions { precondition, lock } = options.into();
         if let Some(part) = parts.iter().find(|part| part.upload != upload) {
             return Err(Refusal::InvalidPart {
                 part_number: part.part_number,
@@ -216,6 +217,7 @@ impl Client {
             object,
             sealed_tags: sealed_tags.clone(),
             precondition,
+            lock,
         };
         version.commit(build_operation).await
     }

@@ -6,6 +6,7 @@ use crate::{Client, ClientError, Result};
 use coravel_protocol::command::{Operation, Refusal};
 use coravel_protocol::query::GetPosition;
 use coravel_protocol::ticket::TicketScope;
+use coravel_protocol::versions::VersionOutcome;
 use coravel_rpc::CatalogError;
 use coravel_runtime::read_wall_clock_ms;
 use coravel_types::{ClusterMap, MapVersion};
@@ -36,12 +37,12 @@ impl Client {
         &self,
         scope: TicketScope,
         build_operation: impl Fn(u64) -> Operation,
-    ) -> Result<()> {
+    ) -> Result<VersionOutcome> {
         if !self.uses_tickets() {
             let operation = build_operation(read_wall_clock_ms());
             match Box::pin(self.run_estimated_mutation(operation)).await {
                 Err(ClientError::Refused(Refusal::StaleTicket)) => {}
-                result => return result,
+                result => return result.map(|()| VersionOutcome::default()),
             }
         }
         let needs_operator_quorum =
@@ -56,7 +57,7 @@ impl Client {
             let ticket = request.wait_for_ticket().await?;
             let operation = build_operation(ticket.get_grant().date_unix_ms);
             match ticket.commit_operation(self, &lease, operation).await {
-                Ok(_) => return Ok(()),
+                Ok(commit) => return Ok(commit.versions),
                 Err(CatalogError::Refused(Refusal::LeaseClosed)) if !has_replaced_lease => {
                     has_replaced_lease = true;
                 }
@@ -74,7 +75,9 @@ impl Client {
     /// Like `run_mutation`, for an operation without a date.
     pub(crate) async fn run_operation(&self, operation: Operation) -> Result<()> {
         let scope = TicketScope::for_operation(&operation);
-        self.run_mutation(scope, |_| operation.clone()).await
+        self.run_mutation(scope, |_| operation.clone())
+            .await
+            .map(drop)
     }
 
     /// Calls `send`, which must always send the same request ID of `lease`, until the catalog

@@ -3,12 +3,13 @@
 use crate::lookup_limiter::{LookupPermit, MAX_TRANSFER_WAIT_COUNT, MAX_UNLIMITED_SEGMENT_COUNT};
 use crate::{Client, ClientError, ObjectReader, OpenObject, Result};
 use bytes::Bytes;
-use coravel_protocol::command::{ObjectName, Operation, Precondition};
+use coravel_protocol::command::{ObjectName, Operation, Precondition, Refusal};
 use coravel_protocol::query::{
     ListObjects, ListPage, ListRange, LookupObject, LookupResponse, ObjectEntry,
 };
+use coravel_protocol::versions::{VersionLock, VersionName, VersionState};
 use coravel_segment::{
-    KeyId, ManifestContext, ObjectAttributes, SealError, open_manifest, open_summary,
+    KeyId, Keyring, ManifestContext, ObjectAttributes, SealError, open_manifest, open_summary,
 };
 use coravel_types::{CommitIndex, Manifest, ManifestSegment, ManifestSummary, UploadId, VersionId};
 use quick_cache::Weighter;
@@ -29,6 +30,8 @@ pub struct ObjectInfo {
     pub version: VersionId,
     pub size: u64,
     pub modified_unix_ms: u64,
+    /// `None` for a part, in a listing, and in a bucket that has never had versioning.
+    pub name: Option<VersionName>,
     pub attributes: ObjectAttributes,
 }
 
@@ -50,7 +53,7 @@ pub enum DateStrength {
     Weak,
 }
 
-/// The version of an object that was current at its lookup.
+/// A version of an object, as of its lookup.
 #[derive(Clone, Debug)]
 pub struct StoredObject {
     manifest: Arc<AuthenticManifest>,
@@ -58,9 +61,10 @@ pub struct StoredObject {
     tags: std::result::Result<Tags, KeyId>,
     tags_revision: CommitIndex,
     date_strength: DateStrength,
+    lock: VersionLock,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct AuthenticManifest {
     info: ObjectInfo,
     segments: Arc<[ManifestSegment]>,
@@ -103,6 +107,7 @@ impl ObjectInfo {
             version: summary.version,
             size: summary.size,
             modified_unix_ms: summary.get_date_unix_ms(),
+            name: None,
             attributes,
         }
     }
@@ -124,6 +129,10 @@ impl StoredObject {
         self.date_strength
     }
 
+    pub fn get_lock(&self) -> VersionLock {
+        self.lock
+    }
+
     pub fn get_segments(&self) -> &[ManifestSegment] {
         &self.manifest.segments
     }
@@ -141,7 +150,16 @@ impl Client {
     /// Returns the current version, from one linearizable query (I12). The cache only saves
     /// transferring and authenticating a manifest that the catalog has confirmed.
     pub async fn lookup_object(&self, name: &ObjectName) -> Result<StoredObject> {
-        self.confirm_manifest(name, self.0.manifests.get(name))
+        self.lookup_version(name, None).await
+    }
+
+    /// Like `lookup_object`, for `version` if it is given.
+    pub async fn lookup_version(
+        &self,
+        name: &ObjectName,
+        version: Option<VersionName>,
+    ) -> Result<StoredObject> {
+        self.confirm_manifest(name, version, self.0.manifests.get(name))
             .await
     }
 
@@ -152,21 +170,49 @@ impl Client {
         name: &ObjectName,
         predict_range: impl FnOnce(&ObjectInfo) -> Option<Range<u64>>,
     ) -> Result<OpenObject> {
+        self.open_version(name, None, predict_range).await
+    }
+
+    /// Like `open_object`, for `version` if it is given.
+    pub async fn open_version(
+        &self,
+        name: &ObjectName,
+        version: Option<VersionName>,
+        predict_range: impl FnOnce(&ObjectInfo) -> Option<Range<u64>>,
+    ) -> Result<OpenObject> {
         let cached = self.0.manifests.get(name);
         let prefetch = cached.as_ref().and_then(|manifest| {
+            if version.is_some_and(|version| !version.matches_version(manifest.info.version)) {
+                return None;
+            }
             let range = predict_range(&manifest.info)?;
             let reader = ObjectReader::new(self.clone(), manifest.segments.clone(), range.clone());
             Some((manifest.info.version, range, reader.ok()?))
         });
-        OpenObject::open(self.clone(), self.confirm_manifest(name, cached), prefetch).await
+        OpenObject::open(
+            self.clone(),
+            self.confirm_manifest(name, version, cached),
+            prefetch,
+        )
+        .await
     }
 
     async fn confirm_manifest(
         &self,
         name: &ObjectName,
+        version: Option<VersionName>,
         cached: Option<Arc<AuthenticManifest>>,
     ) -> Result<StoredObject> {
-        let (response, manifest) = self.lookup_manifest(name, cached).await?;
+        let (response, manifest) = self.lookup_manifest(name, version, cached).await?;
+        // A replica of an earlier release ignores `version`, and an untrusted one may do so.
+        let names = [version, response.state.map(|state| state.name)];
+        if !names
+            .into_iter()
+            .flatten()
+            .all(|name| name.matches_version(manifest.info.version))
+        {
+            return Err(Refusal::NoSuchVersion.into());
+        }
         let context = (self.0.hospital, name, manifest.info.version);
         let tags = response
             .sealed_tags
@@ -179,6 +225,7 @@ impl Client {
                 tags => Ok(tags?.unwrap_or_default()),
             },
             tags_revision: response.tags_revision,
+            lock: response.state.map(|state| state.lock).unwrap_or_default(),
             date_strength: match (response.is_date_weak, response.is_date_shared) {
                 (Some(true), _) => DateStrength::Weak,
                 (_, Some(true)) => DateStrength::Shared,
@@ -192,6 +239,7 @@ impl Client {
     async fn lookup_manifest(
         &self,
         name: &ObjectName,
+        version: Option<VersionName>,
         mut cached: Option<Arc<AuthenticManifest>>,
     ) -> Result<(LookupResponse, Arc<AuthenticManifest>)> {
         let (mut permit, mut wait_count) = (None::<LookupPermit>, 0);
@@ -203,15 +251,21 @@ impl Client {
                 name: name.clone(),
                 cached_version: cached.as_ref().map(|manifest| manifest.info.version),
                 max_segment_count: (!may_transfer).then_some(MAX_UNLIMITED_SEGMENT_COUNT),
+                version,
             };
             let lookup = self.run_dated_query(query, |response| match &response.manifest {
                 Some(manifest) => Some(manifest.summary.get_date_unix_ms()),
                 None if response.is_manifest_too_large == Some(true) => None,
-                None => Some(cached.as_ref()?.info.modified_unix_ms),
+                None => {
+                    let date_unix_ms = response.state.map(|state| state.date_unix_ms);
+                    date_unix_ms.max(Some(cached.as_ref()?.info.modified_unix_ms))
+                }
             });
             let mut response = lookup.await?;
             let manifest = match (response.manifest.take(), response.is_manifest_too_large) {
-                (Some(manifest), _) => self.authenticate_manifest(name, manifest)?,
+                (Some(manifest), _) => {
+                    self.authenticate_manifest(name, manifest, response.state)?
+                }
                 (None, Some(true)) if !may_transfer => {
                     permit = Some(self.0.lookup_limiter.acquire_permit(name).await);
                     wait_count += 1;
@@ -220,9 +274,10 @@ impl Client {
                 (None, is_too_large) => {
                     self.0.metrics.manifest_cache_hits.inc();
                     let cached = cached.filter(|_| is_too_large != Some(true));
-                    cached.ok_or_else(|| ClientError::CatalogUnavailable {
+                    let cached = cached.ok_or_else(|| ClientError::CatalogUnavailable {
                         reason: "a lookup returned no manifest of an uncached version".into(),
-                    })?
+                    })?;
+                    self.update_cached_state(name, cached, response.state)
                 }
             };
             if let Some(permit) = permit {
@@ -236,16 +291,39 @@ impl Client {
         &self,
         name: &ObjectName,
         manifest: Manifest,
+        state: Option<VersionState>,
     ) -> Result<Arc<AuthenticManifest>> {
         let context = self.build_context(&name.bucket, &name.key, None);
         let attributes = open_manifest(&self.get_keyring(), context, &manifest)?;
         let manifest = Arc::new(AuthenticManifest {
-            info: ObjectInfo::from_summary(&manifest.summary, attributes),
+            info: ObjectInfo {
+                name: state.map(|state| state.name),
+                ..ObjectInfo::from_summary(&manifest.summary, attributes)
+            },
             sealed_size: manifest.summary.sealed_attributes.len(),
             segments: manifest.segments.into(),
         });
         self.0.manifests.insert(name.clone(), manifest.clone());
         Ok(manifest)
+    }
+
+    /// A version gets a name when its bucket gets versioning, and a later date whenever it becomes
+    /// current again.
+    fn update_cached_state(
+        &self,
+        name: &ObjectName,
+        mut cached: Arc<AuthenticManifest>,
+        state: Option<VersionState>,
+    ) -> Arc<AuthenticManifest> {
+        if let Some(state) = state
+            && (cached.info.name.is_none() || cached.info.modified_unix_ms < state.date_unix_ms)
+        {
+            let info = &mut Arc::make_mut(&mut cached).info;
+            info.name = Some(state.name);
+            info.modified_unix_ms = info.modified_unix_ms.max(state.date_unix_ms);
+            self.0.manifests.insert(name.clone(), cached.clone());
+        }
+        cached
     }
 
     /// Returns a reader of `range`, which sends nothing until its first read.
@@ -285,14 +363,23 @@ impl Client {
         let page = listing.await?;
         let keyring = self.get_keyring();
         Ok(convert_page(page, |ObjectEntry { key, summary }| {
-            let attributes =
-                open_summary(&keyring, self.build_context(bucket, &key, None), &summary);
-            ListedObject {
-                key,
-                is_authentic: attributes.is_ok(),
-                info: ObjectInfo::from_summary(&summary, attributes.unwrap_or_default()),
-            }
+            self.open_listed_object(&keyring, bucket, key, &summary)
         }))
+    }
+
+    pub(crate) fn open_listed_object(
+        &self,
+        keyring: &Keyring,
+        bucket: &str,
+        key: String,
+        summary: &ManifestSummary,
+    ) -> ListedObject {
+        let attributes = open_summary(keyring, self.build_context(bucket, &key, None), summary);
+        ListedObject {
+            key,
+            is_authentic: attributes.is_ok(),
+            info: ObjectInfo::from_summary(summary, attributes.unwrap_or_default()),
+        }
     }
 
     /// Replaces the tags of `version`, if it is current.
@@ -356,6 +443,7 @@ mod tests {
                 version: VersionId([0; 16]),
                 size: 0,
                 modified_unix_ms: 0,
+                name: None,
                 attributes: ObjectAttributes::default(),
             },
             segments: Arc::new([]),

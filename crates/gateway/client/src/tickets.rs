@@ -13,7 +13,7 @@ use coravel_protocol::command::{Mutation, MutationOrder, MutationSignature, Oper
 use coravel_protocol::ticket::{
     FENCE_TOLERANCE, TicketGrant, TicketOrder, TicketScope, TicketTime, uses_tickets,
 };
-use coravel_rpc::{CatalogClient, CatalogError, HeldTicket};
+use coravel_rpc::{CatalogClient, CatalogError, Commit, HeldTicket};
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
@@ -181,13 +181,13 @@ impl RequestTicket {
         self.order.is_kept_on_refusal = true;
     }
 
-    /// Sends `operation` under a new request ID, and returns the date of its commit.
+    /// Sends `operation` under a new request ID.
     pub async fn commit_operation(
         &self,
         client: &Client,
         lease: &Lease,
         operation: Operation,
-    ) -> Result<u64, CatalogError> {
+    ) -> Result<Commit, CatalogError> {
         let mutation = Mutation {
             request_id: lease.allocate_request_id(),
             start: self.get_grant().position,
@@ -201,9 +201,9 @@ impl RequestTicket {
         // The writes of one key behind a long copy must not occupy their access key's whole queue.
         let may_wait = || !is_delaying_own_tenant();
         let send = || self.held.commit_mutation_while(&mutation, may_wait);
-        let date_unix_ms = client.send_until_decided(lease, send).await?;
-        record_date(date_unix_ms);
-        Ok(date_unix_ms)
+        let commit = client.send_until_decided(lease, send).await?;
+        record_date(commit.date_unix_ms);
+        Ok(commit)
     }
 }
 

@@ -10,6 +10,7 @@ use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_raft::storage::FileSystemSpace;
 use coravel_catalog_state::{InternalCommand, Limits};
 use coravel_protocol::command::{Command, Operation, Refusal};
+use coravel_protocol::versions::VersionOperation;
 use coravel_service::{ProblemKind, Readiness};
 use coravel_types::tagged::encode_value;
 use parking_lot::Mutex;
@@ -229,6 +230,9 @@ fn classify_operation(operation: &Operation) -> (SpaceClass, usize) {
             (SpaceClass::HospitalSetting, 1)
         }
         Operation::DeleteObjects { keys, .. } => (SpaceClass::Deletion, keys.len().max(1)),
+        Operation::Versions(VersionOperation::DeleteVersions { deletions, .. }) => {
+            (SpaceClass::Deletion, deletions.len().max(1))
+        }
         Operation::CompleteUpload { parts, .. } => (SpaceClass::Deletion, parts.len().max(1)),
         Operation::DeleteBucket { .. }
         | Operation::AbortUpload { .. }
@@ -238,6 +242,7 @@ fn classify_operation(operation: &Operation) -> (SpaceClass, usize) {
         | Operation::SetTags { .. }
         | Operation::CreateUpload { .. }
         | Operation::PutPart { .. }
+        | Operation::Versions(_)
         | Operation::SetSetting { .. } => (SpaceClass::NewData, 1),
     }
 }

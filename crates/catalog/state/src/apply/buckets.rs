@@ -9,6 +9,7 @@ use crate::tables::{BUCKETS, MARKERS, OBJECTS, SETTINGS, UPLOADS};
 use bytes::Bytes;
 use coravel_protocol::command::{Refusal, SettingName, SignatureDate};
 use coravel_protocol::query::Setting;
+use coravel_protocol::versions::BucketVersioning;
 use coravel_types::CommitIndex;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
@@ -16,6 +17,12 @@ use std::sync::Arc;
 impl BucketRecord {
     fn get_stamp(&self) -> CommitIndex {
         compute_row_stamp(CommitIndex(self.number.0), self.ticket)
+    }
+
+    /// Returns the stamp of the creation, or of the last change of `versioning`.
+    pub(super) fn get_last_stamp(&self) -> CommitIndex {
+        let ticket = self.versioning_ticket.or(self.ticket);
+        compute_row_stamp(CommitIndex(self.number.0), ticket)
     }
 }
 
@@ -48,6 +55,7 @@ impl Batch<'_> {
         request: &Request,
         bucket: &str,
         created_unix_ms: u64,
+        versioning: Option<BucketVersioning>,
     ) -> RequestResult<()> {
         let hospital = request.hospital;
         let key = Key::for_bucket(hospital, bucket);
@@ -86,6 +94,8 @@ impl Batch<'_> {
             created_unix_ms,
             inherited_marker_number: marker.and_then(|marker| marker.marker_number),
             ticket: request.get_ticket_time(),
+            versioning,
+            versioning_ticket: None,
         };
         Arc::make_mut(&mut self.state.bucket_counts).insert(hospital, bucket_count + 1);
         self.advance_signed_date(request, &key)?;
@@ -95,7 +105,7 @@ impl Batch<'_> {
     pub(super) fn delete_bucket(&mut self, request: &Request, bucket: &str) -> RequestResult<()> {
         let record = self.require_bucket(request, bucket)?;
         let number = record.number;
-        request.check_late_request(record.get_stamp())?;
+        request.check_late_request(record.get_last_stamp())?;
         let prefix = Key::from_integer(number.0);
         let limits = self.state.header.limits;
         let uploads =
@@ -104,6 +114,7 @@ impl Batch<'_> {
             .map(|(_, upload)| upload.segment_count as usize)
             .sum();
         if !self.tables.list_rows(OBJECTS, &prefix, 1)?.is_empty()
+            || self.has_version_rows(&record)?
             || uploads.len() > limits.max_aborted_upload_count
             || segment_count > limits.max_upload_segment_count
         {
@@ -162,8 +173,8 @@ impl Batch<'_> {
         self.add_marker(key, order)
     }
 
-    /// Returns the latest date of the request's signer for the bucket or setting at `row_key`.
-    fn find_signed_date(
+    /// Returns the latest date of the request's signer for the bucket, setting or version at `row_key`.
+    pub(super) fn find_signed_date(
         &self,
         request: &Request,
         row_key: &Key,
@@ -176,7 +187,11 @@ impl Batch<'_> {
         Ok(date.filter(|date| date.unix_s <= signature.max_unix_s))
     }
 
-    fn advance_signed_date(&mut self, request: &Request, row_key: &Key) -> StateResult<()> {
+    pub(super) fn advance_signed_date(
+        &mut self,
+        request: &Request,
+        row_key: &Key,
+    ) -> StateResult<()> {
         if let Some(date) = self.get_storable_date(request)
             && (self.find_signed_date(request, row_key)?).is_none_or(|it| it.unix_s < date.unix_s)
         {

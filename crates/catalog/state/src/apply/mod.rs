@@ -6,9 +6,11 @@
 mod buckets;
 mod cleanup;
 mod cluster;
+mod deletions;
 mod epoch;
 mod index_order;
 mod leases;
+mod locks;
 mod map_change;
 mod objects;
 mod order;
@@ -19,6 +21,7 @@ mod signed_dates;
 pub(crate) mod structure;
 mod uploads;
 mod version_dates;
+mod versions;
 
 pub use version_dates::MAX_CLOCK_SKEW_MS;
 
@@ -195,29 +198,32 @@ impl<'a> Batch<'a> {
                 .filter(|_| rules.uses_leader_wall_clock)
                 .unwrap_or(self.unix_ms),
         };
-        let date_unix_ms = self.apply_operation(&request, &mutation.operation)?;
+        let outcome = self.apply_operation(&request, &mutation.operation)?;
         if request.get_ticket_time().is_none() {
-            return Ok(MutationRecord { date_unix_ms: None });
+            return Ok(MutationRecord::default());
         }
         self.state.header.last_date_unix_ms = Some(request.proposed_unix_ms);
-        Ok(MutationRecord {
-            date_unix_ms: Some(date_unix_ms),
-        })
+        Ok(outcome)
     }
 
-    /// Returns the date of the version or part that `operation` stores, or else that of `request`.
-    fn apply_operation(&mut self, request: &Request, operation: &Operation) -> RequestResult<u64> {
+    /// The outcome has the date of the version or part that `operation` stores, or else that of `request`.
+    fn apply_operation(
+        &mut self,
+        request: &Request,
+        operation: &Operation,
+    ) -> RequestResult<MutationRecord> {
         match operation {
             Operation::CreateBucket {
                 bucket,
                 created_unix_ms,
-            } => self.create_bucket(request, bucket, *created_unix_ms),
+            } => self.create_bucket(request, bucket, *created_unix_ms, None),
             Operation::DeleteBucket { bucket } => self.delete_bucket(request, bucket),
             Operation::PutObject {
                 name,
                 object,
                 sealed_tags,
                 precondition,
+                lock,
             } => {
                 return self.put_object(
                     request,
@@ -226,6 +232,7 @@ impl<'a> Batch<'a> {
                         object,
                         sealed_tags,
                         precondition,
+                        lock: *lock,
                     },
                 );
             }
@@ -233,7 +240,7 @@ impl<'a> Batch<'a> {
                 bucket,
                 keys,
                 precondition,
-            } => self.delete_objects(request, bucket, keys, *precondition),
+            } => return self.delete_objects(request, bucket, keys, *precondition),
             Operation::SetTags {
                 name,
                 version,
@@ -250,7 +257,10 @@ impl<'a> Batch<'a> {
                 upload,
                 part_number,
                 part,
-            } => return self.put_part(request, name, *upload, *part_number, part),
+            } => {
+                let date_unix_ms = self.put_part(request, name, *upload, *part_number, part)?;
+                return Ok(MutationRecord::new(date_unix_ms, None));
+            }
             Operation::CompleteUpload {
                 name,
                 upload,
@@ -258,12 +268,14 @@ impl<'a> Batch<'a> {
                 object,
                 sealed_tags,
                 precondition,
+                lock,
             } => {
                 let write = ObjectWrite {
                     name,
                     object,
                     sealed_tags,
                     precondition,
+                    lock: *lock,
                 };
                 return self.complete_upload(request, &write, *upload, parts);
             }
@@ -273,8 +285,14 @@ impl<'a> Batch<'a> {
                 expected_revision,
                 sealed,
             } => self.set_setting(request, name, *expected_revision, sealed),
+            Operation::Versions(operation) => {
+                return Ok(MutationRecord {
+                    date_unix_ms: Some(request.proposed_unix_ms),
+                    versions: self.apply_version_operation(request, operation)?,
+                });
+            }
         }?;
-        Ok(request.proposed_unix_ms)
+        Ok(MutationRecord::new(request.proposed_unix_ms, None))
     }
 
     fn apply_internal_command(&mut self, command: &InternalCommand) -> RequestResult<()> {

@@ -5,12 +5,13 @@ use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{
-    BucketNumber, BucketRecord, MarkerRecord, NameRecord, ObjectRecord, SegmentKey,
+    BucketNumber, BucketRecord, MarkerRecord, MutationRecord, NameRecord, ObjectRecord, SegmentKey,
     UnnamedSegments, VersionTimes, WriteOrder,
 };
 use crate::tables::{MARKER_QUEUE, MARKERS, NAMES, OBJECTS};
 use bytes::Bytes;
 use coravel_protocol::command::{ObjectName, Precondition, Refusal, StoredManifest};
+use coravel_protocol::versions::{VersionLock, VersionName};
 use coravel_types::{CommitIndex, VersionId};
 
 /// The fields that `PutObject` and `CompleteUpload` share.
@@ -19,45 +20,22 @@ pub(super) struct ObjectWrite<'a> {
     pub object: &'a StoredManifest,
     pub sealed_tags: &'a Option<Bytes>,
     pub precondition: &'a Precondition,
-}
-
-impl ObjectWrite<'_> {
-    pub fn build_record(
-        &self,
-        request: &Request,
-        change: &KeyChange,
-        named_at: CommitIndex,
-        segments: Vec<SegmentKey>,
-    ) -> ObjectRecord {
-        ObjectRecord {
-            summary: request.date_summary(&self.object.manifest.summary, change.last_times),
-            order: change.order,
-            named_at,
-            noncurrent_version_count: 0,
-            completion: None,
-            sealed_tags: self.sealed_tags.clone(),
-            tags_start: CommitIndex(0),
-            segments,
-            committed_unix_ms: None,
-            tags_locked_until_unix_ms: None,
-            committed_at: None,
-            is_date_weak: None,
-            date_before_tags: None,
-            is_date_shared: None,
-        }
-    }
+    pub lock: Option<VersionLock>,
 }
 
 /// An accepted write or deletion of one key.
 pub(super) struct KeyChange<'a> {
-    bucket: BucketRecord,
-    key: &'a str,
-    order: WriteOrder,
-    current: Option<ObjectRecord>,
+    pub bucket: BucketRecord,
+    pub key: &'a str,
+    pub order: WriteOrder,
+    /// The current object, or a delete marker.
+    pub latest: Option<ObjectRecord>,
+    /// Whether `latest` is removed even if the bucket keeps versions.
+    pub discards_latest: bool,
     /// Whether it has no effect, because it precedes the key's last change. Never with a ticket.
     is_overtaken: bool,
     /// The times of the key's last version, which may have been deleted. `None` below feature level 4.
-    last_times: Option<VersionTimes>,
+    pub last_times: Option<VersionTimes>,
     /// The stamp of the tags that a replacement under `Unmodified` carries over.
     kept_tags_start: Option<CommitIndex>,
     dates: KeyDates,
@@ -81,24 +59,66 @@ impl KeyChange<'_> {
 }
 
 impl Batch<'_> {
-    /// Returns the date of the new version.
     pub(super) fn put_object(
         &mut self,
         request: &Request,
         write: &ObjectWrite,
-    ) -> RequestResult<u64> {
+    ) -> RequestResult<MutationRecord> {
         let name = write.name;
         let bucket = self.require_bucket(request, &name.bucket)?;
-        let change = self.check_key_change(request, bucket, &name.key, *write.precondition)?;
+        let change = self.check_object_write(request, bucket, write)?;
         let new_segments = self.check_segments(request, write.object, 0)?;
         change.check_modified_time(request, write.object)?;
         let named_at = self.get_index();
         self.add_name(request, bucket.number, &name.key)?;
         let segments = self.add_segments(new_segments, named_at)?;
-        let record = write.build_record(request, &change, named_at, segments);
-        let date_unix_ms = record.summary.get_date_unix_ms();
+        let record = self.build_record(request, write, &change, named_at, segments);
+        let outcome = record.build_outcome();
         self.set_current_version(request, change, Some(record))?;
-        Ok(date_unix_ms)
+        Ok(outcome)
+    }
+
+    pub(super) fn check_object_write<'w>(
+        &mut self,
+        request: &Request,
+        bucket: BucketRecord,
+        write: &ObjectWrite<'w>,
+    ) -> RequestResult<KeyChange<'w>> {
+        let key = &write.name.key;
+        if write.lock.is_some() {
+            bucket.require_object_lock()?;
+        }
+        // A write that requires absence discards no data, not even a null version behind a marker.
+        if *write.precondition == Precondition::Absent
+            && bucket.versioning.is_some_and(|state| !state.is_enabled)
+            && let Some(null) =
+                self.tables
+                    .find_version_row(bucket.number, key, VersionName::Null)?
+            && !null.is_delete_marker()
+        {
+            return Err(Refusal::PreconditionFailed.into());
+        }
+        self.check_key_change(request, bucket, key, *write.precondition)
+    }
+
+    pub(super) fn build_record(
+        &self,
+        request: &Request,
+        write: &ObjectWrite,
+        change: &KeyChange,
+        named_at: CommitIndex,
+        segments: Vec<SegmentKey>,
+    ) -> ObjectRecord {
+        let summary = request.date_summary(&write.object.manifest.summary, change.last_times);
+        let mut record = ObjectRecord {
+            sealed_tags: write.sealed_tags.clone(),
+            tags_start: change.kept_tags_start.unwrap_or_default(),
+            fields: change.build_version_fields(request, &summary),
+            ..ObjectRecord::new(summary, change.order, named_at, segments)
+        };
+        let lock = write.lock.unwrap_or_default();
+        self.add_initial_lock(request, &change.bucket, lock, &mut record);
+        record
     }
 
     /// Deletes every key or, after a refusal, none.
@@ -108,7 +128,7 @@ impl Batch<'_> {
         bucket: &str,
         keys: &[String],
         precondition: Precondition,
-    ) -> RequestResult<()> {
+    ) -> RequestResult<MutationRecord> {
         let bucket = self.require_bucket(request, bucket)?;
         let mut changes = std::collections::BTreeMap::new();
         for key in keys {
@@ -118,9 +138,17 @@ impl Batch<'_> {
             );
         }
         for change in changes.into_values() {
-            self.set_current_version(request, change, None)?;
+            self.delete_key(request, change)?;
         }
-        Ok(())
+        let name = bucket
+            .versioning
+            .and_then(|_| request.build_version_name(&bucket, request.derive_marker_version()));
+        Ok(MutationRecord::new(request.proposed_unix_ms, name))
+    }
+
+    pub(super) fn delete_key(&mut self, request: &Request, change: KeyChange) -> StateResult<()> {
+        let marker = change.build_delete_marker(request);
+        self.set_current_version(request, change, marker)
     }
 
     pub(super) fn set_tags(
@@ -138,6 +166,10 @@ impl Batch<'_> {
         }
         // The gateway may have looked up `version` long after the request arrived.
         request.check_late_request(record.order.start)?;
+        if record.get_fields().changed_at.is_some() {
+            // Its tags may have been changed while it was noncurrent.
+            self.check_follows_version(request, &bucket, &name.key, &record)?;
+        }
         let stored = StoredDates {
             last: record.order.signature,
             before_tags: record.date_before_tags,
@@ -209,45 +241,102 @@ impl Batch<'_> {
             (Some(stamp), None) => request.check_follows_mutation(stamp)?,
             (Some(stamp), Some(order)) => self.check_or_lock_tags(order, &object_key, stamp)?,
         }
+        let latest = match current {
+            None if bucket.versioning.is_some() => {
+                self.tables.find_newest_row(bucket.number, key, None)?
+            }
+            current => current,
+        };
         Ok(KeyChange {
             bucket,
             key,
             kept_tags_start: tags_start.filter(|_| keeps_tags),
             order,
             dates,
-            current,
+            latest,
+            discards_latest: false,
             is_overtaken,
             last_times: last_times.filter(|_| rules.compares_version_dates),
         })
     }
 
-    /// Makes `version` the current version of the key of `change`, or deletes the key for `None`.
-    /// No other function adds, replaces or removes a version.
+    /// Makes `version`, which may be a delete marker, the latest version of the key of `change`.
+    /// `None` leaves the key without a version. No other function changes which one is the latest.
     pub(super) fn set_current_version(
         &mut self,
         request: &Request,
-        change: KeyChange,
+        mut change: KeyChange,
         version: Option<ObjectRecord>,
     ) -> StateResult<()> {
         if change.is_overtaken {
             return version.map_or(Ok(()), |record| self.supersede_object(request, &record));
         }
-        let object_key = Key::for_object(change.bucket.number, change.key);
-        if let Some(current) = &change.current {
-            self.supersede_object(request, current)?;
-            self.state.header.object_count -= 1;
-        }
+        let (bucket, key) = (change.bucket, change.key);
+        let object_key = Key::for_object(bucket.number, key);
+        let had_object = change
+            .latest
+            .as_ref()
+            .is_some_and(ObjectRecord::is_current_object);
+        self.replace_latest_version(request, &mut change, version.as_ref())?;
+        self.state.header.object_count -= u64::from(had_object);
         self.save_replaced_date(&change.dates)?;
-        let Some(mut record) = version else {
-            if change.current.is_some() {
-                self.tables.remove(OBJECTS, &object_key)?;
+        match version {
+            Some(mut record) if !record.is_delete_marker() => {
+                self.flag_version_date(request, change.last_times, &mut record)?;
+                self.state.header.object_count += 1;
+                self.tables.insert(OBJECTS, &object_key, &record)
             }
+            marker => {
+                if had_object {
+                    self.tables.remove(OBJECTS, &object_key)?;
+                }
+                if let Some(marker) = marker {
+                    self.insert_version_row(&bucket, key, &marker)?;
+                }
+                self.add_object_marker(&change)
+            }
+        }
+    }
+
+    /// Discards or demotes the latest version, and discards the null version if `next` is one.
+    /// The caller replaces or removes the row in `OBJECTS`.
+    fn replace_latest_version(
+        &mut self,
+        request: &Request,
+        change: &mut KeyChange,
+        next: Option<&ObjectRecord>,
+    ) -> StateResult<()> {
+        let (bucket, key) = (change.bucket, change.key);
+        let Some(latest) = change.latest.take() else {
+            return Ok(());
+        };
+        if latest.is_delete_marker() {
+            self.remove_version_row(&bucket, key, &latest)?;
+        }
+        if bucket.versioning.is_some()
+            && next.is_some_and(|next| next.get_name() == VersionName::Null)
+            && let Some(null) =
+                self.tables
+                    .find_version_row(bucket.number, key, VersionName::Null)?
+        {
+            self.discard_version(request, &bucket, key, &null)?;
+        }
+        match next {
+            Some(next) if !change.discards_latest && next.get_name() != latest.get_name() => {
+                self.demote_version(request, change, latest, next.summary.get_date_unix_ms())
+            }
+            _ => self.supersede_object(request, &latest),
+        }
+    }
+
+    /// Orders later mutations of the key after `change`, which leaves its latest version as it is.
+    pub(super) fn advance_key_stamp(&mut self, mut change: KeyChange) -> StateResult<()> {
+        self.save_replaced_date(&change.dates)?;
+        let Some(mut record) = change.latest.take().filter(ObjectRecord::is_current_object) else {
             return self.add_object_marker(&change);
         };
-        record.tags_start = change.kept_tags_start.unwrap_or_default();
-        self.flag_version_date(request, change.last_times, &mut record)?;
-        self.state.header.object_count += 1;
-        self.tables.insert(OBJECTS, &object_key, &record)
+        record.order = change.order;
+        self.update_version_row(&change.bucket, change.key, &record)
     }
 
     fn add_object_marker(&mut self, deletion: &KeyChange) -> StateResult<()> {
@@ -264,7 +353,14 @@ impl Batch<'_> {
         self.insert_marker(&key, &marker)
     }
 
-    fn supersede_object(&mut self, request: &Request, record: &ObjectRecord) -> StateResult<()> {
+    pub(super) fn supersede_object(
+        &mut self,
+        request: &Request,
+        record: &ObjectRecord,
+    ) -> StateResult<()> {
+        if record.is_delete_marker() {
+            return Ok(());
+        }
         let name_key = Key::for_name(request.hospital, record.named_at);
         self.tables.remove(NAMES, &name_key)?;
         let unnamed = UnnamedSegments {
@@ -283,9 +379,12 @@ impl Batch<'_> {
         key: &str,
     ) -> StateResult<()> {
         let name_key = Key::for_name(request.hospital, self.get_index());
-        let key = key.to_owned();
-        self.tables
-            .insert(NAMES, &name_key, &NameRecord { bucket, key })
+        let name = NameRecord {
+            bucket,
+            key: key.to_owned(),
+            version: None,
+        };
+        self.tables.insert(NAMES, &name_key, &name)
     }
 
     /// A hashed marker is later than one from before feature level 5, and is trimmed after it.
@@ -338,7 +437,7 @@ impl Batch<'_> {
     }
 }
 
-fn check_precondition(
+pub(super) fn check_precondition(
     precondition: Precondition,
     current: Option<&ObjectRecord>,
 ) -> Result<(), Refusal> {

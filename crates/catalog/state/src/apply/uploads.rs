@@ -5,7 +5,9 @@ use super::signed_dates::{KeyDates, StoredDates};
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
-use crate::records::{ObjectRecord, PartRecord, SegmentKey, UnnamedSegments, UploadRecord};
+use crate::records::{
+    MutationRecord, ObjectRecord, PartRecord, SegmentKey, UnnamedSegments, UploadRecord,
+};
 use crate::tables::{NAMES, OBJECTS, PARTS, UPLOAD_QUEUE, UPLOADS};
 use crate::validation::check_range;
 use bytes::Bytes;
@@ -102,14 +104,13 @@ impl Batch<'_> {
     }
 
     /// As in S3, repeating a completion succeeds without effect while its object is current.
-    /// Returns the date of the object.
     pub(super) fn complete_upload(
         &mut self,
         request: &Request,
         write: &ObjectWrite,
         id: UploadId,
         parts: &[(u16, VersionId)],
-    ) -> RequestResult<u64> {
+    ) -> RequestResult<MutationRecord> {
         let name = write.name;
         let bucket = self.require_bucket(request, &name.bucket)?;
         let object_key = Key::for_object(bucket.number, &name.key);
@@ -117,14 +118,12 @@ impl Batch<'_> {
         let completion = Some(hash_completion(id, parts));
         let Some(upload) = self.tables.get(UPLOADS, &upload_key)? else {
             return match self.tables.get(OBJECTS, &object_key)? {
-                Some(current) if current.completion == completion => {
-                    Ok(current.summary.get_date_unix_ms())
-                }
+                Some(current) if current.completion == completion => Ok(current.build_outcome()),
                 _ => Err(Refusal::NoSuchUpload.into()),
             };
         };
         let mut segments = self.check_parts(&upload, parts, write.object)?;
-        let change = self.check_key_change(request, bucket, &name.key, *write.precondition)?;
+        let change = self.check_object_write(request, bucket, write)?;
         let new_segments = self.check_segments(request, write.object, segments.len())?;
         self.check_discarded_parts(request, &upload, parts)?;
         change.check_modified_time(request, write.object)?;
@@ -143,11 +142,11 @@ impl Batch<'_> {
         segments.extend(self.add_segments(new_segments, upload.created_at)?);
         let record = ObjectRecord {
             completion,
-            ..write.build_record(request, &change, upload.created_at, segments)
+            ..self.build_record(request, write, &change, upload.created_at, segments)
         };
-        let date_unix_ms = record.summary.get_date_unix_ms();
+        let outcome = record.build_outcome();
         self.set_current_version(request, change, Some(record))?;
-        Ok(date_unix_ms)
+        Ok(outcome)
     }
 
     /// Returns the segments of `parts`, with which the manifest of `object` must begin.

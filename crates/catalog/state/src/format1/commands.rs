@@ -69,7 +69,7 @@ define_frozen! {
             object: StoredManifest,
             sealed_tags: Option<Bytes>,
             precondition: Precondition,
-        },
+        } with { lock: None },
         DeleteObjects { bucket: String, keys: Vec<String>, precondition: Precondition },
         SetTags { name: ObjectName, version: VersionId, sealed_tags: Option<Bytes> },
         CreateUpload {
@@ -86,7 +86,7 @@ define_frozen! {
             object: StoredManifest,
             sealed_tags: Option<Bytes>,
             precondition: Precondition,
-        },
+        } with { lock: None },
         AbortUpload { name: ObjectName, upload: UploadId },
         SetSetting {
             name: SettingName,

@@ -121,7 +121,7 @@ define_frozen! {
         segment_count: u64,
         allow_shared_hosts: bool,
         rebuilding_operators: [Option<OperatorId>; 6],
-    } with { limits: crate::Limits::INITIAL, restored_unix_ms: None, wall_clock_offset_ms: None, first_ticket: None, last_date_unix_ms: None }
+    } with { limits: crate::Limits::INITIAL, restored_unix_ms: None, wall_clock_offset_ms: None, first_ticket: None, last_date_unix_ms: None, noncurrent_version_count: None }
 
     struct GroupSummary => crate::group_summary::GroupSummary {
         live_count: u64,
@@ -143,7 +143,7 @@ define_frozen! {
     struct BucketRecord => live::BucketRecord {
         number: BucketNumber,
         created_unix_ms: u64,
-    } with { inherited_marker_number: None, ticket: None }
+    } with { inherited_marker_number: None, ticket: None, versioning: None, versioning_ticket: None }
 
     struct Setting => coravel_protocol::query::Setting {
         revision: CommitIndex,
@@ -165,7 +165,7 @@ define_frozen! {
         summary: ManifestSummary,
         order: WriteOrder,
         named_at: CommitIndex,
-        noncurrent_version_count: u32,
+        reserved: u32,
         completion: Option<[u8; 16]>,
         sealed_tags: Option<Bytes>,
         tags_start: CommitIndex,
@@ -176,7 +176,8 @@ define_frozen! {
         committed_at: None,
         is_date_weak: None,
         date_before_tags: None,
-        is_date_shared: None
+        is_date_shared: None,
+        fields: None
     }
 
     struct UploadRecord => live::UploadRecord {
@@ -196,7 +197,7 @@ define_frozen! {
     struct NameRecord => live::NameRecord {
         bucket: BucketNumber,
         key: String,
-    }
+    } with { version: None }
 
     enum SegmentRecord => live::SegmentRecord { Live(record: LiveRecord), Retained, Dead }
 

@@ -13,7 +13,7 @@ use coravel_types::{HospitalId, ManifestSegment, ManifestSummary, UploadId};
 const MAX_PAGE_SIZE: usize = 8 << 20;
 
 /// A row of a table that is ordered by bucket and key.
-trait ListedRecord: Row {
+pub(super) trait ListedRecord: Row {
     type Entry;
 
     fn get_sealed_size(&self) -> usize;
@@ -61,7 +61,8 @@ impl View {
     ) -> RequestResult<ListPage<ObjectEntry>> {
         let bucket = self.tables.require_bucket(hospital, &query.bucket)?.number;
         let table = OBJECTS.with_value_type::<FirstField<ManifestSummary>>();
-        Ok(self.list_keys(table, bucket, &query.range, None)?)
+        let scan_rows = |start: &Key, end: &Key| self.tables.scan_range(table, start, end);
+        Ok(self.list_keys(table, scan_rows, bucket, &query.range, None)?)
     }
 
     pub(super) fn list_uploads(
@@ -70,26 +71,29 @@ impl View {
         query: &ListUploads,
     ) -> RequestResult<ListPage<UploadEntry>> {
         let bucket = self.tables.require_bucket(hospital, &query.bucket)?.number;
-        Ok(self.list_keys(UPLOADS, bucket, &query.range, query.after_upload)?)
+        let start = query.range.start_after.as_ref().zip(query.after_upload);
+        let start = start.map(|(key, upload)| Key::for_upload(bucket, key, upload).add_bytes(&[0]));
+        let scan_rows = |start: &Key, end: &Key| self.tables.scan_range(UPLOADS, start, end);
+        Ok(self.list_keys(UPLOADS, scan_rows, bucket, &query.range, start)?)
     }
 
-    /// Costs one seek per common prefix, however many keys the prefix covers.
-    fn list_keys<V: ListedRecord>(
+    /// Costs one seek per common prefix, however many keys the prefix covers. `start` is a bound
+    /// among the rows of the key `range.start_after`, which are otherwise all skipped.
+    pub(super) fn list_keys<V: ListedRecord, I: Iterator<Item = StateResult<(Key, V)>>>(
         &self,
         table: Table<V>,
+        scan_rows: impl Fn(&Key, &Key) -> StateResult<I>,
         bucket: BucketNumber,
         range: &ListRange,
-        after_upload: Option<UploadId>,
+        start: Option<Key>,
     ) -> StateResult<ListPage<V::Entry>> {
         let encode_prefix = |prefix: &str| Key::from_integer(bucket.0).add_text_prefix(prefix);
         let prefix = encode_prefix(&range.prefix);
         let end = prefix.to_prefix_end();
-        let start = match (&range.start_after, after_upload) {
-            (None, _) => Key::default(),
-            (Some(key), None) => encode_prefix(key).add_bytes(&[1]),
-            (Some(key), Some(upload)) => Key::for_upload(bucket, key, upload).add_bytes(&[0]),
-        };
-        let mut rows = self.tables.scan_range(table, &start.max(prefix), &end)?;
+        let start = start
+            .or_else(|| Some(encode_prefix(range.start_after.as_ref()?).add_bytes(&[1])))
+            .unwrap_or_default();
+        let mut rows = scan_rows(&start.max(prefix), &end)?;
         let mut page = ListPage {
             entries: Vec::new(),
             common_prefixes: Vec::new(),
@@ -102,7 +106,7 @@ impl View {
             let common_prefix = find_common_prefix(&key, range);
             if let Some(common_prefix) = &common_prefix {
                 let next_start = encode_prefix(common_prefix).to_prefix_end();
-                rows = self.tables.scan_range(table, &next_start, &end)?;
+                rows = scan_rows(&next_start, &end)?;
                 if Some(common_prefix) <= range.start_after.as_ref() {
                     continue;
                 }

@@ -5,7 +5,7 @@ use crate::error::{StateResult, extract_outcome};
 use crate::keys::Key;
 use crate::machine::View;
 use crate::records::ObjectRecord;
-use crate::tables::{OBJECTS, PARTS, SUPERSEDE_QUEUE};
+use crate::tables::{PARTS, SUPERSEDE_QUEUE};
 use coravel_protocol::query::{IndexCursor, IndexEntry, LiveSegment};
 use coravel_types::{CommitIndex, GroupId, SegmentId};
 
@@ -83,7 +83,7 @@ impl View {
         let Some(name) = self.find_name(id.hospital, named_at)? else {
             return Ok(None);
         };
-        let object = (self.tables).get(OBJECTS, &Key::for_object(name.bucket, &name.key))?;
+        let object = self.tables.find_named_version(&name)?;
         let object = object.filter(|object| object.named_at == named_at);
         // The queued segment of a part that the completion omitted has the object's name.
         if let Some(object) = &object

@@ -3,7 +3,7 @@
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{
-    BucketRecord, LeaseNumber, LeaseRecord, LiveRecord, SegmentKey, SegmentRecord,
+    BucketRecord, LeaseNumber, LeaseRecord, LiveRecord, MutationRecord, SegmentKey, SegmentRecord,
 };
 use crate::tables::{BUCKETS, LEASE_NUMBERS, LEASES, OUTCOMES, RawTable, SEGMENTS, Tables};
 use coravel_protocol::command::{Refusal, RequestId};
@@ -44,12 +44,12 @@ impl<T: RawTable> Tables<T> {
         self.get(LEASE_NUMBERS, &Key::from_bytes(&id.0))
     }
 
-    pub fn find_mutation_date(&self, id: RequestId) -> StateResult<Option<u64>> {
+    pub fn find_mutation_record(&self, id: RequestId) -> StateResult<Option<MutationRecord>> {
         let Some(lease) = self.find_lease_number(id.lease)? else {
             return Ok(None);
         };
         let outcome = self.get(OUTCOMES, &Key::for_outcome(lease, id.sequence))?;
-        Ok(outcome.and_then(|outcome| outcome.ok()?.date_unix_ms))
+        Ok(outcome.and_then(Result::ok))
     }
 
     /// Returns `None` if no lease of this catalog can have written the segment.

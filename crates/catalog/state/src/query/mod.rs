@@ -6,14 +6,15 @@ mod live_segments;
 mod lookup;
 pub(crate) mod processes;
 mod segments;
+mod versions;
 
 use crate::error::RequestResult;
 use crate::keys::Key;
 use crate::machine::View;
 use crate::records::{BucketRecord, ObjectRecord};
-use crate::tables::{BUCKETS, OBJECTS, SETTINGS};
+use crate::tables::{BUCKETS, SETTINGS};
 use crate::validation::{check_not_revoked, require_gateway, require_node, validate_setting_name};
-use coravel_protocol::command::{Refusal, SettingName};
+use coravel_protocol::command::SettingName;
 use coravel_protocol::query::*;
 use coravel_types::{HospitalId, Identity};
 use minicbor::bytes::ByteVec;
@@ -49,11 +50,14 @@ impl View {
                 encode_response(query, build_bucket_entry(query.bucket.clone(), record))
             }
             Query::LookupObject(query) => {
-                let record = self.require_object(get_hospital()?, query)?;
-                encode_response(query, self.lookup_object(record, query)?)
+                let (bucket, record) = self.require_object(get_hospital()?, query)?;
+                encode_response(query, self.lookup_object(&bucket, record, query)?)
             }
             Query::ListObjects(query) => {
                 encode_response(query, self.list_objects(get_hospital()?, query)?)
+            }
+            Query::ListVersions(query) => {
+                encode_response(query, self.list_versions(get_hospital()?, query)?)
             }
             Query::ListUploads(query) => {
                 encode_response(query, self.list_uploads(get_hospital()?, query)?)
@@ -97,7 +101,7 @@ impl View {
             return self.run_query(caller, query).map(Some);
         };
         check_not_revoked(&self.state.map, caller)?;
-        let record = self.require_object(require_gateway(caller)?.hospital, query)?;
+        let (bucket, record) = self.require_object(require_gateway(caller)?.hospital, query)?;
         if record.segments.len() > max_segment_count
             && query.cached_version != Some(record.summary.version)
         {
@@ -105,7 +109,7 @@ impl View {
         }
         Ok(Some(encode_response(
             query,
-            self.lookup_object(record, query)?,
+            self.lookup_object(&bucket, record, query)?,
         )))
     }
 
@@ -113,17 +117,20 @@ impl View {
         &self,
         hospital: HospitalId,
         query: &LookupObject,
-    ) -> RequestResult<ObjectRecord> {
+    ) -> RequestResult<(BucketRecord, ObjectRecord)> {
         let bucket = self.tables.require_bucket(hospital, &query.name.bucket)?;
-        let key = Key::for_object(bucket.number, &query.name.key);
-        Ok(self.tables.get(OBJECTS, &key)?.ok_or(Refusal::NoSuchKey)?)
+        let (key, selector) = (&query.name.key, query.version);
+        let record = self.tables.require_object_version(&bucket, key, selector)?;
+        Ok((bucket, record))
     }
 
     fn lookup_object(
         &self,
+        bucket: &BucketRecord,
         record: ObjectRecord,
         query: &LookupObject,
     ) -> RequestResult<LookupResponse> {
+        let state = bucket.versioning.map(|_| record.build_state());
         let is_cached = query.cached_version == Some(record.summary.version);
         let max_count = query.max_segment_count;
         let is_too_large =
@@ -133,6 +140,7 @@ impl View {
             .transpose()?;
         Ok(LookupResponse {
             manifest,
+            state,
             is_manifest_too_large: is_too_large.then_some(true),
             sealed_tags: record.sealed_tags,
             tags_revision: record.tags_start,
@@ -161,5 +169,6 @@ fn build_bucket_entry(bucket: String, record: BucketRecord) -> BucketEntry {
     BucketEntry {
         bucket,
         created_unix_ms: record.created_unix_ms,
+        versioning: record.versioning,
     }
 }

@@ -5,7 +5,7 @@ use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::machine::View;
 use crate::records::{LiveRecord, NameRecord, SegmentKey, SegmentRecord};
-use crate::tables::{BUCKETS, MARKERS, NAMES, OBJECTS, OPEN_LEASES, SEGMENTS, SUPERSEDE_QUEUE};
+use crate::tables::{BUCKETS, MARKERS, NAMES, OPEN_LEASES, SEGMENTS, SUPERSEDE_QUEUE};
 use crate::validation::{build_denial, check_range, require_gateway};
 use coravel_protocol::query::{LiveSegment, SampleSegments, Verdict};
 use coravel_protocol::status::AffectedObject;
@@ -149,9 +149,7 @@ impl View {
         let Some((_, name)) = window.get(draw_below(window.len() as u64) as usize) else {
             return Ok(None);
         };
-        let object = self
-            .tables
-            .get(OBJECTS, &Key::for_object(name.bucket, &name.key))?;
+        let object = self.tables.find_named_version(name)?;
         let segments = object.map_or(Vec::new(), |object| object.segments);
         Ok(segments
             .get(draw_below(segments.len() as u64) as usize)

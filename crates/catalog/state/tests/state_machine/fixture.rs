@@ -58,6 +58,7 @@ pub fn build_put(key: &str, object: &StoredManifest, precondition: Precondition)
         object: object.clone(),
         sealed_tags: None,
         precondition,
+        lock: None,
     }
 }
 
@@ -101,6 +102,7 @@ pub fn build_complete(
         object,
         sealed_tags: None,
         precondition: Precondition::None,
+        lock: None,
     }
 }
 

@@ -173,6 +173,7 @@ pub fn build_lookup(key: &str) -> LookupObject {
         name: build_name(key),
         cached_version: None,
         max_segment_count: None,
+        version: None,
     }
 }
 

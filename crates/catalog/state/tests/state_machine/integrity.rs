@@ -57,6 +57,7 @@ fn flipped_key_in_an_open_file_fails_the_lookup_and_every_later_request() {
         name: build_name(key),
         cached_version: None,
         max_segment_count: None,
+        version: None,
     });
     machine.run_query(CALLER, &query).unwrap().unwrap();
 
@@ -210,6 +211,7 @@ fn record_lookup(machine: &StateMachine, key: &str) -> RowRanges {
         name: build_name(key),
         cached_version: None,
         max_segment_count: None,
+        version: None,
     });
     RowRanges::record_reads(|| machine.run_query(CALLER, &query)).1
 }

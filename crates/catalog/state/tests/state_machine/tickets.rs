@@ -131,8 +131,11 @@ impl Leader {
         let mutation = self.build_mutation(ticket, ticket, operation);
         self.apply_mutation(&mutation).unwrap();
         let response = self.harness.run_query(CALLER, build_lookup("a")).unwrap();
-        let recorded = self.harness.machine.find_mutation_date(mutation.request_id);
-        assert_eq!(recorded.unwrap(), Some(get_date(&response)));
+        let recorded = self
+            .harness
+            .machine
+            .build_acknowledgement(mutation.request_id);
+        assert_eq!(recorded.unwrap().date_unix_ms, Some(get_date(&response)));
         response
     }
 }

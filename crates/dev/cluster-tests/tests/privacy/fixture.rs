@@ -286,6 +286,7 @@ pub fn build_lookup() -> LookupObject {
         },
         cached_version: None,
         max_segment_count: None,
+        version: None,
     }
 }
 

@@ -243,6 +243,7 @@ async fn check_other_hospital(fixture: &RelayedCluster, manifest: Manifest) -> R
         },
         sealed_tags: None,
         precondition: Precondition::None,
+        lock: None,
     };
     for command in [
         build_mutation(own_lease, 2, start, put_object.clone()),

@@ -15,12 +15,29 @@ pub(crate) use version_writer::VersionWriter;
 use crate::{Client, ClientError, ObjectInfo, Result, StoredObject, Tags};
 use bytes::Bytes;
 use coravel_protocol::command::{ObjectName, Operation, Precondition, Refusal};
+use coravel_protocol::versions::VersionLock;
 use coravel_segment::{ObjectAttributes, ObjectMetadata, SegmentRole};
 use coravel_types::UploadId;
 use uncommitted_version::UncommittedVersion;
 
 /// How often a replacement follows a change of its object's tags.
 const MAX_TAG_CHANGE_COUNT: u32 = 3;
+
+/// What the catalog checks and stores with a new object, besides its manifest and tags.
+#[derive(Clone, Copy, Debug)]
+pub struct CommitOptions {
+    pub precondition: Precondition,
+    pub lock: Option<VersionLock>,
+}
+
+impl From<Precondition> for CommitOptions {
+    fn from(precondition: Precondition) -> Self {
+        Self {
+            precondition,
+            lock: None,
+        }
+    }
+}
 
 /// Writes one object. Dropping it before `commit` commits nothing.
 pub struct ObjectWriter {
@@ -100,10 +117,11 @@ impl ObjectWriter {
         self,
         attributes: &ObjectAttributes,
         tags: &Tags,
-        precondition: Precondition,
+        options: impl Into<CommitOptions>,
     ) -> Result<ObjectInfo> {
+        let options = options.into();
         let mut version = self.writer.finish(attributes, Vec::new()).await?;
-        commit_object(&self.client, &self.name, &mut version, tags, precondition).await
+        commit_object(&self.client, &self.name, &mut version, tags, options).await
     }
 
     /// Like `commit`, for a version that is derived from `original`, a version of the same key.
@@ -114,6 +132,7 @@ impl ObjectWriter {
         attributes: &ObjectAttributes,
         original: &StoredObject,
         new_tags: Option<&Tags>,
+        lock: Option<VersionLock>,
     ) -> Result<ObjectInfo> {
         let Self {
             client,
@@ -123,13 +142,15 @@ impl ObjectWriter {
         let mut version = writer.finish(attributes, Vec::new()).await?;
         if let Some(tags) = new_tags {
             let precondition = Precondition::Version(original.get_info().version);
-            return commit_object(&client, &name, &mut version, tags, precondition).await;
+            let options = CommitOptions { precondition, lock };
+            return commit_object(&client, &name, &mut version, tags, options).await;
         }
         let mut current = original.clone();
         for _ in 0..=MAX_TAG_CHANGE_COUNT {
             let tags = current.get_tags()?;
             let precondition = current.build_precondition();
-            match commit_object(&client, &name, &mut version, tags, precondition).await {
+            let options = CommitOptions { precondition, lock };
+            match commit_object(&client, &name, &mut version, tags, options).await {
                 Err(ClientError::Refused(Refusal::PreconditionFailed)) => {}
                 result => return result,
             }
@@ -147,7 +168,7 @@ async fn commit_object(
     name: &ObjectName,
     version: &mut UncommittedVersion,
     tags: &Tags,
-    precondition: Precondition,
+    CommitOptions { precondition, lock }: CommitOptions,
 ) -> Result<ObjectInfo> {
     let sealed_tags = client.seal_tags(name, version.get_version(), tags);
     let build_operation = |object| Operation::PutObject {
@@ -155,6 +176,7 @@ async fn commit_object(
         object,
         sealed_tags: sealed_tags.clone(),
         precondition,
+        lock,
     };
     version.commit(build_operation).await
 }

@@ -49,7 +49,7 @@ impl UncommittedVersion {
         build_operation: impl Fn(StoredManifest) -> Operation,
     ) -> Result<ObjectInfo> {
         let mut refusal_count = 0;
-        let modified_unix_ms = loop {
+        let commit = loop {
             let VersionSegments { client, stored, .. } = &mut self.segments;
             let new_confirmation = client.confirm_old_acknowledgements(stored);
             if self.part_segments.is_empty() {
@@ -66,7 +66,7 @@ impl UncommittedVersion {
                 .commit_version(&self.segments.lease, seal_operation)
                 .await?
             {
-                Ok(date_unix_ms) => break date_unix_ms,
+                Ok(commit) => break commit,
                 Err(CatalogError::Refused(refusal)) if refusal_count < MAX_REFUSAL_COUNT => {
                     refusal_count +=
                         u32::from(!matches!(refusal, Refusal::Conflict | Refusal::StaleTicket));
@@ -81,7 +81,8 @@ impl UncommittedVersion {
         Ok(ObjectInfo {
             version: template.version,
             size: template.size,
-            modified_unix_ms,
+            modified_unix_ms: commit.date_unix_ms,
+            name: commit.versions.name,
             attributes: self.attributes.clone(),
         })
     }

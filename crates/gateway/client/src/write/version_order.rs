@@ -7,7 +7,7 @@ use crate::tickets::{TicketRequest, convert_commit_error};
 use crate::{Client, Result};
 use coravel_protocol::command::{ObjectName, Operation, Refusal};
 use coravel_protocol::ticket::TicketScope;
-use coravel_rpc::CatalogError;
+use coravel_rpc::{CatalogError, Commit};
 use coravel_segment::{RecoveryRecord, SegmentRole};
 use coravel_types::{CommitIndex, MapVersion};
 use std::sync::Arc;
@@ -95,17 +95,21 @@ impl VersionOrder {
         Ok(())
     }
 
-    /// Returns the date of the committed version. `build_operation` gets the date to seal.
+    /// `build_operation` gets the date to seal.
     pub async fn commit_version(
         &self,
         lease: &Lease,
         build_operation: impl Fn(u64) -> Operation,
-    ) -> Result<Result<u64, CatalogError>> {
+    ) -> Result<Result<Commit, CatalogError>> {
         let mut ticket = match &self.stage {
             Stage::Transfer(_) => unreachable!("complete_record precedes the commit"),
             Stage::Ticket(request) => request.wait_for_ticket().await?,
             Stage::Estimated(ordering) => {
-                return Box::pin(ordering.commit_version(lease, build_operation)).await;
+                let result = Box::pin(ordering.commit_version(lease, build_operation)).await?;
+                return Ok(result.map(|date_unix_ms| Commit {
+                    date_unix_ms,
+                    ..Commit::default()
+                }));
             }
         };
         // In these cases the catalog may ask for the segments to be stored again.

@@ -153,7 +153,7 @@ async fn store_object_copy(
     let result = if name == source_name {
         // An update of the metadata must not undo a change that was acknowledged during the copy.
         writer
-            .commit_replacement(&attributes, &source, new_tags.as_ref())
+            .commit_replacement(&attributes, &source, new_tags.as_ref(), None)
             .await
     } else {
         writer.commit(&attributes, tags, precondition).await

@@ -1,0 +1,190 @@
+//! Finds and lists the versions of a key.
+
+use super::listing::ListedRecord;
+use crate::error::{RequestResult, StateResult};
+use crate::keys::Key;
+use crate::machine::View;
+use crate::records::{BucketNumber, BucketRecord, NameRecord, ObjectRecord};
+use crate::tables::{OBJECTS, RawTable, Tables, VERSION_POSITIONS, VERSIONS};
+use coravel_protocol::command::Refusal;
+use coravel_protocol::query::{ListPage, ListVersions};
+use coravel_protocol::ticket::TicketTime;
+use coravel_protocol::versions::{VersionEntry, VersionLock, VersionName, VersionState};
+use coravel_types::HospitalId;
+use itertools::Itertools;
+
+impl<T: RawTable> Tables<T> {
+    /// Returns the version or delete marker `selector`, or the latest one for `None`.
+    pub fn find_version(
+        &self,
+        bucket: &BucketRecord,
+        key: &str,
+        selector: Option<VersionName>,
+    ) -> StateResult<Option<ObjectRecord>> {
+        let Some(name) = selector else {
+            return match self.get(OBJECTS, &Key::for_object(bucket.number, key))? {
+                None if bucket.versioning.is_some() => {
+                    self.find_newest_row(bucket.number, key, None)
+                }
+                current => Ok(current),
+            };
+        };
+        self.find_version_by_name(bucket.number, key, name)
+    }
+
+    fn find_version_by_name(
+        &self,
+        bucket: BucketNumber,
+        key: &str,
+        name: VersionName,
+    ) -> StateResult<Option<ObjectRecord>> {
+        match self.get(OBJECTS, &Key::for_object(bucket, key))? {
+            Some(current) if current.get_name() == name => Ok(Some(current)),
+            _ => self.find_version_row(bucket, key, name),
+        }
+    }
+
+    /// Returns the row of `VERSIONS` that has `name`.
+    pub fn find_version_row(
+        &self,
+        bucket: BucketNumber,
+        key: &str,
+        name: VersionName,
+    ) -> StateResult<Option<ObjectRecord>> {
+        let position_key = Key::for_version_position(bucket, key, name);
+        let position = match (self.get(VERSION_POSITIONS, &position_key)?, name) {
+            (Some(position), _) => position,
+            (None, VersionName::Unique { ticket, .. }) => ticket,
+            (None, VersionName::Null) => return Ok(None),
+        };
+        let record = self.get(VERSIONS, &Key::for_version(bucket, key, position))?;
+        Ok(record.filter(|record| record.get_name() == name))
+    }
+
+    /// Returns the key's newest row of `VERSIONS` whose position is below `end`.
+    pub fn find_newest_row(
+        &self,
+        bucket: BucketNumber,
+        key: &str,
+        end: Option<TicketTime>,
+    ) -> StateResult<Option<ObjectRecord>> {
+        let prefix = Key::for_object(bucket, key);
+        let prefix_end = prefix.to_prefix_end();
+        let start = end.map_or(prefix, |end| {
+            Key::for_version(bucket, key, end).to_prefix_end()
+        });
+        let row = self.scan_range(VERSIONS, &start, &prefix_end)?.next();
+        Ok(row.transpose()?.map(|(_, record)| record))
+    }
+
+    /// Like `find_version`, and refuses an absent version and a delete marker.
+    pub fn require_object_version(
+        &self,
+        bucket: &BucketRecord,
+        key: &str,
+        selector: Option<VersionName>,
+    ) -> RequestResult<ObjectRecord> {
+        let refusal = match self.find_version(bucket, key, selector)? {
+            Some(record) if !record.is_delete_marker() => return Ok(record),
+            Some(marker) => Refusal::DeleteMarker {
+                version_id: marker.get_name().to_string(),
+                date_unix_ms: marker.summary.get_date_unix_ms(),
+            },
+            None if selector.is_none() => Refusal::NoSuchKey,
+            None => Refusal::NoSuchVersion,
+        };
+        Err(refusal.into())
+    }
+
+    /// Returns the version that `name` refers to. For the name of an upload it is the key's current
+    /// object, which has another `named_at`.
+    pub fn find_named_version(&self, name: &NameRecord) -> StateResult<Option<ObjectRecord>> {
+        match name.version {
+            None => self.get(OBJECTS, &Key::for_object(name.bucket, &name.key)),
+            Some(version) => self.find_version_by_name(name.bucket, &name.key, version),
+        }
+    }
+}
+
+impl ObjectRecord {
+    pub(super) fn build_state(&self) -> VersionState {
+        let fields = self.get_fields();
+        VersionState {
+            name: fields.name,
+            lock: VersionLock {
+                retention: fields.retention.map(|record| record.retention),
+                legal_hold: fields.legal_hold,
+            },
+            date_unix_ms: self.summary.get_date_unix_ms(),
+        }
+    }
+}
+
+impl ListedRecord for ObjectRecord {
+    type Entry = VersionEntry;
+
+    fn get_sealed_size(&self) -> usize {
+        self.summary.sealed_attributes.len()
+    }
+
+    fn into_entry(self, key: String, _suffix: &[u8]) -> Option<VersionEntry> {
+        let fields = self.get_fields().into_owned();
+        Some(VersionEntry {
+            key,
+            name: fields.name,
+            is_delete_marker: self.is_delete_marker(),
+            is_latest: fields.is_latest,
+            position: fields.position,
+            history: fields.history,
+            summary: self.summary,
+        })
+    }
+}
+
+impl View {
+    pub(super) fn list_versions(
+        &self,
+        hospital: HospitalId,
+        query: &ListVersions,
+    ) -> RequestResult<ListPage<VersionEntry>> {
+        let bucket = self.tables.require_bucket(hospital, &query.bucket)?.number;
+        let start = match (&query.range.start_after, query.after_version) {
+            (Some(key), Some(name)) => Some(self.find_listing_start(bucket, key, name)?),
+            _ => None,
+        };
+        // The key of a current object is a prefix of those of its other versions.
+        let scan_rows = |start: &Key, end: &Key| {
+            let current_rows = self.tables.scan_range(OBJECTS, start, end)?;
+            let other_rows = self.tables.scan_range(VERSIONS, start, end)?;
+            Ok(
+                current_rows.merge_by(other_rows, |left, right| match (left, right) {
+                    (Ok(left), Ok(right)) => left.0 < right.0,
+                    _ => left.is_err(),
+                }),
+            )
+        };
+        Ok(self.list_keys(VERSIONS, scan_rows, bucket, &query.range, start)?)
+    }
+
+    /// Returns a bound behind the version `name`. The position of a removed null version is
+    /// unknown, so the key's versions are then listed again.
+    fn find_listing_start(
+        &self,
+        bucket: BucketNumber,
+        key: &str,
+        name: VersionName,
+    ) -> StateResult<Key> {
+        let record = self.tables.find_version_by_name(bucket, key, name)?;
+        let position = match (record, name) {
+            (Some(record), _) => record.get_position(),
+            (None, VersionName::Unique { ticket, .. }) => ticket,
+            (None, VersionName::Null) => return Ok(Key::for_object(bucket, key)),
+        };
+        // An older version becomes current, and so moves to `OBJECTS`, when the newer ones are removed.
+        let object_key = Key::for_object(bucket, key);
+        Ok(match self.tables.get(OBJECTS, &object_key)? {
+            Some(current) if current.get_position() < position => object_key,
+            _ => Key::for_version(bucket, key, position).to_prefix_end(),
+        })
+    }
+}

@@ -1,0 +1,223 @@
+//! The order, dates and listing of versions.
+
+use crate::fixture::*;
+use crate::harness::*;
+use crate::version_harness::*;
+use bytes::Bytes;
+use coravel_protocol::command::{Operation, Precondition, Refusal};
+use coravel_protocol::query::{ListRange, ListVersions, SampleSegments};
+use coravel_protocol::versions::*;
+use coravel_types::{FeatureLevel, UploadId};
+
+#[test]
+fn versions_are_refused_below_their_feature_level() {
+    let mut catalog = VersionHarness::with_level(FeatureLevel::TICKETS_AND_LEASES);
+    assert_invalid(catalog.set_versioning(true), "upgrade finalize");
+    let result = catalog.put_locked("a", Some(VersionLock::default()));
+    assert_invalid(result.map(drop), "upgrade finalize");
+}
+
+#[test]
+fn version_that_becomes_current_again_gets_a_later_or_weak_date() {
+    type Revival = fn(&mut VersionHarness, [VersionName; 2]);
+    let revivals: [Revival; 3] = [
+        |catalog, [old, _]| catalog.promote_version("a", old).unwrap(),
+        |catalog, [_, new]| _ = catalog.remove_version(new, false).unwrap(),
+        |catalog, [_, new]| {
+            let marker = catalog.apply_operation(build_delete("a", Precondition::None));
+            catalog.remove_version(new, false).unwrap();
+            catalog
+                .remove_version(marker.unwrap().name.unwrap(), false)
+                .unwrap();
+        },
+    ];
+    for (revive_version, delay_ms) in revivals
+        .into_iter()
+        .flat_map(|revival| [(revival, 0), (revival, 5000)])
+    {
+        let mut catalog = VersionHarness::with_versioning();
+        let old = catalog.put_version("a");
+        catalog.advance_clocks(10_000);
+        let new = catalog.put_version("a");
+        catalog.advance_clocks(delay_ms);
+        revive_version(&mut catalog, [old, new]);
+        let response = catalog.lookup_version("a", None).unwrap();
+        let state = response.state.unwrap();
+        assert_eq!(
+            (state.name, state.date_unix_ms),
+            (old, catalog.date_unix_ms)
+        );
+        assert_eq!(response.is_date_weak, (delay_ms == 0).then_some(true));
+    }
+}
+
+#[test]
+fn history_records_the_periods_of_a_version_and_outlasts_older_ones() {
+    let mut catalog = VersionHarness::with_versioning();
+    let first = catalog.put_version("a");
+    let created_unix_ms = catalog.date_unix_ms;
+    let second = catalog.put_version("a");
+    for name in [first, second].repeat(20) {
+        catalog.promote_version("a", name).unwrap();
+    }
+    let periods = catalog
+        .list_all_versions(10)
+        .remove(1)
+        .history
+        .ended_periods;
+    assert_eq!(periods.len(), 16);
+    assert_eq!(periods[0], (created_unix_ms, created_unix_ms + 1));
+    assert_eq!(
+        periods[15],
+        (catalog.date_unix_ms - 1, catalog.date_unix_ms)
+    );
+    catalog.remove_version(first, false).unwrap();
+    let history = catalog.list_all_versions(10).remove(0).history;
+    assert_eq!(history.key_created_unix_ms, created_unix_ms);
+}
+
+#[test]
+fn listing_continues_behind_removed_versions() {
+    let mut catalog = VersionHarness::new();
+    let mut names = vec![catalog.put_version("a")];
+    catalog.set_versioning(true).unwrap();
+    names.extend([(); 3].map(|()| catalog.put_version("a")));
+    names.reverse();
+    let list_names = |catalog: &VersionHarness, after| {
+        let entries = catalog.list_page(Some(("a", after)), 10).entries;
+        Vec::from_iter(entries.iter().map(|entry| entry.name))
+    };
+    catalog.remove_version(names[1], false).unwrap();
+    assert_eq!(list_names(&catalog, names[1]), names[2..]);
+    catalog.remove_version(names[0], false).unwrap();
+    assert_eq!(list_names(&catalog, names[1]), names[2..]);
+}
+
+#[test]
+fn common_prefix_covers_keys_that_have_only_old_versions() {
+    let mut catalog = VersionHarness::with_versioning();
+    for key in ["a/1", "a/2", "b", "c/1"] {
+        catalog.put_version(key);
+    }
+    catalog
+        .apply_operation(build_delete("c/1", Precondition::None))
+        .unwrap();
+    let query = ListVersions {
+        bucket: BUCKET.into(),
+        range: ListRange {
+            delimiter: Some("/".into()),
+            max_count: 10,
+            ..ListRange::default()
+        },
+        after_version: None,
+    };
+    let page = catalog.harness.run_query(CALLER, query).unwrap();
+    assert_eq!(page.common_prefixes, ["a/", "c/"]);
+    assert_eq!(page.entries.len(), 1);
+}
+
+#[test]
+fn old_version_is_audited_and_keeps_its_bucket() {
+    let mut catalog = VersionHarness::with_versioning();
+    let (name, object) = catalog.put_locked("a", None).unwrap();
+    let marker = catalog.apply_operation(build_delete("a", Precondition::None));
+    let query = SampleSegments {
+        seed: 0,
+        max_count: 4,
+    };
+    let samples = catalog.harness.run_query(CALLER, query).unwrap();
+    assert_eq!(samples[0].descriptor.id, get_first_segment(&object));
+    let deletion = Operation::DeleteBucket {
+        bucket: BUCKET.into(),
+    };
+    for name in [name, marker.unwrap().name.unwrap()] {
+        assert_eq!(
+            catalog.apply_operation(deletion.clone()),
+            Err(Refusal::BucketNotEmpty)
+        );
+        catalog.remove_version(name, false).unwrap();
+    }
+    catalog.apply_operation(deletion).unwrap();
+}
+
+#[test]
+fn completion_adds_one_version_however_often_it_is_repeated() {
+    let (mut catalog, upload) = (VersionHarness::with_versioning(), UploadId([1; 16]));
+    catalog.put_version("a");
+    let part = (1, catalog.harness.build_object(&[0]));
+    catalog
+        .apply_operation(build_create_upload("a", upload))
+        .unwrap();
+    catalog
+        .apply_operation(build_put_part("a", upload, &part))
+        .unwrap();
+    let completion = build_complete("a", upload, &[part], &catalog.harness.build_object(&[1]));
+    let outcome = catalog.apply_operation(completion.clone()).unwrap();
+    assert_eq!(catalog.apply_operation(completion), Ok(outcome.clone()));
+    let entries = catalog.list_all_versions(10);
+    assert_eq!((entries.len(), Some(entries[0].name)), (2, outcome.name));
+}
+
+#[test]
+fn tags_stay_with_their_version() {
+    let mut catalog = VersionHarness::with_versioning();
+    let (old, object) = catalog.put_locked("a", None).unwrap();
+    let new = catalog.put_version("a");
+    let sealed_tags = Some(Bytes::from_static(b"tags"));
+    let change = VersionChange::SetTags {
+        version: object.manifest.summary.version,
+        sealed_tags: sealed_tags.clone(),
+    };
+    let result = catalog.change_version("a", Some(new), change.clone());
+    assert_eq!(result, Err(Refusal::PreconditionFailed));
+    catalog.change_version("a", Some(old), change).unwrap();
+    assert_eq!(catalog.lookup_version("a", None).unwrap().sealed_tags, None);
+    catalog.remove_version(new, false).unwrap();
+    assert_eq!(
+        catalog.lookup_version("a", None).unwrap().sealed_tags,
+        sealed_tags
+    );
+}
+
+#[test]
+fn write_that_requires_absence_keeps_a_null_version_behind_a_marker() {
+    let mut catalog = VersionHarness::new();
+    catalog.put_version("a");
+    catalog.set_versioning(true).unwrap();
+    catalog
+        .apply_operation(build_delete("a", Precondition::None))
+        .unwrap();
+    let put = build_put(
+        "a",
+        &catalog.harness.build_object(&[0]),
+        Precondition::Absent,
+    );
+    catalog.set_versioning(false).unwrap();
+    assert_eq!(
+        catalog.apply_operation(put.clone()),
+        Err(Refusal::PreconditionFailed)
+    );
+    catalog.set_versioning(true).unwrap();
+    catalog.apply_operation(put).unwrap();
+}
+
+#[test]
+fn delayed_write_does_not_recreate_a_removed_null_version() {
+    let mut catalog = VersionHarness::with_versioning();
+    catalog.put_version("a");
+    catalog.set_versioning(false).unwrap();
+    let fence = catalog.read_fence();
+    catalog.remove_version(VersionName::Null, false).unwrap();
+    catalog.next_fence = Some(fence);
+    assert_eq!(catalog.put_locked("a", None), Err(Refusal::Conflict));
+}
+
+#[test]
+fn removal_of_an_old_version_does_not_refuse_a_slow_write() {
+    let mut catalog = VersionHarness::with_versioning();
+    let [old, _] = [(); 2].map(|()| catalog.put_version("a"));
+    let fence = catalog.read_fence();
+    catalog.remove_version(old, false).unwrap();
+    catalog.next_fence = Some(fence);
+    catalog.put_locked("a", None).unwrap();
+}

@@ -1,0 +1,178 @@
+//! Versioning and Object Lock. The catalog keeps the versions and enforces the locks.
+
+use crate::objects::convert_page;
+use crate::{Client, ClientError, ListedObject, Result, Tags};
+use coravel_protocol::command::{ObjectName, Operation, Precondition};
+use coravel_protocol::query::{ListPage, ListRange, ListVersions};
+use coravel_protocol::ticket::{TicketScope, TicketTime};
+use coravel_protocol::versions::{
+    BucketChange, Deletion, DeletionOutcome, VersionChange, VersionEntry, VersionHistory,
+    VersionName, VersionOperation, VersionOutcome,
+};
+use coravel_types::{ClusterMap, FeatureLevel, VersionId};
+
+const REQUIRED_LEVEL: FeatureLevel = FeatureLevel::VERSIONS_AND_NODE_MAPS;
+
+/// A version or a delete marker. The latter has no attributes, and counts as authentic.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListedVersion {
+    pub object: ListedObject,
+    pub name: VersionName,
+    pub is_delete_marker: bool,
+    pub is_latest: bool,
+    /// As in `VersionEntry`.
+    pub position: TicketTime,
+    pub history: VersionHistory,
+}
+
+impl ListedVersion {
+    /// Returns the `after_version` with which a listing continues behind this version, even if it
+    /// is removed meanwhile. It equals `name`, unless that is null or the version has been promoted.
+    pub fn build_cursor(&self) -> VersionName {
+        VersionName::Unique {
+            ticket: self.position,
+            version: self.object.info.version,
+        }
+    }
+}
+
+impl Client {
+    /// Fails until the cluster has the feature level of versions.
+    pub async fn require_versions(&self) -> Result<()> {
+        let check_level = |map: &ClusterMap| match map.membership.feature_level {
+            level if level < REQUIRED_LEVEL => Err(ClientError::VersionsUnavailable {
+                level,
+                required_level: REQUIRED_LEVEL,
+            }),
+            _ => Ok(()),
+        };
+        match check_level(&self.0.monitor.get_view().get_map()) {
+            Ok(()) => Ok(()),
+            Err(_) => check_level(&*self.refresh_map().await?),
+        }
+    }
+
+    async fn run_version_operation(&self, operation: VersionOperation) -> Result<VersionOutcome> {
+        self.require_versions().await?;
+        let scope = operation.build_scope();
+        self.run_mutation(scope, |_| Operation::Versions(operation.clone()))
+            .await
+    }
+
+    pub async fn change_bucket(&self, bucket: &str, change: BucketChange) -> Result<()> {
+        let bucket = bucket.into();
+        let operation = VersionOperation::ChangeBucket { bucket, change };
+        self.run_version_operation(operation).await.map(drop)
+    }
+
+    /// Changes the object `version`, or the current one for `None`.
+    pub async fn change_version(
+        &self,
+        name: &ObjectName,
+        version: Option<VersionName>,
+        change: VersionChange,
+    ) -> Result<()> {
+        let operation = VersionOperation::ChangeVersion {
+            name: name.clone(),
+            version,
+            change,
+        };
+        self.run_version_operation(operation).await.map(drop)
+    }
+
+    /// Like `set_tags`, for the version `selector`, which need not be current.
+    pub async fn set_version_tags(
+        &self,
+        name: &ObjectName,
+        selector: VersionName,
+        version: VersionId,
+        tags: &Tags,
+    ) -> Result<()> {
+        let change = VersionChange::SetTags {
+            version,
+            sealed_tags: self.seal_tags(name, version, tags),
+        };
+        self.change_version(name, Some(selector), change).await
+    }
+
+    /// Performs, in one commit, those of `deletions` that no lock or precondition prevents. The
+    /// outcome has one entry for each. Below the feature level of versions, a precondition must be
+    /// the same for all, and its failure is a refusal.
+    pub async fn delete_versions(
+        &self,
+        bucket: &str,
+        deletions: Vec<Deletion>,
+    ) -> Result<VersionOutcome> {
+        let precondition = deletions
+            .first()
+            .map_or(Precondition::None, |first| first.precondition);
+        let has_one_precondition = deletions
+            .iter()
+            .all(|entry| entry.precondition == precondition);
+        let is_plain = has_one_precondition
+            && match deletions.iter().filter_map(|entry| entry.version).max() {
+                None => precondition == Precondition::None || !self.has_versions().await?,
+                // Without versions, the null version is the current object.
+                Some(VersionName::Null) => !self.has_versions().await?,
+                Some(VersionName::Unique { .. }) => false,
+            };
+        if !is_plain {
+            let bucket = bucket.into();
+            let operation = VersionOperation::DeleteVersions { bucket, deletions };
+            return self.run_version_operation(operation).await;
+        }
+        let outcomes = vec![DeletionOutcome::Deleted; deletions.len()];
+        let keys = deletions.into_iter().map(|entry| entry.key).collect();
+        let operation = Operation::DeleteObjects {
+            bucket: bucket.into(),
+            keys,
+            precondition,
+        };
+        let scope = TicketScope::for_operation(&operation);
+        Ok(VersionOutcome {
+            name: self.run_mutation(scope, |_| operation.clone()).await?.name,
+            deletions: outcomes,
+        })
+    }
+
+    async fn has_versions(&self) -> Result<bool> {
+        match self.require_versions().await {
+            Err(ClientError::VersionsUnavailable { .. }) => Ok(false),
+            result => result.map(|()| true),
+        }
+    }
+
+    /// Like `list_objects`. `after_version` is a version of the key `range.start_after`.
+    pub async fn list_versions(
+        &self,
+        bucket: &str,
+        range: ListRange,
+        after_version: Option<VersionName>,
+    ) -> Result<ListPage<ListedVersion>> {
+        self.require_versions().await?;
+        let query = ListVersions {
+            bucket: bucket.into(),
+            range,
+            after_version,
+        };
+        let listing = self.run_dated_query(query, |page| {
+            let entries = page.entries.iter();
+            entries.map(|entry| entry.summary.get_date_unix_ms()).max()
+        });
+        let page = listing.await?;
+        let keyring = self.get_keyring();
+        Ok(convert_page(page, |entry: VersionEntry| {
+            let mut object = self.open_listed_object(&keyring, bucket, entry.key, &entry.summary);
+            object.is_authentic &= entry.name.matches_version(entry.summary.version);
+            object.is_authentic |= entry.is_delete_marker;
+            ListedVersion {
+                object,
+                name: entry.name,
+                is_delete_marker: entry.is_delete_marker,
+                is_latest: entry.is_latest,
+                position: entry.position,
+                history: entry.history,
+            }
+        }))
+    }
+}
