@@ -68,6 +68,75 @@ def test_write_only_key_cannot_test_a_guess_of_the_content(cluster, s3, bucket):
     writer.put_object(Bucket=bucket, Key="new", IfNoneMatch="*")
 
 
+def test_prefix_limits_every_operation(cluster, s3, bucket):
+    for key in ["ct/1", "ct2", "mr/1"]:
+        s3.put_object(Bucket=bucket, Key=key, Body=key.encode())
+    limited = cluster.create_client(1, create_key(cluster, "--read", f"{bucket}/ct/", "--write", f"{bucket}/ct/"))
+    limited.head_bucket(Bucket=bucket)
+    limited.create_bucket(Bucket=bucket)
+    limited.copy_object(Bucket=bucket, Key="ct/2", CopySource=f"{bucket}/ct/1")
+    assert limited.list_objects_v2(Bucket=bucket, Prefix="ct/", StartAfter="a")["KeyCount"] == 2
+    for request, arguments in [
+        (limited.get_object, {"Key": "ct2"}),
+        (limited.put_object, {"Key": "mr/1"}),
+        (limited.delete_object, {"Key": "mr/1"}),
+        (limited.create_multipart_upload, {"Key": "mr/1"}),
+        (limited.copy_object, {"Key": "ct/3", "CopySource": f"{bucket}/mr/1"}),
+        (limited.delete_objects, {"Delete": {"Objects": [{"Key": "ct/1"}, {"Key": "mr/1"}]}}),
+        (limited.list_objects, {}),
+        (limited.list_objects_v2, {"Prefix": "ct"}),
+        (limited.list_multipart_uploads, {}),
+        (limited.delete_bucket_cors, {}),
+        (limited.delete_bucket, {}),
+    ]:
+        with expect_error("AccessDenied"):
+            request(Bucket=bucket, **arguments)
+    limited.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": "ct/2"}]})
+    assert list_keys(s3, bucket) == ["ct/1", "ct2", "mr/1"]
+
+
+def test_append_key_neither_replaces_nor_deletes(cluster, s3, bucket):
+    appender = cluster.create_client(1, create_key(cluster, "--append", bucket, "--read", bucket))
+    etag = appender.put_object(Bucket=bucket, Key="k", Body=b"scan")["ETag"]
+    appender.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/k")
+
+    def upload_in_parts(**name):
+        upload = name | {"UploadId": appender.create_multipart_upload(**name)["UploadId"]}
+        part = {"PartNumber": 1, "ETag": appender.upload_part(**upload, PartNumber=1, Body=b"part")["ETag"]}
+        appender.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+
+    upload_in_parts(Bucket=bucket, Key="parts")
+    for request, arguments in [
+        (appender.put_object, {}),
+        (appender.put_object, {"IfMatch": etag}),
+        (appender.copy_object, {"CopySource": f"{bucket}/parts"}),
+        (appender.copy_object, {"CopySource": f"{bucket}/k", "MetadataDirective": "REPLACE"}),
+        (upload_in_parts, {}),
+        (appender.delete_object, {}),
+        (appender.delete_object_tagging, {}),
+    ]:
+        with expect_error("AccessDenied"):
+            request(Bucket=bucket, Key="k", **arguments)
+    with expect_error("PreconditionFailed"):
+        appender.put_object(Bucket=bucket, Key="k", IfNoneMatch="*")
+    with expect_error("AccessDenied"):
+        appender.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": "k"}]})
+    check_object(s3, bucket, "k", b"scan")
+    assert list_keys(s3, bucket) == ["copy", "k", "parts"]
+
+
+def test_key_expires(cluster, bucket):
+    lasting, expiring = (create_key(cluster, "--read", bucket, "--expires", time) for time in ["1h", "4s"])
+    wait_until(lambda: is_key_refused(cluster.create_client(1, expiring), "AccessDenied"), "the expiry")
+    cluster.create_client(1, lasting).head_bucket(Bucket=bucket)
+
+
+def test_write_key_cannot_enable_object_lock(cluster):
+    writer = cluster.create_client(0, create_key(cluster, "--write", "*"))
+    with expect_error("AccessDenied"):
+        writer.create_bucket(Bucket="never-created", ObjectLockEnabledForBucket=True)
+
+
 def test_hospitals_are_isolated(cluster, s3, bucket):
     s3.put_object(Bucket=bucket, Key="k", Body=b"first")
     other_key = cluster.description["second_hospital_s3"]
@@ -84,11 +153,11 @@ def test_hospitals_are_isolated(cluster, s3, bucket):
     check_object(other, bucket, "k", b"second")
 
 
-def is_key_refused(client):
+def is_key_refused(client, code="InvalidAccessKeyId"):
     try:
         client.list_buckets()
     except ClientError as error:
-        return error.response["Error"]["Code"] == "InvalidAccessKeyId"
+        return error.response["Error"]["Code"] == code
     return False
 
 

@@ -1,68 +1,18 @@
 //! A hospital's access keys, stored as one sealed setting in the catalog.
 
 use super::document::{KeyDocument, StoredKeys};
+use super::grants::{self, Grants};
 use crate::GatewayError;
 use crate::setting::{read_setting, replace_setting, update_setting};
 use coravel_client::{Client, ClientError, SettingName};
 use coravel_segment::{KeyId, SealError};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
 use std::fmt;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-/// The bucket name that stands for every bucket in `Grants`.
-pub const ALL_BUCKETS: &str = "*";
 const MAX_KEY_COUNT: usize = 1000;
 const MAX_DESCRIPTION_SIZE: usize = 256;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Right {
-    /// Get and list objects, their tags and the bucket's configuration.
-    Read,
-    /// Create, overwrite and delete objects, and the bucket itself. Does not imply `Read`.
-    Write,
-}
-
-/// The buckets on which a key has each right.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grants {
-    pub read_buckets: BTreeSet<String>,
-    pub write_buckets: BTreeSet<String>,
-}
-
-impl Grants {
-    pub fn allow_all() -> Self {
-        let buckets = BTreeSet::from([ALL_BUCKETS.to_owned()]);
-        Self {
-            read_buckets: buckets.clone(),
-            write_buckets: buckets,
-        }
-    }
-
-    pub fn has_right(&self, right: Right, bucket: &str) -> bool {
-        let buckets = match right {
-            Right::Read => &self.read_buckets,
-            Right::Write => &self.write_buckets,
-        };
-        buckets.contains(ALL_BUCKETS) || buckets.contains(bucket)
-    }
-
-    pub fn has_any_right(&self, bucket: &str) -> bool {
-        self.has_right(Right::Read, bucket) || self.has_right(Right::Write, bucket)
-    }
-
-    fn check_buckets(&self) -> Result<(), String> {
-        if self.read_buckets.is_empty() && self.write_buckets.is_empty() {
-            return Err("it has no right on any bucket".to_owned());
-        }
-        let mut buckets = self.read_buckets.union(&self.write_buckets);
-        match buckets.find(|name| *name != ALL_BUCKETS && !s3s::path::check_bucket_name(name)) {
-            Some(name) => Err(format!("{name:?} is not a bucket name or {ALL_BUCKETS:?}")),
-            None => Ok(()),
-        }
-    }
-}
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessKey {
@@ -71,6 +21,7 @@ pub struct AccessKey {
     pub secret: Option<String>,
     pub description: String,
     pub created_unix_seconds: u64,
+    #[serde(with = "grants::stored")]
     pub grants: Grants,
 }
 
@@ -99,7 +50,7 @@ pub async fn create_access_key(
     grants: Grants,
 ) -> Result<AccessKey, GatewayError> {
     let create_error = |reason| GatewayError::InvalidAccessKey { reason };
-    grants.check_buckets().map_err(create_error)?;
+    grants.check_validity().map_err(create_error)?;
     if description.len() > MAX_DESCRIPTION_SIZE || description.contains(char::is_control) {
         return Err(create_error(format!(
             "the description exceeds {MAX_DESCRIPTION_SIZE} bytes or has a control character"

@@ -4,44 +4,40 @@
 //! `DELETE /bucket?unknown` would delete the bucket.
 
 use super::activated_keys::ActivatedKeys;
-use super::{AccessKey, AccessKeyCache, Right, is_signature_parameter};
+use super::append::AppendOnly;
+use super::{AccessKeyCache, Caller, Resource, Right, is_signature_parameter};
 use crate::error::IntoS3Result;
 use crate::http::{
-    ConnectionShares, Query, RequestState, get_header_text, is_header_parameter, parse_http_date,
+    ConnectionShares, Query, RequestHead, RequestState, get_header_text, is_header_parameter,
+    parse_http_date,
 };
+use Target::{AnyPart, ListedPrefix};
 use coravel_client::Client;
+use coravel_types::MAX_OBJECT_KEY_SIZE;
 use futures::future::join;
 use hyper::HeaderMap;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::S3Auth;
+use s3s::dto::DeleteObjectsInput;
+use s3s::path::S3Path;
 use s3s::{S3Request, S3Result, s3_error};
-use std::sync::Arc;
 
-/// The authenticated key, as a request extension.
-#[derive(Clone)]
-pub(crate) struct Caller(pub Arc<AccessKey>);
-
-impl Caller {
-    pub fn from_request<T>(request: &S3Request<T>) -> S3Result<Self> {
-        let caller = request.extensions.get().cloned();
-        caller.ok_or_else(|| s3_error!(AccessDenied, "the request is not authenticated"))
-    }
-
-    pub fn check_right(&self, right: Right, bucket: &str) -> S3Result {
-        if self.0.grants.has_right(right, bucket) {
-            return Ok(());
-        }
-        Err(s3_error!(
-            AccessDenied,
-            "the access key has no {right:?} right on bucket {bucket}"
-        ))
-    }
+/// The resource on which an operation needs its right.
+#[derive(Clone, Copy)]
+enum Target {
+    /// The object or the bucket in the path.
+    Path,
+    /// The keys that start with the `prefix` parameter.
+    ListedPrefix,
+    /// Any part of the bucket. The operation checks the rest, or reveals no key.
+    AnyPart,
 }
 
 struct OperationRule {
     name: &'static str,
-    /// `None`: either right on the bucket suffices.
-    right: Option<Right>,
+    /// One of them suffices.
+    rights: &'static [Right],
+    target: Target,
     parameters: &'static [&'static str],
     /// Groups of header names. A trailing `*` matches any suffix.
     headers: &'static [&'static [&'static str]],
@@ -115,75 +111,84 @@ const SUBRESOURCES: &[&str] = &[
 
 const fn define_rule(
     name: &'static str,
-    right: Option<Right>,
+    rights: &'static [Right],
     parameters: &'static [&'static str],
     headers: &'static [&'static [&'static str]],
 ) -> OperationRule {
     OperationRule {
         name,
-        right,
+        rights,
+        target: Target::Path,
         parameters,
         headers,
     }
 }
 
-const READ: Option<Right> = Some(Right::Read);
-const WRITE: Option<Right> = Some(Right::Write);
+const READ: &[Right] = &[Right::Read];
+const APPEND: &[Right] = &[Right::Append];
+const WRITE: &[Right] = &[Right::Write];
+#[allow(dead_code, reason = "for versioning")]
+const CONFIGURE: &[Right] = &[Right::Configure];
+const READ_OR_CONFIGURE: &[Right] = &[Right::Read, Right::Configure];
+const WRITE_OR_CONFIGURE: &[Right] = &[Right::Write, Right::Configure];
+const ANY: &[Right] = &[Right::Read, Right::Append, Right::Configure];
+/// The operations that replace the key's current object, if it has one.
+const REPLACING_OPERATIONS: &[&str] = &["PutObject", "CopyObject", "CompleteMultipartUpload"];
 
 #[rustfmt::skip]
 const RULES: &[OperationRule] = &[
     define_rule("GetObject", READ, READ_PARAMETERS, &[READ_HEADERS]),
     define_rule("HeadObject", READ, READ_PARAMETERS, &[READ_HEADERS]),
-    define_rule("PutObject", WRITE, &[],
+    define_rule("PutObject", APPEND, &[],
         &[CREATE_HEADERS, CHECKSUM_HEADERS, STREAM_HEADERS, WRITE_CONDITIONS]),
-    define_rule("CopyObject", WRITE, &[],
+    define_rule("CopyObject", APPEND, &[],
         &[CREATE_HEADERS, COPY_HEADERS, WRITE_CONDITIONS,
           &["x-amz-checksum-algorithm", "x-amz-tagging-directive",
             "x-amz-object-annotation-directive"]]),
     define_rule("DeleteObject", WRITE, &["versionId"], &[&["if-match"]]),
-    define_rule("DeleteObjects", WRITE, &["delete"], &[CHECKSUM_HEADERS]),
+    define_rule("DeleteObjects", WRITE, &["delete"], &[CHECKSUM_HEADERS]).with_target(AnyPart),
     // `metadata` asks MinIO for more fields. Its clients also work with S3, which ignores it.
     define_rule("ListObjects", READ,
-        &["delimiter", "encoding-type", "marker", "max-keys", "metadata", "prefix"], &[]),
+        &["delimiter", "encoding-type", "marker", "max-keys", "metadata", "prefix"], &[]).with_target(ListedPrefix),
     define_rule("ListObjectsV2", READ,
         &["continuation-token", "delimiter", "encoding-type", "fetch-owner", "list-type",
-          "max-keys", "metadata", "prefix", "start-after"], &[]),
+          "max-keys", "metadata", "prefix", "start-after"], &[]).with_target(ListedPrefix),
     define_rule("GetObjectAttributes", READ, &["attributes", "versionId"],
         &[&["x-amz-max-parts", "x-amz-object-attributes", "x-amz-part-number-marker"]]),
     define_rule("GetObjectAcl", READ, &["acl", "versionId"], &[]),
-    define_rule("PutObjectAcl", WRITE, &["acl", "versionId"], &[CHECKSUM_HEADERS, &["x-amz-acl"]]),
+    define_rule("PutObjectAcl", APPEND, &["acl", "versionId"], &[CHECKSUM_HEADERS, &["x-amz-acl"]]),
     define_rule("GetObjectTagging", READ, &["tagging", "versionId"], &[]),
     define_rule("PutObjectTagging", WRITE, &["tagging", "versionId"], &[CHECKSUM_HEADERS]),
     define_rule("DeleteObjectTagging", WRITE, &["tagging", "versionId"], &[]),
-    define_rule("CreateMultipartUpload", WRITE, &["uploads"],
+    define_rule("CreateMultipartUpload", APPEND, &["uploads"],
         &[CREATE_HEADERS, &["x-amz-checksum-algorithm", "x-amz-checksum-type"]]),
-    define_rule("UploadPart", WRITE, &["partNumber", "uploadId"],
+    define_rule("UploadPart", APPEND, &["partNumber", "uploadId"],
         &[CHECKSUM_HEADERS, STREAM_HEADERS, ENCRYPTION_HEADERS]),
-    define_rule("UploadPartCopy", WRITE, &["partNumber", "uploadId"],
+    define_rule("UploadPartCopy", APPEND, &["partNumber", "uploadId"],
         &[COPY_HEADERS, ENCRYPTION_HEADERS, &["x-amz-copy-source-range"]]),
-    define_rule("CompleteMultipartUpload", WRITE, &["uploadId"],
+    define_rule("CompleteMultipartUpload", APPEND, &["uploadId"],
         &[CHECKSUM_HEADERS, WRITE_CONDITIONS, ENCRYPTION_HEADERS,
           &["x-amz-checksum-type", "x-amz-mp-object-size"]]),
-    define_rule("AbortMultipartUpload", WRITE, &["uploadId"], &[]),
-    define_rule("ListParts", None, &["max-parts", "part-number-marker", "uploadId"], &[]),
+    define_rule("AbortMultipartUpload", APPEND, &["uploadId"], &[]),
+    define_rule("ListParts", &[Right::Read, Right::Append], &["max-parts", "part-number-marker", "uploadId"], &[]),
     define_rule("ListMultipartUploads", READ,
         &["delimiter", "encoding-type", "key-marker", "max-uploads", "prefix", "upload-id-marker",
-          "uploads"], &[]),
-    define_rule("ListBuckets", None,
+          "uploads"], &[]).with_target(ListedPrefix),
+    define_rule("ListBuckets", ANY,
         &["bucket-region", "continuation-token", "max-buckets", "prefix"], &[]),
-    define_rule("CreateBucket", WRITE, &[],
+    define_rule("CreateBucket", &[Right::Append, Right::Configure], &[],
         &[CHECKSUM_HEADERS,
-          &["x-amz-acl", "x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"]]),
+          &["x-amz-acl", "x-amz-bucket-object-lock-enabled", "x-amz-object-ownership"]]).with_target(AnyPart),
     define_rule("DeleteBucket", WRITE, &[], &[]),
-    define_rule("HeadBucket", None, &[], &[]),
-    define_rule("GetBucketLocation", None, &["location"], &[]),
-    define_rule("GetBucketVersioning", None, &["versioning"], &[]),
-    define_rule("GetBucketAcl", None, &["acl"], &[]),
-    define_rule("GetBucketPolicy", None, &["policy"], &[]),
-    define_rule("GetObjectLockConfiguration", None, &["object-lock"], &[]),
-    define_rule("GetBucketCors", READ, &["cors"], &[]),
-    define_rule("PutBucketCors", WRITE, &["cors"], &[CHECKSUM_HEADERS]),
-    define_rule("DeleteBucketCors", WRITE, &["cors"], &[]),
+    define_rule("HeadBucket", ANY, &[], &[]).with_target(AnyPart),
+    define_rule("GetBucketLocation", ANY, &["location"], &[]).with_target(AnyPart),
+    define_rule("GetBucketVersioning", ANY, &["versioning"], &[]).with_target(AnyPart),
+    define_rule("GetBucketAcl", ANY, &["acl"], &[]).with_target(AnyPart),
+    define_rule("GetBucketPolicy", ANY, &["policy"], &[]).with_target(AnyPart),
+    define_rule("GetObjectLockConfiguration", ANY, &["object-lock"], &[]).with_target(AnyPart),
+    define_rule("GetBucketCors", READ_OR_CONFIGURE, &["cors"], &[]),
+    define_rule("PutBucketCors", WRITE_OR_CONFIGURE, &["cors"], &[CHECKSUM_HEADERS]),
+    define_rule("DeleteBucketCors", WRITE_OR_CONFIGURE, &["cors"], &[]),
 ];
 
 /// Headers and parameters of which only the values that describe Coravel's behaviour are accepted.
@@ -239,6 +244,14 @@ fn check_write_condition(headers: &HeaderMap, name: &str) -> S3Result {
 }
 
 impl OperationRule {
+    const fn with_target(self, target: Target) -> Self {
+        Self { target, ..self }
+    }
+
+    fn is_mutation(&self) -> bool {
+        !self.rights.contains(&Right::Read)
+    }
+
     fn check_parameters(&self, query: &Query) -> S3Result {
         for (name, value) in query {
             // S3 reserves `x-` for parameters that have no effect, such as the SDKs' `x-id`.
@@ -264,7 +277,7 @@ impl OperationRule {
     fn check_headers(&self, headers: &HeaderMap) -> S3Result {
         for (name, value) in headers {
             let name = name.as_str();
-            if self.right == WRITE && match_name(CONDITION_HEADERS, name) {
+            if self.is_mutation() && match_name(CONDITION_HEADERS, name) {
                 check_write_condition(headers, name)?;
             }
             if !match_name(&["x-amz-*", "if-*", "content-range"], name) || value.is_empty() {
@@ -272,7 +285,7 @@ impl OperationRule {
             }
             let mut groups = self.headers.iter().chain([&COMMON_HEADERS]);
             // A browser revalidates any GET; ignoring that only costs a full response.
-            let is_revalidation = self.right != WRITE && name.starts_with("if-");
+            let is_revalidation = !self.is_mutation() && name.starts_with("if-");
             if !is_revalidation && !groups.any(|group| match_name(group, name)) {
                 return Err(s3_error!(
                     NotImplemented,
@@ -285,16 +298,60 @@ impl OperationRule {
         Ok(())
     }
 
-    fn check_caller(&self, caller: &Caller, bucket: &str, headers: &HeaderMap) -> S3Result {
-        if self.right == WRITE && headers.contains_key("if-match") {
-            // The response tells whether a guess of the content's MD5 is right.
-            caller.check_right(Right::Read, bucket)?;
+    /// Returns `AppendOnly` if the request must not replace an object.
+    fn check_caller(
+        &self,
+        caller: &Caller,
+        path: &S3Path,
+        head: &RequestHead,
+    ) -> S3Result<Option<AppendOnly>> {
+        let Some(bucket) = path.get_bucket_name() else {
+            return Ok(None);
+        };
+        let resource = match self.target {
+            Target::Path => path
+                .get_object_key()
+                .map_or(Resource::Bucket, Resource::Key),
+            ListedPrefix => Resource::Key(head.query.get("prefix").map_or("", String::as_str)),
+            AnyPart => Resource::Any,
+        };
+        let has_right = |&right: &Right| caller.has_right(right, bucket, resource);
+        if !self.rights.iter().any(has_right) {
+            caller.check_right(self.rights[0], bucket, resource)?;
         }
-        match self.right {
-            None if caller.0.grants.has_any_right(bucket) => Ok(()),
-            right => caller.check_right(right.unwrap_or(Right::Read), bucket),
+        if !self.is_mutation() {
+            return Ok(None);
         }
+        for right in list_header_rights(&head.headers) {
+            caller.check_right(right, bucket, resource)?;
+        }
+        let is_replacing = REPLACING_OPERATIONS.contains(&self.name);
+        Ok((is_replacing && !has_right(&Right::Write)).then_some(AppendOnly))
     }
+}
+
+/// Returns the rights that a mutation needs because of its `headers`.
+fn list_header_rights(headers: &HeaderMap) -> impl Iterator<Item = Right> {
+    let is_enabled = |name| {
+        let value = headers.get(name).map(|value| value.as_bytes());
+        value.is_some_and(|value| !value.is_empty() && !value.eq_ignore_ascii_case(b"false"))
+    };
+    let has_if_match = headers.contains_key("if-match");
+    [
+        // The response tells whether a guess of the content's MD5 is right.
+        (has_if_match, Right::Read),
+        (has_if_match, Right::Write),
+        (
+            is_enabled("x-amz-bucket-object-lock-enabled"),
+            Right::Configure,
+        ),
+        (
+            is_enabled("x-amz-bypass-governance-retention"),
+            Right::BypassGovernance,
+        ),
+    ]
+    .into_iter()
+    .filter_map(|(is_needed, right)| is_needed.then_some(right))
 }
 
 pub(crate) struct AccessPolicy {
@@ -313,7 +370,11 @@ impl AccessPolicy {
             state.start_decoding(verifier);
         }
         state.update_record(|record| record.is_authenticated = true);
-        Ok(Caller(self.keys.get_cached_key(&signature.access_key_id)?))
+        let key = self.keys.get_cached_key(&signature.access_key_id)?;
+        if key.grants.has_expired() {
+            return Err(s3_error!(AccessDenied, "the access key has expired"));
+        }
+        Ok(Caller(key))
     }
 }
 
@@ -332,13 +393,13 @@ impl S3Access for AccessPolicy {
         });
         let caller = self.authenticate_caller(&state).await?;
         let rule = rule.ok_or_else(|| s3_error!(NotImplemented, "{operation} is not supported"))?;
-        if let Some(bucket) = context.s3_path().get_bucket_name() {
-            rule.check_caller(&caller, bucket, &state.head.headers)?;
+        if let Some(marker) = rule.check_caller(&caller, context.s3_path(), &state.head)? {
+            context.extensions_mut().insert(marker);
         }
         rule.check_parameters(&state.head.query)?;
         rule.check_headers(&state.head.headers)?;
         (state.wait_for_admission(&self.client, &self.connections, &caller.0.id)).await?;
-        if rule.right == WRITE {
+        if rule.is_mutation() {
             // Another gateway may have activated it, because the sealing key has been disclosed.
             if (self.client.get_keyring().list_keys()).any(|key| key.is_pending) {
                 let lookup = ActivatedKeys::read_setting(&self.client);
@@ -351,13 +412,32 @@ impl S3Access for AccessPolicy {
         }
         // With an object's metadata but no body, as in a copy, `Content-MD5` describes the object.
         let has_document = state.has_unread_body()
-            || (rule.right == WRITE && !rule.headers.contains(&CREATE_HEADERS));
+            || (rule.is_mutation() && !rule.headers.contains(&CREATE_HEADERS));
         if has_document && !matches!(rule.name, "PutObject" | "UploadPart") {
             // The checksum headers of CompleteMultipartUpload describe the object.
             let has_body_checksum = rule.name != "CompleteMultipartUpload";
             state.buffer_document(has_body_checksum).await?;
         }
         context.extensions_mut().insert(caller);
+        Ok(())
+    }
+
+    /// The keys are in the body, which `check` has not parsed. One refused key refuses the request.
+    async fn delete_objects(&self, request: &mut S3Request<DeleteObjectsInput>) -> S3Result {
+        let (caller, input) = (Caller::from_request(request)?, &request.input);
+        let state = RequestState::from_extensions(&request.extensions)?;
+        let rights = Vec::from_iter(list_header_rights(&state.head.headers).chain([Right::Write]));
+        for object in &input.delete.objects {
+            for &right in &rights {
+                caller
+                    .check_right(right, &input.bucket, Resource::Key(&object.key))
+                    .inspect_err(|_| {
+                        let key =
+                            &object.key[..object.key.floor_char_boundary(MAX_OBJECT_KEY_SIZE)];
+                        state.update_record(|record| record.keys = vec![key.to_owned()]);
+                    })?;
+            }
+        }
         Ok(())
     }
 }

@@ -1,41 +1,7 @@
 //! Corrections to the XML that s3s reads and writes.
 
-use s3s::xml::{DeError, DeResult, Deserializer};
+use super::schema::check_document_structure;
 use s3s::{HttpResponse, S3Result, s3_error};
-
-/// The elements whose unknown children s3s skips, each with its known children.
-#[rustfmt::skip]
-const CHILD_NAMES: &[(&str, &[&str])] = &[
-    ("AccessControlList", &["Grant"]),
-    ("AccessControlPolicy", &["AccessControlList", "Owner"]),
-    ("CompleteMultipartUpload", &["Part"]),
-    ("CORSConfiguration", &["CORSRule"]),
-    ("CreateBucketConfiguration", &["Bucket", "Location", "LocationConstraint", "Tags"]),
-    ("Delete", &["Object", "Quiet"]),
-    ("Tagging", &["TagSet"]),
-    ("Tags", &[]),
-    ("TagSet", &["Tag"]),
-];
-const MAX_ELEMENT_DEPTH: usize = 16;
-/// Bounds an error message. Every known name is shorter.
-const MAX_ELEMENT_NAME_SIZE: usize = 64;
-
-/// Refuses an element that s3s would skip, which would omit a part, a key or a tag. `path` has the
-/// names of the open elements, also after a failure.
-fn check_element_names(parser: &mut Deserializer<'_>, path: &mut Vec<String>) -> DeResult {
-    parser.for_each_element(|parser, name| {
-        let name = str::from_utf8(name).map_err(|_| DeError::UnexpectedTagName)?;
-        let parent = path.last().map(String::as_str);
-        let rule = CHILD_NAMES.iter().find(|rule| Some(rule.0) == parent);
-        path.push(name[..name.floor_char_boundary(MAX_ELEMENT_NAME_SIZE)].to_owned());
-        if path.len() > MAX_ELEMENT_DEPTH || rule.is_some_and(|rule| !rule.1.contains(&name)) {
-            return Err(DeError::UnexpectedTagName);
-        }
-        check_element_names(parser, path)?;
-        path.pop();
-        Ok(())
-    })
-}
 
 /// Returns a document of the same size and meaning that s3s parses correctly.
 pub(super) fn prepare_request_document(document: &[u8]) -> S3Result<Vec<u8>> {
@@ -60,15 +26,7 @@ pub(super) fn prepare_request_document(document: &[u8]) -> S3Result<Vec<u8>> {
     }
     // s3s compares the size with Content-Length.
     output.resize(document.len(), b' ');
-    let mut path = Vec::new();
-    check_element_names(&mut Deserializer::new(&output), &mut path).map_err(|error| match path
-        .join("/")
-    {
-        path if path == "CreateBucketConfiguration/Tags/Tag" => {
-            s3_error!(NotImplemented, "tags of a bucket are not supported")
-        }
-        path => s3_error!(MalformedXML, "{error} at {path:?}"),
-    })?;
+    check_document_structure(&output)?;
     Ok(output)
 }
 

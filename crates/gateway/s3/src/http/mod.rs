@@ -14,6 +14,7 @@ mod rate_guard;
 mod refusal_pacer;
 mod request_state;
 mod s3s_request;
+mod schema;
 mod wait_sampler;
 
 pub(crate) use arrival::StallMonitor;
@@ -26,4 +27,4 @@ pub(crate) use headers::{
     ESCAPED_PATH_BYTES, Query, get_header_text, is_header_parameter, parse_http_date,
 };
 pub(crate) use host::HostParser;
-pub(crate) use request_state::RequestState;
+pub(crate) use request_state::{RequestHead, RequestState};

@@ -11,7 +11,7 @@ use super::multipart::{parse_part_number, parse_upload_id, store_part};
 use super::tagging::parse_tag_header;
 use super::write::{Content, transfer_object};
 use super::{Operations, Reply};
-use crate::access::{Caller, Right};
+use crate::access::{Caller, Resource, Right};
 use crate::checksum::parse_algorithm;
 use crate::error::{IntoS3Result, convert_client_error};
 use coravel_client::{Client, ObjectName, StoredObject, TicketScope};
@@ -40,7 +40,7 @@ async fn open_source<T>(
             "the copy source must be BUCKET/KEY"
         ));
     };
-    Caller::from_request(request)?.check_right(Right::Read, bucket)?;
+    Caller::from_request(request)?.check_right(Right::Read, bucket, Resource::Key(key))?;
     if version_id.as_deref().is_some_and(|id| id != "null") {
         return Err(s3_error!(
             NotImplemented,

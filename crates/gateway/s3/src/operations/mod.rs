@@ -17,6 +17,7 @@ mod write;
 
 pub(crate) use attributes::STORED_HEADERS;
 
+use crate::access::AppendCondition;
 use crate::http::RequestState;
 use crate::md5_pool::Md5Pool;
 use coravel_client::Client;
@@ -38,7 +39,12 @@ macro_rules! dispatch_operations {
             $(async fn $name(&self, mut request: S3Request<$input>) -> Reply<$output> {
                 let state = RequestState::from_extensions(&request.extensions)?;
                 request.headers.clone_from(&state.head.headers);
-                state.get_permit()?.run_in_scope($module::$name(self, request)).await
+                let condition = AppendCondition::add_to_request(&mut request);
+                let result = state.get_permit()?.run_in_scope($module::$name(self, request)).await;
+                match condition {
+                    Some(condition) => result.map_err(|error| condition.convert_error(error)),
+                    None => result,
+                }
             })*
         }
     };
