@@ -172,6 +172,7 @@ async fn simulate_node(node: NodeId, client: CatalogClient, map: Arc<ClusterMap>
     watch
         .send_message(&CatalogRequest::WatchCluster {
             known_version: None,
+            node_scope: None,
         })
         .await
         .unwrap();

@@ -7,7 +7,9 @@ use crate::revocation::RevocationNonce;
 use crate::status::{AffectedObjectCursor, ClusterHints, FaultReport};
 use crate::ticket::{Ticket, TicketScope};
 use crate::versions::VersionOutcome;
-use coravel_types::{CatalogHostId, CatalogIncarnation, ClusterMap, MapDelta, MapVersion};
+use coravel_types::{
+    CatalogHostId, CatalogIncarnation, ClusterMap, GroupSet, MapDelta, MapVersion,
+};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -33,8 +35,12 @@ pub enum CatalogRequest {
     /// per second. The first update is sent at once.
     #[n(2)]
     WatchCluster {
+        /// The version of the caller's whole map.
         #[n(0)]
         known_version: Option<MapVersion>,
+        /// Ignored below `FeatureLevel::VERSIONS_AND_NODE_MAPS`, and unless the caller is a node.
+        #[n(1)]
+        node_scope: Option<NodeScope>,
     },
     /// Leader; nodes only. Reply: `()`. The node then sends a `NodeReport` at every change of
     /// completeness and at least once per second. The node is down when the stream ends.
@@ -123,6 +129,17 @@ pub enum CatalogRequest {
     GetCatalogAddresses(#[n(0)] IncarnationFence),
 }
 
+/// Asks for the caller's part of the map, as `NodeMapFilter` derives it.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub struct NodeScope {
+    /// The groups that the node stores, and those of its node map.
+    #[n(0)]
+    pub groups: GroupSet,
+    /// The version of its node map.
+    #[n(1)]
+    pub known_version: Option<MapVersion>,
+}
+
 impl CatalogRequest {
     /// Returns `None` if the variant has no fence, or its fence is empty.
     pub fn get_fence(&self) -> Option<&BTreeSet<CatalogIncarnation>> {
@@ -203,13 +220,16 @@ pub enum CatalogFailure {
 #[derive(Clone, Debug, Encode, Decode)]
 #[cbor(flat)]
 pub enum ClusterUpdate {
-    /// The whole map, and the incarnations that its own has superseded.
+    /// The whole map or a node map, and the incarnations that its own has superseded.
     #[n(0)]
     Map(#[n(0)] Box<ClusterMap>, #[n(1)] IncarnationFence),
     #[n(1)]
     Delta(#[n(0)] Box<MapDelta>),
     #[n(2)]
     Hints(#[n(0)] ClusterHints),
+    /// Applies only to a node map, and `Delta` only to a whole map.
+    #[n(250)]
+    NodeDelta(#[n(0)] Box<MapDelta>),
 }
 
 #[test]

@@ -6,6 +6,7 @@
 //! renewals of any other catalog. `docs/catalog.md` has the argument.
 
 use crate::history::BranchPosition;
+use crate::placement_parts::{PartFingerprint, PartUpdate, apply_updates};
 use crate::roster::Rosters;
 use bytes::Bytes;
 use coravel_types::tagged::{self, Tagged, decode_value, encode_value};
@@ -136,8 +137,8 @@ impl<C, T: Statement> Decode<'_, C> for Signed<T> {
     }
 }
 
-/// What a restored catalog adopts from the nodes. `map` has every owner, host and operator of the
-/// head that names it. Its other fields may be older than that head.
+/// What a restored catalog adopts from the nodes. `map` has every owner and operator of the head
+/// that names it, and the hosts of the operators with a slot grant. Its other fields may be older than that head.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct PlacementMap {
     #[n(0)]
@@ -172,6 +173,9 @@ pub enum PlacementUpdate {
         #[n(2)]
         allow_shared_hosts: bool,
     },
+    /// From `FeatureLevel::VERSIONS_AND_NODE_MAPS`.
+    #[n(250)]
+    Parts(#[n(0)] Vec<PartUpdate>),
 }
 
 impl PlacementUpdate {
@@ -180,6 +184,7 @@ impl PlacementUpdate {
     pub fn build_encoding(self, stored: &[u8], expected: Digest) -> Option<Bytes> {
         let encoding = match self {
             Self::Whole(encoding) => encoding,
+            Self::Parts(updates) => apply_updates(stored, &updates)?.into(),
             Self::Delta {
                 delta,
                 rosters,
@@ -263,6 +268,9 @@ pub struct HeadReport {
     /// The digest of the stored placement map, or `None` if that is absent or corrupt.
     #[n(3)]
     pub placement: Option<Digest>,
+    /// The parts of that placement map.
+    #[cbor(n(4), default)]
+    pub placement_parts: Vec<PartFingerprint>,
 }
 
 /// The leader sends the next one only after the node's `HeadReport`.

@@ -9,6 +9,7 @@ pub mod gaps;
 pub mod head;
 pub mod history;
 pub mod node;
+pub mod placement_parts;
 pub mod process;
 pub mod query;
 pub mod revocation;

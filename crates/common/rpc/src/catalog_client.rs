@@ -17,7 +17,7 @@ use coravel_protocol::status::{
 use coravel_runtime::{Priority, SteppedSleep};
 use coravel_transport::{Endpoint, Stream, StreamOptions, TransportError, TunnelOpener};
 use coravel_types::tagged::Tagged;
-use coravel_types::{CatalogHostId, CommitIndex, Identity, MapVersion, NodeId, SegmentId};
+use coravel_types::{CatalogHostId, CommitIndex, Identity, NodeId, SegmentId};
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -311,15 +311,6 @@ impl CatalogClient {
             .1)
     }
 
-    pub(crate) async fn open_watch_stream(
-        &self,
-        route: Route,
-        known_version: Option<MapVersion>,
-    ) -> Result<Stream, CatalogError> {
-        let request = CatalogRequest::WatchCluster { known_version };
-        Ok(self.send_idempotent::<()>(route, &request).await?.1)
-    }
-
     pub(crate) fn get_router(&self) -> &Mutex<ReplicaRouter> {
         &self.router
     }
@@ -559,6 +550,7 @@ impl CatalogClient {
         let mut stream = self.open_stream(host, address).await?;
         let request = CatalogRequest::WatchCluster {
             known_version: None,
+            node_scope: None,
         };
         stream.send_message(&request).await?;
         stream.receive_message::<CatalogReply<()>>().await??;

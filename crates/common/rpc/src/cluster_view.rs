@@ -1,18 +1,18 @@
 //! A process's copy of the cluster map, and the verification of its signed claims.
 
 use crate::CatalogClient;
-use crate::map_watcher::MapWatcher;
+use crate::map_watcher::{GroupLister, MapWatcher};
 use crate::revocations::return_lost_revocations;
 use coravel_pki::{PkiError, list_public_keys};
 use coravel_protocol::status::ClusterHints;
 use coravel_runtime::{Priority, run_with_timeout};
 use coravel_transport::Endpoint;
 use coravel_types::{
-    ClusterMap, Identity, MapVersion, MaskPublicKey, NodeId, NodeRecord, OperatorId, PublicKey,
-    Slot, UnsupportedLevel,
+    ClusterMap, GroupId, Identity, MapVersion, MaskPublicKey, NodeId, NodeRecord, OperatorId,
+    PublicKey, Slot, UnsupportedLevel,
 };
 use parking_lot::RwLock;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::watch;
@@ -90,7 +90,19 @@ struct NodeKeys {
 
 impl ClusterView {
     pub fn start(catalog: CatalogClient) -> Self {
-        let watcher = Arc::new(MapWatcher::new(catalog.clone()));
+        Self::start_watcher(catalog, None)
+    }
+
+    /// Follows only a node's part of the map, if the catalog's feature level has node maps.
+    pub fn start_for_node(
+        catalog: CatalogClient,
+        list_stored_groups: impl Fn() -> BTreeSet<GroupId> + Send + Sync + 'static,
+    ) -> Self {
+        Self::start_watcher(catalog, Some(Box::new(list_stored_groups)))
+    }
+
+    fn start_watcher(catalog: CatalogClient, list_stored_groups: Option<GroupLister>) -> Self {
+        let watcher = Arc::new(MapWatcher::new(catalog.clone(), list_stored_groups));
         let (map, hints) = (watcher.subscribe_map(), watcher.subscribe_hints());
         let executors = catalog.get_endpoint().get_executors();
         let revocations = return_lost_revocations(catalog.clone(), map.clone());

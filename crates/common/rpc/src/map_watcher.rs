@@ -1,14 +1,15 @@
 //! Receives the cluster map and the leader's hints from one replica at a time.
 
 use crate::{CatalogClient, replica_router::Route};
-use coravel_protocol::catalog::ClusterUpdate;
+use coravel_protocol::catalog::{CatalogRequest, ClusterUpdate, NodeScope};
 use coravel_protocol::status::ClusterHints;
 use coravel_transport::Stream;
 use coravel_types::{
-    ClusterMap, DeltaMismatch, FeatureLevel, FeatureRange, Identity, MapDelta, MapVersion,
+    ClusterMap, FeatureLevel, FeatureRange, GroupId, GroupSet, Identity, MapDelta, MapVersion,
     UnsupportedLevel,
 };
 use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -24,6 +25,7 @@ const HOME_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// Bounds the streams that a peer causes by naming a version that does not exist.
 const MIN_HEDGE_INTERVAL: Duration = Duration::from_millis(250);
 
+pub(crate) type GroupLister = Box<dyn Fn() -> BTreeSet<GroupId> + Send + Sync>;
 type WatchError = Box<dyn std::error::Error + Send + Sync>;
 
 /// A stream of updates, and the first of them.
@@ -34,6 +36,8 @@ struct Subscription {
 
 pub(crate) struct MapWatcher {
     catalog: CatalogClient,
+    /// `None` asks for the whole map.
+    list_stored_groups: Option<GroupLister>,
     map: watch::Sender<Arc<ClusterMap>>,
     hints: watch::Sender<Arc<ClusterHints>>,
     level_error: OnceLock<UnsupportedLevel>,
@@ -42,9 +46,10 @@ pub(crate) struct MapWatcher {
 }
 
 impl MapWatcher {
-    pub fn new(catalog: CatalogClient) -> Self {
+    pub fn new(catalog: CatalogClient, list_stored_groups: Option<GroupLister>) -> Self {
         Self {
             catalog,
+            list_stored_groups,
             map: watch::Sender::default(),
             hints: watch::Sender::default(),
             level_error: OnceLock::new(),
@@ -104,9 +109,27 @@ impl MapWatcher {
     }
 
     async fn open_stream(&self, route: Route) -> Result<Stream, WatchError> {
-        let version = self.map.borrow().version;
-        let known_version = (version != MapVersion::default()).then_some(version);
-        Ok(self.catalog.open_watch_stream(route, known_version).await?)
+        let request = self.build_request();
+        Ok(self.catalog.send_idempotent::<()>(route, &request).await?.1)
+    }
+
+    fn build_request(&self) -> CatalogRequest {
+        let map = self.map.borrow();
+        let version = (map.version != MapVersion::default()).then_some(map.version);
+        let node_scope = self.list_stored_groups.as_ref().map(|list_groups| {
+            let (stored, mut groups) = (list_groups(), GroupSet::default());
+            let is_complete = (stored.iter()).all(|&group| map.get_assignments(group).is_some());
+            groups.extend(stored);
+            groups.extend(map.node_groups.iter().flatten().map(|(&group, _)| group));
+            NodeScope {
+                groups,
+                known_version: version.filter(|_| map.is_node_map() && is_complete),
+            }
+        });
+        CatalogRequest::WatchCluster {
+            known_version: version.filter(|_| !map.is_node_map()),
+            node_scope,
+        }
     }
 
     async fn open_subscription(&self, route: Route) -> Result<Subscription, WatchError> {
@@ -166,10 +189,8 @@ impl MapWatcher {
                 self.check_level(map.membership.feature_level)?;
                 self.publish_map(*map);
             }
-            ClusterUpdate::Delta(delta) => {
-                (delta.get_feature_level()).map_or(Ok(()), |level| self.check_level(level))?;
-                self.apply_delta(*delta)?;
-            }
+            ClusterUpdate::Delta(delta) => self.apply_delta(*delta, false)?,
+            ClusterUpdate::NodeDelta(delta) => self.apply_delta(*delta, true)?,
             ClusterUpdate::Hints(hints) => drop(self.hints.send_replace(Arc::new(hints))),
         }
         *self.last_update_time.lock() = Instant::now();
@@ -196,17 +217,23 @@ impl MapWatcher {
     }
 
     fn publish_map(&self, map: ClusterMap) {
-        if !self.map.borrow().version.includes_version(map.version) {
+        let version = self.map.borrow().version;
+        // A node map of the same version can have more groups.
+        if !version.includes_version(map.version) || (version == map.version && map.is_node_map()) {
             self.apply_membership(&map);
             self.map.send_replace(Arc::new(map));
         }
     }
 
     /// Copies the map, which can be megabytes, only if another task holds it.
-    fn apply_delta(&self, delta: MapDelta) -> Result<(), DeltaMismatch> {
+    fn apply_delta(&self, delta: MapDelta, is_node_delta: bool) -> Result<(), WatchError> {
+        (delta.get_feature_level()).map_or(Ok(()), |level| self.check_level(level))?;
         // A replica that lags behind this process sends deltas that it already has.
         if self.map.borrow().version.includes_version(delta.version) {
             return Ok(());
+        }
+        if self.map.borrow().is_node_map() != is_node_delta {
+            return Err("the delta is for the other form of the cluster map".into());
         }
         let mut result = Ok(());
         self.map.send_if_modified(|map| {
@@ -214,7 +241,7 @@ impl MapWatcher {
             self.apply_membership(map);
             result.is_ok()
         });
-        result
+        Ok(result?)
     }
 
     fn apply_membership(&self, map: &ClusterMap) {

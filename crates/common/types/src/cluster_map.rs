@@ -115,7 +115,7 @@ impl NodeRecord {
 }
 
 /// The current owner of one slot of one placement group.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Encode, Decode)]
 pub struct Assignment {
     #[n(0)]
     pub owner: NodeId,
@@ -170,6 +170,9 @@ pub struct ClusterMap {
     /// Earlier owners that have not been released, newest first.
     #[n(4)]
     pub previous_owners: BTreeMap<(GroupId, Slot), Vec<NodeId>>,
+    /// In a node's map (see [`crate::NodeMapFilter`]), this replaces `groups`, which is empty.
+    #[n(5)]
+    pub node_groups: Option<BTreeMap<GroupId, GroupAssignments>>,
 }
 
 /// The difference between two versions of the map. In the lists, `None` removes an entry.
@@ -212,10 +215,19 @@ impl ClusterMap {
         revocations.any(|revocation| revocation.covers_identity(identity))
     }
 
+    pub fn is_node_map(&self) -> bool {
+        self.node_groups.is_some()
+    }
+
+    pub fn get_assignments(&self, group: GroupId) -> Option<&GroupAssignments> {
+        match &self.node_groups {
+            Some(groups) => groups.get(&group),
+            None => self.groups.get(usize::from(group.0)),
+        }
+    }
+
     pub fn get_assignment(&self, group: GroupId, slot: Slot) -> Option<Assignment> {
-        self.groups
-            .get(usize::from(group.0))
-            .map(|group| group[slot.to_index()])
+        Some(self.get_assignments(group)?[slot.to_index()])
     }
 
     pub fn get_owner(&self, group: GroupId, slot: Slot) -> Option<NodeId> {
@@ -259,8 +271,14 @@ impl ClusterMap {
         nodes.map(|(&id, node)| (id, &**node))
     }
 
+    /// Yields groups in ascending order. In a node's map, an ID is not a position.
     pub fn list_groups(&self) -> impl Iterator<Item = (GroupId, &GroupAssignments)> {
-        (0..=u16::MAX).map(GroupId).zip(&self.groups)
+        let node_groups = self.node_groups.iter().flatten();
+        let node_groups = node_groups.map(|(&group, assignments)| (group, assignments));
+        (0..=u16::MAX)
+            .map(GroupId)
+            .zip(&self.groups)
+            .chain(node_groups)
     }
 
     /// Returns the unverified slot grant of `operator`.
@@ -294,7 +312,7 @@ impl ClusterMap {
         let is_contiguous = appended_indexes
             .zip(group_count..)
             .all(|(index, next)| index == next);
-        if delta.base != self.version || !is_contiguous {
+        if delta.base != self.version || !(is_contiguous || self.is_node_map()) {
             return Err(DeltaMismatch {
                 base: delta.base,
                 version: self.version,
@@ -310,6 +328,10 @@ impl ClusterMap {
             .map(|(id, record)| (id, record.map(Arc::new)));
         apply_changes(&mut self.nodes, nodes);
         apply_changes(&mut self.previous_owners, delta.previous_owners);
+        if let Some(groups) = &mut self.node_groups {
+            groups.extend(delta.groups);
+            return Ok(());
+        }
         for (id, group) in delta.groups {
             match self.groups.get_mut(usize::from(id.0)) {
                 Some(existing) => *existing = group,

@@ -275,7 +275,7 @@ impl<'a> Scrub<'a> {
             return Ok(None);
         };
         let incarnation = map.version.incarnation;
-        let mut later_groups = map.list_groups().skip(saved.group.0.into());
+        let mut later_groups = (map.list_groups()).skip_while(|&(group, _)| group < saved.group);
         let owned = later_groups.find(|(_, assignments)| assignments[slot.to_index()].owner == id);
         Ok(owned.map(|(group, _)| {
             let cursor = match (saved.incarnation, saved.group) == (incarnation, group) {

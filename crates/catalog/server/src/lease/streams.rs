@@ -11,7 +11,6 @@ use coravel_protocol::head::{
     HEAD_INTERVAL, Head, HeadAction, HeadReport, HeadRequest, LeaseEpoch, PlacementMap,
 };
 use coravel_transport::Stream;
-use coravel_types::tagged::decode_value;
 use coravel_types::{Digest, NodeId};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -53,7 +52,7 @@ impl HeadStreams {
                 && let Ok(Ok(encoding)) = timeout(PLACEMENT_FETCH_TIMEOUT, receiver).await
                 && PlacementMap::compute_digest(&encoding) == digest
             {
-                return decode_value(&encoding).ok();
+                return PlacementMap::from_encoding(&encoding);
             }
         }
         None
@@ -191,7 +190,7 @@ impl HeadExchange<'_> {
                     {
                         return HeadAction::Report;
                     }
-                    let base = (report.placement).filter(|_| self.placement_failure_count == 0);
+                    let base = Some(report).filter(|_| self.placement_failure_count == 0);
                     update = Some(placement.build_update(base));
                     self.placement_failure_count += 1;
                     self.last_placement_time = Instant::now();

@@ -106,7 +106,14 @@ impl RequestQuotas {
 impl RequestPermits {
     /// Charges a response and its copy in the reply, which are held until the caller grants credit.
     pub fn add_response(&mut self, outcome: &QueryOutcome) -> Result<(), CatalogFailure> {
-        let size = outcome.as_ref().map_or(0, |response| 2 * response.len());
+        self.add_memory(outcome.as_ref().map_or(0, |response| 2 * response.len()))
+    }
+
+    pub fn subtract_memory(&mut self, size: usize) {
+        self.memory.subtract_amount(size);
+    }
+
+    pub fn add_memory(&mut self, size: usize) -> Result<(), CatalogFailure> {
         let is_within_quota = self.memory.add_amount(size);
         is_within_quota
             .then_some(())

@@ -1,6 +1,8 @@
-//! Pushes the cluster map and the leader's hints to watchers. Each update is encoded once.
+//! Pushes the cluster map and the leader's hints to watchers. An update of the whole map is encoded
+//! once, and one of a node map for each node.
 
 use super::{
+    admission::RequestPermits,
     dispatch::send_reply,
     leadership::get_leadership,
     reads::{check_started, prepare_read, wait_for_commits},
@@ -12,12 +14,14 @@ use crate::replica::Replica;
 use bytes::Bytes;
 use coravel_catalog_raft::ReplicaError;
 use coravel_catalog_state::{StateError, StateMachine};
-use coravel_protocol::catalog::{ClusterUpdate, IncarnationFence};
+use coravel_protocol::catalog::{ClusterUpdate, IncarnationFence, NodeScope};
 use coravel_protocol::status::ClusterHints;
 use coravel_runtime::Priority;
 use coravel_transport::Stream;
 use coravel_types::tagged::encode_value;
-use coravel_types::{CatalogHostId, ClusterMap, Identity, MapVersion};
+use coravel_types::{
+    CatalogHostId, ChangedKeys, ClusterMap, FeatureLevel, Identity, MapVersion, NodeMapFilter,
+};
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -31,6 +35,8 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(900);
 /// After an update, the next waits this long per watcher. That bounds the CPU spent on sending
 /// when changes come in bursts, and delays no change that comes alone.
 const PAUSE_PER_WATCHER: Duration = Duration::from_micros(100);
+/// While the node's party has no memory for an update.
+const QUOTA_RETRY_DELAY: Duration = Duration::from_millis(100);
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct PublishedMap {
@@ -38,7 +44,7 @@ struct PublishedMap {
     ancestors: IncarnationFence,
     encoding: OnceLock<Bytes>,
     /// Consecutive deltas that end at `map`, each with its base version.
-    deltas: VecDeque<(MapVersion, Bytes)>,
+    deltas: VecDeque<(MapVersion, Bytes, Arc<ChangedKeys>)>,
 }
 
 impl PublishedMap {
@@ -52,12 +58,14 @@ impl PublishedMap {
     }
 
     fn advance_to(&self, map: Arc<ClusterMap>) -> Arc<Self> {
-        let delta = ClusterUpdate::Delta(Box::new(self.map.compute_delta(&map)));
+        let delta = self.map.compute_delta(&map);
+        let keys = Arc::new(ChangedKeys::from_delta(&delta, &self.map, &map));
+        let encoding = encode_value(&ClusterUpdate::Delta(Box::new(delta)));
         let mut deltas = self.deltas.clone();
-        deltas.push_back((self.map.version, encode_value(&delta).into()));
-        let mut size_bytes: usize = deltas.iter().map(|(_, delta)| delta.len()).sum();
+        deltas.push_back((self.map.version, encoding.into(), keys));
+        let mut size_bytes: usize = deltas.iter().map(|(_, delta, _)| delta.len()).sum();
         while (deltas.len() > MAX_DELTA_COUNT || size_bytes > MAX_HISTORY_BYTES)
-            && let Some((_, delta)) = deltas.pop_front()
+            && let Some((_, delta, _)) = deltas.pop_front()
         {
             size_bytes -= delta.len();
         }
@@ -74,15 +82,11 @@ impl PublishedMap {
         if known_version == Some(self.map.version) {
             return Vec::new();
         }
-        if let Some(start) = self
-            .deltas
-            .iter()
-            .rposition(|(base, _)| Some(*base) == known_version)
-        {
+        if let Some(start) = self.find_delta(known_version) {
             return self
                 .deltas
                 .range(start..)
-                .map(|(_, delta)| delta.clone())
+                .map(|(_, delta, _)| delta.clone())
                 .collect();
         }
         let encode_map = || {
@@ -93,6 +97,90 @@ impl PublishedMap {
             .into()
         };
         vec![self.encoding.get_or_init(encode_map).clone()]
+    }
+
+    fn find_delta(&self, base_version: Option<MapVersion>) -> Option<usize> {
+        (self.deltas.iter()).rposition(|(base, ..)| Some(*base) == base_version)
+    }
+
+    fn has_node_maps(&self) -> bool {
+        self.map.membership.feature_level >= FeatureLevel::VERSIONS_AND_NODE_MAPS
+    }
+
+    /// Returns the update that brings a node map from `known_version` to this version.
+    fn build_node_update(
+        &self,
+        filter: &mut NodeMapFilter,
+        known_version: Option<MapVersion>,
+    ) -> Option<Bytes> {
+        if known_version == Some(self.map.version) {
+            return None;
+        }
+        let update = match self.find_delta(known_version) {
+            Some(start) => {
+                let changes = self.deltas.range(start..).map(|(.., keys)| &**keys);
+                ClusterUpdate::NodeDelta(Box::new(filter.build_delta(changes, &self.map)))
+            }
+            None => {
+                let map = Box::new(filter.build_map(&self.map));
+                ClusterUpdate::Map(map, self.ancestors.clone())
+            }
+        };
+        Some(encode_value(&update).into())
+    }
+}
+
+/// What one stream has sent.
+struct Watcher {
+    known_version: Option<MapVersion>,
+    /// Whether the caller is a node that has asked for a node map.
+    has_scope: bool,
+    /// `None` while the stream carries the whole map.
+    filter: Option<NodeMapFilter>,
+}
+
+impl Watcher {
+    fn new(
+        caller: Identity,
+        known_version: Option<MapVersion>,
+        node_scope: Option<NodeScope>,
+        published: &PublishedMap,
+    ) -> Self {
+        match (caller, node_scope) {
+            (Identity::Node(node), Some(scope)) if published.has_node_maps() => Self {
+                known_version: scope.known_version,
+                has_scope: true,
+                filter: Some(NodeMapFilter::new(node, scope.groups.to_bounded())),
+            },
+            (caller, scope) => Self {
+                known_version,
+                has_scope: matches!(caller, Identity::Node(_)) && scope.is_some(),
+                filter: None,
+            },
+        }
+    }
+
+    /// Returns the updates to `published`, and counts them as sent. A node's update belongs to this
+    /// stream alone, so its party is charged (I17). Returns `None` if that exceeds its share.
+    fn advance_to(
+        &mut self,
+        published: &PublishedMap,
+        permits: &mut RequestPermits,
+    ) -> Option<(Vec<Bytes>, usize)> {
+        let result = match self.filter.clone() {
+            None => (published.list_updates(self.known_version), 0),
+            Some(mut filter) => {
+                let update = published.build_node_update(&mut filter, self.known_version);
+                let size = update.as_ref().map_or(0, Bytes::len);
+                if size > 0 {
+                    permits.add_memory(size).ok()?;
+                }
+                self.filter = Some(filter);
+                (Vec::from_iter(update), size)
+            }
+        };
+        self.known_version = Some(published.map.version);
+        Some(result)
     }
 }
 
@@ -174,6 +262,8 @@ pub async fn serve_watch(
     replica: &Replica,
     stream: &mut Stream,
     known_version: Option<MapVersion>,
+    node_scope: Option<NodeScope>,
+    permits: &mut RequestPermits,
 ) -> Result<(), RequestError> {
     if needs_lease(stream) {
         prepare_read(replica).await?;
@@ -188,7 +278,8 @@ pub async fn serve_watch(
     drop(timeout(SEND_TIMEOUT, is_current).await?);
     send_reply(stream, ()).await?;
     replica.metrics.map_watchers.inc();
-    let result = push_updates(replica, stream, maps, known_version).await;
+    let watcher = Watcher::new(stream.get_peer(), known_version, node_scope, &maps.borrow());
+    let result = push_updates(replica, stream, maps, watcher, permits).await;
     replica.metrics.map_watchers.dec();
     result
 }
@@ -197,20 +288,32 @@ async fn push_updates(
     replica: &Replica,
     stream: &mut Stream,
     mut maps: watch::Receiver<Arc<PublishedMap>>,
-    mut known_version: Option<MapVersion>,
+    mut watcher: Watcher,
+    permits: &mut RequestPermits,
 ) -> Result<(), RequestError> {
     let mut hints = replica.feed.hints.subscribe();
     let mut are_hints_due = true;
     loop {
         let published = maps.borrow_and_update().clone();
-        let mut updates = published.list_updates(known_version.replace(published.map.version));
+        // The node's next request names the groups that it stores by then.
+        if watcher.has_scope && watcher.filter.is_some() != published.has_node_maps() {
+            return Ok(());
+        }
+        let result = watcher.advance_to(&published, permits);
         drop(published);
+        let Some((mut updates, charged_size)) = result else {
+            match timeout(QUOTA_RETRY_DELAY, stream.wait_until_closed()).await {
+                Ok(()) => return Ok(()),
+                Err(_) => continue,
+            }
+        };
         if are_hints_due {
             updates.push(hints.borrow_and_update().clone());
         }
         for update in updates {
             timeout(SEND_TIMEOUT, stream.send_bytes(&update)).await??;
         }
+        permits.subtract_memory(charged_size);
         are_hints_due = tokio::select! {
             _ = maps.changed() => false,
             _ = hints.changed() => true,

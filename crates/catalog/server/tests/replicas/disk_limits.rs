@@ -72,6 +72,7 @@ async fn follower_that_cannot_apply_commits_is_not_ready_and_ends_its_watch_stre
     let follower = (cluster.find_leader().await + 1) % 5;
     let request = CatalogRequest::WatchCluster {
         known_version: None,
+        node_scope: None,
     };
     let endpoint = cluster.create_endpoint(GATEWAY);
     let (reply, mut stream) = cluster.call_host::<()>(&endpoint, follower, &request).await;

@@ -84,6 +84,7 @@ async fn unverified_map_is_not_sent() {
     let endpoint = cluster.create_endpoint(GATEWAY);
     let request = CatalogRequest::WatchCluster {
         known_version: None,
+        node_scope: None,
     };
     let (reply, _) = cluster.call_host::<()>(&endpoint, 0, &request).await;
     let error = reply.unwrap_err().to_string();

@@ -55,6 +55,7 @@ async fn one_operator_cannot_take_every_watch_stream() {
     let host = cluster.find_leader().await;
     let request = CatalogRequest::WatchCluster {
         known_version: None,
+        node_scope: None,
     };
     let [greedy, other, gateway] =
         [get_node(1), get_node(2), GATEWAY].map(|identity| cluster.create_endpoint(identity));

@@ -278,6 +278,7 @@ async fn revoked_identity_is_refused_by_every_replica() {
             stream
                 .send_message(&CatalogRequest::WatchCluster {
                     known_version: None,
+                    node_scope: None,
                 })
                 .await?;
             stream.receive_bytes().await
@@ -299,7 +300,10 @@ async fn watcher_receives_the_map_and_then_deltas() {
             .call_host::<()>(
                 &endpoint,
                 host,
-                &CatalogRequest::WatchCluster { known_version },
+                &CatalogRequest::WatchCluster {
+                    known_version,
+                    node_scope: None,
+                },
             )
             .await;
         reply.unwrap();

@@ -18,6 +18,7 @@ mod locks;
 mod map_changes;
 mod model;
 mod monitor;
+mod node_maps;
 mod objects;
 mod ordering;
 mod placement;

@@ -125,6 +125,7 @@ impl HeadExchange<'_> {
             record: store.get_record().clone(),
             idle_ms: self.last_renewal.elapsed().as_millis() as u64,
             placement: store.get_placement_digest(),
+            placement_parts: store.get_placement_parts().to_vec(),
         }
     }
 

@@ -4,6 +4,7 @@
 use crate::safety_record::allow_unwritable_disk;
 use coravel_protocol::head::{Head, HeadRecord, LeaseEpoch, PlacementMap, PlacementUpdate, Signed};
 use coravel_protocol::history::BranchPosition;
+use coravel_protocol::placement_parts::{PartFingerprint, list_fingerprints};
 use coravel_runtime::{DurableRecord, PaddedFile};
 use coravel_types::Digest;
 use coravel_types::tagged::{decode_value, encode_value};
@@ -31,7 +32,8 @@ pub struct HeadStore {
     stored: StoredRecord,
     /// The first has the placement map of the stored head, and the second receives the next one.
     placement_files: [PaddedFile; 2],
-    has_placement: bool,
+    /// `None` if the first file lacks that placement map.
+    placement_parts: Option<Vec<PartFingerprint>>,
 }
 
 fn read_placement(file: &PaddedFile, expected: Digest) -> Option<Vec<u8>> {
@@ -50,10 +52,11 @@ impl HeadStore {
             Some(payload) => decode_value(payload).map_err(io::Error::other)?,
         };
         let mut placement_files = PLACEMENT_NAMES.map(|name| PaddedFile::new(data_dir.join(name)));
-        let current_index = stored.record.get_head().and_then(|head| {
-            (placement_files.iter()).position(|file| read_placement(file, head.placement).is_some())
+        let current = stored.record.get_head().and_then(|head| {
+            (placement_files.iter().enumerate())
+                .find_map(|(index, file)| Some((index, read_placement(file, head.placement)?)))
         });
-        placement_files.swap(0, current_index.unwrap_or(0));
+        placement_files.swap(0, current.as_ref().map_or(0, |(index, _)| *index));
         for file in &placement_files {
             file.reserve_space(0);
         }
@@ -62,7 +65,7 @@ impl HeadStore {
             file,
             stored,
             placement_files,
-            has_placement: current_index.is_some(),
+            placement_parts: current.map(|(_, encoding)| list_fingerprints(&encoding)),
         })
     }
 
@@ -77,13 +80,17 @@ impl HeadStore {
     /// Returns `None` if the placement map of the stored head is absent or corrupt.
     pub fn get_placement_digest(&self) -> Option<Digest> {
         let head = self.stored.record.get_head()?;
-        self.has_placement.then_some(head.placement)
+        self.placement_parts.as_ref().map(|_| head.placement)
+    }
+
+    pub fn get_placement_parts(&self) -> &[PartFingerprint] {
+        self.placement_parts.as_deref().unwrap_or_default()
     }
 
     /// Returns the encoded placement map of the stored head, and verifies it.
     pub fn read_placement(&mut self) -> Option<Vec<u8>> {
         let encoding = read_placement(&self.placement_files[0], self.get_placement_digest()?);
-        self.has_placement = encoding.is_some();
+        self.placement_parts = encoding.as_deref().map(list_fingerprints);
         encoding
     }
 
@@ -97,7 +104,8 @@ impl HeadStore {
     /// Returns whether `store_head` would write nothing, as on every renewal of an idle catalog.
     pub fn is_head_ignored(&self, head: &Head) -> bool {
         let record = &self.stored.record;
-        !record.accepts_head(head) || (record.acknowledges_head(head) && self.has_placement)
+        !record.accepts_head(head)
+            || (record.acknowledges_head(head) && self.placement_parts.is_some())
     }
 
     pub fn store_promise(&mut self, promise: Signed<LeaseEpoch>) -> io::Result<()> {
@@ -131,6 +139,10 @@ impl HeadStore {
         }
         let base = match update {
             Some(PlacementUpdate::Delta { .. }) => self.read_placement().unwrap_or_default(),
+            // The digest of the result covers the stored parts.
+            Some(PlacementUpdate::Parts(_)) => {
+                self.placement_files[0].read_payload().unwrap_or_default()
+            }
             _ => Vec::new(),
         };
         let Some(encoding) =
@@ -141,7 +153,7 @@ impl HeadStore {
         self.placement_files[1].write_payload(&encoding)?;
         self.write_record(stored, DurableRecord::write_payload)?;
         self.placement_files.reverse();
-        self.has_placement = true;
+        self.placement_parts = Some(list_fingerprints(&encoding));
         self.placement_files[1].reserve_space(encoding.len());
         Ok(())
     }
