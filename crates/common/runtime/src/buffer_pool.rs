@@ -1,9 +1,9 @@
 //! The process-wide pools of large buffers.
 //!
 //! Regions are anonymous mappings, so untouched pages use no memory and a released region returns
-//! to the kernel. Each thread takes the most recently freed region of its own shard, which is the
-//! one most likely to be in its cache. If it has none, it takes one of another shard, so the pool
-//! grows with the buffers in use, and not with the threads that a task has run on.
+//! to the kernel. A thread takes the most recently freed region of its CPU's shard, which is the
+//! one most likely to be in that CPU's cache. If there is none, it takes one of another shard, so the
+//! pool grows with the buffers in use, and not with the CPUs that a task has run on.
 
 use crate::buffer::{CACHE_LINE_SIZE, PAGE_SIZE};
 use crate::page_range::{PageAllocator, PageRange};
@@ -18,8 +18,8 @@ const MIN_POOLED_SIZE: usize = 16 << 10;
 const MIN_CAPACITY: usize = 40 << 10;
 const CLASS_COUNT: usize = 12;
 const SHARD_COUNT: usize = 64;
-/// All threads share one shard from this size on. Such a region exceeds a core's cache, and a stock
-/// for each thread would multiply the page faults (journal/performance.md).
+/// All CPUs share one shard from this size on. Such a region exceeds a core's cache, and a stock
+/// for each CPU would multiply the page faults (journal/performance.md).
 const MIN_SHARED_SIZE: usize = 1 << 20;
 const MAX_FREE_BYTES: usize = 1 << 30;
 /// A region that stays free for a whole interval is released.
@@ -34,12 +34,7 @@ static POOLS: [[Shard; SHARD_COUNT]; 3] = [const { [const { Shard::new() }; SHAR
 static PAGE_ALLOCATOR: PageAllocator = PageAllocator::new();
 static FREE_BYTES: AtomicUsize = AtomicUsize::new(0);
 static IS_TRIMMER_RUNNING: AtomicBool = AtomicBool::new(false);
-static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
 static MAPPING_COUNT: AtomicUsize = AtomicUsize::new(0);
-
-thread_local! {
-    static SHARD_INDEX: usize = THREAD_COUNT.fetch_add(1, Ordering::Relaxed) % SHARD_COUNT;
-}
 
 /// A region never moves from one pool to another.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -135,8 +130,8 @@ impl FreeList {
     }
 }
 
-/// A mapping in use. It returns to the shard of the thread that took it, so a thread that only allocates
-/// is refilled by the threads that only free.
+/// A mapping in use. It returns to the shard of the CPU that took it, so a CPU that only allocates
+/// is refilled by those that only free.
 pub(crate) struct Region {
     /// `None` only during `drop`.
     mapping: Option<Mapping>,
@@ -151,7 +146,7 @@ impl Region {
         }
         let class = size.div_ceil(MIN_CAPACITY).next_power_of_two().ilog2() as usize;
         let shard_index = if size < MIN_SHARED_SIZE {
-            SHARD_INDEX.with(|index| *index)
+            rustix::thread::sched_getcpu() % SHARD_COUNT
         } else {
             0
         };

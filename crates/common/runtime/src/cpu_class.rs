@@ -17,7 +17,7 @@ const MAX_NICE_VALUE: i32 = 19;
 /// Since Linux 6.12, a thread that wakes preempts one that has a longer time slice.
 const BATCH_TIME_SLICE: Duration = Duration::from_millis(10);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CpuClass {
     /// Reads and all control traffic.
     Read,

@@ -1,4 +1,4 @@
-//! Pools of dialed connections, one for each identity, address and priority.
+//! Pools of dialed connections, one for each identity, address and CPU class.
 //!
 //! A pool starts with one connection. While it carries bulk data it grows until each bulk stream
 //! has its own, whose consumer can then read the socket. No stream waits for that growth.
@@ -9,7 +9,7 @@ use crate::endpoint::{EndpointContext, HANDSHAKE_TIMEOUT};
 use crate::socket::connect_socket;
 use crate::tunnel::{TunnelOpener, create_tunnel_socket};
 use crate::{ConnectionError, Stream, StreamOptions, TransportError, tls};
-use coravel_runtime::Priority;
+use coravel_runtime::CpuClass;
 use coravel_types::Identity;
 use parking_lot::{Mutex, RwLock};
 use rustls::AlertDescription;
@@ -32,14 +32,14 @@ pub(crate) const REVOKED_ALERT: rustls::Error =
 
 pub(crate) struct Dialer {
     context: Arc<EndpointContext>,
-    pools: RwLock<BTreeMap<(Identity, Priority), PoolsByAddress>>,
+    pools: RwLock<BTreeMap<(Identity, CpuClass), PoolsByAddress>>,
 }
 
 type PoolsByAddress = Vec<Arc<Pool>>;
 
 struct Pool {
     peer: Identity,
-    priority: Priority,
+    class: CpuClass,
     address: String,
     state: Mutex<PoolState>,
     /// Notified when a dial ends or a suspect connection recovers.
@@ -74,7 +74,7 @@ impl Dialer {
         tunnel: Option<&TunnelOpener>,
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
-        let pool = self.get_pool(peer, address, options.class.into());
+        let pool = self.get_pool(peer, address, options.select_cpu_class());
         if let Some(stream) = pool.try_open_stream(&self.context, tunnel, options) {
             return Ok(stream);
         }
@@ -101,20 +101,20 @@ impl Dialer {
         self.pools.write().clear();
     }
 
-    fn get_pool(&self, peer: Identity, address: &str, priority: Priority) -> Arc<Pool> {
+    fn get_pool(&self, peer: Identity, address: &str, class: CpuClass) -> Arc<Pool> {
         let find_pool = |pools: &PoolsByAddress| {
             let pool = pools.iter().find(|pool| pool.address == address);
             pool.cloned()
         };
-        if let Some(pool) = self.pools.read().get(&(peer, priority)).and_then(find_pool) {
+        if let Some(pool) = self.pools.read().get(&(peer, class)).and_then(find_pool) {
             return pool;
         }
         let mut all_pools = self.pools.write();
-        let pools = all_pools.entry((peer, priority)).or_default();
+        let pools = all_pools.entry((peer, class)).or_default();
         find_pool(pools).unwrap_or_else(|| {
             // Forgets the peer's former addresses.
             pools.retain(|pool| Arc::strong_count(pool) > 1 || pool.has_open_connection());
-            let pool = Arc::new(Pool::new(peer, address, priority));
+            let pool = Arc::new(Pool::new(peer, address, class));
             pools.push(pool.clone());
             pool
         })
@@ -122,10 +122,10 @@ impl Dialer {
 }
 
 impl Pool {
-    fn new(peer: Identity, address: &str, priority: Priority) -> Self {
+    fn new(peer: Identity, address: &str, class: CpuClass) -> Self {
         Self {
             peer,
-            priority,
+            class,
             address: address.to_owned(),
             state: Mutex::new(PoolState {
                 connections: Vec::new(),
@@ -240,7 +240,7 @@ impl Pool {
         state.is_dialing = true;
         drop(state);
         let (pool, task_context, tunnel) = (self.clone(), context.clone(), tunnel.cloned());
-        context.executors.spawn(self.priority, async move {
+        context.executors.spawn(self.class, async move {
             let dial =
                 tokio::time::timeout(HANDSHAKE_TIMEOUT, pool.dial_peer(&task_context, tunnel));
             let timeout_error = ConnectionError::HandshakeTimeout(HANDSHAKE_TIMEOUT);
@@ -264,7 +264,7 @@ impl Pool {
             None => connect_socket(&self.address).await?,
         };
         let config = context.get_tls_config();
-        let session = tls::connect_session(socket, &config, self.priority).await?;
+        let session = tls::connect_session(socket, &config, self.class).await?;
         if session.peer != self.peer {
             return Err(ConnectionError::WrongPeer {
                 actual: session.peer,

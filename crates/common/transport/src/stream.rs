@@ -1,9 +1,9 @@
 //! One end of a stream of messages.
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Payload};
 use crate::frame::{Chunk, INITIAL_WINDOW, MAX_CHUNK_SIZE, StreamId};
 use crate::{AbortReason, MAX_MESSAGE_SIZE, TransportError};
-use coravel_runtime::{Buffer, Priority};
+use coravel_runtime::{Buffer, CpuClass, Priority};
 use coravel_types::tagged::{Tagged, decode_value, encode_value};
 use coravel_types::{Identity, WorkClass};
 use minicbor::Encode;
@@ -54,6 +54,16 @@ impl Default for StreamOptions {
     }
 }
 
+impl StreamOptions {
+    /// A small upload takes less CPU time than its move to the upload threads would save.
+    pub(crate) fn select_cpu_class(&self) -> CpuClass {
+        match self.class {
+            WorkClass::Upload if !self.is_bulk => CpuClass::Read,
+            class => class.into(),
+        }
+    }
+}
+
 /// An ordered, bidirectional sequence of whole messages.
 ///
 /// Dropping a stream ends it without closing the connection: the peer still receives what was
@@ -68,9 +78,10 @@ pub struct Stream {
 impl Stream {
     pub(crate) fn new(connection: Arc<Connection>, id: StreamId, opened_at: Instant) -> Self {
         Self {
-            class: match connection.priority {
-                Priority::Background => WorkClass::Repair,
-                _ => WorkClass::Read,
+            class: match connection.class {
+                CpuClass::Read => WorkClass::Read,
+                CpuClass::Upload => WorkClass::Upload,
+                CpuClass::Background => WorkClass::Repair,
             },
             connection,
             id,
@@ -83,10 +94,13 @@ impl Stream {
     }
 
     pub fn get_priority(&self) -> Priority {
-        self.connection.priority
+        match self.connection.class {
+            CpuClass::Read | CpuClass::Upload => Priority::Foreground,
+            CpuClass::Background => Priority::Background,
+        }
     }
 
-    /// An accepted stream starts as `Read` or `Repair`, by the priority of its connection.
+    /// An accepted stream starts as `Read`, `Upload` or `Repair`, by the class of its connection.
     pub fn get_class(&self) -> WorkClass {
         self.class
     }
@@ -115,11 +129,16 @@ impl Stream {
     /// Waits for credit and sends one message. If the future is dropped between two chunks of a
     /// large message, the stream is aborted; the peer never sees part of a message.
     pub async fn send_bytes(&mut self, message: &[u8]) -> Result<(), TransportError> {
-        self.send_buffer(message).await
+        self.send_payload(Payload::Borrowed(message)).await
+    }
+
+    /// Like `send_bytes`, but encrypts a message of 16 to 312 KiB in place, which saves a copy.
+    pub async fn send_buffer(&mut self, message: Buffer) -> Result<(), TransportError> {
+        self.send_payload(Payload::Owned(message)).await
     }
 
     /// One call may run beside one of `receive_buffer`.
-    pub(crate) async fn send_buffer(&self, message: &[u8]) -> Result<(), TransportError> {
+    pub(crate) async fn send_payload(&self, message: Payload<'_>) -> Result<(), TransportError> {
         let size = message.len();
         if size > MAX_MESSAGE_SIZE {
             return Err(TransportError::MessageTooLarge { size });
@@ -134,22 +153,26 @@ impl Stream {
             state.poll_credit(id, context)
         })
         .await?;
-        if size <= MAX_STAGED_MESSAGE_SIZE && state.lock().stage_message(id, message)? {
+        if size <= MAX_STAGED_MESSAGE_SIZE && state.lock().stage_message(id, &message)? {
             return Ok(());
         }
-        let mut unsent = message;
+        if size <= MAX_CHUNK_SIZE {
+            return self.send_chunk(message, 0).await;
+        }
+        let mut unsent = &message[..];
         while unsent.len() > MAX_CHUNK_SIZE {
             let (payload, following) = unsent.split_at(CHUNK_SIZE);
-            self.send_chunk(payload, following.len()).await?;
+            self.send_chunk(Payload::Borrowed(payload), following.len())
+                .await?;
             unsent = following;
             tokio::task::yield_now().await;
         }
-        self.send_chunk(unsent, 0).await
+        self.send_chunk(Payload::Borrowed(unsent), 0).await
     }
 
     async fn send_chunk(
         &self,
-        payload: &[u8],
+        payload: Payload<'_>,
         following_size: usize,
     ) -> Result<(), TransportError> {
         let chunk = Chunk {

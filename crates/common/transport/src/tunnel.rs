@@ -5,6 +5,7 @@
 
 use crate::Stream;
 use crate::admission::get_descriptor_limit;
+use crate::connection::Payload;
 use crate::socket::{Socket, connect_socket, create_socket_pair, register_socket};
 use coravel_runtime::simulator::BoxFuture;
 use std::future::pending;
@@ -59,7 +60,11 @@ async fn forward_bytes(stream: &Stream, socket: Socket) {
     let read_from_socket = async {
         let mut buffer = vec![0; MAX_FORWARDED_SIZE];
         while let Ok(size @ 1..) = socket.read_available_bytes(&mut buffer).await {
-            if stream.send_buffer(&buffer[..size]).await.is_err() {
+            if stream
+                .send_payload(Payload::Borrowed(&buffer[..size]))
+                .await
+                .is_err()
+            {
                 pending::<()>().await;
             }
         }

@@ -3,7 +3,7 @@
 use super::Connection;
 use crate::link::{DelayWindow, Link, compute_hold_duration};
 use crate::socket::{MAX_LOCAL_ROUND_TRIP, Socket};
-use coravel_runtime::Priority;
+use coravel_runtime::CpuClass;
 use coravel_types::WorkClass;
 use std::mem;
 use tokio::time::Instant;
@@ -25,8 +25,8 @@ pub(super) enum SendPolicy {
 }
 
 impl SendPolicy {
-    pub fn new(priority: Priority, socket: &Socket, link: &Link, now: Instant) -> Self {
-        if priority != Priority::Background {
+    pub fn new(class: CpuClass, socket: &Socket, link: &Link, now: Instant) -> Self {
+        if class != CpuClass::Background {
             let (class, blocked_at) = (WorkClass::Read, now);
             return Self::Foreground { class, blocked_at };
         }

@@ -4,6 +4,7 @@ use super::State;
 use super::message::PartialMessage;
 use crate::ConnectionError;
 use crate::frame::{Frame, HEADER_SIZE, StreamId};
+use coravel_gcm::TAG_SIZE;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -28,6 +29,20 @@ impl Deframer {
         let payload = self.payload.as_mut()?;
         let message = payload.message.as_mut()?;
         (size <= payload.missing_size + 1).then(|| &mut message.get_spare_bytes()[..size])
+    }
+
+    /// Returns the bytes that the current payload lacks, or 0 between payloads.
+    pub fn get_missing_size(&self) -> usize {
+        self.payload
+            .as_ref()
+            .map_or(0, |payload| payload.missing_size)
+    }
+
+    /// Returns message buffer for the rest of the payload and a tag, unless it is discarded.
+    pub fn get_sealed_destination(&mut self) -> Option<&mut [u8]> {
+        let payload = self.payload.as_mut()?;
+        let message = payload.message.as_mut()?;
+        Some(&mut message.get_spare_bytes()[..payload.missing_size + TAG_SIZE])
     }
 
     /// Accounts for `size` bytes that were written to the payload's destination.

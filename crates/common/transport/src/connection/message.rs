@@ -1,5 +1,6 @@
 //! Reassembly of one incoming message.
 
+use coravel_gcm::TAG_SIZE;
 use coravel_runtime::Buffer;
 
 /// A message's buffer is at most this multiple of the chunks announced so far, so a peer cannot
@@ -8,7 +9,7 @@ const MAX_GROWTH_FACTOR: usize = 8;
 const MIN_LARGE_SIZE: usize = 64 << 10;
 
 pub(super) struct PartialMessage {
-    /// Has one spare byte, for the content type that follows a TLS record's data.
+    /// Has `TAG_SIZE` spare bytes, for the tag or the content type that follows a record's data.
     buffer: Buffer,
     size: usize,
     received_size: usize,
@@ -17,7 +18,7 @@ pub(super) struct PartialMessage {
 impl PartialMessage {
     pub fn new(size: usize, chunk_size: usize) -> Self {
         Self {
-            buffer: Buffer::allocate(size.min(chunk_size * MAX_GROWTH_FACTOR) + 1),
+            buffer: Buffer::allocate(size.min(chunk_size * MAX_GROWTH_FACTOR) + TAG_SIZE),
             size,
             received_size: 0,
         }
@@ -25,7 +26,7 @@ impl PartialMessage {
 
     pub fn reserve_chunk(&mut self, chunk_size: usize) {
         let required_size = self.received_size + chunk_size;
-        if required_size >= self.buffer.len() {
+        if required_size + TAG_SIZE > self.buffer.len() {
             let mut larger = Self::new(self.size, required_size);
             larger.append_bytes(&self.buffer[..self.received_size]);
             *self = larger;

@@ -1,14 +1,14 @@
-//! Reads, decrypts and deframes a connection's input.
+//! Decides which task reads a connection's socket.
 //!
 //! The driver reads, unless the consumer of the connection's only stream holds the read lease.
 //! The consumer then handles each message on the thread that decrypted it, without a wakeup, and
 //! what it has not asked for yet stays in the kernel.
 
 use super::Connection;
-use super::deframer::Deframer;
+use super::record_reader::RecordReader;
 use crate::frame::StreamId;
 use crate::socket::RegisteredSocket;
-use crate::tls::{Opener, split_record};
+use crate::tls::Opener;
 use crate::{ConnectionError, TransportError};
 use coravel_runtime::Buffer;
 use std::io;
@@ -17,14 +17,8 @@ use std::task::{Context, Poll, ready};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-/// Holds a whole chunk. The buffer is taken from the pool for each read, and not kept.
-const READ_SIZE: usize = 320 << 10;
-
 pub(super) struct Reader {
-    opener: Opener,
-    deframer: Deframer,
-    /// The start of a record whose remainder has not arrived.
-    partial_record: Vec<u8>,
+    records: RecordReader,
     /// Notified when a suspect connection becomes responsive again.
     pool_changes: Option<Arc<Notify>>,
     /// A failure of a consumer's read, for the driver to close the connection with.
@@ -86,9 +80,7 @@ impl Connection {
 impl Reader {
     pub fn new(opener: Opener, pool_changes: Option<Arc<Notify>>) -> Self {
         Self {
-            opener,
-            deframer: Deframer::default(),
-            partial_record: Vec::new(),
+            records: RecordReader::new(opener),
             pool_changes,
             error: None,
         }
@@ -100,53 +92,39 @@ impl Reader {
         connection: &Connection,
         now: Instant,
     ) -> Result<bool, ConnectionError> {
-        let mut input = Buffer::allocate(READ_SIZE);
-        let start = self.partial_record.len();
-        let size = match connection.socket.read_bytes(&mut input[start..]) {
-            Ok(0) => return Err(ConnectionError::ClosedByPeer),
-            Ok(size) => size,
+        let was_in_large_record = self.records.is_in_large_record();
+        let may_have_input = self.read_once(connection, now)?;
+        if may_have_input && !was_in_large_record && self.records.is_in_large_record() {
+            // The first read only found the record's destination.
+            return self.read_once(connection, now);
+        }
+        Ok(may_have_input)
+    }
+
+    fn read_once(
+        &mut self,
+        connection: &Connection,
+        now: Instant,
+    ) -> Result<bool, ConnectionError> {
+        let input = match self.records.read_input(&connection.socket) {
+            Ok(input) if input.size == 0 => return Err(ConnectionError::ClosedByPeer),
+            Ok(input) => input,
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(true),
             Err(error) => return Err(error.into()),
         };
-        input[..start].copy_from_slice(&self.partial_record);
         let was_suspect = {
             let mut state = connection.state.lock();
             let was_suspect = state.is_suspect(now);
-            state.record_input(size, now);
+            state.record_input(input.size, now);
             was_suspect
         };
-        let result = self.handle_records(connection, &mut input[..start + size], now);
+        let is_full = input.is_full;
+        let result = self.records.handle_input(input, &connection.state, now);
         if let Some(changes) = self.pool_changes.as_ref().filter(|_| was_suspect) {
             changes.notify_waiters();
         }
         connection.report_probe(now);
-        result.map(|()| start + size == READ_SIZE)
-    }
-
-    fn handle_records(
-        &mut self,
-        connection: &Connection,
-        mut input: &mut [u8],
-        now: Instant,
-    ) -> Result<(), ConnectionError> {
-        let state = &connection.state;
-        while let Some(record) = split_record(&mut input)? {
-            match self
-                .deframer
-                .get_payload_destination(record.get_plaintext_size())
-            {
-                Some(destination) => {
-                    let size = self.opener.open_into(&record, destination)?;
-                    self.deframer.advance_payload(size, state)?;
-                }
-                None => {
-                    let bytes = self.opener.open_in_place(record)?;
-                    self.deframer.handle_bytes(bytes, state, now)?;
-                }
-            }
-        }
-        self.partial_record = input.to_vec();
-        Ok(())
+        result.map(|()| is_full)
     }
 }

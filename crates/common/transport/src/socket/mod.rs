@@ -13,7 +13,7 @@ pub use tcp::{
 use coravel_runtime::simulator::{RoundTrips, SimulatedSocket, get_simulator};
 use socket2::SockRef;
 use std::future::poll_fn;
-use std::io::{IoSlice, Read, Write};
+use std::io::{IoSlice, IoSliceMut, Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::task::{Context, Poll};
 use std::{collections::VecDeque, io, net::SocketAddr, sync::Arc, time::Duration};
@@ -62,6 +62,21 @@ impl Socket {
         match self {
             Self::Tcp(socket) => (&*socket).read(buffer),
             Self::Simulated(socket) => socket.read_bytes(buffer),
+        }
+    }
+
+    /// Fills `first` and then `second`. A short read means that the socket is empty.
+    pub fn read_slices(&self, first: &mut [u8], second: &mut [u8]) -> io::Result<usize> {
+        match self {
+            _ if first.is_empty() => self.read_bytes(second),
+            Self::Tcp(socket) => {
+                (&*socket).read_vectored(&mut [first, second].map(IoSliceMut::new))
+            }
+            Self::Simulated(socket) => match socket.read_bytes(first)? {
+                size if size < first.len() => Ok(size),
+                // The next read repeats an error.
+                size => Ok(size + socket.read_bytes(second).unwrap_or(0)),
+            },
         }
     }
 

@@ -3,7 +3,7 @@
 use crate::TransportError;
 use coravel_pki::{Credentials, PkiError, TrustAnchor, find_chain_expiry, list_public_keys};
 use coravel_pki::{define_signature_methods, tls::copy_chain};
-use coravel_runtime::Priority;
+use coravel_runtime::CpuClass;
 use coravel_types::{Identity, PublicKey};
 use rustls::client::danger::{ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
@@ -16,20 +16,37 @@ use rustls::{
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-/// ALPN names: the wire format's version and the connection's priority.
-const PROTOCOLS: [(Priority, &[u8]); 2] = [
-    (Priority::Foreground, b"coravel/2/foreground"),
-    (Priority::Background, b"coravel/2/background"),
+/// The ALPN names of version 3 of the wire format, which has large records. Indexed by class.
+const PROTOCOLS: [&[u8]; 3] = [
+    b"coravel/3/read",
+    b"coravel/3/upload",
+    b"coravel/3/background",
+];
+/// Those of releases 0.6 and 0.7, for a rolling upgrade. Their uploads share the class of reads.
+const VERSION_2_PROTOCOLS: [&[u8]; 3] = [
+    b"coravel/2/foreground",
+    b"coravel/2/foreground",
+    b"coravel/2/background",
 ];
 
 /// Keeps a connection usable if the peer accepts a certificate that has expired by the local clock.
 const MIN_LIFETIME: Duration = Duration::from_secs(1);
 
+/// What a finished handshake has established.
+pub(super) struct Negotiation {
+    pub peer: Identity,
+    pub peer_keys: Vec<PublicKey>,
+    pub class: CpuClass,
+    pub has_large_records: bool,
+    /// The time until a certificate of either end expires.
+    pub lifetime: Duration,
+}
+
 pub(crate) struct TlsConfig {
     pub credentials: Arc<Credentials>,
     pub(super) server: Arc<ServerConfig>,
-    /// Indexed by priority.
-    pub(super) clients: [Arc<ClientConfig>; 2],
+    /// Indexed by class.
+    pub(super) clients: [Arc<ClientConfig>; 3],
 }
 
 impl TlsConfig {
@@ -54,7 +71,8 @@ impl TlsConfig {
             .with_protocol_versions(&versions)?
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(resolver.clone());
-        server.alpn_protocols = PROTOCOLS.map(|(_, name)| name.to_vec()).into();
+        let protocols = PROTOCOLS.into_iter().chain(VERSION_2_PROTOCOLS);
+        server.alpn_protocols = protocols.map(Vec::from).collect();
         server.enable_secret_extraction = true;
         // Without resumption, every connection verifies a current certificate.
         server.send_tls13_tickets = 0;
@@ -71,22 +89,25 @@ impl TlsConfig {
         Ok(Self {
             credentials: Arc::new(credentials),
             server: Arc::new(server),
-            clients: PROTOCOLS.map(|(_, name)| {
-                client.alpn_protocols = vec![name.to_vec()];
+            clients: CpuClass::ALL.map(|class| {
+                let offers = [PROTOCOLS, VERSION_2_PROTOCOLS].map(|names| names[class as usize]);
+                client.alpn_protocols = offers.map(Vec::from).into();
                 Arc::new(client.clone())
             }),
         })
     }
 
-    /// Returns the peer, its keys, the priority and the time left to both ends' certificates, for a finished
-    /// handshake.
-    pub(super) fn identify_peer(
+    pub(super) fn verify_handshake(
         &self,
         session: &CommonState,
-    ) -> Result<(Identity, Vec<PublicKey>, Priority, Duration), rustls::Error> {
-        let (priority, _) = (PROTOCOLS.into_iter())
-            .find(|(_, name)| session.alpn_protocol() == Some(name))
-            .ok_or(rustls::Error::NoApplicationProtocol)?;
+    ) -> Result<Negotiation, rustls::Error> {
+        let protocol = session.alpn_protocol().unwrap_or_default();
+        let is_selected =
+            |class: usize| [PROTOCOLS[class], VERSION_2_PROTOCOLS[class]].contains(&protocol);
+        let class = CpuClass::ALL
+            .into_iter()
+            .find(|class| is_selected(*class as usize));
+        let class = class.ok_or(rustls::Error::NoApplicationProtocol)?;
         let chain = copy_chain(session.peer_certificates().unwrap_or_default());
         let anchor = self.credentials.get_trust_anchor();
         let now = SystemTime::now();
@@ -94,8 +115,13 @@ impl TlsConfig {
         let peer_expiry = find_chain_expiry(&chain).map_err(convert_error)?;
         let expiry = peer_expiry.min(self.credentials.get_expiry());
         let lifetime = expiry.duration_since(now).unwrap_or_default();
-        let keys = list_public_keys(&chain).map_err(convert_error)?;
-        Ok((peer, keys, priority, lifetime.max(MIN_LIFETIME)))
+        Ok(Negotiation {
+            peer,
+            peer_keys: list_public_keys(&chain).map_err(convert_error)?,
+            class,
+            has_large_records: PROTOCOLS.contains(&protocol),
+            lifetime: lifetime.max(MIN_LIFETIME),
+        })
     }
 }
 

@@ -3,10 +3,12 @@
 
 mod config;
 mod handshake;
+#[cfg(test)]
+mod large_record_tests;
 mod record;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use config::TlsConfig;
 pub(crate) use handshake::{Session, accept_session, connect_session};
-pub(crate) use record::{Opener, Sealer, compute_sealed_size, split_record};
+pub(crate) use record::{LargeRecordHeader, Opener, Sealer, compute_sealed_size, split_record};

@@ -1,10 +1,11 @@
 //! Delivery, flow control and cancellation.
 
 use crate::fixture::*;
-use coravel_runtime::{Executors, Priority};
+use coravel_runtime::{Buffer, Executors, Priority};
 use coravel_transport::{
     AbortReason, Endpoint, MAX_MESSAGE_SIZE, Stream, StreamOptions, TransportError,
 };
+use coravel_types::WorkClass;
 use futures::FutureExt;
 use procfs::{FromRead, process::Stat};
 
@@ -194,8 +195,8 @@ async fn background_streams_have_their_own_connection_and_low_priority_threads()
     for priority in [Priority::Foreground, Priority::Background] {
         let options = StreamOptions {
             class: match priority {
-                Priority::Background => coravel_types::WorkClass::Repair,
-                _ => coravel_types::WorkClass::Read,
+                Priority::Background => WorkClass::Repair,
+                _ => WorkClass::Read,
             },
             ..StreamOptions::default()
         };
@@ -209,6 +210,37 @@ async fn background_streams_have_their_own_connection_and_low_priority_threads()
         let get_policy = async { Stat::from_file("/proc/thread-self/stat").unwrap().policy };
         let task = fixture.server.get_executors().spawn(priority, get_policy);
         assert_eq!(task.await.unwrap(), Some(expected as u32));
+    }
+}
+
+#[tokio::test]
+async fn only_bulk_uploads_have_their_own_connection() {
+    let mut fixture = Fixture::start();
+    fixture.open_pair(StreamOptions::default()).await;
+    for (is_bulk, expected) in [
+        (false, (WorkClass::Read, 1)),
+        (true, (WorkClass::Upload, 2)),
+    ] {
+        let options = StreamOptions {
+            class: WorkClass::Upload,
+            is_bulk,
+            ..StreamOptions::default()
+        };
+        let class = fixture.open_pair(options).await.1.get_class();
+        assert_eq!((class, fixture.server.get_connection_count()), expected);
+    }
+}
+
+#[tokio::test]
+async fn owned_messages_of_every_size_arrive_intact() {
+    let mut fixture = Fixture::start();
+    let (mut client, mut server) = fixture.open_pair(StreamOptions::default()).await;
+    for size in [0, 9000, 16_384, 16_385, 100_000, 312 << 10, (312 << 10) + 1] {
+        let expected = generate_bytes(size);
+        let send = client.send_buffer(Buffer::copy_from_bytes(&expected));
+        let transfer = async { tokio::try_join!(send, server.receive_bytes()) };
+        let actual = run_with_timeout(transfer).await.unwrap().1.unwrap();
+        assert!(actual[..] == expected[..], "size={size}");
     }
 }
 

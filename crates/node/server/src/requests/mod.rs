@@ -14,7 +14,7 @@ use admission::{TransferPermit, TransferQueue};
 use authorization::authorize_request;
 use coravel_chain::convert_store_error;
 use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest};
-use coravel_runtime::{CpuClass, Priority, switch_cpu_class};
+use coravel_runtime::Priority;
 use coravel_store::StoreError;
 use coravel_transport::{FairQuota, PermanentRevocations, QuotaPermit, Stream, TransportError};
 use coravel_types::{DiskHealth, Identity, SignedRevocation};
@@ -37,8 +37,6 @@ const LARGE_UPLOAD_WINDOW: u32 = 5 << 20;
 /// Further concurrent uploads keep the transport's initial window, which bounds their memory.
 /// A lone hospital gets 16.
 const MAX_LARGE_WINDOW_UPLOADS: usize = 21;
-/// A smaller projection takes less CPU time than its move to the upload threads would save.
-const MIN_UPLOAD_CLASS_SIZE: usize = 256 << 10;
 
 /// Why a request did not end with its reply and data.
 #[derive(Debug, thiserror::Error)]
@@ -166,9 +164,6 @@ impl RequestServer {
                 let large_window = self.large_windows.try_acquire(caller, 1);
                 if large_window.is_some() {
                     stream.set_receive_window(LARGE_UPLOAD_WINDOW);
-                }
-                if header.geometry.get_projection_size(header.slot) >= MIN_UPLOAD_CLASS_SIZE {
-                    switch_cpu_class(CpuClass::Upload).await;
                 }
                 transfer::receive_projection(context, stream, header, permit).await
             }
