@@ -103,3 +103,19 @@ where a 4 KiB read costs 200. The pacer's 2,000 refusals a second therefore take
 Each figure is from another VM or build, so **no gain is shown**. A wrong guess was a wakeup of the audit thread per request:
 it already batches. The core's profile is flat: thread wakeups 12% of its busy time, glibc's allocator 13%, and no function of
 the gateway above 1.2%. Next: pace refusals by their measured CPU time, and stop reading from a refused key's connections.
+
+## Bursts of large transfers
+
+32 running and 16 waiting transfers refused clients with a fixed but larger number of threads, which MinIO serves. On 8 cores with 60 MB objects and one
+gateway, 0.7.0 refused 492 of 771 GETs from 64 closed-loop clients, 286 of 322 such PUTs, and 303 requests while `s5cmd` copied 100 files in and out.
+
+| Option | Verdict |
+|---|---|
+| Never refuse below 256 or 1,280 waiters, `s5cmd`'s workers and parts | On one core or 1 Gbit/s that is minutes of work, so the waiters time out instead |
+| A longer `max_age` | At five times the capacity, a queue of that age holds five times as much work |
+| Estimate the wait from the starts of transfers | 32 equal transfers end together, so nothing starts for 15 s at 1 Gbit/s |
+| Allow the length that a queue reached while it was young | It separates closed from open loops, but refuses a second client or a second phase |
+| **Estimate the wait from the bytes moved since the oldest waiter arrived** | One counter per key. A queue without progress is refused as before |
+
+The limit is 25 s, below the Java SDK's timeout of 30 s. **The cost:** a lasting overload now has a backlog of 25 s, not of 48 transfers, so the goal of a recovery
+within 2 s is given up for large transfers, and a client with a shorter timeout gets timeouts in place of refusals. Small requests are unchanged.

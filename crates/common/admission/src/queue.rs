@@ -1,4 +1,4 @@
-//! Bounds the work in progress, and refuses a tenant's requests by the age of its queue.
+//! Bounds the work in progress, and refuses a tenant's requests if its queue is old and slow.
 
 use crate::{Overloaded, Tenant};
 use parking_lot::Mutex;
@@ -12,12 +12,16 @@ use tokio::time::Instant;
 /// A tenant within this fraction of the capacity does not wait for others' requests to finish,
 /// until the total reaches twice the capacity. No tenant counts for more than the capacity there.
 const LIGHT_TENANT_DIVISOR: usize = 8;
+/// A tenant is not refused while its waiting transfers need at most this long at its measured rate.
+/// The shortest default timeout of a common SDK is 30 s.
+const MAX_EXPECTED_WAIT: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy, Debug)]
 pub struct QueueLimits {
     /// The total weight of the requests that run at once.
     pub capacity: usize,
-    /// A request is refused if its tenant's oldest waiting request is older than this.
+    /// A request is refused if its tenant's oldest waiting request is older than this, unless the
+    /// tenant's transfers progress fast enough for `MAX_EXPECTED_WAIT`.
     pub max_age: Duration,
     /// A tenant with fewer waiting requests is never refused. A client with a fixed number of
     /// threads has a queue that is old but does not grow.
@@ -40,10 +44,25 @@ struct QueueState {
 struct TenantState {
     running_weight: usize,
     waiters: BTreeMap<u64, Waiter>,
+    /// The sum of the waiters' sizes.
+    waiting_size: u128,
+    /// The bytes of all calls of `record_progress`.
+    transferred_size: u64,
+}
+
+impl TenantState {
+    fn remove_waiter(&mut self, id: u64) -> Option<Waiter> {
+        let waiter = self.waiters.remove(&id)?;
+        self.waiting_size -= u128::from(waiter.size);
+        Some(waiter)
+    }
 }
 
 struct Waiter {
     weight: usize,
+    size: u64,
+    /// The tenant's `transferred_size` at `queued_at`.
+    initial_transferred_size: u64,
     queued_at: Instant,
     waker: Option<Waker>,
 }
@@ -59,13 +78,17 @@ pub struct QueuePermit {
 
 impl QueueState {
     fn check_age(&self, tenant: &Tenant, now: Instant) -> Result<(), Overloaded> {
-        if let Some(TenantState { waiters, .. }) = self.tenants.get(tenant)
-            && waiters.len() >= self.limits.min_waiting_count
-            && let Some((_, oldest)) = waiters.first_key_value()
+        if let Some(tenant) = self.tenants.get(tenant)
+            && tenant.waiters.len() >= self.limits.min_waiting_count
+            && let Some((_, oldest)) = tenant.waiters.first_key_value()
             && now - oldest.queued_at > self.limits.max_age
         {
             let age = now - oldest.queued_at;
-            return Err(Overloaded::QueueAge { age });
+            let transferred_size = tenant.transferred_size - oldest.initial_transferred_size;
+            let max_size = transferred_size as f64 * MAX_EXPECTED_WAIT.div_duration_f64(age);
+            if tenant.waiting_size as f64 >= max_size {
+                return Err(Overloaded::QueueAge { age });
+            }
         }
         Ok(())
     }
@@ -95,7 +118,7 @@ impl QueueState {
             }
             self.running_weight += weight;
             tenant.running_weight += weight;
-            if let Some(waker) = tenant.waiters.remove(&id).and_then(|waiter| waiter.waker) {
+            if let Some(waker) = tenant.remove_waiter(id).and_then(|waiter| waiter.waker) {
                 waker.wake();
             }
         }
@@ -125,18 +148,32 @@ impl FairQueue {
         weight: usize,
         now: Instant,
     ) -> Result<QueuePermit, Overloaded> {
+        self.try_admit_transfer(tenant, weight, 0, now)
+    }
+
+    /// Like `try_admit`, for a request that will pass `size` bytes to `record_progress`.
+    pub fn try_admit_transfer(
+        &self,
+        tenant: &Tenant,
+        weight: usize,
+        size: u64,
+        now: Instant,
+    ) -> Result<QueuePermit, Overloaded> {
         let mut state = self.0.lock();
         if *tenant != Tenant::Internal {
             state.check_age(tenant, now)?;
         }
         let (id, weight) = (state.next_id, weight.clamp(1, state.limits.capacity));
         state.next_id += 1;
+        let tenant_state = state.tenants.entry(tenant.clone()).or_default();
         let waiter = Waiter {
             weight,
+            size,
+            initial_transferred_size: tenant_state.transferred_size,
             queued_at: now,
             waker: None,
         };
-        let tenant_state = state.tenants.entry(tenant.clone()).or_default();
+        tenant_state.waiting_size += u128::from(size);
         tenant_state.waiters.insert(id, waiter);
         state.start_waiters();
         Ok(QueuePermit {
@@ -158,6 +195,15 @@ impl QueuePermit {
     pub fn has_tenant_waiters(&self) -> bool {
         let state = self.queue.0.lock();
         (state.tenants.get(&self.tenant)).is_some_and(|tenant| !tenant.waiters.is_empty())
+    }
+
+    /// Adds to the tenant's measured rate, unless the request is suspended.
+    pub fn record_progress(&self, byte_count: usize) {
+        if !self.is_suspended
+            && let Some(tenant) = self.queue.0.lock().tenants.get_mut(&self.tenant)
+        {
+            tenant.transferred_size += byte_count as u64;
+        }
     }
 
     /// Cancel-safe. The caller must set a timeout.
@@ -190,7 +236,7 @@ impl QueuePermit {
             state.running_weight += self.weight;
             return;
         }
-        if tenant.waiters.remove(&self.id).is_none() {
+        if tenant.remove_waiter(self.id).is_none() {
             tenant.running_weight -= self.weight;
             state.running_weight -= self.weight;
         }
@@ -251,6 +297,31 @@ mod tests {
         assert_eq!(count_started(&admit_requests(&queue, 1, 3, later)), 2);
         permits.remove(0);
         assert_eq!(queue.check_age(&tenant, later), Ok(()));
+    }
+
+    #[test]
+    fn old_queue_admits_the_transfers_that_its_rate_can_start_within_the_expected_wait() {
+        const SIZE: u64 = 1000;
+        for (progress_size, is_suspended, expected_count) in [
+            (0, false, LIMITS.min_waiting_count),
+            (2000, false, 50),
+            (20_000, false, 500),
+            (20_000, true, LIMITS.min_waiting_count),
+        ] {
+            let (queue, tenant, start) = (FairQueue::new(LIMITS), build_tenant(0), Instant::now());
+            let admit_transfer = |now| queue.try_admit_transfer(&tenant, 1, SIZE, now).ok();
+            let mut permits = admit_requests(&queue, 0, LIMITS.capacity, start);
+            // Progress before the oldest waiter's arrival does not count.
+            permits[1].record_progress(1 << 30);
+            permits.extend([start; 2].map(admit_transfer).into_iter().flatten());
+            permits[0].set_suspended(is_suspended);
+            permits[0].record_progress(progress_size);
+            let later = start + Duration::from_secs(1);
+            permits.extend(std::iter::from_fn(|| admit_transfer(later)).take(1000));
+            assert_eq!(permits.len() - count_started(&permits), expected_count);
+            permits.pop();
+            assert_eq!(queue.check_age(&tenant, later), Ok(()));
+        }
     }
 
     #[test]

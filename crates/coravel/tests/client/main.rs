@@ -1,5 +1,6 @@
 //! Tests of the SDK against clusters of real processes.
 
+mod admission;
 mod commits;
 mod delayed_commits;
 mod delayed_maps;

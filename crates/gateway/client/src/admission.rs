@@ -23,6 +23,8 @@ use tokio::time::Instant;
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A burst may be far longer than the queue's expected wait. Most SDKs wait 60 s for a response.
+const TRANSFER_QUEUE_TIMEOUT: Duration = Duration::from_secs(50);
 /// The queueing delay from which the gateway's link counts as saturated.
 const MIN_CONGESTION_DELAY: Duration = Duration::from_millis(5);
 /// Each request weighs 1, and the capacity is per thread. More would only lengthen the runtime's
@@ -34,10 +36,11 @@ const REQUEST_LIMITS: QueueLimits = QueueLimits {
 };
 /// Bounds the bytes of small transfers that wait for the link, whatever the number of threads.
 const MAX_RUNNING_REQUEST_COUNT: usize = 512;
-/// A transfer weighs its size, up to `MAX_TRANSFER_WEIGHT`.
+/// A transfer weighs its size, up to `MAX_TRANSFER_WEIGHT`. The rate of a burst is measured for
+/// `max_age` before it can cause a refusal.
 const TRANSFER_LIMITS: QueueLimits = QueueLimits {
     capacity: 32 * MAX_TRANSFER_WEIGHT,
-    max_age: Duration::from_millis(100),
+    max_age: Duration::from_millis(500),
     min_waiting_count: 16,
 };
 const MAX_TRANSFER_WEIGHT: usize = 16 * MIB;
@@ -46,7 +49,8 @@ const MIN_QUEUED_TRANSFER_SIZE: usize = MIB;
 /// A document weighs its size. Parsing one occupies a thread.
 const DOCUMENT_LIMITS: QueueLimits = QueueLimits {
     capacity: 4 * MIB,
-    ..TRANSFER_LIMITS
+    max_age: Duration::from_millis(100),
+    min_waiting_count: 16,
 };
 const MIN_QUEUED_DOCUMENT_SIZE: usize = 64 * KIB;
 /// A copy of a segment takes about 8 MiB that its write has not reserved.
@@ -245,20 +249,22 @@ impl RequestPermit {
             return Ok(());
         }
         self.leave_stage(Stage::Request);
-        self.enter_stage(Stage::Document, &self.admission.documents, size)
+        self.enter_stage(Stage::Document, &self.admission.documents, size as u64)
             .await
     }
 
-    async fn enter_stage(&self, stage: Stage, queue: &FairQueue, weight: usize) -> Result<()> {
-        let queued_at = Instant::now();
-        let mut permit = queue.try_admit(&self.tenant, weight, queued_at)?;
+    async fn enter_stage(&self, stage: Stage, queue: &FairQueue, size: u64) -> Result<()> {
+        let weight = size.min(MAX_TRANSFER_WEIGHT as u64) as usize;
+        let mut permit = queue.try_admit_transfer(&self.tenant, weight, size, Instant::now())?;
         if !permit.has_started() {
             self.admission.queue_event_count.fetch_add(1, Relaxed);
-            let result = run_with_timeout(QUEUE_TIMEOUT, permit.wait_for_start()).await;
+            let timeout = match stage {
+                Stage::Request | Stage::Document => QUEUE_TIMEOUT,
+                Stage::ReadTransfer | Stage::WriteTransfer => TRANSFER_QUEUE_TIMEOUT,
+            };
+            let result = run_with_timeout(timeout, permit.wait_for_start()).await;
             self.admission.queue_event_count.fetch_add(1, Relaxed);
-            result.ok_or(Overloaded::QueueTimeout {
-                timeout: QUEUE_TIMEOUT,
-            })?;
+            result.ok_or(Overloaded::QueueTimeout { timeout })?;
         }
         let mut state = self.state.lock();
         permit.set_suspended(state.is_requester_bound);
@@ -311,16 +317,18 @@ impl TransferPermit {
         if self.window.is_some() {
             return Ok(());
         }
-        let (request, size) = (&self.request, size.min(MAX_TRANSFER_WEIGHT as u64) as usize);
-        let min_size = self.get_min_window_size().min(2 * size + 16 * KIB);
-        let memory = &request.admission.memory;
-        let window = memory.open_window(&request.tenant, min_size, Instant::now())?;
-        if size >= MIN_QUEUED_TRANSFER_SIZE {
+        let request = &self.request;
+        if size >= MIN_QUEUED_TRANSFER_SIZE as u64 {
             let queue = &request.admission.transfers[self.direction as usize];
             request.leave_stage(Stage::Request);
             request.enter_stage(self.get_stage(), queue, size).await?;
         }
-        self.window = Some(window);
+        // A waiting transfer has no buffers, so it is charged only now.
+        let size = size.min(MAX_TRANSFER_WEIGHT as u64) as usize;
+        let min_size = self.get_min_window_size().min(2 * size + 16 * KIB);
+        let memory = &request.admission.memory;
+        let window = memory.open_window(&request.tenant, min_size, Instant::now());
+        self.window = Some(window.inspect_err(|_| request.leave_stage(self.get_stage()))?);
         Ok(())
     }
 
@@ -340,6 +348,9 @@ impl TransferPermit {
     pub fn record_progress(&mut self, byte_count: usize) {
         if let Some(window) = &mut self.window {
             window.record_progress(byte_count, Instant::now());
+        }
+        if let Some(permit) = &self.request.state.lock().stages[self.get_stage() as usize] {
+            permit.record_progress(byte_count);
         }
     }
 }
