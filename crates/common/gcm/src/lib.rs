@@ -8,7 +8,6 @@ use ring::aead as ring_aead;
 
 pub const TAG_SIZE: usize = 16;
 pub type Nonce = [u8; 12];
-pub type Tag = [u8; TAG_SIZE];
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the AES-GCM tag does not match")]
@@ -71,32 +70,17 @@ impl GcmKey {
                 key.seal_out_of_place_scatter(nonce, aad, plaintext, ciphertext, suffix, trailer)
                     .expect("each output has the size of its input");
             }
-            LibraryKey::Ring(_) => {
-                let (message, tag) = output.split_at_mut(output.len() - TAG_SIZE);
-                message[..plaintext.len()].copy_from_slice(plaintext);
-                message[plaintext.len()..].copy_from_slice(suffix);
-                tag.copy_from_slice(&self.seal_in_place(nonce, associated_data, message));
-            }
-        }
-    }
-
-    /// Replaces `message` with its ciphertext. With ring this saves the copy of `seal_into`.
-    pub fn seal_in_place(&self, nonce: Nonce, associated_data: &[u8], message: &mut [u8]) -> Tag {
-        match &self.0 {
-            LibraryKey::AwsLc(key) => {
-                let nonce = aws_lc::Nonce::assume_unique_for_key(nonce);
-                let aad = aws_lc::Aad::from(associated_data);
-                let tag = key.seal_in_place_separate_tag(nonce, aad, message).ok();
-                tag.and_then(|tag| tag.as_ref().try_into().ok())
-            }
             LibraryKey::Ring(key) => {
                 let nonce = ring_aead::Nonce::assume_unique_for_key(nonce);
                 let aad = ring_aead::Aad::from(associated_data);
-                let tag = key.seal_in_place_separate_tag(nonce, aad, message).ok();
-                tag.and_then(|tag| tag.as_ref().try_into().ok())
+                let (message, tag_output) = output.split_at_mut(output.len() - TAG_SIZE);
+                message[..plaintext.len()].copy_from_slice(plaintext);
+                message[plaintext.len()..].copy_from_slice(suffix);
+                let tag = (key.seal_in_place_separate_tag(nonce, aad, message))
+                    .expect("a message is below AES-GCM's limit of 64 GiB");
+                tag_output.copy_from_slice(tag.as_ref());
             }
         }
-        .expect("a message is below AES-GCM's limit of 64 GiB")
     }
 
     /// Decrypts `sealed`, a ciphertext and its tag, into `output`, which has the ciphertext's size.
@@ -157,13 +141,9 @@ mod tests {
         [false, true].map(|uses_ring| GcmKey::with_library(&[7; SIZE], uses_ring))
     }
 
-    /// Seals both ways, and checks that they agree.
     fn seal_message(key: &GcmKey, plaintext: &[u8], suffix: &[u8]) -> Vec<u8> {
         let mut sealed = vec![0; plaintext.len() + suffix.len() + TAG_SIZE];
         key.seal_into(NONCE, b"header", plaintext, suffix, &mut sealed);
-        let mut message = [plaintext, suffix].concat();
-        let tag = key.seal_in_place(NONCE, b"header", &mut message);
-        assert_eq!([&message[..], &tag].concat(), sealed);
         sealed
     }
 

@@ -132,7 +132,7 @@ impl Stream {
         self.send_payload(Payload::Borrowed(message)).await
     }
 
-    /// Like `send_bytes`, but encrypts a message of 16 to 312 KiB in place, which saves a copy.
+    /// Like `send_bytes`, but encrypts a message of 16 to 312 KiB in place, without a second buffer.
     pub async fn send_buffer(&mut self, message: Buffer) -> Result<(), TransportError> {
         self.send_payload(Payload::Owned(message)).await
     }

@@ -7,7 +7,7 @@ use super::State;
 use super::deframer::Deframer;
 use crate::ConnectionError;
 use crate::socket::Socket;
-use crate::tls::{Opener, split_record};
+use crate::tls::{LargeRecordCipher, LargeRecordHeader, Opener, split_record};
 use coravel_gcm::TAG_SIZE;
 use coravel_runtime::Buffer;
 use parking_lot::Mutex;
@@ -24,6 +24,8 @@ pub(super) struct RecordReader {
     deframer: Deframer,
     /// The start of a record or of a large record's header, whose remainder has not arrived.
     partial_record: Vec<u8>,
+    /// That of the current large record.
+    cipher: Option<LargeRecordCipher>,
     /// The bytes that the body of the current large record lacks, or 0 if there is none.
     missing_body_size: usize,
     /// Set by a large record, and cleared when the lookahead is too short to reach another one.
@@ -47,6 +49,7 @@ impl RecordReader {
             opener,
             deframer: Deframer::default(),
             partial_record: Vec::new(),
+            cipher: None,
             missing_body_size: 0,
             expects_large_record: false,
         }
@@ -92,7 +95,6 @@ impl RecordReader {
         self.advance_body(input.body_size, state)?;
         let mut bytes = &mut input.records[..];
         while !bytes.is_empty() {
-            let payload_size = self.deframer.get_missing_size();
             if self.is_in_large_record() {
                 let part;
                 (part, bytes) = bytes.split_at_mut(bytes.len().min(self.missing_body_size));
@@ -101,7 +103,10 @@ impl RecordReader {
                     body[start..][..part.len()].copy_from_slice(part);
                 }
                 self.advance_body(part.len(), state)?;
-            } else if self.opener.split_large_header(&mut bytes, payload_size)? {
+            } else if let Some(header) = LargeRecordHeader::parse_prefix(bytes) {
+                bytes = &mut bytes[LargeRecordHeader::SIZE..];
+                let payload_size = self.deframer.get_missing_size();
+                self.cipher = Some(self.opener.start_large_record(header, payload_size)?);
                 self.missing_body_size = payload_size + TAG_SIZE;
                 self.expects_large_record = true;
             } else if let Some(record) = split_record(&mut bytes)? {
@@ -124,12 +129,12 @@ impl RecordReader {
     /// Accounts for `size` bytes of the current large record, and delivers it if it is complete.
     fn advance_body(&mut self, size: usize, state: &Mutex<State>) -> Result<(), ConnectionError> {
         self.missing_body_size -= size;
-        if size == 0 || self.is_in_large_record() {
+        let Some(cipher) = self.cipher.take_if(|_| self.missing_body_size == 0) else {
             return Ok(());
-        }
-        match self.deframer.get_sealed_destination() {
-            Some(body) => self.opener.open_large_record(body)?,
-            None => self.opener.skip_large_record(),
+        };
+        // The payload of a stream that has ended has no destination, and is not decrypted.
+        if let Some(body) = self.deframer.get_sealed_destination() {
+            cipher.open_in_place(body)?;
         }
         let payload_size = self.deframer.get_missing_size();
         self.deframer.advance_payload(payload_size, state)

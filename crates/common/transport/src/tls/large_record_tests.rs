@@ -10,7 +10,7 @@ use coravel_gcm::TAG_SIZE;
 use coravel_pki::TestCluster;
 use coravel_runtime::CpuClass;
 use coravel_types::Identity;
-use rustls::Error;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tokio::time::Instant;
 
@@ -22,7 +22,7 @@ fn create_config(cluster: &TestCluster) -> TlsConfig {
 }
 
 /// Returns the configuration of a release that knows only version 2 of the protocol.
-fn create_version_2_config(cluster: &TestCluster) -> TlsConfig {
+pub(super) fn create_version_2_config(cluster: &TestCluster) -> TlsConfig {
     let mut config = create_config(cluster);
     let is_version_2 = |name: &Vec<u8>| name.starts_with(b"coravel/2/");
     Arc::make_mut(&mut config.server)
@@ -95,9 +95,15 @@ impl Fixture {
     }
 
     fn seal_large_record(&mut self, content: &[u8]) -> Vec<u8> {
-        let mut body = vec![0; content.len() + TAG_SIZE];
-        let header = self.sealer.seal_large_record(content, &mut body);
-        [&header.0[..], &body].concat()
+        let mut ciphertext = vec![0; content.len()];
+        let cipher = self.sealer.start_large_record(content.len());
+        let tag = cipher.seal_into(content, &mut ciphertext);
+        [
+            &LargeRecordHeader::new(content.len()).0[..],
+            &ciphertext,
+            &tag,
+        ]
+        .concat()
     }
 
     fn seal_chunk(&mut self, id: StreamId, content: &[u8]) -> SealedChunk {
@@ -257,7 +263,7 @@ async fn truncated_record_delivers_nothing_and_is_no_regular_end() {
 }
 
 #[tokio::test]
-async fn authentic_record_must_be_negotiated_and_match_its_frame() {
+async fn large_record_must_be_negotiated_and_match_its_frame() {
     let cluster = TestCluster::new();
     let (current, previous) = (create_config(&cluster), create_version_2_config(&cluster));
     for (config, size, content_size) in [
@@ -268,18 +274,32 @@ async fn authentic_record_must_be_negotiated_and_match_its_frame() {
         (&current, 0, 20_000),
     ] {
         let mut fixture = Fixture::start(config).await;
-        let following_size = usize::from(size > 0);
         let chunk = Chunk {
             size,
-            following_size,
+            following_size: 0,
         };
+        // The payload of an unknown stream is not decrypted, so only the header can be refused.
         let mut input = fixture.seal_frame(Frame::Data(StreamId(9), chunk));
-        input.extend(fixture.seal_large_record(&generate_content(content_size)));
-        let (_, cause) = fixture.deliver_input(&input, usize::MAX).await;
-        assert!(
-            matches!(cause, ConnectionError::Tls(Error::DecryptError)),
-            "{cause:?}"
-        );
+        input.extend(LargeRecordHeader::new(content_size).0);
+        fixture.assert_refusal(&input, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn equal_content_never_has_the_same_ciphertext() {
+    let config = create_config(&TestCluster::new());
+    let (dialer, acceptor) = connect_sessions(&config, &config, CpuClass::Read).await;
+    let mut ciphertexts = BTreeSet::from([vec![0; MIN_LARGE_SIZE]]);
+    for mut sealer in [dialer.sealer, acceptor.sealer] {
+        for sealed_size in [0, 0, MAX_BYTES_PER_KEY, 0, MAX_BYTES_PER_KEY] {
+            sealer.sealed_size = sealed_size;
+            sealer.seal_data(b"frame", &mut [0; 100]).unwrap();
+            let mut content = vec![0; MIN_LARGE_SIZE];
+            sealer
+                .start_large_record(content.len())
+                .seal_in_place(&mut content);
+            assert!(ciphertexts.insert(content));
+        }
     }
 }
 

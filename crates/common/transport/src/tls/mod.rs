@@ -3,6 +3,7 @@
 
 mod config;
 mod handshake;
+mod large_record;
 #[cfg(test)]
 mod large_record_tests;
 mod record;
@@ -11,4 +12,5 @@ mod tests;
 
 pub(crate) use config::TlsConfig;
 pub(crate) use handshake::{Session, accept_session, connect_session};
-pub(crate) use record::{LargeRecordHeader, Opener, Sealer, compute_sealed_size, split_record};
+pub(crate) use large_record::{LargeRecordCipher, LargeRecordHeader};
+pub(crate) use record::{Opener, Sealer, compute_sealed_size, split_record};

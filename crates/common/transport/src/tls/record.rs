@@ -1,11 +1,11 @@
 //! TLS 1.3 record protection (RFC 8446, section 5) for TLS_AES_128_GCM_SHA256, with key updates.
 //!
-//! From protocol version 3, a *large record* carries one chunk of more than 16 KiB. It takes the
-//! traffic key and the next sequence number like any other record, and its header is its associated
-//! data. It has a 32-bit length and no inner content type, so a buffer is sealed and opened in place.
+//! From protocol version 3, each direction takes two generations of TLS's key schedule at a time:
+//! one for these records, and the next one for large records. Both share one sequence number.
 
+use super::large_record::{LargeRecordCipher, LargeRecordHeader};
 use crate::ConnectionError;
-use coravel_gcm::{GcmKey, Nonce, TAG_SIZE, Tag};
+use coravel_gcm::{GcmKey, Nonce, TAG_SIZE};
 use parking_lot::Mutex;
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ConnectionTrafficSecrets, Error, ExtractedSecrets, InvalidMessage};
@@ -25,8 +25,6 @@ pub(super) const MAX_BYTES_PER_KEY: u64 = MAX_RECORDS_PER_KEY * MAX_CONTENT_SIZE
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
-/// The first byte of a large record. TLS assigns no such content type.
-const LARGE_RECORD: u8 = 128;
 const NEW_SESSION_TICKET: u8 = 4;
 const KEY_UPDATE: u8 = 24;
 /// A KeyUpdate message that does not request an update in return.
@@ -54,59 +52,101 @@ impl<Side: Send + 'static> KeySchedule for KernelConnection<Side> {
 struct SharedKeys {
     schedule: Mutex<Box<dyn KeySchedule>>,
     is_update_requested: AtomicBool,
-    /// Whether the handshake has negotiated large records.
-    has_large_records: bool,
 }
 
-struct TrafficKey {
-    key: GcmKey,
+struct KeyMaterial {
+    key: [u8; 16],
     iv: Nonce,
-    sequence_number: u64,
 }
 
-impl TrafficKey {
-    fn new((sequence_number, secrets): TrafficSecrets) -> Result<Self, Error> {
+impl KeyMaterial {
+    fn new(secrets: ConnectionTrafficSecrets) -> Result<Self, Error> {
         let new_error = || Error::General("expected an AES-128-GCM traffic key".into());
         let ConnectionTrafficSecrets::Aes128Gcm { key, iv } = secrets else {
             return Err(new_error());
         };
-        let key: &[u8; 16] = key.as_ref().try_into().map_err(|_| new_error())?;
         Ok(Self {
-            key: GcmKey::new(key),
+            key: key.as_ref().try_into().map_err(|_| new_error())?,
             iv: iv.as_ref().try_into().map_err(|_| new_error())?,
+        })
+    }
+}
+
+/// The keys of one direction.
+struct TrafficKey {
+    key: GcmKey,
+    iv: Nonce,
+    /// `None` unless the handshake has negotiated large records.
+    large_record_key: Option<KeyMaterial>,
+    sequence_number: u64,
+}
+
+impl TrafficKey {
+    /// `advance_schedule` returns the generation after `secrets`.
+    fn new(
+        (sequence_number, secrets): TrafficSecrets,
+        has_large_records: bool,
+        advance_schedule: impl FnOnce() -> Result<TrafficSecrets, Error>,
+    ) -> Result<Self, Error> {
+        let KeyMaterial { key, iv } = KeyMaterial::new(secrets)?;
+        let large_record_key = has_large_records.then(|| KeyMaterial::new(advance_schedule()?.1));
+        Ok(Self {
+            key: GcmKey::new(&key),
+            iv,
+            large_record_key: large_record_key.transpose()?,
             sequence_number,
         })
     }
 
-    fn take_nonce(&mut self) -> Nonce {
-        let mut nonce = self.iv;
-        for (byte, counter_byte) in nonce[4..]
-            .iter_mut()
-            .zip(self.sequence_number.to_be_bytes())
-        {
-            *byte ^= counter_byte;
-        }
-        self.sequence_number += 1;
-        nonce
+    fn update_keys(
+        &mut self,
+        mut advance_schedule: impl FnMut() -> Result<TrafficSecrets, Error>,
+    ) -> Result<(), Error> {
+        let has_large_records = self.large_record_key.is_some();
+        *self = Self::new(advance_schedule()?, has_large_records, advance_schedule)?;
+        Ok(())
     }
+
+    fn take_nonce(&mut self) -> Nonce {
+        self.sequence_number += 1;
+        compute_nonce(self.iv, self.sequence_number - 1)
+    }
+
+    /// Returns `None`, and takes no sequence number, unless the content may be a large record.
+    fn take_large_record_cipher(&mut self, content_size: usize) -> Option<LargeRecordCipher> {
+        let material = self.large_record_key.as_ref();
+        let KeyMaterial { key, iv } = material.filter(|_| content_size > MAX_CONTENT_SIZE)?;
+        let nonce = compute_nonce(*iv, self.sequence_number);
+        self.sequence_number += 1;
+        Some(LargeRecordCipher::new(key, nonce))
+    }
+}
+
+fn compute_nonce(mut iv: Nonce, sequence_number: u64) -> Nonce {
+    for (byte, counter_byte) in iv[4..].iter_mut().zip(sequence_number.to_be_bytes()) {
+        *byte ^= counter_byte;
+    }
+    iv
 }
 
 pub(super) fn create_record_layer(
     secrets: ExtractedSecrets,
-    schedule: impl KeySchedule,
+    mut schedule: impl KeySchedule,
     has_large_records: bool,
 ) -> Result<(Sealer, Opener), Error> {
+    let send_key = TrafficKey::new(secrets.tx, has_large_records, || schedule.update_send_key())?;
+    let key = TrafficKey::new(secrets.rx, has_large_records, || {
+        schedule.update_receive_key()
+    })?;
     let shared = Arc::new(SharedKeys {
         schedule: Mutex::new(Box::new(schedule)),
         is_update_requested: AtomicBool::new(false),
-        has_large_records,
     });
     let sealer = Sealer {
-        key: TrafficKey::new(secrets.tx)?,
+        key: send_key,
         sealed_size: 0,
         shared: shared.clone(),
     };
-    let key = TrafficKey::new(secrets.rx)?;
     Ok((sealer, Opener { key, shared }))
 }
 
@@ -136,7 +176,8 @@ impl Sealer {
             || self.sealed_size >= MAX_BYTES_PER_KEY
         {
             size += self.seal_record(HANDSHAKE, &KEY_UPDATE_MESSAGE, output);
-            self.key = TrafficKey::new(self.shared.schedule.lock().update_send_key()?)?;
+            self.key
+                .update_keys(|| self.shared.schedule.lock().update_send_key())?;
             self.sealed_size = 0;
         }
         for fragment in content.chunks(MAX_CONTENT_SIZE) {
@@ -146,31 +187,15 @@ impl Sealer {
     }
 
     pub fn needs_large_record(&self, content_size: usize) -> bool {
-        self.shared.has_large_records && content_size > MAX_CONTENT_SIZE
+        self.key.large_record_key.is_some() && content_size > MAX_CONTENT_SIZE
     }
 
-    /// Fills `body` with the ciphertext of `content` and its tag. The `seal_data` call for the
-    /// chunk's frame header must precede this, because only that updates the key.
-    pub fn seal_large_record(&mut self, content: &[u8], body: &mut [u8]) -> LargeRecordHeader {
-        let header = LargeRecordHeader::new(content.len());
-        let nonce = self.take_nonce(content.len());
-        self.key.key.seal_into(nonce, &header.0, content, &[], body);
-        header
-    }
-
-    /// Like `seal_large_record`, but replaces `content` with its ciphertext.
-    pub fn seal_large_record_in_place(&mut self, content: &mut [u8]) -> (LargeRecordHeader, Tag) {
-        let header = LargeRecordHeader::new(content.len());
-        let nonce = self.take_nonce(content.len());
-        (
-            header,
-            self.key.key.seal_in_place(nonce, &header.0, content),
-        )
-    }
-
-    fn take_nonce(&mut self, content_size: usize) -> Nonce {
+    /// Returns the cipher of the next record. Panics unless `needs_large_record` holds. The
+    /// `seal_data` call for the chunk's frame must precede this, because only that updates the keys.
+    pub fn start_large_record(&mut self, content_size: usize) -> LargeRecordCipher {
         self.sealed_size += content_size as u64;
-        self.key.take_nonce()
+        let cipher = self.key.take_large_record_cipher(content_size);
+        cipher.expect("the caller has checked needs_large_record")
     }
 
     pub fn seal_alert(&mut self, alert: AlertDescription) -> Vec<u8> {
@@ -190,7 +215,8 @@ impl Sealer {
         let header = [APPLICATION_DATA, 3, 3, high, low];
         output[..RECORD_HEADER_SIZE].copy_from_slice(&header);
         let body = &mut output[RECORD_HEADER_SIZE..record_size];
-        let nonce = self.take_nonce(content.len());
+        self.sealed_size += content.len() as u64;
+        let nonce = self.key.take_nonce();
         self.key
             .key
             .seal_into(nonce, &header, content, &[kind], body);
@@ -203,20 +229,6 @@ impl Sealer {
     /// Returns the number of records sealed under the current key.
     pub(super) fn get_sequence_number(&self) -> u64 {
         self.key.sequence_number
-    }
-}
-
-/// `LARGE_RECORD`, and the size of the ciphertext and the tag.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct LargeRecordHeader(pub [u8; RECORD_HEADER_SIZE]);
-
-impl LargeRecordHeader {
-    pub const SIZE: usize = RECORD_HEADER_SIZE;
-
-    pub fn new(content_size: usize) -> Self {
-        let mut header = [LARGE_RECORD; RECORD_HEADER_SIZE];
-        header[1..].copy_from_slice(&((content_size + TAG_SIZE) as u32).to_be_bytes());
-        Self(header)
     }
 }
 
@@ -297,36 +309,16 @@ impl Opener {
         Ok(&plaintext[..size])
     }
 
-    /// Removes the header of a large record from `input`, if `input` starts with one, and returns
-    /// whether it did. The record must hold `content_size` bytes, as the preceding frame announced.
-    pub fn split_large_header(
-        &self,
-        input: &mut &mut [u8],
+    /// Returns the cipher of the large record that starts with `header`. It must hold
+    /// `content_size` bytes, as the preceding frame announced.
+    pub fn start_large_record(
+        &mut self,
+        header: LargeRecordHeader,
         content_size: usize,
-    ) -> Result<bool, Error> {
-        let Some(&header @ [LARGE_RECORD, ..]) = input.first_chunk::<RECORD_HEADER_SIZE>() else {
-            return Ok(false);
-        };
-        if !self.shared.has_large_records
-            || content_size <= MAX_CONTENT_SIZE
-            || LargeRecordHeader(header) != LargeRecordHeader::new(content_size)
-        {
-            return Err(Error::DecryptError);
-        }
-        Ok(input.split_off_mut(..RECORD_HEADER_SIZE).is_some())
-    }
-
-    /// Decrypts `body`, the ciphertext and the tag of a large record, in place.
-    pub fn open_large_record(&mut self, body: &mut [u8]) -> Result<(), Error> {
-        let header = LargeRecordHeader::new(body.len() - TAG_SIZE);
-        let nonce = self.key.take_nonce();
-        let result = self.key.key.open_in_place(nonce, &header.0, body);
-        result.map(drop).map_err(|_| Error::DecryptError)
-    }
-
-    /// Consumes the sequence number of a large record that is discarded without decryption.
-    pub fn skip_large_record(&mut self) {
-        self.key.take_nonce();
+    ) -> Result<LargeRecordCipher, Error> {
+        let cipher = self.key.take_large_record_cipher(content_size);
+        let cipher = cipher.filter(|_| header == LargeRecordHeader::new(content_size));
+        cipher.ok_or(Error::DecryptError)
     }
 
     fn handle_plaintext(&mut self, plaintext: &[u8]) -> Result<usize, ConnectionError> {
@@ -334,7 +326,8 @@ impl Opener {
         match (plaintext[size], &plaintext[..size]) {
             (APPLICATION_DATA, _) => Ok(size),
             (HANDSHAKE, [KEY_UPDATE, 0, 0, 1, request @ (0 | 1)]) => {
-                self.key = TrafficKey::new(self.shared.schedule.lock().update_receive_key()?)?;
+                self.key
+                    .update_keys(|| self.shared.schedule.lock().update_receive_key())?;
                 (self.shared.is_update_requested).fetch_or(*request == 1, Ordering::Relaxed);
                 Ok(0)
             }
