@@ -105,3 +105,27 @@ tests:
       - expr: count by (alertname, operator) (ALERTS{alertstate="firing"})
         eval_time: 4h
         exp_samples: [{labels: '{alertname="CoravelRebuildTooSlow", operator="a"}', value: 1}]
+
+  - name: two operators are lost, and the only standby then takes a slot
+    interval: 1m
+    input_series:
+      - {series: 'coravel_cluster_operator_lost_seconds{operator="alpha", standby="omega"}', values: 0+60x40 stale}
+      - {series: 'coravel_cluster_operator_lost_seconds{operator="beta", standby=""}', values: 0+60x40 stale}
+      - {series: coravel_cluster_usable_standbys, values: 1x40 0x70}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 30m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 105m
+        exp_samples: [{labels: '{alertname="CoravelStandbyLost"}', value: 1}]
+    alert_rule_test:
+      - eval_time: 31m
+        alertname: CoravelOperatorLost
+        exp_alerts:
+          - exp_labels: {operator: alpha, standby: omega, severity: critical}
+            exp_annotations:
+              summary: "alpha has been lost for 31m 0s. If it will not return with its disks, run: coravel operator replace alpha --with omega"
+              runbook: runbook.md#operator
+          - exp_labels: {operator: beta, severity: critical}
+            exp_annotations:
+              summary: "beta has been lost for 31m 0s. No standby is up with the space for its slot."
+              runbook: runbook.md#operator

@@ -136,6 +136,23 @@ groups:
         annotations:
           summary: "{{ $value }} of six slots have no node up."
           runbook: runbook.md#operator
+      - alert: CoravelOperatorLost
+        expr: max by (operator, standby) (coravel_cluster_operator_lost_seconds) > 1800
+        labels: {severity: critical}
+        annotations:
+          summary: >-
+            {{ $labels.operator }} has been lost for {{ $value | humanizeDuration }}.
+            {{ if $labels.standby }}If it will not return with its disks, run:
+            coravel operator replace {{ $labels.operator }} --with {{ $labels.standby }}
+            {{- else }}No standby is up with the space for its slot.{{ end }}
+          runbook: runbook.md#operator
+      - alert: CoravelStandbyLost
+        expr: max(coravel_cluster_usable_standbys) == 0 and max(max_over_time(coravel_cluster_usable_standbys[7d])) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The last standby has taken a slot, is down, or has become too small for one."
+          runbook: runbook.md#operator
       - alert: CoravelRepairStalled
         expr: max(coravel_cluster_repair_pending_segments) > 0 and max(coravel_cluster_repair_bytes_per_second) == 0
         for: 30m

@@ -42,6 +42,11 @@ enum Command {
     Gateway(gateway::GatewayArguments),
     /// Show operators, redundancy and repair progress
     Status(status::StatusArguments),
+    /// List the administrative actions and the losses
+    Events(events::EventArguments),
+    /// Stop or retire a storage machine safely
+    #[command(subcommand)]
+    Host(host::HostCommand),
     /// Initialize a cluster as the Trust
     #[command(subcommand)]
     Trust(trust::TrustCommand),
@@ -91,6 +96,8 @@ impl Command {
             Self::Catalog(arguments) => arguments.run_command().await,
             Self::Gateway(arguments) => arguments.run_command().await,
             Self::Status(arguments) => arguments.run_command().await,
+            Self::Events(arguments) => arguments.run_command().await,
+            Self::Host(command) => command.run_command().await,
             Self::Trust(command) => command.run_command().await,
             Self::Operator(command) => command.run_command().await,
             Self::Hospital(command) => command.run_command().await,

@@ -35,6 +35,10 @@ pub fn format_bytes(byte_count: u64) -> String {
     ByteSize(byte_count).display().si().to_string()
 }
 
+pub fn format_seconds(seconds: u64) -> String {
+    humantime::format_duration(Duration::from_secs(seconds)).to_string()
+}
+
 /// Measures repair progress against the largest backlog since the backlog was last empty.
 #[derive(Default)]
 pub struct ProgressBar {

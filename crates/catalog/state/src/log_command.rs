@@ -4,6 +4,7 @@ use crate::epoch_record::EpochRecord;
 use crate::format1::Format1Command;
 use crate::limits::Limits;
 use coravel_protocol::command::Command;
+use coravel_protocol::events::Event;
 use coravel_protocol::history::Branch;
 use coravel_types::{
     CatalogHostId, CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GatewayId,
@@ -144,6 +145,26 @@ pub enum InternalCommand {
     /// may remove sources, which the lost commits have released.
     #[n(160)]
     AdoptMap(#[n(0)] Box<MapChange>),
+    /// From `EVENT_LOG_LEVEL`.
+    #[n(265)]
+    RecordEvents(#[n(0)] Vec<Event>),
+    /// From `EVENT_LOG_LEVEL`. Logs `event` if and only if `command` succeeds.
+    #[n(266)]
+    ApplyWithEvent {
+        #[n(0)]
+        command: Box<InternalCommand>,
+        #[n(1)]
+        event: Box<Event>,
+    },
+    /// From `FeatureLevel::VERSIONS_AND_NODE_MAPS`.
+    #[n(267)]
+    SetMaintenance {
+        #[n(0)]
+        nodes: Vec<NodeId>,
+        /// By the leader's wall clock. `None` ends the maintenance.
+        #[n(1)]
+        end_unix_ms: Option<u64>,
+    },
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

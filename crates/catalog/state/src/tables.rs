@@ -7,6 +7,7 @@ use crate::records::*;
 use crate::row_ranges::{is_recording_reads, record_read};
 use crate::state_hash::RunningHashes;
 use coravel_protocol::command::Refusal;
+use coravel_protocol::events::Event;
 use coravel_protocol::process::ProcessRecord;
 use coravel_protocol::query::Setting;
 use coravel_protocol::ticket::TicketTime;
@@ -145,6 +146,8 @@ define_tables! {
     23 VERSIONS: ObjectRecord;
     /// Bucket number, key, and the ticket of a unique name. The null and promoted rows of `VERSIONS`.
     24 VERSION_POSITIONS: TicketTime;
+    /// Partition, sequence number. The value has the index of the command that logged the event.
+    25 EVENTS: (CommitIndex, Event);
 }
 
 pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {

@@ -4,8 +4,8 @@ use crate::apply::structure::check_operation_structure;
 use crate::error::ensure_valid;
 use bytes::Bytes;
 use coravel_protocol::command::{
-    AdminCommand, Command, MAX_ABANDONED_SEGMENT_COUNT, ObjectName, Operation, Refusal,
-    SettingName, StoredManifest,
+    AdminCommand, Command, MAX_ABANDONED_SEGMENT_COUNT, MAX_MAINTENANCE_SECONDS, ObjectName,
+    Operation, Refusal, SettingName, StoredManifest,
 };
 use coravel_protocol::process::{MAX_PROBLEM_COUNT, MAX_PROBLEM_SIZE};
 use coravel_protocol::versions::{VersionChange, VersionOperation};
@@ -71,6 +71,17 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
             validate_registration(registration)
         }
         Command::Revoke(_) => Ok(()),
+        Command::SetMaintenance {
+            host,
+            duration_seconds,
+        } => {
+            if caller != Identity::Admin {
+                require_node(caller)?;
+            }
+            validate_name("host size", host)?;
+            let range = 0..=MAX_MAINTENANCE_SECONDS as usize;
+            check_range("the duration in seconds", *duration_seconds as usize, range)
+        }
         Command::Administer(command) if caller == Identity::Admin => {
             validate_admin_command(command)
         }

@@ -17,6 +17,8 @@ use std::collections::BTreeSet;
 
 /// The most segments in one `Command::AbandonSegments`.
 pub const MAX_ABANDONED_SEGMENT_COUNT: usize = 1000;
+/// The longest `Command::SetMaintenance`. It is also the time in which a lost operator is rebuilt.
+pub const MAX_MAINTENANCE_SECONDS: u32 = 24 * 3600;
 /// With the leader's batch size, this keeps every log entry below the transport's message limit.
 pub const MAX_COMMAND_BYTES: usize = 24 << 20;
 
@@ -79,6 +81,15 @@ pub enum Command {
         #[n(1)]
         segments: Vec<(GroupId, u32)>,
     },
+    /// Administrators, and operators for their own nodes. Announces that the nodes on `host` stop.
+    /// Refused if the cluster cannot serve reads without them. A duration of 0 ends the maintenance.
+    #[n(265)]
+    SetMaintenance {
+        #[n(0)]
+        host: String,
+        #[n(1)]
+        duration_seconds: u32,
+    },
 }
 
 impl Command {
@@ -93,6 +104,9 @@ impl Command {
             }
             Self::Mutate(mutation) if matches!(mutation.order, MutationOrder::Backdated(_)) => {
                 FeatureLevel::BATCHED_REPAIR
+            }
+            Self::SetMaintenance { .. } | Self::Administer(AdminCommand::DrainHost { .. }) => {
+                FeatureLevel::VERSIONS_AND_NODE_MAPS
             }
             Self::RenewLease { .. }
             | Self::CloseLease { .. }
@@ -475,6 +489,12 @@ pub enum AdminCommand {
         /// skips this field, so the caller follows a success with `Command::Revoke`.
         #[n(1)]
         signed: Option<SignedRevocation>,
+    },
+    /// Drains every node on `host`. Refused if the cluster cannot serve reads without them.
+    #[n(265)]
+    DrainHost {
+        #[n(0)]
+        host: String,
     },
 }
 

@@ -5,6 +5,7 @@
 
 pub mod catalog;
 pub mod command;
+pub mod events;
 pub mod gaps;
 pub mod head;
 pub mod history;
@@ -14,6 +15,7 @@ pub mod process;
 pub mod query;
 pub mod revocation;
 pub mod roster;
+pub mod scope;
 pub mod status;
 pub mod ticket;
 pub mod versions;

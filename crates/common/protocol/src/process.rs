@@ -1,5 +1,6 @@
 //! What replicas, nodes and gateways state about themselves, and the status derived from it.
 
+use crate::scope::StatusScope;
 use coravel_types::{FeatureLevel, Identity, Software};
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -55,10 +56,18 @@ pub struct ProcessSummary {
     /// The processes whose problems and certificates the catalog knows.
     #[n(5)]
     pub health_report_count: u32,
+    /// The party whose processes the releases and the problems are limited to.
+    #[cbor(n(6), default)]
+    #[serde(default)]
+    pub scope: StatusScope,
 }
 
 impl ProcessSummary {
+    /// Ignores a process outside `scope`, so that no party's problems displace another's.
     pub fn add_problem(&mut self, identity: Identity, description: String) {
+        if !self.scope.includes_process(identity) {
+            return;
+        }
         self.problem_count += 1;
         if self.problems.len() < MAX_LISTED_PROBLEM_COUNT {
             let process = identity.to_string();

@@ -1,6 +1,7 @@
 //! Linearizable reads of the catalog.
 
 use crate::command::{CatalogPosition, ObjectName, SettingName};
+use crate::events::EventPage;
 use crate::process::ProcessResponse;
 use crate::ticket::TicketTime;
 use crate::versions::{BucketVersioning, VersionEntry, VersionName, VersionState};
@@ -106,6 +107,8 @@ define_queries! {
     /// Every role. The feature level and the caller's own record. Servers before release 0.7.0 send
     /// no `feature_levels`.
     20: GetProcess { #[n(0)] feature_levels: Option<FeatureRange> } -> ProcessResponse;
+    /// Every role, within its party's scope.
+    265: ListEvents { #[n(0)] cursor: Option<ByteVec> } -> EventPage;
     /// Gateways; from feature level 8. Ordered by key, then from the latest version to the oldest.
     200: ListVersions {
         #[n(0)] bucket: String,

@@ -1,11 +1,13 @@
 //! Soft state: reports and summaries that never enter the Raft log.
 
+use crate::events::{Loss, LossStatus};
 use crate::gaps::GroupGaps;
 use crate::process::ProcessSummary;
 use crate::query::IndexCursor;
 use coravel_types::{
     CatalogHostId, CatalogIncarnation, CommitIndex, DiskHealth, DiskIncarnation, FeatureLevel,
-    GroupId, HospitalId, MapVersion, NodeId, NodeState, SLOT_COUNT, SegmentId, Slot, SlotSet,
+    GroupId, HospitalId, MapVersion, NodeId, NodeState, OperatorId, SLOT_COUNT, SegmentId, Slot,
+    SlotSet,
 };
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
@@ -266,6 +268,27 @@ pub struct ClusterStatus {
     #[cbor(n(16), default)]
     #[serde(default)]
     pub repair_failing_nodes: Vec<NodeId>,
+    #[cbor(n(50), default)]
+    #[serde(default)]
+    pub losses: Vec<LossStatus>,
+    /// The catalog has no lease from the nodes, so it refuses requests.
+    #[cbor(n(51), default)]
+    #[serde(default)]
+    pub lacks_lease: bool,
+}
+
+impl ClusterStatus {
+    /// Yields each lost operator that still holds its slot, with the seconds since its loss.
+    pub fn list_lost_operators(&self) -> impl Iterator<Item = (&OperatorStatus, u64)> {
+        self.losses.iter().filter_map(|status| {
+            let Loss::Operator { operator: id } = status.loss else {
+                return None;
+            };
+            let operator = self.operators.iter().find(|other| other.id == Some(id))?;
+            (operator.holds_slot() && !operator.reachable)
+                .then_some((operator, status.elapsed_seconds))
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -293,6 +316,22 @@ pub struct OperatorStatus {
     pub full_disk_count: u32,
     #[n(9)]
     pub failed_disk_count: u32,
+    /// `None` from a leader before release 0.8.0.
+    #[n(10)]
+    pub id: Option<OperatorId>,
+    /// The operator has never had a slot, and its working disks can hold one.
+    #[cbor(n(11), default)]
+    #[serde(default)]
+    pub is_usable_standby: bool,
+    /// If the operator is lost and still holds its slot, the name of a usable standby.
+    #[n(12)]
+    pub suggested_standby: Option<String>,
+}
+
+impl OperatorStatus {
+    pub fn holds_slot(&self) -> bool {
+        self.slot.is_some() && !self.replaced
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
@@ -313,6 +352,20 @@ pub struct NodeStatus {
     pub used_bytes: u64,
     #[n(6)]
     pub free_bytes: u64,
+    /// Empty from a leader before release 0.8.0.
+    #[cbor(n(7), default)]
+    #[serde(default)]
+    pub host: String,
+    /// `None` for a `data_dir` on the root file system.
+    #[n(8)]
+    pub mount_point: Option<String>,
+    /// The end of the host's maintenance, by the leader's wall clock.
+    #[n(9)]
+    pub maintenance_end_unix_ms: Option<u64>,
+    /// The node is connected, and cannot report before the catalog has a lease.
+    #[cbor(n(10), default)]
+    #[serde(default)]
+    pub is_awaiting_lease: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -93,6 +93,11 @@ impl Stream {
         self.connection.peer
     }
 
+    /// Returns the key of the peer's own certificate.
+    pub fn get_peer_key(&self) -> Option<coravel_types::PublicKey> {
+        self.connection.peer_keys.first().copied()
+    }
+
     pub fn get_priority(&self) -> Priority {
         match self.connection.class {
             CpuClass::Read | CpuClass::Upload => Priority::Foreground,

@@ -20,6 +20,19 @@ impl AdminArguments {
     }
 }
 
+#[derive(Args)]
+pub struct PartyArguments {
+    /// The Trust's admin configuration, or a node's, gateway's or issuer's, to act as its party
+    #[arg(long, value_name = "FILE", env = "CORAVEL_ADMIN_CONFIG")]
+    config: PathBuf,
+}
+
+impl PartyArguments {
+    pub fn create_administrator(&self) -> Result<Administrator> {
+        Ok(Administrator::from_party_config(&self.config)?)
+    }
+}
+
 /// A node or gateway as `OWNER.INDEX`, where the owner is a name or a number.
 #[derive(Clone)]
 pub struct ProcessReference {

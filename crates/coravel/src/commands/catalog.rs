@@ -184,10 +184,14 @@ async fn accept_lost_head(
     position: Option<CatalogPosition>,
     is_unfenced: bool,
 ) -> Result<String> {
-    (administrator
-        .get_catalog()
-        .accept_lost_head(position, is_unfenced))
-    .await?;
+    let catalog = administrator.get_catalog();
+    let was_serving = catalog.get_lease_status().await?.problem.is_none();
+    catalog.accept_lost_head(position, is_unfenced).await?;
+    if was_serving {
+        return Ok(
+            "The catalog already serves and awaits no acceptance, so nothing changed.".into(),
+        );
+    }
     let acceptance = position.map_or(String::new(), |CatalogPosition { incarnation, index }| {
         format!("Accepted the loss of commits through {index} of incarnation {incarnation}.\n")
     });

@@ -55,15 +55,26 @@ enum IssuerCommand {
 
 #[derive(Args)]
 struct IssuerFile {
-    /// The issuer's configuration
-    #[arg(long, value_name = "FILE", default_value = "/etc/coravel/issuer.toml")]
-    config: PathBuf,
+    /// The issuer's configuration [default: /etc/coravel/issuer.toml]
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The --root of `issuer init`
+    #[arg(long, value_name = "DIR", env = "CORAVEL_ROOT", default_value = "/")]
+    root: PathBuf,
 }
 
 impl IssuerFile {
+    fn load_config(&self) -> Result<IssuerConfig> {
+        let default_path = self.root.join("etc/coravel/issuer.toml");
+        Ok(IssuerConfig::load(
+            self.config.as_ref().unwrap_or(&default_path),
+        )?)
+    }
+
     fn open_registry(&self) -> Result<MachineRegistry> {
-        let directory = IssuerConfig::load(&self.config)?.issuer.authority_dir;
-        Ok(MachineRegistry::new(&directory))
+        Ok(MachineRegistry::new(
+            &self.load_config()?.issuer.authority_dir,
+        ))
     }
 }
 
@@ -98,7 +109,7 @@ impl IssuerArguments {
                 lifetime,
                 issuer,
             }) => {
-                let config = IssuerConfig::load(&issuer.config)?;
+                let config = issuer.load_config()?;
                 let options = TokenOptions {
                     token_count: count,
                     first_index: index,

@@ -26,7 +26,8 @@ pub struct RevokeArguments {
     /// An operator's or hospital's name; for a node or gateway, OWNER.INDEX; a catalog host's
     /// number; for a key, the hexadecimal text that `certificate show` prints, or a certificate file
     name: String,
-    /// Revoke even a name that the catalog does not know, or if that ends service
+    /// Revoke even a name that the catalog does not know, a hospital that stores objects, or
+    /// a party without which service ends
     #[arg(long)]
     force: bool,
     #[command(flatten)]

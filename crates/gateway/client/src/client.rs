@@ -259,12 +259,36 @@ impl Client {
 
     /// Waits, without a bound, until the cluster has placement groups and a lease is open.
     pub async fn wait_until_ready(&self) {
-        while !(self.0.monitor.wait_for_placement().await
-            && self.0.leases.acquire_lease().await.is_ok())
-        {
-            tracing::info!("waiting for the catalog and its placement groups");
+        self.wait_until_ready_with(drop).await
+    }
+
+    /// Like `wait_until_ready`, and passes the cause of each failed attempt to `report_cause`.
+    pub async fn wait_until_ready_with(&self, report_cause: impl Fn(String)) {
+        loop {
+            let cause = if self.0.monitor.wait_for_placement().await {
+                match self.0.leases.acquire_lease().await {
+                    Ok(_) => break,
+                    Err(error) => format!("cannot open an upload lease: {error}"),
+                }
+            } else if self.get_map_version() == MapVersion::default() {
+                "the catalog has sent no cluster map: it is unreachable, or has no lease".to_owned()
+            } else {
+                "the Trust has not placed the groups".to_owned()
+            };
+            tracing::info!(cause, "waiting for the catalog and its placement groups");
+            report_cause(cause);
         }
-        self.wait_for_incarnation_check().await;
+        let check = || Box::pin(self.wait_for_incarnation_check());
+        if coravel_runtime::run_with_timeout(INCARNATION_CONFIRMATION_TIMEOUT, check())
+            .await
+            .is_none()
+        {
+            report_cause(
+                "too few nodes have answered whether a restore has superseded the catalog"
+                    .to_owned(),
+            );
+            check().await;
+        }
         // The probes measure the latencies by which the first read selects its sources.
         let monitor = self.0.monitor.clone();
         self.0

@@ -18,7 +18,7 @@ use crate::safety_record::SafetyRecord;
 use crate::{GatewayConfig, GatewayError};
 use arc_swap::ArcSwap;
 use coravel_client::Client;
-use coravel_service::ServiceContext;
+use coravel_service::{ProblemKind, ServiceContext};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use std::sync::Arc;
 use tokio::task::JoinSet;
@@ -87,7 +87,8 @@ pub async fn run_gateway(
     let (readiness, ready_client) = (context.readiness.clone(), client.clone());
     let shutdown = context.shutdown.clone();
     background_tasks.spawn(async move {
-        ready_client.wait_until_ready().await;
+        let report_cause = |cause| readiness.set_problem(ProblemKind::Catalog, Some(cause));
+        ready_client.wait_until_ready_with(report_cause).await;
         tokio::select! {
             () = access_keys.clone().run_refresh_loop() => {}
             () = ready_client.track_positions() => {}

@@ -6,7 +6,7 @@ use crate::{DeploymentError, Records};
 use coravel_pki::SigningRequest;
 use coravel_types::{HospitalId, OperatorId, PublicKey, SLOT_COUNT, Slot};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const MAX_NAME_LENGTH: usize = 63;
 const HASHED_OPERATOR_ID_COUNT: u32 = 100_000_000;
@@ -169,6 +169,14 @@ impl TrustRecords {
         let name = numbered.map_or(name, |party| &party.name);
         let id = self.hospitals[find_party(&self.hospitals, "hospital", name)?].id;
         (id.try_into().map(HospitalId)).map_err(|_| DeploymentError::TooManyHospitals)
+    }
+
+    pub fn list_hospital_names(&self) -> BTreeMap<HospitalId, String> {
+        let names = self
+            .hospitals
+            .iter()
+            .filter_map(|party| Some((HospitalId(party.id.try_into().ok()?), party.name.clone())));
+        names.collect()
     }
 
     /// Returns the operator's ID and the slot that it was granted.

@@ -6,6 +6,7 @@ use crate::{RecordFile, write_private_file};
 use coravel_pki::{Authority, CertificateBundle, Subject, directory, find_operator_keys};
 use coravel_pki::{DEFAULT_INTERMEDIATE_VALIDITY, DEFAULT_LEAF_VALIDITY};
 use coravel_types::{ClusterMap, HospitalId, Identity, OperatorId, Slot, SlotGrant};
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -154,6 +155,10 @@ impl Trust {
 
     pub fn find_hospital(&self, name: &str) -> Result<HospitalId, DeploymentError> {
         self.records.read_records()?.find_hospital(name)
+    }
+
+    pub fn list_hospital_names(&self) -> Result<BTreeMap<HospitalId, String>, DeploymentError> {
+        Ok(self.records.read_records()?.list_hospital_names())
     }
 
     fn certify_party(

@@ -6,12 +6,13 @@ use super::tracker::{Step, build_accepting_record};
 use crate::error::build_unavailable;
 use crate::replica::Replica;
 use crate::service::{
-    Leadership, adopt_placement, confirm_leadership, get_leadership, run_internal_commands,
+    Caller, Leadership, adopt_placement, confirm_leadership, get_leadership, run_internal_commands,
 };
 use coravel_catalog_raft::storage::run_blocking;
 use coravel_catalog_state::{EpochRecord, InternalCommand};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{CatalogPosition, Refusal};
+use coravel_protocol::events::Action;
 use coravel_protocol::head::{Head, LeaseEpoch};
 use coravel_protocol::roster::{Roster, Rosters};
 use coravel_types::FeatureLevel;
@@ -47,6 +48,7 @@ pub(super) async fn describe_lost_head(
 /// Handles `CatalogRequest::AcceptLostHead`. A repetition succeeds and changes nothing.
 pub async fn accept_lost_head(
     replica: &Replica,
+    caller: Caller,
     position: Option<CatalogPosition>,
     is_unfenced: bool,
 ) -> Result<CommandOutcome, CatalogFailure> {
@@ -72,6 +74,7 @@ pub async fn accept_lost_head(
         return Err(build_unavailable("the leader changed"));
     }
     let step = progress.borrow().step.clone();
+    let mut actions = Vec::new();
     if let Step::ReportLoss(head) = step {
         let (incarnation, index) = (head.position.incarnation, head.position.index);
         if incarnation == state.position.incarnation
@@ -87,13 +90,20 @@ pub async fn accept_lost_head(
         commit_record(replica, &leadership, accepting.clone()).await?;
         tracing::warn!(%incarnation, %index, "an administrator accepted the loss of a head");
         record = Some(accepting);
+        actions.push(Action::AcceptLoss { incarnation });
     } else if position.is_some() && position != accepted_position && !may_serve(replica) {
         return refuse("no node has reported a head that the catalog lacks".into());
     }
     if let Some(record) = record.filter(|_| is_unfenced && !may_serve(replica)) {
         start_unfenced_epoch(replica, &leadership, &record).await?;
+        actions.push(Action::ServeUnfenced);
     }
     leadership.lease.wakeup.notify_one();
+    for action in actions {
+        caller
+            .record_action(replica, leadership.clock, action)
+            .await;
+    }
     Ok(Ok(()))
 }
 

@@ -1,7 +1,7 @@
 //! The leader's end of each node's `CatalogRequest::ExchangeHeads` stream.
 
 use super::holder::may_serve;
-use super::leader::Broadcast;
+use super::leader::{Broadcast, LeaderLease};
 use super::signatures::StatementCache;
 use super::tracker::VerifiedReport;
 use crate::error::{RequestError, build_unavailable};
@@ -14,7 +14,7 @@ use coravel_transport::Stream;
 use coravel_types::{Digest, NodeId};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -36,6 +36,17 @@ pub struct HeadStreams(Mutex<BTreeMap<NodeId, StreamEntry>>);
 struct StreamEntry {
     placement: Option<Digest>,
     fetches: mpsc::Sender<PlacementReply>,
+}
+
+impl LeaderLease {
+    /// Returns the nodes whose stream of heads is open.
+    pub fn list_connected_nodes(&self) -> BTreeSet<NodeId> {
+        let entries = self.streams.0.lock();
+        let open = entries
+            .iter()
+            .filter(|(_, entry)| !entry.fetches.is_closed());
+        open.map(|(&node, _)| node).collect()
+    }
 }
 
 impl HeadStreams {

@@ -1,21 +1,26 @@
 //! Checks a command before it is proposed.
 
-use super::map_changes::run_planned_command;
+use super::events::Caller;
+use super::map_changes::{run_planned_command, set_maintenance};
 use super::tickets::commit_in_ticket_order;
 use super::{leadership::get_leadership, reads::wait_for_commits};
 use crate::clock::CatalogClock;
 use crate::replica::Replica;
-use coravel_catalog_state::{InternalCommand, LogCommand, is_planned_command, validate_command};
+use coravel_catalog_state::{
+    InternalCommand, LogCommand, describe_action, is_planned_command, validate_command,
+};
 use coravel_pki::{find_operator_keys, list_public_keys};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, MutationOrder, Refusal};
+use coravel_protocol::events::Action;
 use coravel_types::{CertificateChain, Identity, OperatorId};
 
 pub async fn run_command(
     replica: &Replica,
-    caller: Identity,
+    sender: Caller,
     command: Command,
 ) -> Result<CommandOutcome, CatalogFailure> {
+    let caller = sender.identity;
     let leadership = get_leadership(replica)?;
     let clock = leadership.clock;
     let validation = validate_command(&replica.state.get_map(), caller, &command);
@@ -31,7 +36,13 @@ pub async fn run_command(
         return Ok(Err(refusal));
     }
     if is_planned_command(&command) {
-        return Box::pin(run_planned_command(replica, caller, command)).await;
+        return Box::pin(run_planned_command(replica, sender, command)).await;
+    }
+    if matches!(
+        command,
+        Command::FinalizeUpgrade { .. } | Command::AcceptLoss(_)
+    ) {
+        return Box::pin(commit_logged_command(replica, clock, sender, command)).await;
     }
     let command = match (command, caller) {
         (Command::Mutate(mut mutation), Identity::Gateway(gateway)) => {
@@ -42,8 +53,46 @@ pub async fn run_command(
             mutation.proposed_unix_ms = Some(clock.get_monotonic_wall_clock_ms());
             Command::Mutate(mutation)
         }
+        (
+            Command::SetMaintenance {
+                host,
+                duration_seconds,
+            },
+            _,
+        ) => {
+            return Box::pin(set_maintenance(replica, sender, host, duration_seconds)).await;
+        }
         (command, _) => command,
     };
+    commit_command(replica, clock, caller, command).await
+}
+
+/// Commits an administrator's `command`, and then its event. A finalization can be what turns the
+/// event log on.
+async fn commit_logged_command(
+    replica: &Replica,
+    clock: CatalogClock,
+    caller: Caller,
+    command: Command,
+) -> Result<CommandOutcome, CatalogFailure> {
+    let previous_map = replica.state.get_map();
+    let action = describe_action(&previous_map, caller.identity, &command);
+    let outcome = commit_command(replica, clock, caller.identity, command).await?;
+    let feature_level = replica.state.get_map().membership.feature_level;
+    let finalization = (feature_level > previous_map.membership.feature_level)
+        .then_some(Action::FinalizeUpgrade { feature_level });
+    if let Some(action) = action.or(finalization).filter(|_| outcome.is_ok()) {
+        caller.record_action(replica, clock, action).await;
+    }
+    Ok(outcome)
+}
+
+async fn commit_command(
+    replica: &Replica,
+    clock: CatalogClock,
+    caller: Identity,
+    command: Command,
+) -> Result<CommandOutcome, CatalogFailure> {
     let command = LogCommand::Client {
         caller,
         command,

@@ -1,6 +1,7 @@
 //! Serves the requests of other replicas and the administrator's requests about replicas.
 
 use super::dispatch::{build_role_failure, send_reply};
+use super::events::Caller;
 use super::{dates, feed, leadership, map_changes, reads};
 use crate::consensus::{
     accepts_handover, admit_replica, answer_probe, build_log_report, build_unacknowledged_append,
@@ -124,7 +125,8 @@ async fn serve_peer_request(
             send_reply(stream, ()).await
         }
         PeerRequest::ReplaceHost { old, new, address } => {
-            let outcome = map_changes::replace_host(replica, old, new, address).await?;
+            let caller = Caller::FORWARDED_ADMIN;
+            let outcome = map_changes::replace_host(replica, caller, old, new, address).await?;
             send_reply(stream, outcome).await
         }
         PeerRequest::GetLease => send_reply(stream, crate::lease::build_transfer(replica)).await,
@@ -174,7 +176,10 @@ async fn serve_admin_request(
                         .call_host(leader, Priority::Foreground, &request);
                     call.await?.0
                 }
-                _ => map_changes::replace_host(replica, old, new, address).await?,
+                _ => {
+                    let caller = Caller::from_stream(stream);
+                    map_changes::replace_host(replica, caller, old, new, address).await?
+                }
             };
             send_reply(stream, outcome).await
         }

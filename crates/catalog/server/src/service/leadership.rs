@@ -3,6 +3,7 @@
 use super::commands::run_internal_commands;
 use super::lost_writes::{PositionReports, add_loss_problems};
 use super::map_changes::MapLocks;
+use super::party_status::{StatusQueue, apply_missing_lease};
 use super::tickets::Tickets;
 use super::{dispatch::send_reply, feed::relay_hints, reads::wait_for_commits};
 use crate::clock::CatalogClock;
@@ -18,6 +19,7 @@ use coravel_catalog_state::{
 };
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_protocol::history::{Branch, BranchId};
+use coravel_protocol::scope::StatusScope;
 use coravel_protocol::status::{
     AffectedObjectCursor, AffectedObjectPage, CatalogStatus, ClusterStatus, FaultReport, NodeReport,
 };
@@ -48,6 +50,7 @@ pub struct Leadership {
     /// Signals that a node has come up, gone down or changed its disk health.
     node_change: Notify,
     pub map_locks: MapLocks,
+    pub status_queue: StatusQueue,
     pub clock: CatalogClock,
     pub tickets: Tickets,
     started_at: Instant,
@@ -220,6 +223,7 @@ async fn run_monitor(replica: &Replica) {
         monitor: Arc::new(Mutex::new(monitor)),
         node_change: Notify::new(),
         map_locks: MapLocks::default(),
+        status_queue: StatusQueue::default(),
         clock: replica.clocks.resume_catalog_clock(&replica.state),
         tickets: Tickets::new(branch.id, &replica.state),
         started_at: Instant::now(),
@@ -255,7 +259,7 @@ async fn publish_hints(replica: &Replica, leadership: &Leadership) {
 }
 
 async fn propose_due_commands(replica: &Replica, leadership: &Leadership) {
-    let clock = leadership.clock;
+    let (clock, host) = (leadership.clock, replica.id.host);
     loop {
         sleep(POLL_INTERVAL).await;
         if !may_serve(replica) {
@@ -263,7 +267,10 @@ async fn propose_due_commands(replica: &Replica, leadership: &Leadership) {
         }
         let _guard = leadership.map_locks.change.lock().await;
         let poll = leadership.run_on_monitor(replica, move |monitor, state| {
-            monitor.poll_commands(state, Instant::now(), clock.get_unix_ms())
+            let now = Instant::now();
+            let mut commands = monitor.poll_commands(state, now, clock.get_unix_ms())?;
+            commands.extend(monitor.poll_dated_commands(state, host, now, read_wall_clock_ms())?);
+            Ok(commands)
         });
         let mut commands = poll.await.unwrap_or_default();
         commands.retain(|command| replica.disk_space.admit_cleanup(command).is_ok());
@@ -394,7 +401,10 @@ pub async fn list_affected_objects(
     list.await
 }
 
-pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogFailure> {
+pub async fn compute_status(
+    replica: &Replica,
+    scope: StatusScope,
+) -> Result<ClusterStatus, CatalogFailure> {
     let leadership = get_informed_leadership(replica).await?;
     let members = list_replicas(replica);
     let mut replicas: Vec<_> = members
@@ -426,8 +436,8 @@ pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogF
             .get_catalog_age()
             .map(|age| age.as_secs()),
     };
-    let computation = leadership.run_confirmed_read(replica, |monitor, state| {
-        monitor.compute_status(state, catalog, Instant::now(), read_wall_clock_ms())
+    let computation = leadership.run_confirmed_read(replica, move |monitor, state| {
+        monitor.compute_status(state, catalog, scope, Instant::now(), read_wall_clock_ms())
     });
     let mut status = computation.await?;
     status.writable &= !status.catalog.is_full;
@@ -440,7 +450,7 @@ pub async fn compute_status(replica: &Replica) -> Result<ClusterStatus, CatalogF
         (status.processes).add_problem(Identity::Catalog(replica.id.host), description);
     }
     if let Some(description) = get_lease_status(replica).await?.problem {
-        (status.readable, status.writable) = (false, false);
+        apply_missing_lease(&mut status, &leadership.lease.list_connected_nodes());
         (status.processes).add_problem(Identity::Catalog(replica.id.host), description);
     }
     add_loss_problems(replica, &leadership, &mut status).await?;

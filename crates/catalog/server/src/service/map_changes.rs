@@ -1,20 +1,26 @@
 //! Plans each change of the cluster map on the leader, and logs the decision.
 
 use super::commands::run_internal_commands;
+use super::events::Caller;
 use super::health::{HealthScope, compute_health};
 use super::leadership::{Leadership, confirm_leadership, get_leadership};
 use crate::error::build_unavailable;
 use crate::integrity::confirm_rows;
 use crate::replica::Replica;
 use coravel_catalog_raft::storage::run_blocking;
-use coravel_catalog_state::{ClusterHealth, PlanOutcome, RowRanges, StateError, StateMachine};
+use coravel_catalog_state::{
+    ClusterHealth, InternalCommand, PlanOutcome, RowRanges, StateError, StateMachine,
+    describe_action,
+};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
+use coravel_protocol::events::{Action, Event};
 use coravel_protocol::head::PlacementMap;
+use coravel_runtime::read_wall_clock_ms;
 use coravel_types::{CatalogHostId, Identity, OperatorId, Revocation};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 /// Orders the changes of the map, each of which is planned on the result of the last.
 #[derive(Default)]
@@ -25,23 +31,60 @@ pub struct MapLocks {
     operators: parking_lot::Mutex<BTreeMap<OperatorId, Arc<Mutex<()>>>>,
 }
 
+impl MapLocks {
+    async fn lock_operator(&self, caller: Identity) -> Option<OwnedMutexGuard<()>> {
+        let Identity::Node(node) = caller else {
+            return None;
+        };
+        let lock = self
+            .operators
+            .lock()
+            .entry(node.operator)
+            .or_default()
+            .clone();
+        Some(lock.lock_owned().await)
+    }
+}
+
 pub async fn run_planned_command(
     replica: &Replica,
-    caller: Identity,
+    caller: Caller,
     command: Command,
 ) -> Result<CommandOutcome, CatalogFailure> {
-    let leadership = get_leadership(replica)?;
-    let _operator_guard = match caller {
-        Identity::Node(node) => {
-            let operators = &leadership.map_locks.operators;
-            let lock = operators.lock().entry(node.operator).or_default().clone();
-            Some(lock.lock_owned().await)
-        }
-        _ => None,
-    };
+    let (leadership, identity) = (get_leadership(replica)?, caller.identity);
+    let _operator_guard = leadership.map_locks.lock_operator(identity).await;
     let scope = select_health_scope(&command);
-    let plan = move |state: &StateMachine, health: &_| state.plan_command(caller, &command, health);
-    change_map(replica, &leadership, scope, plan).await
+    let action = describe_action(&replica.state.get_map(), identity, &command);
+    let event = action.and_then(|action| caller.build_event(replica, action));
+    let plan =
+        move |state: &StateMachine, health: &_| state.plan_command(identity, &command, health);
+    change_map(replica, &leadership, scope, event, plan).await
+}
+
+/// Takes the map's lock too, so that each check sees the hosts that earlier ones have let stop.
+pub async fn set_maintenance(
+    replica: &Replica,
+    caller: Caller,
+    host: String,
+    duration_seconds: u32,
+) -> Result<CommandOutcome, CatalogFailure> {
+    let leadership = get_leadership(replica)?;
+    let _operator_guard = leadership.map_locks.lock_operator(caller.identity).await;
+    let end_unix_ms =
+        (duration_seconds > 0).then(|| read_wall_clock_ms() + u64::from(duration_seconds) * 1000);
+    let scope = HealthScope {
+        has_nodes: end_unix_ms.is_some(),
+        has_hosts: false,
+    };
+    let action = Action::SetMaintenance {
+        host: host.clone(),
+        duration_seconds,
+    };
+    let event = caller.build_event(replica, action);
+    let plan = move |state: &StateMachine, health: &_| {
+        state.plan_maintenance(caller.identity, &host, end_unix_ms, health)
+    };
+    change_map(replica, &leadership, scope, event, plan).await
 }
 
 fn select_health_scope(command: &Command) -> HealthScope {
@@ -49,6 +92,7 @@ fn select_health_scope(command: &Command) -> HealthScope {
     match command {
         Command::Administer(
             AdminCommand::DrainNode { .. }
+            | AdminCommand::DrainHost { .. }
             | AdminCommand::ReplaceOperator { .. }
             | AdminCommand::CheckReplacement { .. },
         ) => HealthScope {
@@ -65,6 +109,7 @@ fn select_health_scope(command: &Command) -> HealthScope {
 
 pub async fn replace_host(
     replica: &Replica,
+    caller: Caller,
     old: CatalogHostId,
     new: CatalogHostId,
     address: String,
@@ -77,7 +122,8 @@ pub async fn replace_host(
     let plan = move |state: &StateMachine, health: &_| {
         state.plan_host_replacement(old, new, address, health)
     };
-    change_map(replica, &leadership, scope, plan).await
+    let event = caller.build_event(replica, Action::ReplaceCatalogHost { old, new });
+    change_map(replica, &leadership, scope, event, plan).await
 }
 
 /// Commits the placement map of a lost head. It is idempotent, and needs no lease.
@@ -88,13 +134,15 @@ pub async fn adopt_placement(
 ) -> Result<CommandOutcome, CatalogFailure> {
     let placement = placement.clone();
     let plan = move |state: &StateMachine, _: &_| state.plan_adoption(&placement);
-    change_map(replica, leadership, HealthScope::default(), plan).await
+    change_map(replica, leadership, HealthScope::default(), None, plan).await
 }
 
+/// `event` is logged in the same command, if the plan changes anything.
 async fn change_map(
     replica: &Replica,
     leadership: &Leadership,
     scope: HealthScope,
+    event: Option<Event>,
     plan: impl FnOnce(&StateMachine, &ClusterHealth) -> Result<PlanOutcome, StateError> + Send + 'static,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let _guard = leadership.map_locks.change.lock().await;
@@ -115,9 +163,13 @@ async fn change_map(
     if (scope.has_nodes || scope.has_hosts) && !replica.state.is_scrubbed() {
         confirm_rows(replica, ranges).await?;
     }
-    let command = match outcome {
-        Ok(Some(command)) => command,
-        outcome => return Ok(outcome.map(drop)),
+    let command = match (outcome, event) {
+        (Ok(Some(command)), None) => command,
+        (Ok(Some(command)), Some(event)) => InternalCommand::ApplyWithEvent {
+            command: Box::new(command),
+            event: Box::new(event),
+        },
+        (outcome, _) => return Ok(outcome.map(drop)),
     };
     match run_internal_commands(replica, leadership.clock, vec![command]).await? {
         Err(Refusal::Conflict) => Err(build_unavailable("the cluster map changed during the plan")),

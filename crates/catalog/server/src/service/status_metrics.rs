@@ -3,6 +3,7 @@
 use super::leadership::compute_status;
 use crate::replica::Replica;
 use coravel_catalog_raft::ReplicaError;
+use coravel_protocol::scope::StatusScope;
 use coravel_protocol::status::{ClusterStatus, OperatorStatus};
 use coravel_service::MetricsRegistry;
 use coravel_types::SLOT_COUNT;
@@ -38,6 +39,7 @@ const CLUSTER_GAUGES: &[GaugeDefinition<ClusterStatus>] = &[
     ("repair_unrecoverable_segments", "Segments without four reachable projections", |it| it.repair.unrecoverable_count),
     ("repair_blocking_nodes", "Nodes with a full disk and pending projections", |it| it.repair_blocking_nodes.len() as u64),
     ("unreachable_slots", "Slots whose operator has no node up", count_unreachable_slots),
+    ("usable_standbys", "Operators without a slot whose working disks can hold one", count_usable_standbys),
     ("catalog_voters_up", "Voting catalog replicas that answer the leader", count_voters_up),
 ];
 
@@ -56,19 +58,26 @@ pub async fn export_status(
     let (sender, receiver) = watch::channel(None);
     registry.register_collector(StatusCollector(receiver));
     loop {
-        let result = timeout(STATUS_TIMEOUT, compute_status(&replica)).await;
+        let result = timeout(STATUS_TIMEOUT, compute_status(&replica, StatusScope::Trust)).await;
         sender.send_replace(result.ok().and_then(Result::ok));
         sleep(REFRESH_INTERVAL).await;
     }
 }
 
 fn list_slot_holders(status: &ClusterStatus) -> impl Iterator<Item = &OperatorStatus> {
-    (status.operators.iter()).filter(|operator| operator.slot.is_some() && !operator.replaced)
+    (status.operators.iter()).filter(|operator| operator.holds_slot())
 }
 
 fn count_unreachable_slots(status: &ClusterStatus) -> u64 {
     let reachable_count = list_slot_holders(status).filter(|it| it.reachable).count();
     SLOT_COUNT.saturating_sub(reachable_count) as u64
+}
+
+fn count_usable_standbys(status: &ClusterStatus) -> u64 {
+    let operators = status.operators.iter();
+    operators
+        .filter(|operator| operator.is_usable_standby)
+        .count() as u64
 }
 
 fn count_voters_up(status: &ClusterStatus) -> u64 {
@@ -95,6 +104,21 @@ impl Collector for StatusCollector {
         for (projections, &count) in status.segments_by_reachable_projections.iter().enumerate() {
             let labels = [("projections", projections.to_string())];
             (family.encode_family(&labels)?).encode_gauge(&(count as f64))?;
+        }
+        let name = "coravel_cluster_operator_lost_seconds";
+        let help = "Time since the operator's last report, or 0 while it has a node up";
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        for operator in list_slot_holders(status) {
+            let loss = status
+                .list_lost_operators()
+                .find(|(lost, _)| lost.id == operator.id);
+            let seconds = loss.map_or(0, |(_, seconds)| seconds);
+            let standby = operator.suggested_standby.as_deref().unwrap_or_default();
+            let labels = [("operator", operator.name.as_str()), ("standby", standby)]
+                .map(|(label, name)| (label, name.escape_default().to_string()));
+            family
+                .encode_family(&labels)?
+                .encode_gauge(&(seconds as f64))?;
         }
         for (name, help, get_value) in OPERATOR_GAUGES {
             let name = format!("coravel_cluster_{name}");

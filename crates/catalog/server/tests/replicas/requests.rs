@@ -206,7 +206,7 @@ async fn requests_of_another_role_are_refused() {
     let leader = cluster.find_leader().await;
     let gateway = cluster.create_endpoint(GATEWAY);
     for request in [
-        CatalogRequest::GetStatus,
+        CatalogRequest::ListAffectedObjects(Default::default()),
         CatalogRequest::ReportNode,
         CatalogRequest::Internal,
     ] {

@@ -137,6 +137,7 @@ impl Batch<'_> {
         incarnation: CatalogIncarnation,
         restored_unix_ms: u64,
     ) -> RequestResult<()> {
+        self.record_restore(restored_unix_ms)?;
         if self.get_rules().stores_restore_time {
             self.state.header.restored_unix_ms = Some(restored_unix_ms);
         }

@@ -8,6 +8,7 @@ mod cleanup;
 mod cluster;
 mod deletions;
 mod epoch;
+mod events;
 mod index_order;
 mod leases;
 mod locks;
@@ -171,7 +172,10 @@ impl<'a> Batch<'a> {
                 self.abandon_segments(require_gateway(caller)?, *lease, segments)
             }
             Command::Mutate(mutation) => self.apply_mutation(require_gateway(caller)?, mutation),
-            Command::RegisterNode(_) | Command::Administer(_) | Command::Revoke(_) => {
+            Command::RegisterNode(_)
+            | Command::Administer(_)
+            | Command::Revoke(_)
+            | Command::SetMaintenance { .. } => {
                 Err(build_denial("only the leader's plan changes the cluster map".into()).into())
             }
         }
@@ -328,6 +332,14 @@ impl<'a> Batch<'a> {
             }
             InternalCommand::ChangeMap(change) => self.change_map(change),
             InternalCommand::AdoptMap(change) => self.adopt_map(change),
+            InternalCommand::RecordEvents(events) => self.record_events(events),
+            InternalCommand::ApplyWithEvent { command, event } => {
+                self.apply_with_event(command, event)
+            }
+            InternalCommand::SetMaintenance { nodes, end_unix_ms } => {
+                self.require_feature_level(FeatureLevel::VERSIONS_AND_NODE_MAPS)?;
+                Ok(self.tables.set_maintenance(nodes, *end_unix_ms)?)
+            }
             InternalCommand::SetLimits(limits) => {
                 self.state.header.limits = *limits;
                 Ok(())

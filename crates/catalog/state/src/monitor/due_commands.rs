@@ -42,6 +42,7 @@ impl Monitor {
     ) -> Result<Vec<InternalCommand>, StateError> {
         let view = self.refresh_observations(machine, now);
         self.remove_obsolete_findings(&view)?;
+        self.load_maintenance(&view)?;
         // First, because a release changes the map on which it was planned.
         let mut commands = Vec::from_iter(self.plan_node_states(&view, now));
         if view.state.header.limits != Limits::CURRENT {
@@ -335,7 +336,7 @@ impl Monitor {
             .is_none_or(|time| now.saturating_duration_since(time) >= retry_interval);
         can_retry
             && (node.get_disk_health() == Some(DiskHealth::Failed)
-                || node.get_silence(now) >= timeout)
+                || (node.get_silence(now) >= timeout && !node.is_in_maintenance()))
     }
 
     /// Counts data that `recipients` own and have yet to restore, such as an earlier node's.

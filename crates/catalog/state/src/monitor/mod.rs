@@ -7,9 +7,12 @@ mod config;
 mod coverage;
 mod due_commands;
 mod lag;
+mod losses;
+mod maintenance;
 mod node_gaps;
 mod node_state;
 mod reachability;
+mod standbys;
 mod status;
 mod stored_findings;
 
@@ -20,6 +23,7 @@ use crate::error::{RequestResult, StateError, extract_outcome};
 use crate::machine::{StateMachine, View};
 use crate::validation::{build_denial, check_not_revoked};
 use coravel_protocol::catalog::CommandOutcome;
+use coravel_protocol::events::Loss;
 use coravel_protocol::status::{FaultReport, Finding, MAX_SEEN_INCARNATION_COUNT, NodeReport};
 use coravel_types::{
     ClusterMap, CommitIndex, DiskHealth, GatewayId, GroupId, HospitalId, Identity, LeaseId,
@@ -58,6 +62,8 @@ pub struct Monitor {
     audit_failure_counts: BTreeMap<OperatorId, u64>,
     cut_off_report_times: BTreeMap<OperatorId, Instant>,
     commit_times: CommitTimes,
+    /// The start of each loss that only a status reveals. `None` before this term's first status.
+    status_losses: Option<BTreeMap<Loss, Instant>>,
     /// The counts of the segments that the last status could not classify without their rows.
     verifications: BTreeMap<GroupId, IntervalCount>,
     /// When each operator of a restored catalog was last rebalanced.
@@ -82,6 +88,7 @@ impl Monitor {
             audit_failure_counts: BTreeMap::new(),
             cut_off_report_times: BTreeMap::new(),
             commit_times: CommitTimes::default(),
+            status_losses: None,
             verifications: BTreeMap::new(),
             rebalance_times: BTreeMap::new(),
         };

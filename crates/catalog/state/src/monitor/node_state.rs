@@ -52,6 +52,8 @@ pub(super) struct NodeObservation {
     /// When a process reported again after another had taken over.
     pub duplicate_seen_at: Option<Instant>,
     pub healthy_since: Option<Instant>,
+    /// Mirrors the stored maintenance, as of the last poll or status.
+    pub maintenance_end_unix_ms: Option<u64>,
     /// Outlives `report`, so that the cluster's total does not fall when a node goes down.
     pub restored_bytes: u64,
     /// Sorted by group.
@@ -78,6 +80,7 @@ impl NodeObservation {
             boot_ids: [None; 2],
             duplicate_seen_at: None,
             healthy_since: None,
+            maintenance_end_unix_ms: None,
             restored_bytes: 0,
             groups: Vec::new(),
             unreleased_group_count: 0,

@@ -6,6 +6,7 @@ use crate::error::StateError;
 use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
 use coravel_protocol::process::ProcessSummary;
+use coravel_protocol::scope::StatusScope;
 use coravel_protocol::status::*;
 use coravel_types::{
     CommitIndex, DiskHealth, Identity, NodeId, NodeRecord, OperatorId, OperatorRecord, WRITE_QUORUM,
@@ -99,14 +100,17 @@ impl Monitor {
     }
 
     /// `wall_clock_ms` dates certificates, and the objects that were committed before this term.
+    /// `scope` applies only to `processes`; `ClusterStatus::restrict_to_scope` applies it to the rest.
     pub fn compute_status(
         &mut self,
         machine: &StateMachine,
         catalog: CatalogStatus,
+        scope: StatusScope,
         now: Instant,
         wall_clock_ms: u64,
     ) -> Result<ClusterStatus, StateError> {
         let view = self.refresh_observations(machine, now);
+        self.load_maintenance(&view)?;
         let (header, map) = (&view.state.header, &view.state.map);
         let is_complete = |node: &NodeObservation| {
             node.findings.is_empty() && node.is_complete_through(header.index, &view.state)
@@ -124,7 +128,7 @@ impl Monitor {
         if repair.unrecoverable_count > 0 {
             unrecoverable_objects = self.sample_unrecoverable_objects(&view, &groups)?;
         }
-        let mut processes = view.summarize_processes(wall_clock_ms)?;
+        let mut processes = view.summarize_processes(scope, wall_clock_ms)?;
         for (&id, node) in &self.nodes {
             if (node.duplicate_seen_at).is_some_and(|at| now < at + DUPLICATE_REPORT_PERIOD) {
                 processes.add_problem(Identity::Node(id), DUPLICATE_MESSAGE.to_owned());
@@ -138,7 +142,10 @@ impl Monitor {
             }
         }
         self.report_lost_commits(&view, &mut processes)?;
-        Ok(ClusterStatus {
+        self.record_status_losses(&catalog, counts.unrecoverable_count > 0, now);
+        let mut status = ClusterStatus {
+            losses: self.list_losses(&view, now, wall_clock_ms)?,
+            lacks_lease: false,
             writable: self.has_writable_group(&view),
             full_redundancy: !map.groups.is_empty() && are_nodes_complete,
             operators: (map.membership.operators.iter())
@@ -166,7 +173,9 @@ impl Monitor {
                 .filter(|(_, node)| is_repair_blocked(node))
                 .map(|(&id, _)| id)
                 .collect(),
-        })
+        };
+        self.suggest_standbys(&view, &mut status);
+        Ok(status)
     }
 
     /// Adds one problem for each earlier incarnation of which a node has seen a commit that the
@@ -227,7 +236,10 @@ impl Monitor {
             disks.filter(|it| *it == health).count() as u32
         };
         OperatorStatus {
+            id: Some(id),
             name: record.name.clone(),
+            is_usable_standby: false,
+            suggested_standby: None,
             slot,
             replaced: slot.is_some() && find_held_slot(&view.state.map, id).is_none(),
             reachable: up_node_count > 0,
@@ -300,6 +312,10 @@ fn build_node_status(id: NodeId, record: &NodeRecord, node: &NodeObservation) ->
     NodeStatus {
         id,
         state: record.state,
+        host: record.registration.host.clone(),
+        mount_point: record.registration.mount_point.clone(),
+        maintenance_end_unix_ms: node.maintenance_end_unix_ms,
+        is_awaiting_lease: false,
         disk_health: node.get_disk_health(),
         group_count: node.groups.len() as u32,
         unreleased_group_count: (node.unreleased_group_count)

@@ -4,11 +4,11 @@ use super::health::ClusterHealth;
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::machine::View;
-use crate::tables::LEASES;
+use crate::tables::{LEASES, NAMES};
 use coravel_protocol::command::Refusal;
 use coravel_types::{
-    CatalogHostId, ClusterMap, GatewayId, GroupId, Identity, NodeId, READ_QUORUM, Revocation, Slot,
-    SlotSet,
+    CatalogHostId, ClusterMap, GatewayId, GroupId, HospitalId, Identity, NodeId, READ_QUORUM,
+    Revocation, Slot, SlotSet,
 };
 use std::collections::BTreeSet;
 
@@ -21,6 +21,9 @@ pub(super) fn check_revocations(
     let map = &*view.state.map;
     for &revocation in revocations {
         check_party_exists(view, revocation)?;
+        if let Revocation::Hospital(hospital) = revocation {
+            check_hospital_is_empty(view, hospital)?;
+        }
     }
     let is_covered = |identity| {
         !map.is_revoked(identity) && revocations.iter().any(|it| it.covers_identity(identity))
@@ -33,6 +36,19 @@ pub(super) fn check_revocations(
     let nodes = map.nodes.keys().copied();
     let covered_nodes = nodes.filter(|&id| is_covered(Identity::Node(id))).collect();
     check_groups_stay_readable(view, &covered_nodes, health)
+}
+
+/// A revoked hospital can neither read nor delete its objects.
+fn check_hospital_is_empty(view: &View, hospital: HospitalId) -> RequestResult<()> {
+    let names = view
+        .tables
+        .list_rows(NAMES, &Key::from_integer(hospital.0), 1)?;
+    ensure_valid!(
+        names.is_empty(),
+        "hospital {hospital} stores objects or unfinished uploads, which it could then neither \
+         read nor delete; let it copy and delete them first, or revoke only a gateway or a key"
+    );
+    Ok(())
 }
 
 /// Only the Trust's records list the hospitals.
@@ -106,18 +122,20 @@ pub(super) fn check_catalog_majority(
 }
 
 /// A covered node counts even while it is down, because it may be a group's only way back to four
-/// slots.
-fn check_groups_stay_readable(
+/// slots. A node in maintenance may stop at any time, so it counts as down.
+pub(super) fn check_groups_stay_readable(
     view: &View,
     covered_nodes: &BTreeSet<NodeId>,
     health: &ClusterHealth,
 ) -> RequestResult<()> {
     let map = &*view.state.map;
+    let maintenance = view.tables.read_maintenance()?;
     // Previous owners do not count, because they neither receive new segments nor repair.
     let is_slot_usable = |group: GroupId, slot: Slot| {
         map.get_owner(group, slot).is_some_and(|owner| {
             !covered_nodes.contains(&owner)
                 && !health.unavailable_nodes.contains(&owner)
+                && !maintenance.contains_key(&owner)
                 && !map.is_revoked(Identity::Node(owner))
         })
     };
@@ -141,13 +159,16 @@ fn check_groups_stay_readable(
         return Ok(());
     };
     let slots: Vec<_> = slots.iter().map(u8::from).collect();
-    let reason = format!(
+    let mut reason = format!(
         "{} of {} placement groups would have fewer than {READ_QUORUM} complete and reachable \
          slots, so their objects could be neither read nor rebuilt; group {example} would have \
          slots {slots:?}",
         endangered_groups.len(),
         map.groups.len()
     );
+    if !maintenance.is_empty() {
+        reason += &format!("; {} nodes in maintenance count as down", maintenance.len());
+    }
     Err(super::build_invalid(reason).into())
 }
 

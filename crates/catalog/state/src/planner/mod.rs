@@ -7,6 +7,7 @@ mod adoption;
 mod capacity;
 mod consequences;
 mod health;
+mod hosts;
 pub(crate) mod membership;
 mod nodes;
 
@@ -176,6 +177,7 @@ impl<'a> Draft<'a> {
                 self.clone().check_replacement(*old, *new, health)?
             }
             AdminCommand::DrainNode { node } => self.drain_node(*node, health)?,
+            AdminCommand::DrainHost { host } => self.drain_host(host, health)?,
             AdminCommand::MarkNodeIn { node } => self.mark_node_in(*node, health)?,
             AdminCommand::ApproveCapacity {
                 node,

@@ -75,6 +75,7 @@ impl View {
                 require_node(caller)?;
                 encode_response(query, self.list_group_changes(query)?)
             }
+            Query::ListEvents(query) => encode_response(query, self.list_events(caller, query)?),
             Query::GetProcess(query) => encode_response(query, self.get_process(caller)?),
             Query::GetVerdicts(query) => {
                 encode_response(query, self.get_verdicts(caller, &query.segments)?)

@@ -5,6 +5,7 @@ use crate::keys::Key;
 use crate::machine::View;
 use crate::tables::{PROCESSES, RawTable, Tables};
 use coravel_protocol::process::*;
+use coravel_protocol::scope::StatusScope;
 use coravel_types::{ClusterMap, GatewayId, Identity};
 use std::collections::BTreeMap;
 
@@ -69,15 +70,29 @@ impl View {
         })
     }
 
-    pub fn summarize_processes(&self, wall_clock_ms: u64) -> StateResult<ProcessSummary> {
+    pub fn summarize_processes(
+        &self,
+        scope: StatusScope,
+        wall_clock_ms: u64,
+    ) -> StateResult<ProcessSummary> {
         let feature_level = self.state.map.membership.feature_level;
         let mut summary = ProcessSummary {
             feature_level,
+            scope,
             ..ProcessSummary::default()
         };
         let mut releases = BTreeMap::<_, ReleaseStatus>::new();
         let processes = self.tables.list_processes(&self.state.map)?;
+        let max_levels = processes.values().map(|record| {
+            record
+                .as_ref()
+                .map_or(feature_level, |record| record.software.feature_levels.max)
+        });
+        summary.available_feature_level = max_levels.min().unwrap_or_default().max(feature_level);
         for (identity, record) in processes {
+            if !scope.includes_process(identity) {
+                continue;
+            }
             let (software, health) = record.map(|it| (it.software, it.health)).unzip();
             let release = releases.entry(software).or_default();
             match identity {
@@ -97,9 +112,6 @@ impl View {
                 summary.add_problem(identity, description);
             }
         }
-        let max_levels = (releases.keys())
-            .map(|software| (software.as_ref()).map_or(feature_level, |it| it.feature_levels.max));
-        summary.available_feature_level = max_levels.min().unwrap_or_default().max(feature_level);
         summary.releases = (releases.into_iter())
             .map(|(software, counts)| ReleaseStatus { software, ..counts })
             .collect();

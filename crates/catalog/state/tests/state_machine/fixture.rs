@@ -158,7 +158,7 @@ pub fn compute_status(
         replicas: Vec::new(),
     };
     let wall_clock_ms = machine.get_unix_ms().unwrap_or(0);
-    (monitor.compute_status(machine, catalog, now, wall_clock_ms)).unwrap()
+    (monitor.compute_status(machine, catalog, Default::default(), now, wall_clock_ms)).unwrap()
 }
 
 /// A gateway's state under one lease.

@@ -52,6 +52,48 @@ async fn lease_expires_without_three_operators_and_returns_with_them() -> Result
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn processes_that_start_without_a_lease_say_so() -> Result<()> {
+    let mut cluster = start_with_short_lease().await?;
+    let output = (cluster.run_command(&["catalog", "accept-loss", "--unfenced"])).await?;
+    assert!(output.contains("nothing changed"), "{output}");
+
+    let nodes = cluster.list_names(Role::Node);
+    cluster.kill_processes(&["gateway0"])?;
+    cluster.kill_processes(&nodes)?;
+    cluster.start_processes(&["gateway0"])?;
+    retry_until_ok("the gateway's cause", async || {
+        let response = cluster
+            .request_monitoring("gateway0", "/health/ready")
+            .await?;
+        let causes = ["cannot open an upload lease", "has sent no cluster map"];
+        ensure!(
+            causes.iter().any(|cause| response.contains(cause)),
+            "{response}"
+        );
+        Ok(())
+    })
+    .await?;
+
+    wait_for_replica_metric(&cluster, "catalog_is_ready", false).await?;
+    cluster.start_processes(&nodes[..2])?;
+    retry_until_ok("two waiting operators", async || {
+        let status = cluster.run_command(&["status"]).await?;
+        let counts = [
+            "waiting for the catalog's lease",
+            "UNREACHABLE",
+            "not verified",
+        ]
+        .map(|text| status.matches(text).count());
+        ensure!(counts == [2, 4, 0], "{status}");
+        Ok(())
+    })
+    .await?;
+    cluster.start_and_wait(&nodes).await?;
+    cluster.wait_until_ready(&["gateway0"]).await?;
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restarted_catalog_counts_no_new_disk_until_it_starts_unfenced() -> Result<()> {
     let mut cluster = start_with_short_lease().await?;
     let replicas = cluster.list_names(Role::Catalog);

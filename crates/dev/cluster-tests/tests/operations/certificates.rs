@@ -184,9 +184,11 @@ async fn revoked_node_is_rebuilt_and_revoked_operator_is_replaced() -> Result<()
 async fn revoked_gateway_and_hospital_lose_access() -> Result<()> {
     let cluster = TestCluster::start(&TestOptions::default().with_gateways(2)).await?;
     let objects = cluster.put_objects("before", OBJECT_SIZES).await?;
+    let refusal = run_words(&cluster, "revoke hospital hospital0").await;
+    assert!(format!("{:#}", refusal.unwrap_err()).contains("stores objects"));
     for (command, name) in [
         ("revoke gateway hospital0.1", "gateway1"),
-        ("revoke hospital hospital0", "gateway0"),
+        ("revoke hospital hospital0 --force", "gateway0"),
     ] {
         let client = S3Client::new(&cluster.get_s3_config(name)?, BUCKET)?;
         cluster.check_objects(&objects).await?;

@@ -5,6 +5,7 @@ mod certificates;
 mod format_fixture;
 mod keys;
 mod monitoring;
+mod parties;
 mod release_fixture;
 mod restart;
 mod revocation_checks;

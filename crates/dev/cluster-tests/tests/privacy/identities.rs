@@ -277,7 +277,10 @@ async fn check_roles(fixture: &RelayedCluster) -> Result<()> {
             )
             .await?;
         }
-        for request in [CatalogRequest::GetStatus, CatalogRequest::Internal] {
+        for request in [
+            CatalogRequest::ListAffectedObjects(Default::default()),
+            CatalogRequest::Internal,
+        ] {
             let (endpoint, address) = (catalog.get_endpoint(), leader.listen_address.to_string());
             let mut stream =
                 (endpoint.open_stream(leader.identity, &address, StreamOptions::default())).await?;

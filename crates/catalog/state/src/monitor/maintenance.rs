@@ -1,0 +1,33 @@
+//! Follows the announced maintenance of nodes, and ends it when its time has passed.
+
+use super::Monitor;
+use super::node_state::NodeObservation;
+use crate::error::StateResult;
+use crate::log_command::InternalCommand;
+use crate::machine::View;
+
+impl NodeObservation {
+    pub fn is_in_maintenance(&self) -> bool {
+        self.maintenance_end_unix_ms.is_some()
+    }
+}
+
+impl Monitor {
+    pub(super) fn load_maintenance(&mut self, view: &View) -> StateResult<()> {
+        let ends = view.tables.read_maintenance()?;
+        for (id, node) in &mut self.nodes {
+            node.maintenance_end_unix_ms = ends.get(id).copied();
+        }
+        Ok(())
+    }
+
+    pub(super) fn find_expired_maintenance(&self, wall_clock_ms: u64) -> Option<InternalCommand> {
+        let nodes = Vec::from_iter(self.nodes.iter().filter_map(|(&id, node)| {
+            (node.maintenance_end_unix_ms? <= wall_clock_ms).then_some(id)
+        }));
+        (!nodes.is_empty()).then_some(InternalCommand::SetMaintenance {
+            nodes,
+            end_unix_ms: None,
+        })
+    }
+}

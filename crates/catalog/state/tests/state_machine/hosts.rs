@@ -1,0 +1,219 @@
+//! Drains and maintenance of whole machines, and the revocation of a hospital.
+
+use crate::events::list_operator_nodes;
+use crate::fixture::*;
+use crate::harness::CALLER;
+use crate::monitor::Leader;
+use coravel_catalog_state::{ClusterHealth, validate_command};
+use coravel_protocol::command::*;
+use coravel_types::*;
+
+const HOUR_SECONDS: u64 = 3600;
+
+impl Leader {
+    /// Moves `nodes` to the machine `host`.
+    fn set_host(&mut self, nodes: &[NodeId], host: &str) {
+        for &node in nodes {
+            let mut registration = build_registration(node);
+            registration.host = host.to_owned();
+            self.harness.register_node(node, registration);
+        }
+        self.send_reports_except(&[]);
+    }
+
+    fn get_health(&mut self) -> ClusterHealth {
+        self.monitor
+            .compute_health(&self.harness.machine, self.now)
+            .unwrap()
+    }
+
+    fn start_maintenance(&mut self, caller: Identity, host: &str) -> Outcome {
+        let (health, end_unix_ms) = (
+            self.get_health(),
+            self.harness.unix_ms + HOUR_SECONDS * 1000,
+        );
+        let plan = self
+            .harness
+            .machine
+            .plan_maintenance(caller, host, Some(end_unix_ms), &health);
+        self.harness.apply_internal(plan.unwrap()?.unwrap())
+    }
+
+    fn run_admin_command(&mut self, command: AdminCommand) -> Outcome {
+        let (health, command) = (self.get_health(), Command::Administer(command));
+        self.harness
+            .apply_planned(Identity::Admin, &command, &health)
+    }
+
+    fn drain_host(&mut self, host: &str) -> Outcome {
+        self.run_admin_command(AdminCommand::DrainHost { host: host.into() })
+    }
+
+    fn revoke_party(&mut self, revocation: Revocation) -> Outcome {
+        self.run_admin_command(AdminCommand::CheckRevocation {
+            revocations: [revocation].into(),
+            signed: None,
+        })
+    }
+
+    /// Returns the host of the owner of the stored segment in `slot`.
+    fn get_owner_host(&self, slot: usize) -> String {
+        build_registration(self.harness.get_owner(0, slot)).host
+    }
+}
+
+#[track_caller]
+fn assert_refusal(outcome: Outcome, expected: &str) {
+    let reason = outcome.unwrap_err().to_string();
+    assert!(reason.contains(expected), "{reason}");
+}
+
+#[test]
+fn hosts_in_maintenance_count_as_down_while_they_still_report() {
+    let mut leader = Leader::with_event_log();
+    let hosts = [0, 1, 2].map(|slot| leader.get_owner_host(slot));
+    leader
+        .start_maintenance(Identity::Admin, &hosts[0])
+        .unwrap();
+    leader
+        .start_maintenance(Identity::Admin, &hosts[1])
+        .unwrap();
+    let expected = "2 nodes in maintenance count as down";
+    assert_refusal(
+        leader.start_maintenance(Identity::Admin, &hosts[2]),
+        expected,
+    );
+    assert_refusal(leader.drain_host(&hosts[2]), expected);
+    assert_refusal(
+        leader.revoke_party(Revocation::Operator(OperatorId(2))),
+        expected,
+    );
+    leader
+        .start_maintenance(Identity::Admin, &hosts[1])
+        .unwrap();
+
+    leader.run_for(HOUR_SECONDS, &[]);
+    leader
+        .start_maintenance(Identity::Admin, &hosts[2])
+        .unwrap();
+}
+
+#[test]
+fn unverified_projection_counts_as_absent() {
+    let mut leader = Leader::with_event_log();
+    leader.run_for(10, &list_operator_nodes(0));
+    let (host, unverified_node) = (leader.get_owner_host(1), leader.harness.get_owner(0, 2));
+    leader.send_report(unverified_node, |report| report.groups.clear());
+    assert!(leader.get_status().readable);
+    let expected = "fewer than 4 complete and reachable slots";
+    assert_refusal(leader.start_maintenance(Identity::Admin, &host), expected);
+    assert_refusal(leader.drain_host(&host), expected);
+    leader.send_report(unverified_node, |_| {});
+    leader.start_maintenance(Identity::Admin, &host).unwrap();
+}
+
+#[test]
+fn maintenance_keeps_the_lease_quorum() {
+    let mut leader = Leader::with_event_log();
+    // These nodes own no group, and are still half of their operators' rosters.
+    let mut empty_nodes = Vec::new();
+    for operator in 0..3 {
+        for node in (3..7).map(|index| build_node_id(operator, index)) {
+            let mut registration = build_registration(node);
+            (registration.host, registration.capacity_bytes) = (format!("empty-{operator}"), 1);
+            leader.harness.register_node(node, registration);
+            empty_nodes.push(node);
+        }
+    }
+    leader.send_reports_except(&[]);
+    leader.run_for(10, &empty_nodes[..8]);
+    assert_refusal(
+        leader.start_maintenance(Identity::Admin, "empty-2"),
+        "lose its lease",
+    );
+}
+
+#[test]
+fn node_in_maintenance_is_marked_out_only_after_its_end() {
+    let mut leader = Leader::with_event_log();
+    let (node, host) = (leader.harness.get_owner(0, 0), leader.get_owner_host(0));
+    leader
+        .start_maintenance(Identity::Node(node), &host)
+        .unwrap();
+    leader.run_for(HOUR_SECONDS - 1, &[node]);
+    let get_state = |leader: &Leader| leader.harness.machine.get_map().nodes[&node].state;
+    assert_eq!(get_state(&leader), NodeState::In);
+    assert_eq!(leader.get_status().losses, []);
+    leader.run_for(1, &[node]);
+    leader.run_for(1, &[node]);
+    assert_eq!(get_state(&leader), NodeState::Out);
+}
+
+#[test]
+fn only_the_trust_and_the_operator_of_a_host_start_its_maintenance() {
+    let mut leader = Leader::with_event_log();
+    let (host, other_node) = (
+        leader.get_owner_host(0),
+        Identity::Node(build_node_id(1, 0)),
+    );
+    assert_refusal(leader.start_maintenance(other_node, &host), "has no node");
+    assert_refusal(
+        leader.start_maintenance(Identity::Admin, "unknown"),
+        "has no node",
+    );
+    let map = leader.harness.machine.get_map();
+    for (caller, duration_seconds, expected) in [
+        (CALLER, 1, "is not a node"),
+        (other_node, MAX_MAINTENANCE_SECONDS + 1, "duration"),
+    ] {
+        let command = Command::SetMaintenance {
+            host: host.clone(),
+            duration_seconds,
+        };
+        assert_refusal(validate_command(&map, caller, &command), expected);
+    }
+}
+
+#[test]
+fn drain_moves_every_group_off_the_host_or_none() {
+    let mut leader = Leader::with_event_log();
+    let nodes = list_operator_nodes(0);
+    leader.set_host(&nodes, "whole");
+    let map = leader.harness.machine.get_map();
+    leader.drain_host("whole").unwrap_err();
+    assert_eq!(leader.harness.machine.get_map(), map);
+
+    leader.set_host(&nodes[2..], "other");
+    leader.drain_host("whole").unwrap();
+    let map = leader.harness.machine.get_map();
+    for (group, assignments) in map.list_groups() {
+        assert_eq!(assignments[0].owner, nodes[2]);
+        assert!(map.get_previous_owners(group, Slot::ALL[0]).len() <= 1);
+    }
+    assert!(
+        nodes[..2]
+            .iter()
+            .all(|id| map.nodes[id].state == NodeState::Draining)
+    );
+}
+
+#[test]
+fn hospital_is_revoked_only_without_objects() {
+    let mut leader = Leader::with_event_log();
+    let revocation = Revocation::Hospital(GATEWAY.hospital);
+    assert_refusal(leader.revoke_party(revocation), "stores objects");
+    leader
+        .revoke_party(Revocation::Hospital(HospitalId(0)))
+        .unwrap();
+
+    let mut leader = Leader::new();
+    leader.send_reports_except(&[]);
+    assert_refusal(leader.revoke_party(revocation), "stores objects");
+    let deletion = Operation::DeleteObjects {
+        bucket: BUCKET.into(),
+        keys: vec!["a".into()],
+        precondition: Precondition::None,
+    };
+    leader.harness.mutate_now(deletion).unwrap();
+    leader.revoke_party(revocation).unwrap();
+}
