@@ -2,6 +2,7 @@
 //! file in disk format 1. This module performs no I/O.
 
 use crate::Corruption;
+use crate::checksum::finish_crc64;
 use coravel_types::{Digest, Geometry, ProjectionDigests, ProjectionHeader, SLOT_COUNT, SegmentId};
 use crc_fast::CrcAlgorithm::Crc64Nvme;
 use std::ops::Range;
@@ -56,7 +57,7 @@ pub fn verify_payload(payload: &[u8], segment: SegmentId) -> Result<(), Corrupti
 }
 
 pub fn compute_checksum(bytes: &[u8]) -> u64 {
-    crc_fast::checksum(Crc64Nvme, bytes)
+    finish_crc64(crc_fast::Digest::new(Crc64Nvme), bytes)
 }
 
 /// Covers the header and the stripe index, so that a misdirected write is detected.
@@ -64,8 +65,7 @@ pub fn compute_block_checksum(header: ProjectionHeader, stripe_index: usize, blo
     let mut checksum = crc_fast::Digest::new(Crc64Nvme);
     checksum.update(&header.to_bytes());
     checksum.update(&(stripe_index as u32).to_be_bytes());
-    checksum.update(block);
-    checksum.finalize()
+    finish_crc64(checksum, block)
 }
 
 /// Parses the header at the start of a payload. Its checksum has not been verified yet.

@@ -5,6 +5,7 @@
 //! safe against crashes.
 
 mod batch;
+mod checksum;
 mod config;
 mod damage;
 mod data_directory;
