@@ -49,8 +49,12 @@ enum Part {
     /// The records of one operator, with empty certificate chains.
     #[n(3)]
     Records(#[n(0)] Vec<(NodeId, NodeRecord)>),
+    /// Each node's own certificate, and the rest of its chain.
     #[n(4)]
-    Certificates(#[n(0)] Vec<(NodeId, CertificateChain)>),
+    Certificates(
+        #[n(0)] Vec<(NodeId, CertificateChain)>,
+        #[n(1)] Column<CertificateChain>,
+    ),
     #[n(5)]
     Assignments(#[n(0)] Column<Assignment>),
     #[n(6)]
@@ -59,7 +63,7 @@ enum Part {
 
 type RosterSlot = std::collections::BTreeMap<NodeId, coravel_types::DiskIncarnation>;
 
-/// One value per group, as an index into the distinct values.
+/// One value per row, as an index into the distinct values.
 #[derive(Encode, Decode)]
 struct Column<T> {
     #[n(0)]
@@ -105,8 +109,13 @@ impl PlacementParts {
                 let chain = std::mem::take(&mut record.registration.certificate_chain);
                 ((id, record), (id, chain))
             };
-            let (records, chains) = nodes.iter().map(split_record).unzip();
-            parts.extend([Part::Records(records), Part::Certificates(chains)]);
+            let (records, mut chains): (_, Vec<_>) = nodes.iter().map(split_record).unzip();
+            let issuers = Column::from_rows(
+                chains
+                    .iter_mut()
+                    .map(|(_, chain)| CertificateChain(chain.0.split_off(chain.0.len().min(1)))),
+            );
+            parts.extend([Part::Records(records), Part::Certificates(chains, issuers)]);
         }
         for slot in Slot::ALL {
             let assignments = map.groups.iter().map(|group| group[slot.to_index()]);
@@ -191,8 +200,9 @@ impl PlacementMap {
                     let records = records.into_iter();
                     (map.nodes).extend(records.map(|(id, record)| (id, Arc::new(record))));
                 }
-                Part::Certificates(chains) => {
-                    for (id, chain) in chains {
+                Part::Certificates(chains, issuers) => {
+                    for ((id, mut chain), issuers) in chains.into_iter().zip(issuers.into_rows()?) {
+                        chain.0.extend(issuers.0);
                         let record = Arc::make_mut(map.nodes.get_mut(&id)?);
                         record.registration.certificate_chain = chain;
                     }

@@ -131,11 +131,34 @@ impl PaddedFile {
         Ok(read_copy(&self.0)?.payload)
     }
 
+    /// Like `read_payload` without its copies, for a caller that verifies the payload itself.
+    pub fn read_unverified_payload(&self) -> io::Result<Vec<u8>> {
+        let mut file = private_file::open_file(&self.0, File::options().read(true))?;
+        let mut header = encode_header(0, 0);
+        file.read_exact(&mut header)?;
+        let size = u64::from_be_bytes(*header.last_chunk().expect("the header ends with the size"));
+        let mut payload = vec![0; size.min(file.metadata()?.len()) as usize];
+        file.read_exact(&mut payload).map(|()| payload)
+    }
+
     /// Replaces the payload durably.
     pub fn write_payload(&self, payload: &[u8]) -> io::Result<()> {
-        let (sequence, payload) = (0, payload.to_vec());
-        let paths = [self.0.clone(), self.0.clone()];
-        write_copy(&paths, &Content { sequence, payload })
+        let Ok(file) = private_file::open_file(&self.0, File::options().write(true)) else {
+            let (sequence, payload) = (0, payload.to_vec());
+            return write_copy(
+                &[self.0.clone(), self.0.clone()],
+                &Content { sequence, payload },
+            );
+        };
+        // The payload can be megabytes, so it is not copied.
+        let header = encode_header(0, payload.len());
+        let mut checksum = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+        checksum.update(&header);
+        checksum.update(payload);
+        let parts = [&header, payload, &checksum.finalize().to_be_bytes()];
+        let padded_size = compute_padded_size(parts.iter().map(|part| part.len()).sum());
+        overwrite_file(&file, &parts, padded_size)
+            .map_err(|error| add_path_to_error(&self.0, error))
     }
 
     /// Creates and pads the file as a write of `payload_size` bytes would, if the disk has space.
@@ -186,11 +209,16 @@ fn add_path_to_error(path: &Path, error: io::Error) -> io::Error {
     io::Error::new(error.kind(), format!("{}: {error}", path.display()))
 }
 
-fn encode_content(content: &Content) -> Vec<u8> {
+fn encode_header(sequence: u64, payload_size: usize) -> Vec<u8> {
     let mut bytes = MAGIC.to_vec();
     bytes.extend(FORMAT_VERSION.to_be_bytes());
-    bytes.extend(content.sequence.to_be_bytes());
-    bytes.extend((content.payload.len() as u64).to_be_bytes());
+    bytes.extend(sequence.to_be_bytes());
+    bytes.extend((payload_size as u64).to_be_bytes());
+    bytes
+}
+
+fn encode_content(content: &Content) -> Vec<u8> {
+    let mut bytes = encode_header(content.sequence, content.payload.len());
     bytes.extend(&content.payload);
     bytes.extend(compute_checksum(&bytes).to_be_bytes());
     bytes
@@ -226,7 +254,7 @@ fn write_copy([path, other_path]: &[PathBuf; 2], content: &Content) -> io::Resul
     let mut bytes = encode_content(content);
     let padded_size = compute_padded_size(bytes.len());
     let result = match private_file::open_file(path, File::options().write(true)) {
-        Ok(file) => overwrite_file(&file, &bytes, padded_size),
+        Ok(file) => overwrite_file(&file, &[&bytes], padded_size),
         Err(error) if error.kind() == ErrorKind::NotFound => {
             bytes.resize(padded_size, 0);
             let owner = fs::symlink_metadata(other_path).ok().map(|it| it.uid());
@@ -241,8 +269,12 @@ fn compute_padded_size(content_size: usize) -> usize {
     (2 * content_size).max(1).next_multiple_of(MIN_FILE_SIZE)
 }
 
-fn overwrite_file(file: &File, bytes: &[u8], padded_size: usize) -> io::Result<()> {
-    file.write_all_at(bytes, 0)?;
+fn overwrite_file(file: &File, parts: &[&[u8]], padded_size: usize) -> io::Result<()> {
+    let mut offset = 0;
+    for part in parts {
+        file.write_all_at(part, offset)?;
+        offset += part.len() as u64;
+    }
     file.sync_data()?;
     // The padding serves later writes, so a full disk does not fail this one.
     drop(pad_file(file, padded_size));

@@ -106,7 +106,7 @@ impl Revocation {
 }
 
 /// DER certificates, leaf first, without the root.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CertificateChain(pub Vec<Bytes>);
 
 impl<C> Encode<C> for CertificateChain {

@@ -17,8 +17,12 @@ fn record_maps() -> Vec<Arc<ClusterMap>> {
     let harness = Harness::with_size(8, 64);
     let [added, drained] = [8, 0].map(|index| build_node_id(0, index));
     let revocation = Revocation::Identity(Identity::Node(build_node_id(2, 0)));
+    let registration = NodeRegistration {
+        certificate_chain: CertificateChain(vec!["node".into(), "operator".into()]),
+        ..build_registration(added)
+    };
     let steps: [&dyn Fn(); _] = [
-        &|| harness.register_node(added, build_registration(added)),
+        &|| harness.register_node(added, registration.clone()),
         &|| (harness.apply_admin(AdminCommand::DrainNode { node: drained })).unwrap(),
         &|| run_monitor(&harness, &[]),
         &|| harness.add_operator(6, None, 3),

@@ -140,9 +140,9 @@ impl HeadStore {
         let base = match update {
             Some(PlacementUpdate::Delta { .. }) => self.read_placement().unwrap_or_default(),
             // The digest of the result covers the stored parts.
-            Some(PlacementUpdate::Parts(_)) => {
-                self.placement_files[0].read_payload().unwrap_or_default()
-            }
+            Some(PlacementUpdate::Parts(_)) => self.placement_files[0]
+                .read_unverified_payload()
+                .unwrap_or_default(),
             _ => Vec::new(),
         };
         let Some(encoding) =
