@@ -359,6 +359,15 @@ impl StateMachine {
         })
     }
 
+    /// Returns about how many calls of `scrub_next_rows`, and of `scrub_device`, a scrub takes.
+    pub fn estimate_scrub_step_counts(&self) -> Result<[u64; 2], StateError> {
+        let view = self.get_view();
+        self.run_guarded(|| {
+            let row_step_count = Scrub::estimate_step_count(&view.tables)?;
+            Ok([row_step_count, view.file.scrubber.count_extents()?])
+        })
+    }
+
     /// Returns whether a scrub has shown, since the file was opened, that the rows have the hash.
     pub fn is_scrubbed(&self) -> bool {
         self.0.is_scrubbed.load(Relaxed)

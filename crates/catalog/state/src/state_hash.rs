@@ -78,6 +78,12 @@ impl Scrub {
         (self.table_index == tables.0.len()).then_some(self.sum)
     }
 
+    /// Returns about how many calls of `add_next_rows` cover all rows, if they have their usual size.
+    pub fn estimate_step_count(tables: &ReadTables) -> StateResult<u64> {
+        let row_counts = tables.0.iter().map(redb::ReadableTableMetadata::len);
+        Ok(row_counts.sum::<Result<u64, _>>()? / MAX_SCRUB_STEP_ROW_COUNT as u64)
+    }
+
     pub fn add_next_rows(&mut self, tables: &ReadTables) -> StateResult<()> {
         let (mut row_count, mut size_bytes) = (0, 0);
         while let Some(table) = tables.0.get(self.table_index) {

@@ -63,6 +63,7 @@ pub async fn run_compaction(
         );
         write_checkpoint(&replica).await;
     }
+    let mut is_refilling = false;
     loop {
         // The jitter keeps a quorum from flushing at the same time.
         let interval = config
@@ -71,7 +72,7 @@ pub async fn run_compaction(
         // A purge may wait for a silent replica, which must not delay the checkpoint.
         let ((), result) = tokio::join!(
             sleep(interval),
-            purge_log(&replica, &snapshots, max_retained_bytes)
+            purge_log(&replica, &snapshots, max_retained_bytes, &mut is_refilling)
         );
         result?;
         write_checkpoint(&replica).await;
@@ -84,35 +85,46 @@ fn compute_log_allowance(log_bytes: u64, free_bytes: u64, reserved_bytes: u64) -
     (log_bytes + free_bytes).saturating_sub(reserved_bytes) / 2
 }
 
+/// `is_refilling` holds from a snapshot transfer until its receiver is within `max_log_bytes` of the
+/// end of the log. Only the free space limits the log then, or the receiver would need another snapshot.
 async fn purge_log(
     replica: &Replica,
     snapshots: &SnapshotCounter,
     max_retained_bytes: u64,
+    is_refilling: &mut bool,
 ) -> Result<(), ReplicaError> {
     let retained_bytes = max_retained_bytes.min(replica.config.storage.retained_log_bytes);
     let max_log_bytes = replica.config.storage.max_log_bytes;
     let free_bytes = replica.directory.measure_space()?.free_bytes;
     let reserved_bytes = replica.disk_space.get_local_report().reserved_bytes;
     let inspection = replica.log.inspect_files(move |files| {
-        let max_bytes = compute_log_allowance(files.get_size(), free_bytes, reserved_bytes)
-            .max(retained_bytes)
-            .min(max_log_bytes);
+        let max_bytes =
+            compute_log_allowance(files.get_size(), free_bytes, reserved_bytes).max(retained_bytes);
         (
             files.get_size(),
             files.find_suffix_start(max_bytes),
+            files.find_suffix_start(max_bytes.min(max_log_bytes)),
             files.find_suffix_start(max_retained_bytes),
             files.find_suffix_start(retained_bytes),
         )
     });
-    let (size_bytes, min_start, min_retained_start, mut start) = inspection.await?;
+    let (size_bytes, min_refill_start, min_start, min_retained_start, mut start) =
+        inspection.await?;
     replica.metrics.log_bytes.set(size_bytes as i64);
     let purged = replica.raft.metrics().borrow_watched().purged;
     if start > min_start.max(purged.next_index()) && !replica.disk_space.is_low() {
         start = start.min(fetch_min_next_index(replica).await.max(min_retained_start));
     }
-    let start = start
-        .min(find_first_needed_index(replica, snapshots))
-        .max(min_start);
+    let replica_index = find_first_needed_index(replica, snapshots);
+    *is_refilling = snapshots.has_transfers() || (*is_refilling && replica_index < min_start);
+    let mut start = start.min(replica_index);
+    if !replica.disk_space.is_low() {
+        start = start.min(replica.archive_next_index.load(Ordering::Relaxed));
+    }
+    start = start.max(min_start);
+    if *is_refilling {
+        start = start.min(replica_index.max(min_refill_start));
+    }
     if let Some(last_purged_index) = start.checked_sub(1) {
         // openraft limits the purge to the checkpoint.
         let _ = replica.raft.trigger().purge_log(last_purged_index).await;
@@ -164,10 +176,7 @@ fn find_first_needed_index(replica: &Replica, snapshots: &SnapshotCounter) -> u6
     let members = list_replicas(replica)
         .into_values()
         .filter(|member| member.is_up);
-    let archive_index = replica.archive_next_index.load(Ordering::Relaxed);
-    members
-        .map(|member| member.next_index)
-        .fold(archive_index, u64::min)
+    (members.map(|member| member.next_index)).fold(u64::MAX, u64::min)
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ mod comparison;
 mod confirmation;
 mod quarantine;
 mod refill;
+mod scrub_schedule;
 mod verification;
 
 pub use comparison::{HashComparer, answer_hash_request};

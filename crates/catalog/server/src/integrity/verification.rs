@@ -1,5 +1,6 @@
 //! The regular checks of a running replica's state, and the check before an export.
 
+use super::scrub_schedule::{MAX_DEVICE_DURATION, MAX_ROWS_DURATION, ScrubPacer, compute_pause};
 use crate::error::build_unavailable;
 use crate::replica::{Replica, publish_flag};
 use coravel_catalog_raft::ReplicaError;
@@ -11,7 +12,7 @@ use openraft::LogIdOptionExt;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
 /// The interval while the replica waits for enough voters to confirm its hash.
@@ -19,10 +20,6 @@ const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
 const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(4);
 /// With 4 MiB in a step, at most 100 MiB/s.
 const DEVICE_STEP_INTERVAL: Duration = Duration::from_millis(40);
-/// The pause after a scrub is this multiple of its step intervals, because it displaces cached
-/// pages. The elapsed time would include stalls, which have no bound.
-const SCRUB_PAUSE_FACTOR: u32 = 30;
-const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(10);
 /// Bounds the delay of the first read: the scrub of a larger state finishes in the background.
 const MAX_STARTUP_SCRUB_STEP_COUNT: usize = 128;
 
@@ -85,6 +82,7 @@ pub async fn run_comparisons(replica: Arc<Replica>) -> Result<(), ReplicaError> 
 /// first scrub starts at once.
 pub async fn run_scrubber(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     loop {
+        let started_at = Instant::now();
         let interval_sum = scrub_state(&replica.state).await? + scrub_log(&replica.log).await?;
         let (directory, host) = (replica.directory.clone(), replica.id.host);
         if !run_blocking(move || Ok::<_, ReplicaError>(directory.is_record_intact(host))).await? {
@@ -92,18 +90,17 @@ pub async fn run_scrubber(replica: Arc<Replica>) -> Result<(), ReplicaError> {
             replica.log.update_record(|_| ()).await?;
         }
         replica.metrics.state_scrubs.inc();
-        sleep(MIN_SCRUB_PAUSE.max(interval_sum * SCRUB_PAUSE_FACTOR)).await;
+        sleep(compute_pause(interval_sum, started_at.elapsed())).await;
     }
-}
-
-async fn wait_for_next_step(interval: Duration, interval_sum: &mut Duration) {
-    *interval_sum += interval;
-    sleep(interval).await;
 }
 
 /// Returns the sum of its step intervals.
 async fn scrub_state(state: &StateMachine) -> Result<Duration, ReplicaError> {
-    let mut interval_sum = Duration::ZERO;
+    let [row_step_count, device_step_count] = {
+        let state = state.clone();
+        run_blocking(move || state.estimate_scrub_step_counts()).await?
+    };
+    let mut row_pacer = ScrubPacer::new(SCRUB_STEP_INTERVAL, row_step_count, MAX_ROWS_DURATION);
     loop {
         let state = state.clone();
         if run_blocking(move || state.scrub_next_rows())
@@ -112,15 +109,17 @@ async fn scrub_state(state: &StateMachine) -> Result<Duration, ReplicaError> {
         {
             break;
         }
-        wait_for_next_step(SCRUB_STEP_INTERVAL, &mut interval_sum).await;
+        row_pacer.wait_for_next_step().await;
     }
+    let mut device_pacer =
+        ScrubPacer::new(DEVICE_STEP_INTERVAL, device_step_count, MAX_DEVICE_DURATION);
     let mut step = ControlFlow::Continue(0);
     while let ControlFlow::Continue(extent_index) = step {
         let state = state.clone();
         step = run_blocking(move || state.scrub_device(extent_index)).await?;
-        wait_for_next_step(DEVICE_STEP_INTERVAL, &mut interval_sum).await;
+        device_pacer.wait_for_next_step().await;
     }
-    Ok(interval_sum)
+    Ok(row_pacer.get_interval_sum() + device_pacer.get_interval_sum())
 }
 
 /// Returns the sum of its step intervals.
@@ -131,7 +130,8 @@ async fn scrub_log(log: &LogStore) -> Result<Duration, ReplicaError> {
         next_index = log
             .inspect_files(move |files| files.scrub_entries(index..end_index))
             .await??;
-        wait_for_next_step(SCRUB_STEP_INTERVAL, &mut interval_sum).await;
+        interval_sum += SCRUB_STEP_INTERVAL;
+        sleep(SCRUB_STEP_INTERVAL).await;
     }
     Ok(interval_sum)
 }

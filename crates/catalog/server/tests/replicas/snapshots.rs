@@ -150,3 +150,42 @@ async fn two_replicas_restart_beside_one_beyond_max_log_bytes() {
         "known issue: the active quorum commits no fresh entry"
     );
 }
+
+#[tokio::test]
+async fn log_exceeds_max_log_bytes_until_the_receiver_of_a_snapshot_has_caught_up() {
+    let cluster = start_with_small_log(SMALL_LOG_BYTES).await;
+    let follower = list_other_hosts(&[cluster.find_leader().await])[0];
+    let get_log_bytes = || {
+        let hosts = list_other_hosts(&[follower]).into_iter();
+        (hosts.map(|host| cluster.get_metric(host, "log_bytes"))).fold(0.0, f64::max)
+    };
+    let wait_for_purge = || {
+        wait_until("the logs are purged", async || {
+            (get_log_bytes() < 8e6).then_some(())
+        })
+    };
+    let pause = cluster.pause_host(follower).await;
+    commit_large_entries(&cluster).await;
+    wait_for_purge().await;
+    // The follower accepts the snapshot, and cannot write it.
+    let stall = cluster.stall_state_machine(follower).await;
+    drop(pause);
+    let (writer, mut index) = (Writer::open(cluster.create_client(GATEWAY)).await, 0);
+    wait_until("the log grows during the transfer", async || {
+        index += 1;
+        let name = SettingName {
+            bucket: None,
+            name: format!("later{index}"),
+        };
+        (writer.create_setting(name, vec![7; 1 << 20].into()).await).unwrap();
+        sleep(2 * CHECKPOINT_INTERVAL).await;
+        (get_log_bytes() > 24e6).then_some(())
+    })
+    .await;
+    drop(stall);
+    wait_until("the follower has caught up", async || {
+        cluster.list_buckets_on_host(follower).await.ok()
+    })
+    .await;
+    wait_for_purge().await;
+}

@@ -33,6 +33,10 @@ impl DeviceScrubber {
         Ok(Self { file, integrity })
     }
 
+    pub fn count_extents(&self) -> io::Result<u64> {
+        Ok(self.file.metadata()?.len() / (BLOCKS_PER_EXTENT * BLOCK_SIZE as u64))
+    }
+
     /// Verifies the first extent in use from `extent_index` on, and returns the index after it.
     /// After the last extent it verifies the headers, and returns `Break`.
     pub fn scrub_extent(&self, extent_index: u64) -> StateResult<ControlFlow<(), u64>> {
