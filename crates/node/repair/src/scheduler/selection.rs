@@ -151,12 +151,32 @@ impl<'a> GroupSources<'a> {
 
     /// Returns whether the group's old segments may have only four reachable projections.
     pub fn is_group_urgent(&self) -> bool {
-        let is_refilling = |&slot: &Slot| {
-            self.get_refill_index(slot) > Some(self.cluster.hints.get_watermark(self.group, slot))
-        };
+        let is_refilling = |&slot: &Slot| self.is_refilling(slot);
         let count = self.reachable_slots.count_slots();
         let refilling_count = self.reachable_slots.iter().filter(is_refilling).count();
         (count - refilling_count..=count).contains(&ROW_COUNT)
+            && !self.is_left_to_other_replacement()
+    }
+
+    fn is_refilling(&self, slot: Slot) -> bool {
+        self.get_refill_index(slot) > Some(self.cluster.hints.get_watermark(self.group, slot))
+    }
+
+    /// Two replacement operators each treat half of the groups as urgent, so every segment has a
+    /// fifth projection after half of the rebuild. The lower slot takes the even groups.
+    fn is_left_to_other_replacement(&self) -> bool {
+        let map = &self.cluster.map;
+        self.reachable_slots.iter().any(|slot| {
+            slot != self.cluster.slot
+                && (slot < self.cluster.slot) == self.group.0.is_multiple_of(2)
+                && self.is_refilling(slot)
+                && map
+                    .get_assignment(self.group, slot)
+                    .is_some_and(|assignment| {
+                        let operator = map.membership.operators.get(&assignment.owner.operator);
+                        operator.is_some_and(|operator| operator.granted_at == assignment.epoch)
+                    })
+        })
     }
 
     fn is_confirmed(&self, segment: &LiveSegment, slot: Slot) -> bool {
@@ -183,10 +203,10 @@ impl<'a> GroupSources<'a> {
                 && candidates.all(|it| history.incomplete_nodes.contains(&it.node))
         };
         let slots = self.reachable_slots.iter();
-        slots
+        let count = slots
             .filter(|&slot| self.is_confirmed(segment, slot) && !is_incomplete(slot))
-            .count()
-            <= ROW_COUNT
+            .count();
+        count < ROW_COUNT || (count == ROW_COUNT && !self.is_left_to_other_replacement())
     }
 
     /// Yields the candidates that `history` does not exclude, ranked for `segment`.

@@ -228,3 +228,33 @@ fn stalled_groups_regain_all_batches_under_a_rate_limit() {
         assert_eq!(model.count_running_segments() as u32, SEGMENT_COUNT);
     }
 }
+
+#[test]
+fn target_restores_its_half_of_the_groups_first_beside_another_replacement() {
+    use coravel_types::{CommitIndex, OperatorId, OperatorRecord};
+    let mut model = Model::new(RepairConfig::default(), 0);
+    model.edit_cluster(|map, hints| {
+        let record = OperatorRecord {
+            name: "replacement".into(),
+            grant: None,
+            granted_at: CommitIndex(1),
+        };
+        map.membership.operators.insert(OperatorId(0), record);
+        let nodes = list_nodes(0).into_iter();
+        (hints.refilling_nodes).extend(nodes.map(|node| (node, CommitIndex(u64::MAX))));
+    });
+    model.add_segments(640, LARGE_SIZE, GROUP_COUNT);
+    let is_odd = |group: &coravel_types::GroupId| group.0 % 2 == 1;
+    while model.pending.keys().any(|segment| is_odd(&segment.group)) {
+        model.run_for(0.1);
+    }
+    assert_eq!(model.urgent_groups.len() as u32, GROUP_COUNT / 2);
+    assert!(model.urgent_groups.iter().all(is_odd));
+    assert!(
+        model.pending.len() >= 280,
+        "pending_count={}",
+        model.pending.len()
+    );
+    model.run_for(60.0);
+    assert!(model.pending.is_empty());
+}
