@@ -8,6 +8,10 @@ use coravel_admin::{CatalogAddresses, choose_group_count, initialize_trust};
 use coravel_protocol::command::AdminCommand;
 use std::path::PathBuf;
 
+/// The count is permanent, so a pilot gets 24 groups for each of the 166 nodes to which an operator
+/// may grow. A development cluster does not grow, and has fewer.
+const MIN_DEFAULT_GROUP_COUNT: u32 = 4096;
+
 #[derive(Subcommand)]
 pub enum TrustCommand {
     /// Create the root key, the administrator's credentials and admin.toml
@@ -26,7 +30,7 @@ pub enum TrustCommand {
     },
     /// Create the placement groups, once the nodes of all six slots are up
     PlaceGroups {
-        /// Fixed for the life of the cluster [default: 16 per node, from 64 to 16384]
+        /// Fixed for the life of the cluster [default: 16 per node, from 4096 to 16384]
         #[arg(long)]
         group_count: Option<u32>,
         /// Allow two nodes of a group on one machine, whose loss then costs two projections
@@ -52,7 +56,8 @@ impl TrustCommand {
             } => {
                 let administrator = admin.create_administrator()?;
                 let node_count = administrator.get_status().await?.nodes.len() as u32;
-                let group_count = group_count.unwrap_or(choose_group_count(node_count));
+                let group_count = group_count
+                    .unwrap_or(choose_group_count(node_count).max(MIN_DEFAULT_GROUP_COUNT));
                 let command = AdminCommand::PlaceGroups {
                     group_count,
                     allow_shared_hosts,
