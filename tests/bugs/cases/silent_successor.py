@@ -39,6 +39,9 @@ def find_bug():
             Path(cluster.processes[name]["log_file"]).write_text("")
         cluster.run_admin_command("operator", "replace", "op0", "--with", "omega")
         require_condition(wait_until(is_released, 40) is not None, "op0 has unreleased groups")
+        # A node regains the groups that it stores, so one of them is exchanged for an empty node.
+        cluster.run_admin_command("node", "drain", "op0.2")
+        cluster.run_command("dev", "add-node", "--dir", cluster.directory, "--operator", "op0")
         for index in range(3):
             cluster.send_signal(f"omega-node{index}", signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
         for name in NODES:

@@ -1,19 +1,21 @@
 //! Replays the version 1 commands from which every replica computed a change of the cluster map.
 //!
-//! Their rules and limits are frozen here. The apportionment and the membership edits are shared
+//! Their rules and limits are frozen here. The membership edits are shared
 //! with the planner for as long as the known answers of `cluster_tests` hold.
 
 use super::Upgrade;
 use super::commands::{AdminCommand, Command, InternalCommand, LogCommand};
+use super::placement::Placement;
 use crate::error::ensure_valid;
 use crate::machine::CachedState;
 use crate::map_store::find_held_slot;
-use crate::placement::Placement;
 use crate::planner::membership::{enrol_operator, get_node_mut, revoke_identities, transfer_slot};
 use crate::records::Header;
 use crate::validation::check_not_revoked;
 use coravel_protocol::command::Refusal;
-use coravel_types::{ClusterMap, Identity, NodeId, NodeRecord, NodeRegistration, NodeState};
+use coravel_types::{
+    ClusterMap, Identity, NodeId, NodeRecord, NodeRegistration, NodeState, Revocation,
+};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -78,12 +80,10 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
-    fn get_placement(&self) -> Placement<'static> {
+    fn get_placement(&self) -> Placement {
         Placement {
             epoch: self.header.index,
             allow_shared_hosts: self.header.allow_shared_hosts,
-            avoids_previous_owners: false,
-            summaries: None,
         }
     }
 
@@ -156,7 +156,11 @@ impl Replay<'_> {
             AdminCommand::DrainNode { node } => self.drain_node(node),
             AdminCommand::MarkNodeIn { node } => self.mark_node_in(node),
             AdminCommand::Revoke(revocation) => {
-                revoke_identities(&mut self.map, revocation.upgrade(), Some(placement));
+                let revocation = revocation.upgrade();
+                revoke_identities(&mut self.map, revocation);
+                if let Revocation::Identity(Identity::Node(node)) = revocation {
+                    placement.rebalance_operator(&mut self.map, node.operator);
+                }
                 Ok(())
             }
         }

@@ -174,7 +174,7 @@ fn run_history(seed: u8) -> (String, usize) {
     (digest, history.map_change_count)
 }
 
-/// The answers come from the code of release 0.1, and never change. If a change of `placement` or
+/// The answers come from the code of release 0.1, and never change. If a change of
 /// `planner::membership` fails this test, copy the previous code into this module.
 #[test]
 fn cluster_commands_keep_their_effect() {

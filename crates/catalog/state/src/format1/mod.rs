@@ -13,6 +13,7 @@ mod cluster_map;
 mod cluster_tests;
 pub(crate) mod commands;
 pub(crate) mod database;
+mod placement;
 pub(crate) mod rows;
 
 pub(crate) use upgrade::Upgrade;

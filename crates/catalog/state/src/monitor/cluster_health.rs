@@ -8,7 +8,10 @@ use std::time::Instant;
 impl Monitor {
     /// Sets only `unavailable_nodes` and the fields about space.
     pub(super) fn summarize_disks(&self) -> ClusterHealth {
-        let mut health = ClusterHealth::default();
+        let mut health = ClusterHealth {
+            max_fill_percent: Some(self.config.max_fill_percent),
+            ..ClusterHealth::default()
+        };
         for (&id, node) in &self.nodes {
             if !node.has_working_disk() {
                 health.unavailable_nodes.insert(id);
@@ -39,7 +42,6 @@ impl Monitor {
 
     pub(super) fn summarize_observations(&self, now: Instant) -> ClusterHealth {
         let mut health = self.summarize_disks();
-        health.max_fill_percent = Some(self.config.max_fill_percent);
         for (&id, node) in &self.nodes {
             if node.is_healthy_for(self.config.mark_in_delay, now) {
                 health.stable_nodes.insert(id);

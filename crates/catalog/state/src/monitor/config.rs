@@ -19,7 +19,7 @@ pub struct MonitorConfig {
     #[serde(with = "humantime_serde")]
     pub mark_in_delay: Duration,
     /// While more than one node and more than this share of an operator's nodes are down or have
-    /// failed disks, none is marked out.
+    /// failed disks, none is marked out. The nodes of one host that is wholly down do not count.
     pub max_down_percent: u8,
     /// A node is not marked out if that would fill the other nodes beyond this share.
     pub max_fill_percent: u8,

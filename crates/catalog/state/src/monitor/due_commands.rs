@@ -1,23 +1,16 @@
 //! Decides which internal commands are due.
 
 use super::Monitor;
-use super::node_state::NodeObservation;
 use crate::error::{StateError, StateResult};
 use crate::keys::Key;
 use crate::limits::Limits;
 use crate::log_command::{InternalCommand, Release};
 use crate::machine::{StateMachine, View};
-use crate::map_store::find_held_slot;
-use crate::planner::{Draft, tracks_unassigned_groups};
 use crate::query::processes::build_process_key;
 use crate::tables::{
     DEAD_QUEUE, GRACE_QUEUE, MARKER_QUEUE, OPEN_LEASES, PROCESSES, SUPERSEDE_QUEUE, UPLOAD_QUEUE,
 };
-use coravel_protocol::command::Refusal;
-use coravel_types::{
-    DiskHealth, FeatureLevel, FeatureRange, GatewayId, Identity, NodeId, NodeState, OperatorId,
-};
-use std::cell::LazyCell;
+use coravel_types::{FeatureLevel, FeatureRange, GatewayId, Identity};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -27,8 +20,6 @@ const MAX_CLEANUP_COMMAND_COUNT: usize = 8;
 /// An expired lease's segments are kept for `grace_period`, but for at most this many times
 /// `lease_timeout` once its gateway is revoked, or has an open lease and so can extend that time.
 const LEASE_RETENTION_FACTOR: u32 = 4;
-const MARK_OUT_RETRY_INTERVAL: Duration = Duration::from_secs(30);
-const REBALANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// Up to three operators may collude, and raising the feature level is irreversible.
 const MIN_LEVEL_REPORTER_COUNT: usize = 4;
 
@@ -44,7 +35,7 @@ impl Monitor {
         self.remove_obsolete_findings(&view)?;
         self.load_maintenance(&view)?;
         // First, because a release changes the map on which it was planned.
-        let mut commands = Vec::from_iter(self.plan_node_states(&view, now));
+        let mut commands = Vec::from_iter(self.plan_placement(&view, now));
         if view.state.header.limits != Limits::CURRENT {
             commands.push(InternalCommand::SetLimits(Limits::CURRENT));
         }
@@ -212,190 +203,6 @@ impl Monitor {
                 },
             )
         })
-    }
-
-    /// Marks nodes in and out, and rebalances one slot. A step that placement refuses is left out.
-    fn plan_node_states(&mut self, view: &View, now: Instant) -> Option<InternalCommand> {
-        let mut draft: Option<Draft> = None;
-        let mut try_edit = |edit: &dyn Fn(&mut Draft) -> Result<(), Refusal>| {
-            let mut edited = draft.clone().unwrap_or_else(|| Draft::new(view));
-            edit(&mut edited).map(|()| draft = Some(edited))
-        };
-        for &operator in view.state.map.membership.slot_operators.iter().flatten() {
-            if let Some(id) = self.find_node_to_mark_in(operator, view, now) {
-                let health = self.summarize_observations(now);
-                drop(try_edit(&|draft| draft.mark_node_in(id, &health)));
-            }
-            if let Some(id) = (self.find_node_to_mark_out(operator, view, now))
-                .or_else(|| self.find_revoked_owner(operator, view, now))
-            {
-                let (mut health, percent) = (self.summarize_disks(), self.config.max_fill_percent);
-                if !view.state.map.is_revoked(Identity::Node(id)) {
-                    // `has_space_for_node` has counted them, less the offered groups.
-                    health.used_bytes.clear();
-                }
-                let outcome = try_edit(&|draft| draft.mark_node_out(id, &health, percent));
-                let node = self.nodes.get_mut(&id).expect("the node was listed");
-                (node.mark_out_proposed_at, node.mark_out_refusal) = (Some(now), outcome.err());
-            }
-        }
-        if let Some(operator) = self.find_operator_to_rebalance(view, now) {
-            self.rebalance_times.insert(operator, now);
-            let draft = draft.get_or_insert_with(|| Draft::new(view));
-            draft.rebalance_operator(operator, &self.summarize_observations(now));
-        }
-        draft?.into_command()
-    }
-
-    /// An event can leave a slot unbalanced, because a node was down or lacked space. So a slot whose
-    /// nodes are healthy is rebalanced periodically. A restored catalog defers moves, so it does not
-    /// wait for that.
-    fn find_operator_to_rebalance(&self, view: &View, now: Instant) -> Option<OperatorId> {
-        let delay = self.config.mark_in_delay;
-        let operators = view.state.map.membership.slot_operators.into_iter();
-        operators.flatten().find(|&operator| {
-            let time = (self.rebalance_times.get(&operator)).unwrap_or(&self.started_at);
-            let age = now.saturating_duration_since(*time);
-            let mut nodes = self.list_nodes_in_state(operator, NodeState::In, view);
-            age >= REBALANCE_INTERVAL
-                && (tracks_unassigned_groups(view)
-                    || (age >= delay && nodes.all(|(_, node)| node.is_healthy_for(delay, now))))
-        })
-    }
-
-    fn list_nodes_in_state(
-        &self,
-        operator: OperatorId,
-        state: NodeState,
-        view: &View,
-    ) -> impl Iterator<Item = (NodeId, &NodeObservation)> {
-        self.list_operator_nodes(operator).filter(move |(id, _)| {
-            (view.state.map.nodes.get(id)).is_some_and(|node| node.state == state)
-        })
-    }
-
-    fn find_node_to_mark_in(
-        &self,
-        operator: OperatorId,
-        view: &View,
-        now: Instant,
-    ) -> Option<NodeId> {
-        let mut nodes = self.list_nodes_in_state(operator, NodeState::Out, view);
-        let (id, _) =
-            nodes.find(|(_, node)| node.is_healthy_for(self.config.mark_in_delay, now))?;
-        Some(id)
-    }
-
-    /// Returns a node whose groups could not move at its revocation, if another attempt is due.
-    fn find_revoked_owner(
-        &self,
-        operator: OperatorId,
-        view: &View,
-        now: Instant,
-    ) -> Option<NodeId> {
-        let mut recipients = self.list_nodes_in_state(operator, NodeState::In, view);
-        recipients.find(|(_, node)| node.has_working_disk())?;
-        let timeout = self.config.mark_in_delay.min(self.config.mark_out_timeout);
-        let (id, _) = self.list_operator_nodes(operator).find(|&(id, node)| {
-            !node.groups.is_empty()
-                && self.is_mark_out_due(node, timeout, now)
-                && view.state.map.is_revoked(Identity::Node(id))
-        })?;
-        Some(id)
-    }
-
-    /// Marks out at most one node per operator and poll, so that each decision sees the last.
-    fn find_node_to_mark_out(
-        &self,
-        operator: OperatorId,
-        view: &View,
-        now: Instant,
-    ) -> Option<NodeId> {
-        let (working, unavailable): (Vec<_>, Vec<_>) = self
-            .list_nodes_in_state(operator, NodeState::In, view)
-            .partition(|(_, node)| node.has_working_disk());
-        let node_count = working.len() + unavailable.len();
-        let max_down_count = node_count * usize::from(self.config.max_down_percent) / 100;
-        // A restored map can name retired nodes. Offers of their groups go only to the owner.
-        let has_outdated_owners = view.state.header.restored_unix_ms.is_some()
-            && working.iter().any(|(_, node)| node.has_offered_groups());
-        let is_outage = unavailable.len() > max_down_count.max(1) && !has_outdated_owners;
-        if working.is_empty() || is_outage {
-            return None;
-        }
-        let &(id, _) = unavailable.iter().find(|&&(id, node)| {
-            self.is_mark_out_due(node, self.config.mark_out_timeout, now)
-                && self.has_space_for_node(id, node, &working, view)
-        })?;
-        Some(id)
-    }
-
-    fn is_mark_out_due(&self, node: &NodeObservation, timeout: Duration, now: Instant) -> bool {
-        let retry_interval = MARK_OUT_RETRY_INTERVAL.min(self.config.mark_out_timeout);
-        let can_retry = (node.mark_out_proposed_at)
-            .is_none_or(|time| now.saturating_duration_since(time) >= retry_interval);
-        can_retry
-            && (node.get_disk_health() == Some(DiskHealth::Failed)
-                || (node.get_silence(now) >= timeout && !node.is_in_maintenance()))
-    }
-
-    /// Counts data that `recipients` own and have yet to restore, such as an earlier node's.
-    fn has_space_for_node(
-        &self,
-        id: NodeId,
-        node: &NodeObservation,
-        recipients: &[(NodeId, &NodeObservation)],
-        view: &View,
-    ) -> bool {
-        let sum_live_bytes = |node: &NodeObservation| -> u128 {
-            let summaries = node
-                .groups
-                .iter()
-                .map(|owned| view.state.groups.get(owned.group));
-            summaries
-                .map(|summary| u128::from(summary.live_bytes))
-                .sum()
-        };
-        let (mut required_bytes, mut capacity_bytes) = (sum_live_bytes(node), 0);
-        let mut stored_bytes = self.sum_offered_bytes_by_new_owner(id, node, recipients, view);
-        for (recipient_id, recipient) in recipients {
-            if let Some(report) = &recipient.report {
-                let stored_bytes = stored_bytes.remove(recipient_id).unwrap_or_default();
-                let other_bytes = report.used_bytes.saturating_sub(stored_bytes);
-                required_bytes += sum_live_bytes(recipient).max(other_bytes.into());
-                capacity_bytes += u128::from(report.used_bytes) + u128::from(report.free_bytes);
-            }
-        }
-        required_bytes * 100 <= capacity_bytes * u128::from(self.config.max_fill_percent)
-    }
-
-    /// Returns the live bytes that each of `recipients` already stores of the groups that it would
-    /// receive from `node`. A group that another recipient stores is copied, and needs its space twice.
-    fn sum_offered_bytes_by_new_owner(
-        &self,
-        id: NodeId,
-        node: &NodeObservation,
-        recipients: &[(NodeId, &NodeObservation)],
-        view: &View,
-    ) -> BTreeMap<NodeId, u64> {
-        let draft = LazyCell::new(|| {
-            let (mut draft, mut health) = (Draft::new(view), self.summarize_disks());
-            health.used_bytes.clear();
-            let outcome = draft.mark_node_out(id, &health, self.config.max_fill_percent);
-            outcome.ok().map(|()| draft)
-        });
-        let slot = find_held_slot(&view.state.map, id.operator);
-        let get_new_owner = |group| draft.as_ref()?.get_map().get_owner(group, slot?);
-        let mut totals = BTreeMap::new();
-        for &(recipient_id, recipient) in recipients {
-            for &(group, size_bytes) in recipient.report.iter().flat_map(|it| &it.offered_bytes) {
-                if node.find_group(group).is_some() && get_new_owner(group) == Some(recipient_id) {
-                    let live_bytes = view.state.groups.get(group).live_bytes;
-                    *totals.entry(recipient_id).or_default() += size_bytes.min(live_bytes);
-                }
-            }
-        }
-        totals
     }
 
     /// Records that `gateway` has no rollback left to report: the catalog has each of its

@@ -11,7 +11,9 @@ mod losses;
 mod maintenance;
 mod node_gaps;
 mod node_state;
+mod placement;
 mod reachability;
+mod rebuild_tail;
 mod standbys;
 mod status;
 mod stored_findings;
@@ -21,13 +23,14 @@ pub use coverage::GroupCoverage;
 
 use crate::error::{RequestResult, StateError, extract_outcome};
 use crate::machine::{StateMachine, View};
+use crate::planner::TailPlanner;
 use crate::validation::{build_denial, check_not_revoked};
 use coravel_protocol::catalog::CommandOutcome;
 use coravel_protocol::events::Loss;
 use coravel_protocol::status::{FaultReport, Finding, MAX_SEEN_INCARNATION_COUNT, NodeReport};
 use coravel_types::{
     ClusterMap, CommitIndex, DiskHealth, GatewayId, GroupId, HospitalId, Identity, LeaseId,
-    MapVersion, NodeId, OperatorId, SegmentId,
+    MapVersion, NodeId, OperatorId, SegmentId, Slot,
 };
 use lag::CommitTimes;
 use node_state::{NodeObservation, OwnedGroup};
@@ -66,7 +69,9 @@ pub struct Monitor {
     status_losses: Option<BTreeMap<Loss, Instant>>,
     /// The counts of the segments that the last status could not classify without their rows.
     verifications: BTreeMap<GroupId, IntervalCount>,
-    /// When each operator of a restored catalog was last rebalanced.
+    /// For each slot that is being rebuilt, with its operator.
+    tail_planners: BTreeMap<Slot, (OperatorId, TailPlanner)>,
+    /// When each operator was last rebalanced.
     rebalance_times: BTreeMap<OperatorId, Instant>,
 }
 
@@ -90,6 +95,7 @@ impl Monitor {
             commit_times: CommitTimes::default(),
             status_losses: None,
             verifications: BTreeMap::new(),
+            tail_planners: BTreeMap::new(),
             rebalance_times: BTreeMap::new(),
         };
         (monitor.commit_times).record_index(machine.get_position().index, now);

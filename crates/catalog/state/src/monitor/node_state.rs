@@ -3,7 +3,6 @@
 use super::ReportStreamId;
 use super::node_gaps::{GroupRecord, NodeGaps};
 use crate::machine::CachedState;
-use coravel_protocol::command::Refusal;
 use coravel_protocol::status::{GroupProgress, NodeReport};
 use coravel_types::{ClusterMap, CommitIndex, DiskHealth, GroupId, NodeId, SegmentId};
 use std::collections::BTreeSet;
@@ -31,6 +30,15 @@ impl OwnedGroup {
         let required_index = index.min(state.groups.get(self.group).last_live_at);
         self.watermark.unwrap_or_default() >= required_index
     }
+}
+
+/// Delays the next attempt to mark a node out, unless its cause has changed.
+pub(super) struct MarkOutRefusal {
+    pub description: String,
+    pub time: Instant,
+    /// Of the operator's working nodes.
+    pub free_bytes: u128,
+    pub is_outage: bool,
 }
 
 pub(super) struct NodeObservation {
@@ -61,10 +69,8 @@ pub(super) struct NodeObservation {
     pub unreleased_group_count: u32,
     /// Live segments whose projection a gateway found absent or wrong, and has not verified since.
     pub findings: BTreeSet<SegmentId>,
-    /// Delays the next attempt to mark the node out after one that placement may have refused.
-    pub mark_out_proposed_at: Option<Instant>,
-    /// The outcome of that attempt, until the node next reports a working disk.
-    pub mark_out_refusal: Option<Refusal>,
+    /// Kept until the node next reports a working disk. For a lost host, only its first node has it.
+    pub mark_out_refusal: Option<MarkOutRefusal>,
 }
 
 impl NodeObservation {
@@ -85,7 +91,6 @@ impl NodeObservation {
             groups: Vec::new(),
             unreleased_group_count: 0,
             findings: BTreeSet::new(),
-            mark_out_proposed_at: None,
             mark_out_refusal: None,
         }
     }

@@ -137,8 +137,7 @@ impl Monitor {
                 && !node.has_working_disk()
                 && !node.groups.is_empty()
             {
-                let description = format!("it is not rebuilt on other nodes: {refusal}");
-                processes.add_problem(Identity::Node(id), description);
+                processes.add_problem(Identity::Node(id), refusal.description.clone());
             }
         }
         self.report_lost_commits(&view, &mut processes)?;

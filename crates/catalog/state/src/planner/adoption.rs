@@ -28,7 +28,7 @@ pub(super) fn merge_maps(
     map.groups.clone_from(&adopted.groups);
     map.previous_owners.clone_from(&adopted.previous_owners);
     for revocation in map.membership.revocations.clone() {
-        revoke_identities(&mut map, revocation, None);
+        revoke_identities(&mut map, revocation);
     }
     for (group, _) in adopted.list_groups() {
         for slot in Slot::ALL {

@@ -2,13 +2,12 @@
 
 use super::consequences::check_catalog_majority;
 use super::health::ClusterHealth;
+use super::space::FillLimit;
 use super::{Draft, build_invalid};
 use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
-use crate::placement::Placement;
 use coravel_protocol::command::Refusal;
 use coravel_types::*;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 const MAX_ADDRESS_LENGTH: usize = 260;
@@ -35,13 +34,12 @@ impl Draft<'_> {
                 Arc::make_mut(node).state = NodeState::Out;
             }
         }
-        placement.evacuate_nodes(&mut self.map, new, &BTreeSet::new())?;
-        self.check_data_fits(new, health, 100)
+        self.evacuate_slot(new, health, FillLimit::Capacity, |_| true)
     }
 
     /// A revoked node keeps the groups that do not fit on the available nodes of its operator.
     pub(super) fn apply_revocation(&mut self, revocation: Revocation, health: &ClusterHealth) {
-        revoke_identities(&mut self.map, revocation, None);
+        revoke_identities(&mut self.map, revocation);
         if let Revocation::Identity(Identity::Node(node)) = revocation {
             self.rebalance_available_nodes(node.operator, health, &health.unavailable_nodes);
         }
@@ -195,22 +193,12 @@ fn grant_slot(map: &mut ClusterMap, grant: &SlotGrant, index: CommitIndex) -> Re
     Ok(())
 }
 
-/// Revoked nodes stop being previous owners. With `placement`, they lose the groups that other nodes
-/// can take.
-pub(crate) fn revoke_identities(
-    map: &mut ClusterMap,
-    revocation: Revocation,
-    placement: Option<Placement>,
-) {
+/// Revoked nodes are marked out, and stop being previous owners.
+pub(crate) fn revoke_identities(map: &mut ClusterMap, revocation: Revocation) {
     map.membership.revocations.insert(revocation);
     let is_covered = |node: NodeId| revocation.covers_identity(Identity::Node(node));
     for (_, node) in map.nodes.iter_mut().filter(|(id, _)| is_covered(**id)) {
         Arc::make_mut(node).state = NodeState::Out;
-    }
-    if let Revocation::Identity(Identity::Node(node)) = revocation
-        && let Some(placement) = placement
-    {
-        placement.rebalance_operator(map, node.operator);
     }
     map.previous_owners.retain(|_, nodes| {
         nodes.retain(|&node| !is_covered(node));

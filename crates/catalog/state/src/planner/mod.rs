@@ -10,8 +10,11 @@ mod health;
 mod hosts;
 pub(crate) mod membership;
 mod nodes;
+mod space;
+mod tail;
 
 pub use health::ClusterHealth;
+pub(crate) use tail::{RebuildTarget, TailPlanner};
 
 use crate::error::{RequestResult, StateError, ensure_valid, extract_outcome};
 use crate::log_command::{InternalCommand, MapChange};
@@ -146,8 +149,7 @@ impl<'a> Draft<'a> {
         Placement {
             epoch: CommitIndex(self.header.index.0 + 1),
             allow_shared_hosts: self.header.allow_shared_hosts,
-            avoids_previous_owners: true,
-            summaries: Some(&self.view.state.groups),
+            summaries: &self.view.state.groups,
         }
     }
 
@@ -178,7 +180,7 @@ impl<'a> Draft<'a> {
             }
             AdminCommand::DrainNode { node } => self.drain_node(*node, health)?,
             AdminCommand::DrainHost { host } => self.drain_host(host, health)?,
-            AdminCommand::MarkNodeIn { node } => self.mark_node_in(*node, health)?,
+            AdminCommand::MarkNodeIn { node } => self.mark_nodes_in(&[*node], health)?,
             AdminCommand::ApproveCapacity {
                 node,
                 capacity_bytes,

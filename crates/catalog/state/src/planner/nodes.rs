@@ -2,12 +2,13 @@
 
 use super::health::ClusterHealth;
 use super::membership::get_node_mut;
+use super::space::FillLimit;
 use super::{Draft, tracks_unassigned_groups};
 use crate::error::ensure_valid;
 use crate::map_store::find_held_slot;
 use coravel_protocol::command::Refusal;
 use coravel_types::{
-    GroupId, Identity, NodeId, NodeRecord, NodeRegistration, NodeState, OperatorId,
+    GroupId, Identity, NodeId, NodeRecord, NodeRegistration, NodeState, OperatorId, Slot,
 };
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -129,48 +130,50 @@ impl Draft<'_> {
     }
 
     pub(super) fn drain_node(&mut self, id: NodeId, health: &ClusterHealth) -> Result<(), Refusal> {
-        self.evacuate_node(id, NodeState::Draining, health, 100)
+        get_node_mut(&mut self.map, id)?.state = NodeState::Draining;
+        self.evacuate_slot(id.operator, health, FillLimit::Capacity, |owner| {
+            owner == id
+        })
     }
 
-    pub fn mark_node_in(&mut self, id: NodeId, health: &ClusterHealth) -> Result<(), Refusal> {
-        ensure_valid!(
-            !self.map.is_revoked(Identity::Node(id)),
-            "node {id} is revoked"
-        );
-        get_node_mut(&mut self.map, id)?.state = NodeState::In;
-        self.rebalance_operator(id.operator, health);
+    /// `nodes` belong to one operator.
+    pub fn mark_nodes_in(
+        &mut self,
+        nodes: &[NodeId],
+        health: &ClusterHealth,
+    ) -> Result<(), Refusal> {
+        for &id in nodes {
+            ensure_valid!(
+                !self.map.is_revoked(Identity::Node(id)),
+                "node {id} is revoked"
+            );
+            get_node_mut(&mut self.map, id)?.state = NodeState::In;
+        }
+        if let Some(first) = nodes.first() {
+            self.rebalance_operator(first.operator, health);
+        }
         Ok(())
     }
 
-    pub fn mark_node_out(
+    /// Moves all groups of `nodes`, which belong to one operator, or fails.
+    pub fn mark_nodes_out(
         &mut self,
-        id: NodeId,
+        nodes: &[NodeId],
         health: &ClusterHealth,
-        max_fill_percent: u8,
     ) -> Result<(), Refusal> {
-        self.evacuate_node(id, NodeState::Out, health, max_fill_percent)
+        for &id in nodes {
+            get_node_mut(&mut self.map, id)?.state = NodeState::Out;
+        }
+        let (limit, is_evacuated) = (FillLimit::MaxFillPercent, |owner| nodes.contains(&owner));
+        (nodes.first()).map_or(Ok(()), |first| {
+            self.evacuate_slot(first.operator, health, limit, is_evacuated)
+        })
     }
 
-    /// Moves the node's groups to available nodes of its operator.
-    fn evacuate_node(
-        &mut self,
-        id: NodeId,
-        state: NodeState,
-        health: &ClusterHealth,
-        max_fill_percent: u8,
-    ) -> Result<(), Refusal> {
-        get_node_mut(&mut self.map, id)?.state = state;
-        let placement = self.get_placement();
-        let evacuate = |draft: &mut Self| {
-            placement.evacuate_nodes(&mut draft.map, id.operator, &health.unavailable_nodes)?;
-            draft.check_data_fits(id.operator, health, max_fill_percent)
-        };
-        let original_map = self.map.clone();
-        evacuate(self).or_else(|_| {
-            // Less balanced, but a previous owner needs no space for what it still stores.
-            self.map = original_map;
-            placement.return_groups(&mut self.map, id, &health.unavailable_nodes);
-            evacuate(self)
-        })
+    /// The caller has checked the recipients' hosts and `compute_copy_limits`.
+    pub fn move_groups(&mut self, slot: Slot, moves: &[(GroupId, NodeId)]) {
+        for &(group, owner) in moves {
+            (self.get_placement()).move_group(&mut self.map, group, slot, owner);
+        }
     }
 }

@@ -22,7 +22,11 @@ pub struct Leader {
 
 impl Leader {
     pub fn new() -> Self {
-        let (mut harness, now) = (Harness::new(), Instant::now());
+        Self::from_harness(Harness::new())
+    }
+
+    pub fn from_harness(mut harness: Harness) -> Self {
+        let now = Instant::now();
         let segment = get_first_segment(&harness.put_object("a"));
         let monitor = Monitor::new(MonitorConfig::default(), &harness.machine, now).unwrap();
         Self {
@@ -99,7 +103,14 @@ impl Leader {
         }
     }
 
-    fn get_node_state(&self, node: NodeId) -> NodeState {
+    pub fn count_groups(&self, node: NodeId) -> usize {
+        let map = self.harness.machine.get_map();
+        (map.groups.iter().flatten())
+            .filter(|assignment| assignment.owner == node)
+            .count()
+    }
+
+    pub fn get_node_state(&self, node: NodeId) -> NodeState {
         self.harness.machine.get_map().nodes[&node].state
     }
 
@@ -403,30 +414,34 @@ fn down_nodes_of_a_restored_map_are_marked_out_if_their_operator_offers_groups()
 #[test]
 fn offered_groups_need_no_space_on_the_recipient_that_stores_them() {
     let retired = build_node_id(0, 0);
-    // Node `holder_indexes[N]` offers the groups that node N + 1 would receive.
-    for (holder_indexes, expected) in [([1, 2], NodeState::Out), ([2, 1], NodeState::In)] {
-        let [mut leader, mut reference] = [(); 2].map(|()| {
-            let mut leader = Leader::new();
-            leader.put_segments("b", &Vec::from_iter(0..GROUP_COUNT));
-            leader.send_reports_except(&[]);
-            leader.send_report(retired, |report| report.disk_health = DiskHealth::Failed);
-            leader
-        });
-        reference.apply_due_commands();
-        for (new_owner_index, holder_index) in (1..).zip(holder_indexes) {
-            let groups = (0..GROUP_COUNT).filter(|&group| {
-                leader.harness.get_owner(group, 0) == retired
-                    && reference.harness.get_owner(group, 0).index == new_owner_index
-            });
-            let offered_bytes = Vec::from_iter(groups.map(|group| (GroupId(group), u64::MAX)));
-            leader.send_report(build_node_id(0, holder_index), |report| {
+    // Node `holder_indexes[N]` offers group N of the retired node. Node 0 stands for none.
+    for holder_indexes in [[1, 2], [2, 1], [1, 0]] {
+        let mut leader = Leader::new();
+        leader.put_segments("b", &Vec::from_iter(0..GROUP_COUNT));
+        leader.send_reports_except(&[]);
+        leader.send_report(retired, |report| report.disk_health = DiskHealth::Failed);
+        let groups =
+            (0..GROUP_COUNT).filter(|&group| leader.harness.get_owner(group, 0) == retired);
+        let offers = Vec::from_iter(groups.zip(holder_indexes));
+        for index in [1, 2] {
+            leader.send_report(build_node_id(0, index), |report| {
                 // Exactly `max_fill_percent`.
                 (report.used_bytes, report.free_bytes) = (9 << 20, 1 << 20);
-                report.offered_bytes = offered_bytes;
+                let offers = offers.iter().filter(|offer| offer.1 == index);
+                report.offered_bytes = offers.map(|offer| (GroupId(offer.0), u64::MAX)).collect();
             });
         }
         leader.apply_due_commands();
-        assert_eq!(leader.get_node_state(retired), expected);
+        let has_space = !holder_indexes.contains(&0);
+        assert_eq!(leader.get_node_state(retired) == NodeState::Out, has_space);
+        for (group, index) in offers {
+            let expected = if has_space {
+                build_node_id(0, index)
+            } else {
+                retired
+            };
+            assert_eq!(leader.harness.get_owner(group, 0), expected);
+        }
     }
 }
 
@@ -447,19 +462,24 @@ fn failed_disk_is_marked_out_at_once_if_its_data_fits() {
 }
 
 #[test]
-fn node_is_not_marked_out_if_that_overfills_one_recipient() {
+fn mark_out_overfills_no_recipient() {
     let mut leader = Leader::new();
     leader.put_segments("b", &Vec::from_iter(0..GROUP_COUNT));
-    let [failed, small] = [0, 1].map(|index| build_node_id(0, index));
-    for (free_bytes, expected) in [(100, NodeState::In), (1 << 20, NodeState::Out)] {
+    let [failed, small, other] = [0, 1, 2].map(|index| build_node_id(0, index));
+    for (free_bytes, expected) in [(100, [2, 2, 2]), (1 << 20, [0, 2, 4])] {
         leader.advance_time(Duration::from_secs(30));
         leader.send_reports_except(&[]);
-        leader.send_report(small, |report| report.free_bytes = free_bytes);
+        leader.send_report(small, |report| report.free_bytes = 100);
+        leader.send_report(other, |report| report.free_bytes = free_bytes);
         leader.send_report(failed, |report| report.disk_health = DiskHealth::Failed);
         leader.apply_due_commands();
-        assert_eq!(leader.get_node_state(failed), expected);
-        let problem_count = leader.get_status().processes.problem_count;
-        assert_eq!(problem_count > 0, expected == NodeState::In);
+        assert_eq!(
+            [failed, small, other].map(|node| leader.count_groups(node)),
+            expected
+        );
+        let is_in = leader.get_node_state(failed) == NodeState::In;
+        assert_eq!(is_in, expected[0] > 0);
+        assert_eq!(leader.get_status().processes.problem_count > 0, is_in);
     }
 }
 

@@ -1,204 +1,13 @@
-//! Assigns placement groups to the nodes of one slot at a time.
-//!
-//! Groups are apportioned to nodes in proportion to weight by the Sainte-Laguë method, and
-//! visited in a pseudorandom order that differs between slots and epochs. The replay of version 1
-//! commands shares this code, and has known-answer tests.
+//! Apportions the groups of one slot, within the nodes' limits.
 
+use super::{CopyLimits, GroupOwners, NodeCopyLimit, Placement};
 use crate::error::ensure_valid;
-use crate::group_summary::GroupSummaries;
-use crate::map_store::find_held_slot;
 use coravel_protocol::command::Refusal;
-use coravel_types::{
-    Assignment, ClusterMap, CommitIndex, GroupId, Identity, NodeId, NodeState, OperatorId,
-    SLOT_COUNT, Slot,
-};
+use coravel_types::{ClusterMap, CommitIndex, GroupId, Identity, NodeId, SLOT_COUNT, Slot};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A node gets the groups that it already stores up to this multiple of its share by weight (I17).
 const MAX_STORED_SHARE_MULTIPLE: u128 = 2;
-
-/// The parameters of one command's placement changes.
-#[derive(Clone, Copy)]
-pub(crate) struct Placement<'a> {
-    pub epoch: CommitIndex,
-    pub allow_shared_hosts: bool,
-    /// Whether a previous owner's host counts as used. False only for version 1 commands.
-    pub avoids_previous_owners: bool,
-    /// `None` for version 1 commands, whose maps have no `unassigned_groups`.
-    pub summaries: Option<&'a GroupSummaries>,
-}
-
-/// Bounds the data that a rebalancing copies to each node.
-pub(crate) struct CopyLimits {
-    /// The estimated size of one slot of each group.
-    pub group_bytes: Vec<u128>,
-    /// A lower bound of that size.
-    pub min_group_bytes: Vec<u128>,
-    /// A node without an entry receives no group.
-    pub nodes: BTreeMap<NodeId, NodeCopyLimit>,
-}
-
-pub(crate) struct NodeCopyLimit {
-    pub free_bytes: u128,
-    /// The node may own this many groups regardless of `free_bytes`, as far as their
-    /// `min_group_bytes` fit in `max_free_bytes`.
-    pub exempt_group_count: usize,
-    /// An upper bound of the space that is left on the node's disk.
-    pub max_free_bytes: u128,
-    /// The part of each group of another owner that is already deducted from `free_bytes`.
-    pub stored_bytes: BTreeMap<usize, u128>,
-    /// Whether the node copies data only to take it off a host that has another slot of it.
-    pub is_deferred: bool,
-}
-
-/// The owners of one group in slot order; `None` during the first placement.
-type GroupOwners = [Option<NodeId>; SLOT_COUNT];
-
-impl Placement<'_> {
-    pub fn create_groups(self, map: &mut ClusterMap, group_count: usize) -> Result<(), Refusal> {
-        let mut slots = Vec::new();
-        for slot in Slot::ALL {
-            let nodes = list_eligible_nodes(map, slot, &BTreeSet::new());
-            ensure_valid!(!nodes.is_empty(), "slot {slot} has no registered node");
-            let hosts = nodes.iter().map(|node| &map.nodes[node].registration.host);
-            slots.push((hosts.collect::<BTreeSet<_>>().len(), slot, nodes));
-        }
-        // The slot with the fewest hosts has the fewest ways to avoid a shared host.
-        slots.sort();
-        let mut owners = vec![[None; SLOT_COUNT]; group_count];
-        for (_, slot, nodes) in slots {
-            let mut planner = SlotPlanner::new(self, map, &owners, slot, &nodes);
-            planner.assign_pending_groups()?;
-            planner.balance_nodes();
-            for (group, node) in planner.list_owners() {
-                owners[group][slot.to_index()] = Some(node);
-            }
-        }
-        let build_assignment = |owner: Option<NodeId>| Assignment {
-            owner: owner.expect("assign_pending_groups assigns every group"),
-            epoch: self.epoch,
-        };
-        map.groups = (owners.iter().map(|group| group.map(build_assignment))).collect();
-        Ok(())
-    }
-
-    /// Moves the groups of the operator's slot whose owners are not eligible, and no others.
-    /// `unavailable_nodes` keep their groups and receive none.
-    pub fn evacuate_nodes(
-        self,
-        map: &mut ClusterMap,
-        operator: OperatorId,
-        unavailable_nodes: &BTreeSet<NodeId>,
-    ) -> Result<(), Refusal> {
-        let Some(slot) = find_held_slot(map, operator) else {
-            return Ok(());
-        };
-        let mut planner = self.build_planner(map, slot, unavailable_nodes);
-        planner.pending_groups.retain(|&group| {
-            let owner = map.groups[group][slot.to_index()].owner;
-            !is_eligible(map, slot, owner)
-        });
-        planner.assign_pending_groups()?;
-        self.store_owners(map, slot, &planner);
-        Ok(())
-    }
-
-    /// Gives each group of `node` back to its oldest eligible previous owner that is available.
-    pub fn return_groups(
-        self,
-        map: &mut ClusterMap,
-        node: NodeId,
-        unavailable_nodes: &BTreeSet<NodeId>,
-    ) {
-        let Some(slot) = find_held_slot(map, node.operator) else {
-            return;
-        };
-        let mut planner = self.build_planner(map, slot, unavailable_nodes);
-        for group in std::mem::take(&mut planner.pending_groups) {
-            let id = GroupId(group as u16);
-            let recipient = (map.get_previous_owners(id, slot).iter().rev())
-                .filter_map(|previous| planner.candidates.iter().position(|it| it.id == *previous))
-                .find(|&index| planner.can_own_group(index, group));
-            if let Some(index) = recipient.filter(|_| map.get_owner(id, slot) == Some(node)) {
-                planner.edit_groups(index, |groups| groups.push(group));
-            }
-        }
-        self.store_owners(map, slot, &planner);
-    }
-
-    /// Balances the operator's slot for a version 1 command. A group that no eligible node can take
-    /// keeps its owner.
-    pub fn rebalance_operator(self, map: &mut ClusterMap, operator: OperatorId) {
-        if let Some(slot) = find_held_slot(map, operator) {
-            let mut planner = self.build_planner(map, slot, &BTreeSet::new());
-            planner.assign_placeable_groups();
-            planner.balance_nodes();
-            self.store_owners(map, slot, &planner);
-        }
-    }
-
-    /// Balances `slot` as far as `limits` allow. Before that, nodes get the groups that they store
-    /// from before a restore, and groups leave the hosts that store another of their slots.
-    pub fn rebalance_slot(self, map: &mut ClusterMap, slot: Slot, mut limits: CopyLimits) {
-        let mut planner = self.build_planner(map, slot, &BTreeSet::new());
-        planner.group_bytes = limits.group_bytes;
-        planner.min_group_bytes = limits.min_group_bytes;
-        for candidate in &mut planner.candidates {
-            candidate.limit = limits.nodes.remove(&candidate.id);
-            candidate.is_available = candidate.limit.is_some();
-        }
-        planner.assign_pending_groups_to_holders();
-        planner.move_owned_groups(|planner, _, group| planner.find_holder(group));
-        planner.move_owned_groups(SlotPlanner::find_recipient_on_unused_host);
-        planner.assign_placeable_groups();
-        planner.balance_nodes();
-        self.store_owners(map, slot, &planner);
-    }
-
-    fn build_planner(
-        self,
-        map: &ClusterMap,
-        slot: Slot,
-        excluded: &BTreeSet<NodeId>,
-    ) -> SlotPlanner {
-        let owners: Vec<GroupOwners> = (map.groups.iter())
-            .map(|group| group.map(|assignment| Some(assignment.owner)))
-            .collect();
-        let nodes = list_eligible_nodes(map, slot, excluded);
-        SlotPlanner::new(self, map, &owners, slot, &nodes)
-    }
-
-    /// A node that loses a group becomes its newest previous owner (I9), unless it is revoked.
-    fn store_owners(self, map: &mut ClusterMap, slot: Slot, planner: &SlotPlanner) {
-        for (group, owner) in planner.list_owners() {
-            let assignment = &mut map.groups[group][slot.to_index()];
-            if assignment.owner == owner {
-                continue;
-            }
-            let epoch = self.epoch;
-            let old_owner = std::mem::replace(assignment, Assignment { owner, epoch }).owner;
-            let key = (GroupId(group as u16), slot);
-            let mut previous_owners = map.previous_owners.remove(&key).unwrap_or_default();
-            previous_owners.insert(0, old_owner);
-            previous_owners.retain(|&node| node != owner && !map.is_revoked(Identity::Node(node)));
-            if !previous_owners.is_empty() {
-                map.previous_owners.insert(key, previous_owners);
-            }
-        }
-    }
-}
-
-fn is_eligible(map: &ClusterMap, slot: Slot, node: NodeId) -> bool {
-    map.membership.slot_operators[slot.to_index()] == Some(node.operator)
-        && map.nodes[&node].state == NodeState::In
-        && !map.is_revoked(Identity::Node(node))
-}
-
-fn list_eligible_nodes(map: &ClusterMap, slot: Slot, excluded: &BTreeSet<NodeId>) -> Vec<NodeId> {
-    (map.nodes.keys().copied())
-        .filter(|node| !excluded.contains(node) && is_eligible(map, slot, *node))
-        .collect()
-}
 
 /// A node that may own groups of the slot.
 struct Candidate {
@@ -207,7 +16,7 @@ struct Candidate {
     weight: u64,
     groups: Vec<usize>,
     is_available: bool,
-    /// `None` if the caller checks afterwards whether the data fits.
+    /// `None` if the node is not available, and in the first placement, which copies nothing.
     limit: Option<NodeCopyLimit>,
 }
 
@@ -227,7 +36,7 @@ impl Candidate {
     }
 }
 
-struct SlotPlanner {
+pub(super) struct SlotPlanner {
     slot: Slot,
     candidates: Vec<Candidate>,
     /// Each candidate's load with one more group, and its index.
@@ -241,13 +50,14 @@ struct SlotPlanner {
     /// Empty unless a candidate has a `limit`.
     group_bytes: Vec<u128>,
     min_group_bytes: Vec<u128>,
+    max_fill_percent: u128,
     total_weight: u128,
     /// Groups whose owner is not a candidate or shares a host.
-    pending_groups: Vec<usize>,
+    pub pending_groups: Vec<usize>,
 }
 
 impl SlotPlanner {
-    fn new(
+    pub fn new(
         placement: Placement,
         map: &ClusterMap,
         owners: &[GroupOwners],
@@ -262,10 +72,8 @@ impl SlotPlanner {
                     continue;
                 }
                 used_hosts.extend(group_owners[other.to_index()].map(|node| hosts[&node]));
-                if placement.avoids_previous_owners {
-                    let previous_owners = map.get_previous_owners(GroupId(group), other);
-                    used_hosts.extend(previous_owners.iter().map(|node| hosts[node]));
-                }
+                let previous_owners = map.get_previous_owners(GroupId(group), other);
+                used_hosts.extend(previous_owners.iter().map(|node| hosts[node]));
             }
             used_hosts
         };
@@ -287,6 +95,7 @@ impl SlotPlanner {
             mostly_stored_groups: BTreeSet::new(),
             group_bytes: Vec::new(),
             min_group_bytes: Vec::new(),
+            max_fill_percent: 100,
             total_weight: (nodes
                 .iter()
                 .map(|id| u128::from(map.nodes[id].get_weight())))
@@ -315,8 +124,7 @@ impl SlotPlanner {
                 if let Ok(index) = nodes.binary_search(&id) {
                     let holder = planner.holders.entry(group.into()).or_default();
                     *holder = (segment_count, index).max(*holder);
-                    let summary = placement.summaries.map(|it| it.get(GroupId(group)));
-                    let live_count = summary.unwrap_or_default().live_count;
+                    let live_count = placement.summaries.get(GroupId(group)).live_count;
                     if segment_count > 0 && live_count <= 2 * u64::from(segment_count) {
                         planner.mostly_stored_groups.insert(group.into());
                     }
@@ -328,14 +136,48 @@ impl SlotPlanner {
         planner
     }
 
+    pub fn apply_limits(&mut self, mut limits: CopyLimits) {
+        self.max_fill_percent = limits.max_fill_percent;
+        self.group_bytes = limits.group_bytes;
+        self.min_group_bytes = limits.min_group_bytes;
+        for candidate in &mut self.candidates {
+            candidate.limit = limits.nodes.remove(&candidate.id);
+            candidate.is_available = candidate.limit.is_some();
+        }
+    }
+
     /// Returns the candidate that stores most of `group` from before a restore, if it may receive it.
-    fn find_holder(&self, group: usize) -> Option<usize> {
+    pub fn find_holder(&self, group: usize) -> Option<usize> {
         let &(_, index) = self.holders.get(&group)?;
-        let (holder, group_count) = (&self.candidates[index], self.used_hosts.len() as u128);
-        let is_below_limit = holder.groups.len() as u128 * self.total_weight
-            < MAX_STORED_SHARE_MULTIPLE * group_count * u128::from(holder.weight);
-        let can_receive = is_below_limit && self.can_store_group(index, group);
+        let can_receive = self.is_below_max_share(index) && self.can_store_group(index, group);
         (can_receive && self.mostly_stored_groups.contains(&group)).then_some(index)
+    }
+
+    fn is_below_max_share(&self, index: usize) -> bool {
+        let (candidate, group_count) = (&self.candidates[index], self.used_hosts.len() as u128);
+        candidate.groups.len() as u128 * self.total_weight
+            < MAX_STORED_SHARE_MULTIPLE * group_count * u128::from(candidate.weight)
+    }
+
+    /// Gives each pending group to the candidate that stores most of it, if that is at least half.
+    fn assign_stored_groups(&mut self) {
+        let mut copies = BTreeMap::<usize, Vec<_>>::new();
+        for (index, candidate) in self.candidates.iter().enumerate() {
+            for (&group, &size) in candidate.limit.iter().flat_map(|limit| &limit.stored_bytes) {
+                if size > 0 && 2 * size >= self.group_bytes[group] {
+                    copies.entry(group).or_default().push((size, index));
+                }
+            }
+        }
+        for group in std::mem::take(&mut self.pending_groups) {
+            let recipients = (copies.get(&group).into_iter().flatten()).filter(|&&(_, index)| {
+                self.is_below_max_share(index) && self.can_receive_group(index, group)
+            });
+            match recipients.max() {
+                Some(&(_, index)) => self.assign_group(index, group),
+                None => self.pending_groups.push(group),
+            }
+        }
     }
 
     fn is_holder(&self, candidate: usize, group: usize) -> bool {
@@ -344,7 +186,7 @@ impl SlotPlanner {
 
     /// If the host of `owner` stores another slot of `group`, returns the candidate that has to copy
     /// the least of it, and of those the least loaded.
-    fn find_recipient_on_unused_host(&self, owner: usize, group: usize) -> Option<usize> {
+    pub fn find_recipient_on_unused_host(&self, owner: usize, group: usize) -> Option<usize> {
         if self.can_own_group(owner, group) {
             return None;
         }
@@ -389,12 +231,16 @@ impl SlotPlanner {
         if let Some(limit) = &mut self.candidates[candidate].limit {
             limit.max_free_bytes = limit.max_free_bytes.saturating_sub(min_copy_bytes);
             limit.free_bytes = limit.free_bytes.saturating_sub(copy_bytes);
+            limit.required_bytes += copy_bytes;
         }
         self.edit_groups(candidate, |groups| groups.push(group));
     }
 
     /// Moves each group for which `find_recipient(self, owner, group)` returns another candidate.
-    fn move_owned_groups(&mut self, find_recipient: impl Fn(&Self, usize, usize) -> Option<usize>) {
+    pub fn move_owned_groups(
+        &mut self,
+        find_recipient: impl Fn(&Self, usize, usize) -> Option<usize>,
+    ) {
         for owner in 0..self.candidates.len() {
             for position in (0..self.candidates[owner].groups.len()).rev() {
                 let group = self.candidates[owner].groups[position];
@@ -420,7 +266,7 @@ impl SlotPlanner {
         result
     }
 
-    fn assign_pending_groups_to_holders(&mut self) {
+    pub fn assign_pending_groups_to_holders(&mut self) {
         for group in std::mem::take(&mut self.pending_groups) {
             match self.find_holder(group) {
                 Some(index) => self.assign_group(index, group),
@@ -429,9 +275,10 @@ impl SlotPlanner {
         }
     }
 
-    /// Gives each pending group to its holder, or else to the least loaded candidate that can receive it.
-    fn assign_placeable_groups(&mut self) {
+    /// Gives each pending group to a node that stores it, or else to the least loaded one with space.
+    pub fn assign_placeable_groups(&mut self) {
         self.assign_pending_groups_to_holders();
+        self.assign_stored_groups();
         for group in std::mem::take(&mut self.pending_groups) {
             let mut recipients = self.recipients.iter().map(|&(_, index)| index);
             match recipients.find(|&index| self.can_receive_group(index, group)) {
@@ -441,22 +288,47 @@ impl SlotPlanner {
         }
     }
 
-    fn assign_pending_groups(&mut self) -> Result<(), Refusal> {
+    pub fn assign_pending_groups(&mut self) -> Result<(), Refusal> {
         self.assign_placeable_groups();
+        let available =
+            (0..self.candidates.len()).filter(|&index| self.candidates[index].is_available);
+        let hostless_groups = (self.pending_groups.iter()).filter(|&&group| {
+            !available
+                .clone()
+                .any(|index| self.can_own_group(index, group))
+        });
+        let (slot, hostless_count) = (self.slot, hostless_groups.count());
+        let node_count = available.clone().count();
         ensure_valid!(
-            self.pending_groups.is_empty(),
-            "{} groups cannot be placed in slot {}: it has {} eligible nodes that are up, and a \
-             group's six slots must be on six hosts, previous owners included",
-            self.pending_groups.len(),
-            self.slot,
-            self.candidates.len()
+            hostless_count == 0,
+            "{hostless_count} groups cannot be placed in slot {slot}: it has {node_count} eligible \
+             nodes that are up, and a group's six slots must be on six hosts, previous owners included"
         );
-        Ok(())
+        let Some(&group) = self.pending_groups.first() else {
+            return Ok(());
+        };
+        let (index, limit) = (available.filter(|&index| self.can_own_group(index, group)))
+            .filter_map(|index| Some((index, self.candidates[index].limit.as_ref()?)))
+            .max_by_key(|(_, limit)| limit.free_bytes)
+            .expect("only a limit refuses a group that the node can own");
+        let pending_bytes = (self.pending_groups.iter()).map(|&group| self.group_bytes[group]);
+        let reason = format!(
+            "the data does not fit: node {} would need {} bytes, unreleased groups included, and \
+             has a capacity of {}, of which it may fill {}%; no other of the {node_count} available \
+             nodes of slot {slot} has space for the remaining {} groups with {} bytes either",
+            self.candidates[index].id,
+            limit.required_bytes + self.compute_copy_bytes(index, group),
+            limit.capacity_bytes,
+            self.max_fill_percent,
+            self.pending_groups.len(),
+            pending_bytes.sum::<u128>()
+        );
+        Err(Refusal::InvalidRequest { reason })
     }
 
     /// Moves groups from the most to the least loaded candidates. Each move lowers the greater of
     /// two loads, so the loop ends.
-    fn balance_nodes(&mut self) {
+    pub fn balance_nodes(&mut self) {
         let current_loads = self.candidates.iter().map(Candidate::compute_current_load);
         let mut sources: BTreeSet<(u128, usize)> = current_loads.zip(0..).collect();
         while let Some((load, source)) = sources.pop_last() {
@@ -489,7 +361,7 @@ impl SlotPlanner {
             })
     }
 
-    fn list_owners(&self) -> impl Iterator<Item = (usize, NodeId)> {
+    pub fn list_owners(&self) -> impl Iterator<Item = (usize, NodeId)> {
         (self.candidates.iter())
             .flat_map(|candidate| candidate.groups.iter().map(|&group| (group, candidate.id)))
     }
