@@ -131,8 +131,11 @@ impl Draft<'_> {
 
     pub(super) fn drain_node(&mut self, id: NodeId, health: &ClusterHealth) -> Result<(), Refusal> {
         get_node_mut(&mut self.map, id)?.state = NodeState::Draining;
+        let draining_nodes: BTreeSet<_> = (self.map.list_operator_nodes(id.operator))
+            .filter_map(|(id, node)| (node.state == NodeState::Draining).then_some(id))
+            .collect();
         self.evacuate_slot(id.operator, health, FillLimit::Capacity, |owner| {
-            owner == id
+            draining_nodes.contains(&owner)
         })
     }
 
