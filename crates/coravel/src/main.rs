@@ -31,7 +31,7 @@ enum Command {
     /// Run a cluster on this machine
     #[command(subcommand)]
     Dev(dev::DevCommand),
-    /// Measure a temporary cluster
+    /// Measure a temporary cluster, or an S3 endpoint
     #[command(subcommand)]
     Bench(bench::BenchCommand),
     /// Run a storage node, or drain one

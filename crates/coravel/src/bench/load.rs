@@ -133,7 +133,7 @@ impl Workload {
         Ok(samples)
     }
 
-    async fn measure_request(
+    pub async fn measure_request(
         self: Arc<Self>,
         kind: RequestKind,
         object_index: u64,

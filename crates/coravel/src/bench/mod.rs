@@ -1,6 +1,7 @@
 //! `coravel bench rebuild`: the rate of a private rebuild, and read latency during it.
 
 mod content;
+mod endpoint;
 mod load;
 mod report;
 
@@ -35,6 +36,8 @@ const MAX_RATE_PER_SECOND: f64 = 1e6;
 pub enum BenchCommand {
     /// Destroy and rebuild operators under open-loop load. The last line is a JSON summary
     Rebuild(RebuildArguments),
+    /// Send verified requests to an S3 endpoint. Prints each one's time, object index and latency in ms
+    Load(endpoint::LoadArguments),
 }
 
 #[derive(Args)]
@@ -79,7 +82,10 @@ fn parse_rate(text: &str) -> Result<f64> {
 
 impl BenchCommand {
     pub async fn run_command(self) -> Result<()> {
-        let Self::Rebuild(arguments) = self;
+        let arguments = match self {
+            Self::Rebuild(arguments) => arguments,
+            Self::Load(arguments) => return arguments.run_command().await,
+        };
         run_until_interrupted(async {
             RebuildBenchmark::start(arguments).await?.run_rounds().await
         })

@@ -1,0 +1,70 @@
+"""Runs every step of the harness, with a loopback address for each machine."""
+
+import json
+import random
+import signal
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from cluster import BINARY, run_command, wait_until
+from member import Member
+from rounds import PAUSE_DELAY_SECONDS
+
+DIRECTORY = Path(__file__).parent
+MACHINE_COUNT = 13
+# Of slot 2, which no round replaces or pauses.
+RESTARTED_INDEX = 9
+
+
+def test_rounds_rebuild_every_object_through_a_pause_and_a_restart(tmp_path):
+    network, bundle = f"127.{random.randrange(1, 255)}.{random.randrange(256)}", tmp_path / "bundle"
+    run_command(
+        *(sys.executable, DIRECTORY / "prepare_bundle.py", "--binary", BINARY, "--bundle", bundle),
+        *("--nodes-per-operator", 1, "--groups-per-node", 16, "--gb-per-node", 0.03, "--base-port", 5600),
+        *("--listen-on-host-address", "--hosts", *(f"{network}.{index + 1}" for index in range(MACHINE_COUNT))),
+    )
+
+    def start_step(*arguments, indexes=range(MACHINE_COUNT)):
+        return [
+            subprocess.Popen(
+                [sys.executable, DIRECTORY / "run_step.py", f"--bundle={bundle}", f"--index={index}"]
+                + [f"--work-directory={tmp_path}/work/{index}", f"--output-directory={tmp_path}/output/{index}"]
+                + [str(argument) for argument in arguments]
+            )
+            for index in indexes
+        ]
+
+    def finish_step(processes):
+        assert [process.wait() for process in processes] == [0] * len(processes)
+
+    try:
+        # At this rate each rebuild is still running when its fault starts.
+        finish_step(start_step("start", "--set=node.repair.max_bytes_per_second=8000000"))
+        for step in ["form", "preload", "settle"]:
+            finish_step(start_step(step))
+        options = ["--healthy-seconds=2", "--rebuild-seconds=45", "--load-ratio=0.5"]
+        finish_step(start_step("round", 0, f"--start-time={time.time() + 3}", "--pause-seconds=3", *options))
+        finish_step(start_step("settle"))
+
+        processes = start_step("round", 1, f"--start-time={time.time() + 3}", *options)
+        time.sleep(11)
+        server = Member(bundle, RESTARTED_INDEX, tmp_path / f"work/{RESTARTED_INDEX}", tmp_path).servers["op2"]
+        processes.pop(RESTARTED_INDEX).kill()
+        server.send_signal(signal.SIGKILL)
+        wait_until(lambda: not server.find_pid(), "the end of the node")
+        time.sleep(1)
+        finish_step(start_step("start", indexes=[RESTARTED_INDEX]) + processes)
+        for step in ["settle", "stop-two-operators", "verify"]:
+            finish_step(start_step(step))
+    finally:
+        finish_step(start_step("stop"))
+
+    lines = run_command(sys.executable, DIRECTORY / "summary.py", tmp_path / "output").splitlines()
+    summaries = [json.loads(line) for line in lines]
+    assert [summary["missing_machines"] for summary in summaries] == [[], [RESTARTED_INDEX]]
+    assert summaries[0]["seconds"] > PAUSE_DELAY_SECONDS
+    for summary in summaries:
+        assert summary["is_complete"] and summary["mb_per_second_per_node"] > 0, summary
+        assert summary["small_reads"]["healthy"]["failed"] == 0, summary
