@@ -80,6 +80,9 @@ enum Command {
     /// Inspect or verify one object's stored projections
     #[command(subcommand)]
     Object(object::ObjectCommand),
+    /// Fill a gateway's cache
+    #[command(subcommand)]
+    Cache(cache::CacheCommand),
     /// Restore files from a keyring and four operators' disks, without a catalog
     Salvage(salvage::SalvageArguments),
     /// Print a shell completion script
@@ -110,6 +113,7 @@ impl Command {
             Self::Scrub(command) => command.run_command().await,
             Self::Upgrade(command) => command.run_command().await,
             Self::Object(command) => command.run_command().await,
+            Self::Cache(command) => command.run_command().await,
             Self::Salvage(arguments) => arguments.run_command(),
             Self::Completions { shell } => {
                 let mut script = Vec::new();

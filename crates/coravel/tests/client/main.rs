@@ -1,6 +1,7 @@
 //! Tests of the SDK against clusters of real processes.
 
 mod admission;
+mod cache;
 mod commits;
 mod delayed_commits;
 mod delayed_maps;

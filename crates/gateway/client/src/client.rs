@@ -4,6 +4,7 @@ use crate::admission::Admission;
 use crate::audit::{
     Auditor, DECODE_FAILURE_QUEUE_SIZE, DecodeFailure, SUSPICION_QUEUE_SIZE, Suspicion,
 };
+use crate::cache::StripeCache;
 use crate::health::NodeMonitor;
 use crate::lease::LeaseManager;
 use crate::level6::EstimatorState;
@@ -24,7 +25,7 @@ use coravel_transport::Endpoint;
 use coravel_types::{HospitalId, Identity, MapVersion};
 use futures::future::Either;
 use serde::{Serialize, de::DeserializeOwned};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{io, path::PathBuf};
 use tokio::sync::{mpsc, watch};
@@ -56,6 +57,7 @@ pub(crate) struct ClientState {
     pub leases: Arc<LeaseManager>,
     pub level6: EstimatorState,
     pub manifests: ManifestCache,
+    pub cache: OnceLock<Arc<StripeCache>>,
     pub lookup_limiter: LookupLimiter,
     pub hedge_budget: parking_lot::Mutex<HedgeBudget>,
     pub metrics: Arc<ClientMetrics>,
@@ -149,6 +151,7 @@ impl Client {
             level6: EstimatorState::default(),
             lookup_limiter: LookupLimiter::default(),
             manifests: create_manifest_cache(config.manifest_cache_bytes),
+            cache: OnceLock::new(),
             hedge_budget: Default::default(),
             metrics,
             admission: Arc::new(Admission::new(

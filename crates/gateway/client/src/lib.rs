@@ -7,6 +7,7 @@
 mod admission;
 mod audit;
 mod buckets;
+mod cache;
 mod client;
 mod config;
 mod error;

@@ -24,6 +24,7 @@ macro_rules! define_counters {
 
 define_counters! {
     read_bytes: "Object bytes decoded and authenticated",
+    cached_read_bytes: "The part of read_bytes that came from the stripe cache",
     segment_reads: "Ranges of segments that were requested",
     hedges: "Projections requested in place of a source that lagged",
     hedge_wins: "Sources that were still lagging when their hedge caught up",

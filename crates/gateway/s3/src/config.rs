@@ -40,6 +40,32 @@ pub struct GatewayConfig {
     pub limits: LimitsConfig,
     #[serde(default)]
     pub client: ClientConfig,
+    /// Omitted by default, so that an earlier release still reads the file.
+    #[serde(default, skip_serializing_if = "CacheConfig::is_default")]
+    pub cache: CacheConfig,
+}
+
+/// The cache of sealed stripes. A hit needs no node. It is off by default, because it keeps data
+/// on the gateway and needs a size; set one if objects are read repeatedly over a slow link
+/// (journal/stripe-cache.md).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CacheConfig {
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    /// The default is `cache` in the data directory.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub directory: Option<PathBuf>,
+}
+
+impl CacheConfig {
+    pub fn is_enabled(&self) -> bool {
+        self.memory_bytes > 0 || self.disk_bytes > 0
+    }
+
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// PEM files for HTTPS. Reloaded when they change.
@@ -113,6 +139,7 @@ impl GatewayConfig {
             tls: None,
             limits: LimitsConfig::default(),
             client: ClientConfig::default(),
+            cache: CacheConfig::default(),
         }
     }
 

@@ -9,6 +9,8 @@ use std::{io, path::PathBuf};
 
 #[derive(Debug, thiserror::Error)]
 pub enum GatewayError {
+    #[error("cannot open {path} for the cache: {cause}")]
+    Cache { path: PathBuf, cause: io::Error },
     #[error(
         "listen_address {listen_address} is not a loopback address: \
          configure tls, or set allow_plain_http = true"

@@ -8,6 +8,7 @@ mod access;
 mod allocator;
 mod audit;
 mod audit_writer;
+mod cache_control;
 mod checksum;
 mod config;
 mod cors;
@@ -26,6 +27,7 @@ pub use access::{
     ALL_BUCKETS, AccessKey, Grants, Right, accept_key_loss, create_access_key, list_access_keys,
     reset_access_keys, revoke_access_key,
 };
-pub use config::{GatewayConfig, LimitsConfig, TlsConfig};
+pub use cache_control::{KeySelection, PrefetchCall, PrefetchReply, PrefetchRequest};
+pub use config::{CacheConfig, GatewayConfig, LimitsConfig, TlsConfig};
 pub use error::GatewayError;
 pub use server::{record_revoked_access_key, run_gateway, start_client};

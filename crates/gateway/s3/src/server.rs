@@ -3,6 +3,7 @@
 use crate::access::{AccessKeyCache, AccessPolicy, KeyRevocations};
 use crate::allocator::retain_freed_buffers;
 use crate::audit::AuditLog;
+use crate::cache_control::start_cache;
 use crate::http::{
     ConnectionLimit, ConnectionShares, HostParser, HttpServer, RequestHandler, StallMonitor,
     bind_listener,
@@ -18,6 +19,7 @@ use crate::safety_record::SafetyRecord;
 use crate::{GatewayConfig, GatewayError};
 use arc_swap::ArcSwap;
 use coravel_client::Client;
+use coravel_runtime::CpuClass;
 use coravel_service::{ProblemKind, ServiceContext};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use std::sync::Arc;
@@ -66,6 +68,10 @@ pub async fn run_gateway(
     let record = SafetyRecord::open(&config, &context.endpoint).await?;
     let client = Client::start(&context, config.client.clone(), keyring)?;
     record.record_acknowledgements(&client).await;
+    if let Some(cache_server) = start_cache(&config, &client)? {
+        let executors = context.endpoint.get_executors();
+        background_tasks.spawn_on(cache_server, executors.get_handle(CpuClass::Upload));
+    }
     let access_keys =
         AccessKeyCache::new(client.clone(), record.clone(), config.keyring_file.clone());
     background_tasks

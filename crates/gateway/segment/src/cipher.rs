@@ -9,7 +9,7 @@ use coravel_types::{
 };
 use zeroize::Zeroizing;
 
-const KEY_STRIPE_SIZE: usize = KEY_STRIPE_COLUMN_COUNT * COLUMN_SIZE;
+pub(crate) const KEY_STRIPE_SIZE: usize = KEY_STRIPE_COLUMN_COUNT * COLUMN_SIZE;
 /// The key stripe is this many random bytes followed by a tag. The tag is in the last symbol, and
 /// any three projections with that symbol still leave a whole random symbol undetermined.
 const RANDOM_SIZE: usize = KEY_STRIPE_SIZE - STRIPE_TAG_SIZE;

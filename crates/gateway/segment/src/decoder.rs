@@ -1,9 +1,11 @@
 //! Decodes and opens a segment's stripes, in any order.
 
-use crate::cipher::{SegmentCipher, allocate_key_stripe};
+use crate::cipher::{KEY_STRIPE_SIZE, SegmentCipher, allocate_key_stripe};
 use crate::{Keyring, RecoveryRecord, SegmentError};
 use coravel_mojette::{decode_grid, encode_grid};
-use coravel_types::{COLUMN_SIZE, Geometry, ROW_COUNT, SLOT_COUNT, SegmentId, Slot, SlotSet};
+use coravel_types::{
+    COLUMN_SIZE, Geometry, ROW_COUNT, SLOT_COUNT, STRIPE_TAG_SIZE, SegmentId, Slot, SlotSet,
+};
 use std::fmt;
 use std::sync::Arc;
 use zeroize::Zeroizing;
@@ -38,6 +40,29 @@ impl SegmentDecoder {
         })
     }
 
+    /// Like `new`, for the result of `get_key_stripe`.
+    pub fn from_key_stripe(
+        keyring: &Keyring,
+        segment: SegmentId,
+        geometry: Geometry,
+        bytes: &[u8],
+    ) -> Result<Self, SegmentError> {
+        if bytes.len() != KEY_STRIPE_SIZE {
+            return Err(SegmentError::KeyStripeAuthentication { segment });
+        }
+        let cipher =
+            SegmentCipher::recover(keyring, segment, geometry, &Zeroizing::new(bytes.to_vec()))?;
+        Ok(Self {
+            cipher: Arc::new(cipher),
+            wrong_key_slots: SlotSet::default(),
+        })
+    }
+
+    /// Returns stripe 0, which yields the segment key only together with the keyring.
+    pub fn get_key_stripe(&self) -> &[u8] {
+        &self.cipher.key_stripe
+    }
+
     /// Returns the slots whose key blocks differed from the writer's.
     pub fn get_wrong_key_slots(&self) -> SlotSet {
         self.wrong_key_slots
@@ -65,6 +90,22 @@ impl SegmentDecoder {
     ) -> Result<usize, SegmentError> {
         let grid = &mut grid[..self.get_grid_size(stripe_index)];
         decode_grid(blocks, grid)?;
+        self.cipher.open_stripe(stripe_index, grid)
+    }
+
+    /// Returns the sealed stripe from which `decode_stripe` or `recover_stripe` has produced
+    /// `grid`. Any other plaintext would reuse the nonce, so the result is then `None`.
+    pub fn reseal_stripe(&self, stripe_index: usize, grid: &[u8]) -> Option<Vec<u8>> {
+        let grid = grid.get(..self.get_grid_size(stripe_index))?;
+        let (plaintext, tag) = grid.split_last_chunk::<STRIPE_TAG_SIZE>()?;
+        let mut sealed = vec![0; grid.len()];
+        self.cipher
+            .seal_stripe(stripe_index, plaintext, &mut sealed);
+        sealed.ends_with(tag).then_some(sealed)
+    }
+
+    /// Like `decode_stripe`, for a `grid` that holds the result of `reseal_stripe`.
+    pub fn open_stripe(&self, stripe_index: usize, grid: &mut [u8]) -> Result<usize, SegmentError> {
         self.cipher.open_stripe(stripe_index, grid)
     }
 

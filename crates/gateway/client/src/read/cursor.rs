@@ -1,6 +1,7 @@
-//! A position in the segments of an object.
+//! Positions in the segments of an object, and in the stripes of a segment.
 
-use coravel_types::ManifestSegment;
+use bytes::Bytes;
+use coravel_types::{Geometry, ManifestSegment};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -42,6 +43,40 @@ impl SegmentCursor {
             self.bytes = start..start + self.get_remaining_size();
             self.index += 1;
         }
+    }
+}
+
+pub(super) struct StripeCursor {
+    stripe_data_size: usize,
+    /// The bytes of the segment that have not been returned.
+    bytes: Range<usize>,
+}
+
+impl StripeCursor {
+    pub fn new(geometry: Geometry, bytes: Range<usize>) -> Self {
+        let stripe_data_size = geometry.get_stripe_data_size();
+        Self {
+            stripe_data_size,
+            bytes,
+        }
+    }
+
+    pub fn get_remaining_size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Returns the stripes that hold the remaining bytes.
+    pub fn get_stripes(&self) -> Range<usize> {
+        let (Range { start, end }, size) = (&self.bytes, self.stripe_data_size);
+        1 + start / size..1 + end.div_ceil(size)
+    }
+
+    /// Returns the remaining bytes in `stripe`, the plaintext of the first of `get_stripes`.
+    pub fn take_chunk(&mut self, stripe: Bytes) -> Bytes {
+        let offset = self.bytes.start % self.stripe_data_size;
+        let size = (self.stripe_data_size - offset).min(self.bytes.len());
+        self.bytes.start += size;
+        stripe.slice(offset..offset + size)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Streaming, hedged reads (journal/reads.md).
 
+mod cached_range;
 mod cursor;
 mod hedging;
 mod projection_stream;
@@ -80,11 +81,12 @@ impl ObjectReader {
     ) -> Result<Self> {
         let mut reader = Self::new(client, [segment].into(), 0..segment.data_size.into())?;
         reader.permit = None;
-        reader
-            .window
-            .lock()
+        let mut window = reader.window.lock();
+        window.cache = None;
+        window
             .former_sources
             .insert(segment.descriptor.id.group, sources);
+        drop(window);
         Ok(reader)
     }
 

@@ -6,6 +6,7 @@ use super::selection::{Candidate, Tier, rank_candidates};
 use super::source::Source;
 use super::subset_decoder::SubsetDecoder;
 use crate::audit::{DecodeFailure, Suspicion};
+use crate::cache::StripeCache;
 use crate::health::{Observation, SlotNode, TransferError};
 use crate::{Client, ClientError};
 use bytes::Bytes;
@@ -52,6 +53,8 @@ pub(super) struct SegmentReader {
     last_failure: String,
     /// Whether a block of the current stripe has arrived since the last attempt to decode it.
     has_new_block: bool,
+    /// Whether the key stripe has been inserted into the cache.
+    has_cached_key: bool,
 }
 
 impl SegmentReader {
@@ -79,6 +82,7 @@ impl SegmentReader {
             retry_targets: BTreeSet::new(),
             last_failure: String::new(),
             has_new_block: false,
+            has_cached_key: false,
         };
         reader.start_first_sources();
         reader
@@ -206,6 +210,20 @@ impl SegmentReader {
             if !(has_slots && self.add_extra_source()) {
                 return Poll::Ready(Err(self.build_error(self.last_failure.clone())));
             }
+        }
+    }
+
+    /// Inserts the stripe for which `poll_stripe` has just returned `plaintext`.
+    pub fn cache_stripe(&mut self, cache: &StripeCache, plaintext: &[u8]) {
+        let stripe_index = self.stripes.start - 1;
+        if let Some(decoder) = self.decoder.get_decoder()
+            && let Some(sealed) = decoder.reseal_stripe(stripe_index, plaintext)
+        {
+            if !std::mem::replace(&mut self.has_cached_key, true) {
+                let key_stripe = Bytes::copy_from_slice(decoder.get_key_stripe());
+                cache.insert_stripe(self.descriptor, 0, key_stripe);
+            }
+            cache.insert_stripe(self.descriptor, stripe_index, sealed.into());
         }
     }
 

@@ -44,6 +44,11 @@ impl SubsetDecoder {
         }
     }
 
+    /// Returns `None` until the key stripe has authenticated.
+    pub fn get_decoder(&self) -> Option<&SegmentDecoder> {
+        self.decoder.as_ref()
+    }
+
     /// `sources` must cover four slots. If a slot has several, its first and last are tried.
     pub fn decode_stripe(
         &mut self,

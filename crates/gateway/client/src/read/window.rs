@@ -4,16 +4,20 @@
 //! reads nothing else, so blocks are decoded while they are in the CPU's cache. While it waits, it
 //! periodically receives what has arrived, and only then compares the sources.
 
-use super::cursor::SegmentCursor;
+use super::cached_range::read_cached_range;
+use super::cursor::{SegmentCursor, StripeCursor};
 use super::segment_reader::SegmentReader;
 use super::selection::{FormerSources, list_group_sources};
 use super::wait_clock::WaitClock;
 use crate::admission::TransferPermit;
+use crate::cache::StripeCache;
 use crate::health::TransferError;
 use crate::{Client, ClientError, Result};
 use bytes::Bytes;
+use coravel_types::SegmentId;
+use futures::stream::{BoxStream, StreamExt};
 use std::collections::VecDeque;
-use std::ops::Range;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tokio::task::coop::has_budget_remaining;
@@ -46,14 +50,17 @@ const MAX_QUEUED_TIMEOUT_COUNT: u32 = 10;
 
 struct OpenRange {
     reader: SegmentReader,
-    stripe_data_size: usize,
-    /// The bytes of the segment that have not been returned.
-    bytes: Range<usize>,
+    cursor: StripeCursor,
 }
 
 pub(super) struct ReadWindow {
     pub permit: Option<TransferPermit>,
     pub former_sources: FormerSources,
+    pub cache: Option<Arc<StripeCache>>,
+    /// The source of the next bytes. While it is present, `ranges` is empty.
+    cached_chunks: Option<BoxStream<'static, Bytes>>,
+    /// The last segment that was opened. Any further range of it comes from nodes.
+    opened_segment: Option<SegmentId>,
     client: Client,
     /// The first byte that has not been returned.
     return_cursor: SegmentCursor,
@@ -86,6 +93,9 @@ impl ReadWindow {
         Self {
             permit: None,
             former_sources,
+            cache: client.0.cache.get().cloned(),
+            cached_chunks: None,
+            opened_segment: None,
             client,
             last_trim: (cursor.get_remaining_size(), Duration::ZERO),
             return_cursor: cursor.clone(),
@@ -155,18 +165,31 @@ impl ReadWindow {
             && self.client.get_endpoint().get_queueing_delay() < MAX_QUEUEING_DELAY
     }
 
-    /// Opens the ranges that the lookahead needs and the permit allows.
+    /// Opens the ranges that the lookahead needs and the permit allows, up to a cached segment.
     fn open_ranges(&mut self, wait_time: Duration) {
         while self.ranges.len() < MAX_RANGE_COUNT
+            && self.cached_chunks.is_none()
             && let Some((segment, mut bytes)) = self.request_cursor.peek_range()
         {
             let open_size = self.get_open_size();
             if open_size > MIN_LOOKAHEAD_SIZE && !self.should_widen(wait_time) {
                 return;
             }
+            let (descriptor, id) = (segment.descriptor, segment.descriptor.id);
+            if let Some(cache) = &self.cache
+                && self.opened_segment != Some(id)
+                && cache.contains_segment(id)
+            {
+                if self.ranges.is_empty() {
+                    let chunks = read_cached_range(&self.client, cache.clone(), descriptor, bytes);
+                    (self.cached_chunks, self.opened_segment) = (Some(chunks.boxed()), Some(id));
+                }
+                return;
+            }
+            self.opened_segment = Some(id);
             let granted_size = self.resize_window(open_size + bytes.len());
             let free_size = granted_size.saturating_sub(open_size);
-            let stripe_data_size = segment.descriptor.geometry.get_stripe_data_size();
+            let stripe_data_size = descriptor.geometry.get_stripe_data_size();
             if free_size < bytes.len() {
                 if open_size > 0 && free_size < SMALL_WINDOW_SIZE.max(granted_size / 2) {
                     return;
@@ -176,15 +199,11 @@ impl ReadWindow {
                 bytes.end = bytes.end.min(end_index * stripe_data_size);
             }
             self.request_cursor.advance(bytes.len());
-            let stripes =
-                1 + bytes.start / stripe_data_size..1 + bytes.end.div_ceil(stripe_data_size);
-            let client = self.client.clone();
-            let sources = self.former_sources[&segment.descriptor.id.group].clone();
-            self.ranges.push_back(OpenRange {
-                reader: SegmentReader::new(client, segment.descriptor, sources, stripes, wait_time),
-                stripe_data_size,
-                bytes,
-            });
+            let cursor = StripeCursor::new(descriptor.geometry, bytes);
+            let (client, stripes) = (self.client.clone(), cursor.get_stripes());
+            let sources = self.former_sources[&id.group].clone();
+            let reader = SegmentReader::new(client, descriptor, sources, stripes, wait_time);
+            self.ranges.push_back(OpenRange { reader, cursor });
         }
     }
 
@@ -205,7 +224,8 @@ impl ReadWindow {
         if self.return_cursor.get_remaining_size() == 0 {
             return Poll::Ready(Ok(None));
         }
-        let result = ready!(self.poll_stripe(context)).map(|stripe| self.take_chunk(stripe));
+        let result =
+            ready!(self.poll_next_chunk(context)).inspect(|chunk| self.record_chunk(chunk.len()));
         self.clock.end_wait();
         self.stripe_started_at = self.clock.get_time();
         self.last_long_hedge_at = self.stripe_started_at;
@@ -220,32 +240,45 @@ impl ReadWindow {
 
     fn take_chunk(&mut self, stripe: Bytes) -> Bytes {
         let range = &mut self.ranges[0];
-        let offset = range.bytes.start % range.stripe_data_size;
-        let size = (range.stripe_data_size - offset).min(range.bytes.len());
-        range.bytes.start += size;
-        if range.bytes.is_empty() {
+        if let Some(cache) = &self.cache {
+            range.reader.cache_stripe(cache, &stripe);
+        }
+        let chunk = range.cursor.take_chunk(stripe);
+        if range.cursor.get_remaining_size() == 0 {
             self.ranges.pop_front();
         }
+        chunk
+    }
+
+    fn record_chunk(&mut self, size: usize) {
         self.return_cursor.advance(size);
         self.max_size = MAX_WINDOW_SIZE.min(self.max_size + size);
         if let Some(permit) = &mut self.permit {
             permit.record_progress(size);
         }
         self.client.0.metrics.read_bytes.inc_by(size as u64);
-        stripe.slice(offset..offset + size)
     }
 
-    fn poll_stripe(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
+    fn poll_next_chunk(&mut self, context: &mut Context<'_>) -> Poll<Result<Bytes>> {
         loop {
             let wait_time = self.clock.get_time();
             self.open_ranges(wait_time);
+            if let Some(chunks) = &mut self.cached_chunks {
+                self.clock.end_wait();
+                if let Some(chunk) = ready!(chunks.poll_next_unpin(context)) {
+                    self.request_cursor.advance(chunk.len());
+                    return Poll::Ready(Ok(chunk));
+                }
+                self.cached_chunks = None;
+                continue;
+            }
             for range in &mut self.ranges {
                 if range.reader.send_requests(context, wait_time) {
                     range.reader.receive_ahead(context, wait_time);
                 }
             }
             if let Poll::Ready(result) = self.ranges[0].reader.poll_stripe(context, wait_time) {
-                return Poll::Ready(result);
+                return Poll::Ready(result.map(|stripe| self.take_chunk(stripe)));
             }
             ready!(poll_budget(context));
             ready!(self.clock.poll_time(context, self.next_check_at));
@@ -270,7 +303,7 @@ impl ReadWindow {
 
     /// Keeps only the first range. The window then grows again by each returned byte.
     fn cancel_later_ranges(&mut self) {
-        let kept_size = self.ranges[0].bytes.len();
+        let kept_size = self.ranges[0].cursor.get_remaining_size();
         let discarded_size = self.get_open_size() - kept_size;
         self.client
             .0

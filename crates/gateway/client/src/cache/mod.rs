@@ -1,0 +1,206 @@
+//! A bounded cache of sealed stripes, in memory and on disk (journal/stripe-cache.md).
+//!
+//! Segments are immutable and the lookup decides which ones a read needs, so no entry becomes stale.
+//! Every hit is authenticated like a decoded stripe, so absence and damage are both a miss.
+
+mod disk;
+mod segment_lru;
+
+use crate::{Client, ObjectName, Result};
+use bytes::Bytes;
+use coravel_runtime::PlaintextBuffer;
+use coravel_segment::{Keyring, SegmentDecoder};
+use coravel_types::{SegmentDescriptor, SegmentId};
+use disk::DiskTier;
+use futures::stream::{self, Stream, StreamExt};
+use parking_lot::Mutex;
+use segment_lru::SegmentLru;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+/// An estimate of the memory that indexes one stripe.
+const STRIPE_OVERHEAD: u64 = 256;
+/// This many purged segments are refused, because a running read could insert them again.
+const MAX_PURGED_COUNT: u64 = 1 << 18;
+
+pub(crate) struct StripeCache {
+    state: Mutex<CacheState>,
+    disk: Option<DiskTier>,
+}
+
+struct CacheState {
+    memory: SegmentLru<BTreeMap<usize, Bytes>>,
+    /// Each entry has the size 1.
+    purged: SegmentLru<()>,
+}
+
+impl CacheState {
+    /// Returns false if `segment` has been purged.
+    fn insert_stripe(&mut self, segment: SegmentId, index: usize, sealed: &Bytes) -> bool {
+        if self.purged.contains_segment(segment) {
+            return false;
+        }
+        let get_size = |stripe: &Bytes| stripe.len() as u64 + STRIPE_OVERHEAD;
+        let (mut stripes, size) = self.memory.remove_segment(segment).unwrap_or_default();
+        let replaced = stripes.insert(index, sealed.clone());
+        let size = size + get_size(sealed) - replaced.as_ref().map_or(0, get_size);
+        self.memory.insert_segment(segment, stripes, size);
+        true
+    }
+}
+
+impl StripeCache {
+    fn open(memory_bytes: u64, disk: Option<(PathBuf, u64)>) -> io::Result<Self> {
+        let disk = disk.map(|(directory, capacity)| DiskTier::open(directory, capacity));
+        Ok(Self {
+            state: Mutex::new(CacheState {
+                memory: SegmentLru::new(memory_bytes),
+                purged: SegmentLru::new(MAX_PURGED_COUNT),
+            }),
+            disk: disk.transpose()?,
+        })
+    }
+
+    /// Returns whether any stripe of `segment` may be cached.
+    pub fn contains_segment(&self, segment: SegmentId) -> bool {
+        let is_in_memory = self.state.lock().memory.contains_segment(segment);
+        is_in_memory || self.disk.iter().any(|disk| disk.mark_used(segment))
+    }
+
+    /// Never waits: the stripe is not written if the disk's queue is full.
+    pub fn insert_stripe(&self, descriptor: SegmentDescriptor, index: usize, sealed: Bytes) {
+        // The lock orders this write before the removal of a later purge.
+        let mut state = self.state.lock();
+        if state.insert_stripe(descriptor.id, index, &sealed)
+            && let Some(disk) = &self.disk
+        {
+            disk.queue_write(descriptor, index, sealed);
+        }
+    }
+
+    /// Returns the result of `open` for the first copy of the stripe that it accepts.
+    async fn open_stripe<T>(
+        &self,
+        descriptor: SegmentDescriptor,
+        index: usize,
+        open: impl Fn(&[u8]) -> Option<T>,
+    ) -> Option<T> {
+        let sealed = {
+            let mut state = self.state.lock();
+            let stripes = state.memory.get_segment(descriptor.id);
+            stripes.and_then(|stripes| stripes.get(&index).cloned())
+        };
+        if let Some(result) = sealed.and_then(|sealed| open(&sealed)) {
+            return Some(result);
+        }
+        let sealed = self.disk.as_ref()?.read_stripe(descriptor, index).await?;
+        let result = open(&sealed)?;
+        let mut state = self.state.lock();
+        state.insert_stripe(descriptor.id, index, &sealed);
+        Some(result)
+    }
+
+    /// Yields the authenticated plaintext of `stripes`, with any padding, up to the first miss.
+    pub fn read_stripes(
+        self: Arc<Self>,
+        keyring: Arc<Keyring>,
+        descriptor: SegmentDescriptor,
+        stripes: Range<usize>,
+    ) -> impl Stream<Item = Bytes> + Send + 'static {
+        let SegmentDescriptor { id, geometry, .. } = descriptor;
+        if let Some(disk) = &self.disk {
+            disk.mark_used(id);
+        }
+        let initial_state = (self, keyring, stripes, None::<SegmentDecoder>);
+        let read_stripe = move |(cache, keyring, mut stripes, decoder): (
+            Arc<Self>,
+            Arc<Keyring>,
+            Range<usize>,
+            _,
+        )| async move {
+            let index = stripes.next()?;
+            let open_key = |sealed: &[u8]| {
+                SegmentDecoder::from_key_stripe(&keyring, id, geometry, sealed).ok()
+            };
+            let decoder = match decoder {
+                Some(decoder) => decoder,
+                None => cache.open_stripe(descriptor, 0, open_key).await?,
+            };
+            let open_data = |sealed: &[u8]| {
+                let mut grid = PlaintextBuffer::copy_from_bytes(sealed);
+                decoder.open_stripe(index, &mut grid).ok()?;
+                Some(grid.into_bytes())
+            };
+            let plaintext = cache.open_stripe(descriptor, index, open_data).await?;
+            // A hit in memory waits for nothing, so a fast consumer would never yield.
+            tokio::task::coop::consume_budget().await;
+            Some((plaintext, (cache, keyring, stripes, Some(decoder))))
+        };
+        stream::unfold(initial_state, read_stripe).fuse()
+    }
+
+    async fn purge_segments(&self, segments: &[SegmentId]) -> io::Result<()> {
+        for &segment in segments {
+            let mut state = self.state.lock();
+            state.purged.insert_segment(segment, (), 1);
+            state.memory.remove_segment(segment);
+        }
+        match &self.disk {
+            Some(disk) => disk.remove_segments(segments.to_vec()).await,
+            None => Ok(()),
+        }
+    }
+}
+
+impl Client {
+    /// Makes later reads use a cache of `memory_bytes`, and of `disk`: a directory and its capacity
+    /// in bytes. Fails if the directory is unusable or locked, or if the client has a cache. Blocks.
+    pub fn open_cache(&self, memory_bytes: u64, disk: Option<(PathBuf, u64)>) -> io::Result<()> {
+        let cache = Arc::new(StripeCache::open(memory_bytes, disk)?);
+        let result = self.0.cache.set(cache);
+        result.map_err(|_| io::Error::other("the client already has a cache"))
+    }
+
+    /// Reads the current version of `name` into the cache, and returns its size. It keeps to the
+    /// speed of the cache's disk, and returns before the last writes: see `flush_cache`.
+    pub async fn prefetch_object(&self, name: &ObjectName) -> Result<u64> {
+        let object = self.lookup_object(name).await?;
+        let size = object.get_info().size;
+        let mut reader = self.read_object(&object, 0..size)?;
+        let cache = self.0.cache.get();
+        let disk = cache.and_then(|cache| cache.disk.as_ref());
+        if let (Some(cache), Some(_)) = (cache, disk) {
+            // A hit in memory would hide a stripe that the disk lacks.
+            let memory = &mut cache.state.lock().memory;
+            for segment in object.get_segments() {
+                memory.remove_segment(segment.descriptor.id);
+            }
+        }
+        while reader.read_chunk().await?.is_some() {
+            if let Some(disk) = disk {
+                disk.wait_for_queue().await;
+            }
+        }
+        Ok(size)
+    }
+
+    /// Waits for the queued writes to the cache's disk. Fails if one has failed since the last call.
+    pub async fn flush_cache(&self) -> io::Result<()> {
+        match self.0.cache.get().and_then(|cache| cache.disk.as_ref()) {
+            Some(disk) => disk.flush_writes().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Removes `segments` from the cache's memory, and durably from its directory. Running reads
+    /// do not insert them again.
+    pub async fn purge_cached_segments(&self, segments: &[SegmentId]) -> io::Result<()> {
+        match self.0.cache.get() {
+            Some(cache) => cache.purge_segments(segments).await,
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The gateway's stripe cache, and the Unix socket on which `coravel cache prefetch` fills it.
+//!
+//! A connection carries one JSON request, and then one JSON reply per line.
+
+use crate::{GatewayConfig, GatewayError};
+use coravel_client::{Client, ListRange, ObjectName};
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File, Permissions};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::JoinSet;
+
+const SOCKET_NAME: &str = "cache.socket";
+/// The objects that one request reads at once.
+const CONCURRENT_OBJECT_COUNT: usize = 4;
+const LISTING_PAGE_SIZE: u16 = 1000;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+pub struct PrefetchRequest {
+    pub bucket: String,
+    pub selection: KeySelection,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum KeySelection {
+    Prefix(String),
+    Keys(Vec<String>),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum PrefetchReply {
+    /// The object's size, or why it could not be read.
+    Object {
+        key: String,
+        result: Result<u64, String>,
+    },
+    /// The last reply: the capacity of the larger tier in bytes, or why the request has failed.
+    End(Result<u64, String>),
+}
+
+/// The socket of the gateway of `config`. Its address holds only 107 bytes, so `access` gets a
+/// path through a descriptor of the directory.
+fn access_socket<T>(
+    config: &GatewayConfig,
+    access: impl FnOnce(PathBuf) -> io::Result<T>,
+) -> io::Result<T> {
+    let directory = File::open(config.get_data_directory())?;
+    access(format!("/proc/self/fd/{}/{SOCKET_NAME}", directory.as_raw_fd()).into())
+}
+
+/// Opens the configured cache, if any, and returns the task that serves its socket.
+pub(crate) fn start_cache(
+    config: &GatewayConfig,
+    client: &Client,
+) -> Result<Option<impl Future<Output = ()> + use<>>, GatewayError> {
+    let (cache, data_directory) = (&config.cache, config.get_data_directory());
+    if !cache.is_enabled() {
+        return Ok(None);
+    }
+    let path = cache
+        .directory
+        .clone()
+        .unwrap_or_else(|| data_directory.join("cache"));
+    let disk = (cache.disk_bytes > 0).then(|| (path.clone(), cache.disk_bytes));
+    let result = client.open_cache(cache.memory_bytes, disk);
+    result.map_err(|cause| GatewayError::Cache { path, cause })?;
+    let listener = access_socket(config, |path| {
+        // If the socket of an earlier process remains, `bind` reports it.
+        drop(fs::remove_file(&path));
+        let listener = UnixListener::bind(&path)?;
+        fs::set_permissions(&path, Permissions::from_mode(0o600))?;
+        Ok(listener)
+    });
+    let path = data_directory.join(SOCKET_NAME);
+    let listener = listener.map_err(|cause| GatewayError::Cache { path, cause })?;
+    let capacity = cache.memory_bytes.max(cache.disk_bytes);
+    Ok(Some(serve_connections(listener, client.clone(), capacity)))
+}
+
+async fn serve_connections(listener: UnixListener, client: Client, capacity: u64) {
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                drop(connections.spawn(serve_request(socket, client.clone(), capacity)))
+            }
+            Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
+        }
+    }
+}
+
+/// A failed reply ends the request, so an interrupted command stops after the current objects.
+async fn serve_request(mut socket: UnixStream, client: Client, capacity: u64) -> io::Result<()> {
+    let mut request = Vec::new();
+    socket.read_to_end(&mut request).await?;
+    let result = prefetch_selection(&mut socket, &client, serde_json::from_slice(&request)?).await;
+    let result = result.map(|()| capacity).map_err(|error| error.to_string());
+    send_reply(&mut socket, PrefetchReply::End(result)).await
+}
+
+async fn send_reply(socket: &mut UnixStream, reply: PrefetchReply) -> io::Result<()> {
+    let line = serde_json::to_string(&reply)? + "\n";
+    socket.write_all(line.as_bytes()).await
+}
+
+async fn prefetch_selection(
+    socket: &mut UnixStream,
+    client: &Client,
+    request: PrefetchRequest,
+) -> io::Result<()> {
+    let bucket = &request.bucket;
+    match request.selection {
+        KeySelection::Keys(keys) => prefetch_keys(socket, client, bucket, keys).await?,
+        KeySelection::Prefix(prefix) => {
+            let mut range = ListRange {
+                prefix,
+                max_count: LISTING_PAGE_SIZE,
+                ..ListRange::default()
+            };
+            loop {
+                let page = client
+                    .list_objects(bucket, range.clone())
+                    .await
+                    .map_err(io::Error::other)?;
+                let keys = Vec::from_iter(page.entries.into_iter().map(|entry| entry.key));
+                range.start_after = keys.last().cloned();
+                prefetch_keys(socket, client, bucket, keys).await?;
+                if !page.is_truncated {
+                    break;
+                }
+            }
+        }
+    }
+    let describe_error =
+        |error| io::Error::other(format!("cannot update the cache directory: {error}"));
+    client.flush_cache().await.map_err(describe_error)
+}
+
+async fn prefetch_keys(
+    socket: &mut UnixStream,
+    client: &Client,
+    bucket: &str,
+    keys: Vec<String>,
+) -> io::Result<()> {
+    let prefetch_key = |key: String| async move {
+        let name = ObjectName {
+            bucket: bucket.into(),
+            key,
+        };
+        let result = client.prefetch_object(&name).await;
+        PrefetchReply::Object {
+            key: name.key,
+            result: result.map_err(|error| error.to_string()),
+        }
+    };
+    let mut replies = stream::iter(keys)
+        .map(prefetch_key)
+        .buffer_unordered(CONCURRENT_OBJECT_COUNT);
+    while let Some(reply) = replies.next().await {
+        send_reply(socket, reply).await?;
+    }
+    Ok(())
+}
+
+/// A request to a running gateway.
+pub struct PrefetchCall(Lines<BufReader<UnixStream>>);
+
+impl PrefetchCall {
+    pub async fn start(config: &GatewayConfig, request: &PrefetchRequest) -> io::Result<Self> {
+        let socket = access_socket(config, std::os::unix::net::UnixStream::connect)?;
+        socket.set_nonblocking(true)?;
+        let mut socket = UnixStream::from_std(socket)?;
+        socket.write_all(&serde_json::to_vec(request)?).await?;
+        socket.shutdown().await?;
+        Ok(Self(BufReader::new(socket).lines()))
+    }
+
+    pub async fn receive_reply(&mut self) -> io::Result<PrefetchReply> {
+        let line = self.0.next_line().await?;
+        let line = line.ok_or_else(|| io::Error::other("the gateway closed the connection"))?;
+        Ok(serde_json::from_str(&line)?)
+    }
+}

@@ -1,0 +1,16 @@
+# The gateway's cache of stripes
+
+At 1 Gbit/s a 60 MB study needs 480 ms on the hospital's link, whatever the cluster does. Only a local copy is faster.
+[The manual](../docs/cache.md) describes the result.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| What is stored | Sealed stripes and the key stripe. A hit runs the authentication of a decoded stripe, so the cache needs no checksum, no sync and no index file | Plaintext saves one AES pass, and leaves files readable on a stolen disk. Projections need the decoder again |
+| The key | The segment's ID, which is never reused | An object's name would need invalidation across gateways |
+| The unit | A stripe is filled, and a segment is evicted | Whole segments: the 8 MB ranges of `aws s3 cp` would fill none. A file per stripe: 4 million files per TB |
+| The policy | LRU, from the `lru` crate | `quick_cache`, which holds the manifests, resists scans by its description, and a prefetch is a scan |
+| Which stripes a file has | Unknown: a hole fails authentication | A bitmap would need its own crash consistency. The cost is that a miss in a partial file is requested without lookahead |
+| The sealed bytes | A decoded stripe is sealed again, and its tag must equal the received one | A copy before each decryption would change every decoding path, also without a cache |
+| Prefetch | The command asks the running gateway on a Unix socket | A second writer of the directory would share neither its bound nor the memory. S3 GETs need an access key, and send every byte to the command |
+
+A running read could insert a segment again after its purge, so the last 262,144 purged IDs are refused.
