@@ -114,6 +114,9 @@ class Cluster:
     def run_gateway_command(self, *arguments: object) -> str:
         return run_command(BINARY, *arguments, "--config", self.get_gateway()["config_file"])
 
+    def create_key(self, *arguments: object) -> dict[str, Any]:
+        return json.loads(self.run_gateway_command("access-key", "create", *arguments))
+
     def get_status(self) -> dict[str, Any]:
         return json.loads(self.run_admin_command("status", "--json"))
 

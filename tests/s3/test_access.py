@@ -5,19 +5,15 @@ from pathlib import Path
 
 from botocore.exceptions import ClientError
 
-from cluster import expect_error, wait_until
+from cluster import BINARY, expect_error, run_command, wait_until
 from samples import check_object, list_keys
-
-
-def create_key(cluster, *arguments):
-    return json.loads(cluster.run_gateway_command("access-key", "create", *arguments))
 
 
 def test_rights_are_per_bucket(cluster, s3):
     readable, writable, hidden = (cluster.create_bucket() for _ in range(3))
     for bucket in [readable, writable, hidden]:
         s3.put_object(Bucket=bucket, Key="k", Body=bucket.encode())
-    limited = cluster.create_client(1, create_key(cluster, "--read", readable, "--write", writable))
+    limited = cluster.create_client(1, cluster.create_key("--read", readable, "--write", writable))
     assert {entry["Name"] for entry in limited.list_buckets()["Buckets"]} == {readable, writable}
     check_object(limited, readable, "k", readable.encode())
     limited.copy_object(Bucket=writable, Key="copy", CopySource=f"{readable}/k")
@@ -51,7 +47,7 @@ def test_write_only_key_cannot_test_a_guess_of_the_content(cluster, s3, bucket):
     source_bucket = cluster.create_bucket()
     s3.put_object(Bucket=source_bucket, Key="k")
     etag = s3.put_object(Bucket=bucket, Key="k", Body=b"secret")["ETag"]
-    writer = cluster.create_client(0, create_key(cluster, "--write", bucket, "--read", source_bucket))
+    writer = cluster.create_client(0, cluster.create_key("--write", bucket, "--read", source_bucket))
     for key, guess in [("k", etag), ("k", '"0"'), ("absent", etag)]:
         name = {"Bucket": bucket, "Key": key}
         upload = {"UploadId": writer.create_multipart_upload(**name)["UploadId"]}
@@ -71,7 +67,7 @@ def test_write_only_key_cannot_test_a_guess_of_the_content(cluster, s3, bucket):
 def test_prefix_limits_every_operation(cluster, s3, bucket):
     for key in ["ct/1", "ct2", "mr/1"]:
         s3.put_object(Bucket=bucket, Key=key, Body=key.encode())
-    limited = cluster.create_client(1, create_key(cluster, "--read", f"{bucket}/ct/", "--write", f"{bucket}/ct/"))
+    limited = cluster.create_client(1, cluster.create_key("--read", f"{bucket}/ct/", "--write", f"{bucket}/ct/"))
     limited.head_bucket(Bucket=bucket)
     limited.create_bucket(Bucket=bucket)
     limited.copy_object(Bucket=bucket, Key="ct/2", CopySource=f"{bucket}/ct/1")
@@ -96,7 +92,7 @@ def test_prefix_limits_every_operation(cluster, s3, bucket):
 
 
 def test_append_key_neither_replaces_nor_deletes(cluster, s3, bucket):
-    appender = cluster.create_client(1, create_key(cluster, "--append", bucket, "--read", bucket))
+    appender = cluster.create_client(1, cluster.create_key("--append", bucket, "--read", bucket))
     etag = appender.put_object(Bucket=bucket, Key="k", Body=b"scan")["ETag"]
     appender.copy_object(Bucket=bucket, Key="copy", CopySource=f"{bucket}/k")
 
@@ -126,15 +122,39 @@ def test_append_key_neither_replaces_nor_deletes(cluster, s3, bucket):
 
 
 def test_key_expires(cluster, bucket):
-    lasting, expiring = (create_key(cluster, "--read", bucket, "--expires", time) for time in ["1h", "4s"])
+    lasting, expiring = (cluster.create_key("--read", bucket, "--expires", time) for time in ["1h", "4s"])
     wait_until(lambda: is_key_refused(cluster.create_client(1, expiring), "AccessDenied"), "the expiry")
     cluster.create_client(1, lasting).head_bucket(Bucket=bucket)
 
 
 def test_write_key_cannot_enable_object_lock(cluster):
-    writer = cluster.create_client(0, create_key(cluster, "--write", "*"))
+    writer = cluster.create_client(0, cluster.create_key("--write", "*"))
     with expect_error("AccessDenied"):
         writer.create_bucket(Bucket="never-created", ObjectLockEnabledForBucket=True)
+
+
+def test_audit_query_names_the_readers_of_an_object_after_their_revocation(cluster, s3, bucket):
+    name, key = {"Bucket": bucket, "Key": "ct/a b+ü"}, cluster.create_key("--read", bucket, "--description", "viewer")
+    s3.put_object(**name)
+    s3.put_object(Bucket=bucket, Key=name["Key"] + "2")
+    s3.get_object(Bucket=bucket, Key=name["Key"] + "2")
+    cluster.create_client(1, key).get_object(**name)
+    s3.copy_object(Bucket=bucket, Key="copy", CopySource=name)
+    with expect_error("AccessDenied"):
+        cluster.create_client(0, cluster.create_key("--write", bucket)).get_object(**name)
+    cluster.run_gateway_command("access-key", "revoke", key["access_key"])
+    logs = [cluster.get_gateway_file(cluster.get_gateway_config(index)["audit_log_file"], index) for index in range(2)]
+
+    def query_logs(*arguments):
+        records = map(json.loads, run_command(BINARY, "audit", "query", *arguments, *logs).splitlines())
+        return [(record["operation"], record.get("access_key_description")) for record in records]
+
+    url = f"s3://{bucket}/{name['Key']}"
+    assert query_logs("--object", url, "--reads") == [("GetObject", "viewer"), ("CopyObject", "dev up")]
+    assert len(query_logs("--object", url)) == 4
+    assert len(query_logs("--prefix", f"s3://{bucket}/ct/")) == 6
+    assert query_logs("--access-key", key["access_key"]) == [("GetObject", "viewer")]
+    assert query_logs("--object", url, "--until", "2020-01-01T00:00:00Z") == []
 
 
 def test_hospitals_are_isolated(cluster, s3, bucket):
@@ -162,7 +182,7 @@ def is_key_refused(client, code="InvalidAccessKeyId"):
 
 
 def test_keys_change_on_every_gateway_without_a_restart(cluster):
-    key = create_key(cluster, "--read", "*", "--description", "viewer")
+    key = cluster.create_key("--read", "*", "--description", "viewer")
     clients = [cluster.create_client(index, key) for index in range(2)]
     assert not any(map(is_key_refused, clients))
     listing = cluster.run_gateway_command("access-key", "list")

@@ -72,7 +72,9 @@ def test_object_attributes(s3, bucket):
     etags = [s3.upload_part(**upload, PartNumber=number, Body=bytes(MIN_PART_SIZE))["ETag"] for number in [1, 2]]
     parts = [{"PartNumber": number, "ETag": etag} for number, etag in enumerate(etags, 1)]
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
-    assert get_attributes("ObjectParts") == {"ObjectParts": {"TotalPartsCount": 2}}
+    page = {"PartNumberMarker": 0, "NextPartNumberMarker": 2, "MaxParts": 1000, "IsTruncated": False}
+    page["Parts"] = [{"PartNumber": number, "Size": MIN_PART_SIZE} for number in [1, 2]]
+    assert get_attributes("ObjectParts") == {"ObjectParts": page | {"TotalPartsCount": 2}}
     with expect_error("InvalidArgument"):
         get_attributes("Size")
 

@@ -172,3 +172,21 @@ def test_multipart_object_is_dated_after_a_listing_that_lacked_it(s3, bucket):
     assert s3.list_objects_v2(Bucket=bucket)["KeyCount"] == 0
     s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
     assert s3.head_object(**name)["LastModified"].timestamp() >= listed_at
+
+
+def test_completed_object_keeps_the_checksums_of_its_parts(s3, bucket):
+    name, contents, parts = {"Bucket": bucket, "Key": "k"}, [bytes(MIN_PART_SIZE), b"last"], []
+    upload = name | {"UploadId": s3.create_multipart_upload(**name, ChecksumAlgorithm="SHA256")["UploadId"]}
+    for number, content in enumerate(contents, 1):
+        part = s3.upload_part(**upload, PartNumber=number, Body=content, ChecksumAlgorithm="SHA256")
+        parts.append({"PartNumber": number, "ETag": part["ETag"], "ChecksumSHA256": part["ChecksumSHA256"]})
+    checksums = [part["ChecksumSHA256"] for part in parts]
+    assert [part["ChecksumSHA256"] for part in s3.list_parts(**upload)["Parts"]] == checksums
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    for index, content in enumerate(contents):
+        options = {"ObjectAttributes": ["ObjectParts"], "MaxParts": 1, "PartNumberMarker": index}
+        page = s3.get_object_attributes(**name, **options)["ObjectParts"]
+        assert page["Parts"] == [{"PartNumber": index + 1, "Size": len(content), "ChecksumSHA256": checksums[index]}]
+        assert page["IsTruncated"] == (index == 0)
+        response = s3.get_object(**name, PartNumber=index + 1, ChecksumMode="ENABLED")
+        assert (response["Body"].read(), response["ChecksumSHA256"]) == (content, checksums[index])

@@ -282,7 +282,6 @@ def test_unsupported_features_are_refused(s3, raw, bucket):
         ("PUT", f"/{bucket}/k?renameObject", {}),
         ("PUT", f"/{bucket}/k?partNumber=1", {}),
         ("PUT", f"/{bucket}/k", {"content-range": "bytes 0-0/2"}),
-        ("POST", f"/{bucket}", {"content-type": "multipart/form-data; boundary=b"}),
     ]:
         assert raw.send_signed(method, target, headers).outcome == (501, "NotImplemented")
     assert list_keys(s3, bucket) == []

@@ -71,6 +71,9 @@ enum Command {
     /// Manage a hospital's S3 access keys
     #[command(subcommand)]
     AccessKey(access_key::AccessKeyCommand),
+    /// Search the gateways' audit logs
+    #[command(subcommand)]
+    Audit(commands::audit::AuditCommand),
     /// Verify every stored projection
     #[command(subcommand)]
     Scrub(scrub::ScrubCommand),
@@ -110,6 +113,7 @@ impl Command {
             Self::Revoke(arguments) => arguments.run_command().await,
             Self::Keyring(command) => command.run_command().await,
             Self::AccessKey(command) => command.run_command().await,
+            Self::Audit(command) => command.run_command(),
             Self::Scrub(command) => command.run_command().await,
             Self::Upgrade(command) => command.run_command().await,
             Self::Object(command) => command.run_command().await,

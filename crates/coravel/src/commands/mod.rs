@@ -2,6 +2,7 @@
 
 pub mod access_key;
 pub mod admin;
+pub mod audit;
 pub mod cache;
 pub mod catalog;
 pub mod certificate;

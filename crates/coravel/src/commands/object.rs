@@ -25,7 +25,7 @@ pub struct ObjectArguments {
     gateway: GatewayArguments,
 }
 
-fn parse_object_url(url: &str) -> Result<ObjectName, &'static str> {
+pub(super) fn parse_object_url(url: &str) -> Result<ObjectName, &'static str> {
     (url.strip_prefix("s3://")
         .and_then(|path| path.split_once('/')))
     .filter(|(bucket, key)| !bucket.is_empty() && !key.is_empty())

@@ -20,6 +20,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
 const FORMAT_VERSION: u32 = 1;
+/// Bounds the record of an unauthenticated request.
+pub(crate) const MAX_CLAIM_SIZE: usize = 128;
 const QUEUE_CAPACITY: usize = 32_768;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(10);
 const STALL_POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,6 +43,9 @@ pub(crate) struct AuditRecord {
     /// As claimed by the request; see `is_authenticated`.
     pub access_key: Option<String>,
     pub is_authenticated: bool,
+    /// Of an authenticated key. The catalog has it only until the key is revoked.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub access_key_description: String,
     method: String,
     /// Absent if the request was refused before routing.
     pub operation: Option<Cow<'static, str>>,
@@ -71,6 +76,7 @@ impl AuditRecord {
             client_address,
             access_key: None,
             is_authenticated: false,
+            access_key_description: String::new(),
             method,
             operation: None,
             bucket: None,
@@ -86,12 +92,20 @@ impl AuditRecord {
         }
     }
 
+    pub fn set_access_key(&mut self, id: &str) {
+        self.access_key = Some(truncate_text(id, MAX_CLAIM_SIZE));
+    }
+
     /// Records that the client gets `failure` instead of the response.
     pub fn record_failure(&mut self, failure: ResponseFailure) {
         self.status = failure.status;
         self.error = Some(failure.error.to_owned());
         self.sent_bytes = failure.sent_bytes;
     }
+}
+
+pub(crate) fn truncate_text(text: &str, max_size: usize) -> String {
+    text[..text.floor_char_boundary(max_size)].to_owned()
 }
 
 /// The fields of a record whose response is withheld because the log cannot be written.

@@ -127,7 +127,6 @@ const fn define_rule(
 const READ: &[Right] = &[Right::Read];
 const APPEND: &[Right] = &[Right::Append];
 const WRITE: &[Right] = &[Right::Write];
-#[allow(dead_code, reason = "for versioning")]
 const CONFIGURE: &[Right] = &[Right::Configure];
 const READ_OR_CONFIGURE: &[Right] = &[Right::Read, Right::Configure];
 const WRITE_OR_CONFIGURE: &[Right] = &[Right::Write, Right::Configure];
@@ -186,6 +185,12 @@ const RULES: &[OperationRule] = &[
     define_rule("GetBucketAcl", ANY, &["acl"], &[]).with_target(AnyPart),
     define_rule("GetBucketPolicy", ANY, &["policy"], &[]).with_target(AnyPart),
     define_rule("GetObjectLockConfiguration", ANY, &["object-lock"], &[]).with_target(AnyPart),
+    define_rule("GetBucketEncryption", ANY, &["encryption"], &[]).with_target(AnyPart),
+    define_rule("PutBucketEncryption", CONFIGURE, &["encryption"], &[CHECKSUM_HEADERS]),
+    define_rule("DeleteBucketEncryption", CONFIGURE, &["encryption"], &[]),
+    define_rule("GetBucketTagging", READ_OR_CONFIGURE, &["tagging"], &[]),
+    define_rule("PutBucketTagging", CONFIGURE, &["tagging"], &[CHECKSUM_HEADERS]),
+    define_rule("DeleteBucketTagging", CONFIGURE, &["tagging"], &[]),
     define_rule("GetBucketCors", READ_OR_CONFIGURE, &["cors"], &[]),
     define_rule("PutBucketCors", WRITE_OR_CONFIGURE, &["cors"], &[CHECKSUM_HEADERS]),
     define_rule("DeleteBucketCors", WRITE_OR_CONFIGURE, &["cors"], &[]),
@@ -371,6 +376,7 @@ impl AccessPolicy {
         }
         state.update_record(|record| record.is_authenticated = true);
         let key = self.keys.get_cached_key(&signature.access_key_id)?;
+        state.update_record(|record| record.access_key_description.clone_from(&key.description));
         if key.grants.has_expired() {
             return Err(s3_error!(AccessDenied, "the access key has expired"));
         }
@@ -386,7 +392,8 @@ impl S3Access for AccessPolicy {
         let operation = context.s3_op().name();
         let rule = RULES.iter().find(|rule| rule.name == operation);
         state.update_record(|record| {
-            record.operation = Some(match rule {
+            // A form has its name already.
+            record.operation.get_or_insert_with(|| match rule {
                 Some(rule) => rule.name.into(),
                 None => operation.to_owned().into(),
             });

@@ -3,8 +3,10 @@
 use super::documents::{
     add_request_id, clear_empty_etags, escape_control_characters, find_error_code, unquote_etag,
 };
+use super::form::{convert_form, is_form_upload};
 use super::headers::{
-    check_headers, copy_header_parameters, join_attribute_lines, parse_framing, parse_query,
+    check_content_type, check_headers, copy_header_parameters, join_attribute_lines, parse_framing,
+    parse_query,
 };
 use super::interim_response::expects_continue;
 use super::rate_guard::{CurrentPermit, RateGuard};
@@ -15,14 +17,14 @@ use super::s3s_request::{
 };
 use super::{HostParser, RequestState, get_header_text};
 use crate::access::SignatureClaim;
-use crate::audit::{AuditLog, AuditRecord, ResponseFailure};
+use crate::audit::{AuditLog, AuditRecord, MAX_CLAIM_SIZE, ResponseFailure, truncate_text};
 use crate::error::IntoS3Result;
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayConfig, LimitsConfig, cors};
 use coravel_client::{Client, Direction, SignedHeader, run_with_signed_header};
 use coravel_runtime::CpuClass;
 use hyper::body::{Body, Incoming};
-use hyper::header::{CONNECTION, HeaderValue};
+use hyper::header::{CONNECTION, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{Method, Request, Response, StatusCode};
 use parking_lot::Mutex;
@@ -34,12 +36,22 @@ use std::time::Instant;
 use time::OffsetDateTime;
 use tokio::sync::{Notify, SetOnce};
 
-/// Bounds the audit record of an unauthenticated request.
-const MAX_CLAIM_SIZE: usize = 128;
 const MAX_COPY_SOURCE_SIZE: usize = 4096;
 /// A response of at most this size gets its audit record before its status line.
 const MAX_BUFFERED_RESPONSE_SIZE: u64 = 64 << 10;
-const ENCRYPTION_HEADER: &str = "x-amz-server-side-encryption";
+const ENCRYPTION_HEADER: HeaderName = HeaderName::from_static("x-amz-server-side-encryption");
+/// The operations that store or return an object's bytes, which are always encrypted.
+const ENCRYPTED_OPERATIONS: [&str; 9] = [
+    "GetObject",
+    "HeadObject",
+    "PutObject",
+    "PostObject",
+    "CopyObject",
+    "CreateMultipartUpload",
+    "UploadPart",
+    "UploadPartCopy",
+    "CompleteMultipartUpload",
+];
 
 pub(crate) struct RequestHandler {
     s3_service: S3Service,
@@ -113,8 +125,12 @@ impl RequestHandler {
         let expects_continue = expects_continue(&request);
         let is_head = request.method() == Method::HEAD;
         let (mut parts, body) = request.into_parts();
-        let (state, admission) =
+        let (mut state, mut admission) =
             self.admit_request(&mut parts, body, client_address, current_permit);
+        if admission.is_ok() && is_form_upload(&parts) {
+            let state = Arc::get_mut(&mut state).expect("the state is not shared before routing");
+            admission = Box::pin(convert_form(&parts, state)).await;
+        }
         let routing = async {
             buffer_small_body(self.route_request(parts, &state, admission).await?, is_head).await
         };
@@ -202,13 +218,16 @@ impl RequestHandler {
         join_attribute_lines(&mut parts.headers);
         let claim = SignatureClaim::parse(&parts.headers, &query)?;
         let access_key = claim.as_ref().map(SignatureClaim::get_access_key_id);
-        record.access_key = access_key.map(|id| truncate_text(id, MAX_CLAIM_SIZE));
         if let Some(access_key) = access_key {
+            record.set_access_key(access_key);
             // A refusal at this point costs neither the canonical request nor routing.
             let admission = self.client.check_admission(access_key, direction);
             admission.into_s3()?;
         }
-        check_headers(&parts.method, &query, &parts.headers)?;
+        check_headers(&parts.headers)?;
+        if !is_form_upload(parts) {
+            check_content_type(&parts.method, &query, &parts.headers)?;
+        }
         let (mut signature, mut framing) = (None, None);
         if let Some(claim) = claim {
             let host_bucket = self.host_parser.find_host_bucket(parts);
@@ -220,6 +239,7 @@ impl RequestHandler {
             headers: parts.headers.clone(),
             signature,
             framing,
+            form: None,
         })
     }
 
@@ -282,6 +302,9 @@ impl RequestHandler {
     }
 
     async fn call_s3_service(&self, mut parts: Parts, state: &Arc<RequestState>) -> HttpResponse {
+        if let Some(form) = &state.head.form {
+            form.convert_request(&mut parts, &state.head.headers);
+        }
         if let Err(error) = remove_withheld_fields(&mut parts) {
             return create_error_response(error);
         }
@@ -292,6 +315,11 @@ impl RequestHandler {
         let result = self.s3_service.call(Request::from_parts(parts, body)).await;
         let mut response =
             result.unwrap_or_else(|_| create_error_response(s3_error!(InternalError)));
+        if let Some(form) = &state.head.form
+            && response.status().is_success()
+        {
+            form.convert_response(&mut response);
+        }
         escape_control_characters(response.body_mut());
         if state.head.query.contains_key("attributes") {
             unquote_etag(response.body_mut());
@@ -299,12 +327,17 @@ impl RequestHandler {
         if !state.record.lock().unauthentic_keys.is_empty() {
             clear_empty_etags(response.body_mut());
         }
-        if let Some(algorithm) = state.head.headers.get(ENCRYPTION_HEADER)
-            && response.status().is_success()
+        let is_encrypted = |name: &str| ENCRYPTED_OPERATIONS.contains(&name);
+        if response.status().is_success()
+            && state
+                .record
+                .lock()
+                .operation
+                .as_deref()
+                .is_some_and(is_encrypted)
         {
-            response
-                .headers_mut()
-                .insert(ENCRYPTION_HEADER, algorithm.clone());
+            let algorithm = HeaderValue::from_static("AES256");
+            response.headers_mut().insert(ENCRYPTION_HEADER, algorithm);
         }
         // s3s drops the status of a HeadObject response.
         if response.status() == StatusCode::OK && response.headers().contains_key("content-range") {
@@ -390,10 +423,6 @@ async fn buffer_small_body(mut response: HttpResponse, is_head: bool) -> S3Resul
 
 fn create_audit_error(code: S3ErrorCode) -> S3Error {
     S3Error::with_message(code, "the audit log cannot be written")
-}
-
-fn truncate_text(text: &str, max_size: usize) -> String {
-    text[..text.floor_char_boundary(max_size)].to_owned()
 }
 
 fn create_error_response(error: S3Error) -> HttpResponse {

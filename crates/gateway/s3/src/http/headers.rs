@@ -138,7 +138,7 @@ pub(super) fn join_attribute_lines(headers: &mut HeaderMap) {
     }
 }
 
-pub(super) fn check_headers(method: &Method, query: &Query, headers: &HeaderMap) -> S3Result {
+pub(super) fn check_headers(headers: &HeaderMap) -> S3Result {
     for name in headers.keys() {
         // Only the first value of these is read, and in version 2 signed.
         let is_signed = name.as_str().starts_with("x-amz-")
@@ -165,6 +165,11 @@ pub(super) fn check_headers(method: &Method, query: &Query, headers: &HeaderMap)
             "header x-amz-tagging is not percent-encoded UTF-8"
         ));
     }
+    Ok(())
+}
+
+/// s3s would parse such a request as a form. Call it only for one that is not a form upload.
+pub(super) fn check_content_type(method: &Method, query: &Query, headers: &HeaderMap) -> S3Result {
     let content_type = headers.get("content-type").map(HeaderValue::as_bytes);
     let type_prefix = content_type.and_then(|value| value.get(..10));
     // In a multipart upload, the header describes the object.
@@ -174,8 +179,8 @@ pub(super) fn check_headers(method: &Method, query: &Query, headers: &HeaderMap)
         && type_prefix.is_some_and(|text| text.eq_ignore_ascii_case(b"multipart/"))
     {
         return Err(s3_error!(
-            NotImplemented,
-            "POST form uploads are not supported"
+            InvalidRequest,
+            "a form upload is multipart/form-data, and its URL has no query"
         ));
     }
     Ok(())

@@ -6,6 +6,7 @@ mod client_timer;
 mod connection;
 mod connection_limit;
 mod documents;
+mod form;
 mod handler;
 mod headers;
 mod host;
@@ -20,6 +21,7 @@ mod wait_sampler;
 pub(crate) use arrival::StallMonitor;
 pub(crate) use connection::{HttpServer, bind_listener};
 pub(crate) use connection_limit::{ConnectionLimit, ConnectionShares};
+pub(crate) use form::FormFields;
 pub(crate) use handler::RequestHandler;
 #[cfg(test)]
 pub(crate) use headers::parse_query;

@@ -2,6 +2,7 @@
 
 use super::chunk_decoder::{ChunkDecoder, Framing};
 use super::documents::prepare_request_document;
+use super::form::{FileDecoder, FormUpload};
 use super::rate_guard::{CurrentPermit, RateGuard};
 use super::{ConnectionShares, Query};
 use crate::access::{ChunkVerifier, SignedRequest};
@@ -40,6 +41,8 @@ pub(crate) struct RequestHead {
     /// `None` for an anonymous request.
     pub signature: Option<SignedRequest>,
     pub(super) framing: Option<Framing>,
+    /// Set if `headers` are those of the PutObject that replaces a form.
+    pub(super) form: Option<Box<FormUpload>>,
 }
 
 /// Dropping it writes the audit record, if the response has not reached its last byte.
@@ -60,6 +63,7 @@ pub(super) struct BodySource {
     incoming: Incoming,
     guard: RateGuard,
     decoder: Option<ChunkDecoder>,
+    form_file: Option<Box<FileDecoder>>,
     trailers: HeaderMap,
     is_finished: bool,
     received_bytes: u64,
@@ -73,6 +77,7 @@ impl BodySource {
     pub fn new(incoming: Incoming, guard: RateGuard) -> Self {
         Self {
             decoder: None,
+            form_file: None,
             trailers: HeaderMap::new(),
             is_finished: incoming.is_end_stream(),
             incoming,
@@ -93,7 +98,30 @@ impl BodySource {
         !self.is_finished && self.received_bytes == 0
     }
 
+    pub async fn read_chunk(&mut self) -> S3Result<Option<Bytes>> {
+        poll_fn(|context| self.poll_chunk(context)).await
+    }
+
+    /// Makes the body the file of a form whose fields have been read.
+    pub fn start_form_file(&mut self, decoder: FileDecoder) {
+        self.form_file = Some(Box::new(decoder));
+    }
+
     fn poll_chunk(&mut self, context: &mut Context<'_>) -> Poll<S3Result<Option<Bytes>>> {
+        while let Some(decoder) = &mut self.form_file {
+            let input = match decoder.first_input.take() {
+                None => ready!(self.poll_incoming(context))?,
+                input => input,
+            };
+            if let (Some(input), Some(decoder)) = (input, &mut self.form_file) {
+                let output = decoder.decode_chunk(input)?;
+                if !output.is_empty() {
+                    return Poll::Ready(Ok(Some(output)));
+                }
+            } else if let Some(decoder) = self.form_file.take() {
+                decoder.check_ending()?;
+            }
+        }
         while let Some(decoder) = &mut self.decoder {
             if let Some(output) = decoder.take_output()? {
                 return Poll::Ready(Ok(Some(output)));
@@ -274,6 +302,7 @@ impl Body for RequestBody {
         let body = self.0.body.lock();
         match &body.document {
             Some(document) => SizeHint::with_exact(document.len() as u64),
+            None if body.form_file.is_some() => SizeHint::new(),
             None => body.incoming.size_hint(),
         }
     }

@@ -62,6 +62,12 @@ const DOCUMENTS: Content = Elements(&[
         ]))])),
     ])),
     ("Retention", Elements(&[("Mode", Text), ("RetainUntilDate", Text)])),
+    ("ServerSideEncryptionConfiguration", Elements(&[("Rule", Elements(&[
+        ("ApplyServerSideEncryptionByDefault", Elements(&[
+            ("KMSMasterKeyID", Text), ("SSEAlgorithm", Text),
+        ])),
+        ("BucketKeyEnabled", Text),
+    ]))])),
     ("Tagging", Elements(&[("TagSet", TAGS)])),
     ("VersioningConfiguration", Elements(&[("MfaDelete", Text), ("Status", Text)])),
 ]);
@@ -139,7 +145,7 @@ pub(super) fn check_document_structure(document: &[u8]) -> S3Result {
             if path == "CreateBucketConfiguration/Tags" {
                 return Err(s3_error!(
                     NotImplemented,
-                    "tags of a bucket are not supported"
+                    "CreateBucket does not support tags; use PutBucketTagging"
                 ));
             }
             return Err(s3_error!(MalformedXML, "{reason} at /{path}"));

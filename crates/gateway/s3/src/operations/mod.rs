@@ -4,12 +4,15 @@
 mod acl;
 mod attributes;
 mod bucket;
+mod bucket_tagging;
 mod conditions;
 mod copy;
 mod delete;
+mod encryption;
 mod list;
 mod multipart;
 mod object_attributes;
+mod part_checksums;
 mod read;
 mod tagging;
 mod upload_completion;
@@ -63,6 +66,13 @@ dispatch_operations! {
     bucket::get_bucket_policy(GetBucketPolicyInput) -> GetBucketPolicyOutput;
     bucket::get_object_lock_configuration(GetObjectLockConfigurationInput)
         -> GetObjectLockConfigurationOutput;
+    bucket_tagging::get_bucket_tagging(GetBucketTaggingInput) -> GetBucketTaggingOutput;
+    bucket_tagging::put_bucket_tagging(PutBucketTaggingInput) -> PutBucketTaggingOutput;
+    bucket_tagging::delete_bucket_tagging(DeleteBucketTaggingInput) -> DeleteBucketTaggingOutput;
+    encryption::get_bucket_encryption(GetBucketEncryptionInput) -> GetBucketEncryptionOutput;
+    encryption::put_bucket_encryption(PutBucketEncryptionInput) -> PutBucketEncryptionOutput;
+    encryption::delete_bucket_encryption(DeleteBucketEncryptionInput)
+        -> DeleteBucketEncryptionOutput;
     acl::get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput;
     acl::get_object_acl(GetObjectAclInput) -> GetObjectAclOutput;
     acl::put_object_acl(PutObjectAclInput) -> PutObjectAclOutput;

@@ -5,6 +5,7 @@ use super::attributes::{
     create_name, insert_header,
 };
 use super::conditions::{allow_range, check_read_conditions};
+use super::part_checksums::create_part_checksum_headers;
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, create_custom_error};
 use crate::http::{RequestState, get_header_text};
@@ -126,10 +127,12 @@ fn plan_response<T>(
         headers.insert("x-amz-tagging-count", tags.len().into());
     }
     // A client checks the bytes that it receives against this value.
-    if get_header_text(&request.headers, "x-amz-checksum-mode") == Some("ENABLED")
-        && range == (0..info.size)
-    {
-        headers.extend(create_checksum_headers(&info.attributes)?);
+    if get_header_text(&request.headers, "x-amz-checksum-mode") == Some("ENABLED") {
+        if let Some(part_headers) = create_part_checksum_headers(&info.attributes, part_number)? {
+            headers.extend(part_headers);
+        } else if range == (0..info.size) {
+            headers.extend(create_checksum_headers(&info.attributes)?);
+        }
     }
     Ok((range, headers))
 }

@@ -18,15 +18,29 @@ const MAX_ATTEMPT_COUNT: usize = 4;
 /// Parses `x-amz-tagging`.
 pub(super) fn parse_tag_header(header: Option<&str>) -> S3Result<Tags> {
     let pairs = form_urlencoded::parse(header.unwrap_or_default().as_bytes());
-    validate_tags(pairs.into_owned().collect())
+    validate_tags(pairs.into_owned().collect(), MAX_TAG_COUNT)
 }
 
-fn validate_tags(mut tags: Tags) -> S3Result<Tags> {
+pub(super) fn parse_tag_set(tag_set: Vec<Tag>, max_count: usize) -> S3Result<Tags> {
+    let tags = tag_set.into_iter();
+    let tags = tags.map(|tag| (tag.key.unwrap_or_default(), tag.value.unwrap_or_default()));
+    validate_tags(tags.collect(), max_count)
+}
+
+pub(super) fn format_tag_set(tags: &Tags) -> Vec<Tag> {
+    let tags = tags.iter().cloned().map(|(key, value)| Tag {
+        key: Some(key),
+        value: Some(value),
+    });
+    tags.collect()
+}
+
+fn validate_tags(mut tags: Tags, max_count: usize) -> S3Result<Tags> {
     tags.sort();
-    if tags.len() > MAX_TAG_COUNT || tags.windows(2).any(|pair| pair[0].0 == pair[1].0) {
+    if tags.len() > max_count || tags.windows(2).any(|pair| pair[0].0 == pair[1].0) {
         return Err(s3_error!(
             InvalidTag,
-            "an object has at most {MAX_TAG_COUNT} tags, with distinct keys"
+            "at most {max_count} tags are allowed, with distinct keys"
         ));
     }
     let is_valid = |text: &str, max_length| {
@@ -67,17 +81,8 @@ pub(super) async fn get_object_tagging(
 ) -> Reply<GetObjectTaggingOutput> {
     let name = create_name(&request.input.bucket, &request.input.key);
     let object = operations.client.lookup_object(&name).await.into_s3()?;
-    let tags = object
-        .get_tags()
-        .into_s3()?
-        .iter()
-        .cloned()
-        .map(|(key, value)| Tag {
-            key: Some(key),
-            value: Some(value),
-        });
     Ok(S3Response::new(GetObjectTaggingOutput {
-        tag_set: tags.collect(),
+        tag_set: format_tag_set(object.get_tags().into_s3()?),
         version_id: None,
     }))
 }
@@ -87,9 +92,8 @@ pub(super) async fn put_object_tagging(
     request: S3Request<PutObjectTaggingInput>,
 ) -> Reply<PutObjectTaggingOutput> {
     let name = create_name(&request.input.bucket, &request.input.key);
-    let tags = request.input.tagging.tag_set.into_iter();
-    let tags = tags.map(|tag| (tag.key.unwrap_or_default(), tag.value.unwrap_or_default()));
-    replace_tags(&operations.client, &name, &validate_tags(tags.collect())?).await?;
+    let tags = parse_tag_set(request.input.tagging.tag_set, MAX_TAG_COUNT)?;
+    replace_tags(&operations.client, &name, &tags).await?;
     Ok(S3Response::new(PutObjectTaggingOutput::default()))
 }
 

@@ -5,6 +5,7 @@ use super::attributes::{
 };
 use super::conditions::{convert_commit_result, resolve_precondition};
 use super::multipart::parse_upload_id;
+use super::part_checksums::create_checksum_entry;
 use super::{Operations, Reply};
 use crate::checksum::{combine_checksums, find_checksum_header, get_header_name};
 use crate::error::IntoS3Result;
@@ -238,7 +239,12 @@ fn combine_attributes(
                     part.part_number
                 )),
             });
-        *checksum = combine_checksums(checksum, &values.collect::<S3Result<Vec<_>>>()?);
+        let values: Vec<_> = values.collect::<S3Result<_>>()?;
+        *checksum = combine_checksums(checksum, &values);
+        attributes
+            .metadata
+            .headers
+            .extend(create_checksum_entry(&values));
     }
     Ok(attributes)
 }

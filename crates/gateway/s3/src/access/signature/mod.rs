@@ -2,6 +2,7 @@
 //! so no two layers can disagree on what is signed (journal/gateway.md).
 
 mod client_host;
+mod form;
 #[cfg(test)]
 mod tests;
 mod version2;
@@ -48,7 +49,7 @@ pub(crate) enum SignatureClaim<'a> {
 /// A request that meets every condition on its signature that does not depend on the secret key.
 pub(crate) struct SignedRequest {
     pub access_key_id: String,
-    /// `None` for a presigned URL, which may be used long after its date.
+    /// `None` for a presigned URL or a form, which may be used long after its date.
     date: Option<OffsetDateTime>,
     message: SignedMessage,
 }
@@ -56,6 +57,7 @@ pub(crate) struct SignedRequest {
 enum SignedMessage {
     Version2(version2::Message),
     Version4(version4::Message),
+    Version4Policy(version4::PolicyMessage),
 }
 
 impl<'a> SignatureClaim<'a> {
@@ -151,6 +153,7 @@ impl SignedRequest {
         let verifier = match &self.message {
             SignedMessage::Version2(message) => message.is_signed_by(secret).then_some(None),
             SignedMessage::Version4(message) => message.verify_signature(secret).map(Some),
+            SignedMessage::Version4Policy(message) => message.is_signed_by(secret).then_some(None),
         };
         verifier.ok_or_else(|| {
             s3_error!(

@@ -122,6 +122,15 @@ impl<'a> Claim<'a> {
 }
 
 impl Message {
+    pub fn from_policy(policy: &str, signature: &str) -> Self {
+        Self {
+            strings_to_sign: vec![policy.into()],
+            signature: base64_simd::STANDARD
+                .decode_to_vec(signature)
+                .unwrap_or_default(),
+        }
+    }
+
     pub fn is_signed_by(&self, secret: &str) -> bool {
         let key = hmac::Key::new(hmac::HMAC_SHA1_FOR_LEGACY_USE_ONLY, secret.as_bytes());
         let mut texts = self.strings_to_sign.iter();

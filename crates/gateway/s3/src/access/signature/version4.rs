@@ -34,6 +34,13 @@ pub(super) struct Message {
     signature: String,
 }
 
+/// The policy of a form.
+pub(super) struct PolicyMessage {
+    pub scope: String,
+    pub policy: String,
+    pub signature: String,
+}
+
 /// Verifies a chain of signatures that starts at a request's own.
 pub(crate) struct ChunkVerifier {
     key: hmac::Key,
@@ -48,6 +55,12 @@ fn parse_timestamp(text: &str) -> Option<OffsetDateTime> {
 
 pub(super) fn parse_date(text: &str) -> Option<OffsetDateTime> {
     parse_timestamp(text).or_else(|| parse_http_date(text))
+}
+
+/// Returns the access key's ID and the scope.
+pub(super) fn split_credential(credential: &str) -> Option<(&str, &str)> {
+    let fields = credential.split_once('/');
+    fields.filter(|(_, scope)| scope.split('/').skip(2).eq(["s3", "aws4_request"]))
 }
 
 impl<'a> Claim<'a> {
@@ -93,23 +106,18 @@ impl<'a> Claim<'a> {
     }
 
     fn new(credential: &'a str, signed_names: &'a str, signature: &'a str) -> Option<Self> {
-        let (access_key_id, scope) = credential.split_once('/')?;
+        let (access_key_id, scope) = split_credential(credential)?;
         let mut signed_names: Vec<_> = signed_names.split(';').collect();
         signed_names.sort_unstable();
         // A repeated name would multiply the size of the canonical request.
         signed_names.dedup();
-        let claim = Self {
+        Some(Self {
             access_key_id,
             scope,
             signed_names,
             signature,
             validity: None,
-        };
-        scope
-            .split('/')
-            .skip(2)
-            .eq(["s3", "aws4_request"])
-            .then_some(claim)
+        })
     }
 
     pub(super) fn is_presigned(&self) -> bool {
@@ -239,17 +247,28 @@ fn canonicalize_query(query: &Query) -> String {
     Vec::from_iter(pairs.iter().map(|pair| pair.join("="))).join("&")
 }
 
+fn derive_signing_key(secret: &str, scope: &str) -> hmac::Key {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, format!("AWS4{secret}").as_bytes());
+    scope.split('/').fold(key, |key, field| {
+        hmac::Key::new(
+            hmac::HMAC_SHA256,
+            hmac::sign(&key, field.as_bytes()).as_ref(),
+        )
+    })
+}
+
+impl PolicyMessage {
+    pub fn is_signed_by(&self, secret: &str) -> bool {
+        let key = derive_signing_key(secret, &self.scope);
+        let tag = hex::decode(&self.signature).unwrap_or_default();
+        hmac::verify(&key, self.policy.as_bytes(), &tag).is_ok()
+    }
+}
+
 impl Message {
     pub fn verify_signature(&self, secret: &str) -> Option<ChunkVerifier> {
-        let mut key = hmac::Key::new(hmac::HMAC_SHA256, format!("AWS4{secret}").as_bytes());
-        for field in self.scope.split('/') {
-            key = hmac::Key::new(
-                hmac::HMAC_SHA256,
-                hmac::sign(&key, field.as_bytes()).as_ref(),
-            );
-        }
         let mut verifier = ChunkVerifier {
-            key,
+            key: derive_signing_key(secret, &self.scope),
             timestamp_and_scope: format!("{}\n{}", self.timestamp, self.scope),
             previous_signature: String::new(),
         };

@@ -1,0 +1,75 @@
+"""POST form uploads."""
+
+import os
+import zlib
+
+import pytest
+
+from raw_client import encode_base64
+from samples import check_object, list_keys
+
+
+def post_form(raw, bucket, fields, content=b"scan", ending=b"--\r\n"):
+    start = "--B\r\nContent-Disposition: form-data; name="
+    head = "".join(f'{start}"{name}"\r\n\r\n{value}\r\n' for name, value in fields.items())
+    body = f'{head}{start}"file"; filename="dir/ü 1.dcm"\r\n\r\n'.encode() + content + b"\r\n--B" + ending
+    return raw.send_request("POST", f"/{bucket}", {"content-type": "multipart/form-data; boundary=B"}, body)
+
+
+@pytest.mark.parametrize("signature_version", ["s3", "s3v4"])
+@pytest.mark.parametrize("size", [0, 3 << 20])
+def test_form_stores_its_file_and_fields(cluster, s3, raw, bucket, signature_version, size):
+    tags = "<Tagging><TagSet><Tag><Key>a b</Key><Value>&amp;</Value></Tag></TagSet></Tagging>"
+    fields = {"Content-Type": "image/x", "x-amz-meta-a": "1", "tagging": tags, "success_action_status": "201"}
+    conditions = [["content-length-range", size, size], *({name: value} for name, value in fields.items())]
+    signer = cluster.create_client(signature_version=signature_version)
+    form = signer.generate_presigned_post(bucket, "ct/${filename}", fields, conditions)["fields"]
+    content, key = os.urandom(size), "ct/ü 1.dcm"
+    response = post_form(raw, bucket, form, content)
+    assert response.status == 201 and f"<Key>{key}</Key>".encode() in response.body
+    check_object(s3, bucket, key, content)
+    head = s3.head_object(Bucket=bucket, Key=key)
+    assert (head["ContentType"], head["Metadata"], head["ETag"]) == ("image/x", {"a": "1"}, response.headers["etag"])
+    assert s3.get_object_tagging(Bucket=bucket, Key=key)["TagSet"] == [{"Key": "a b", "Value": "&"}]
+    (record,) = (item for item in cluster.read_audit_records() if item["bucket"] == bucket and item["method"] == "POST")
+    assert (record["operation"], record["key"], record["is_authenticated"]) == ("PostObject", key, True)
+
+
+def test_form_outside_its_policy_stores_nothing(cluster, s3, raw, bucket):
+    signer, other_bucket = cluster.create_client(signature_version="s3v4"), cluster.create_bucket()
+    conditions = [["content-length-range", 1, 200]]
+    form = signer.generate_presigned_post(bucket, "ct/${filename}", Conditions=conditions)["fields"]
+    expired = signer.generate_presigned_post(bucket, "k", ExpiresIn=-1)["fields"]
+    copy = {"x-amz-copy-source": f"{bucket}/k"}
+    wrong_checksum = {"x-amz-checksum-crc32": encode_base64(zlib.crc32(b"other").to_bytes(4))}
+    later_field = b'\r\nContent-Disposition: form-data; name="a"\r\n\r\n1\r\n--B--\r\n'
+    for response, expected in [
+        (post_form(raw, bucket, form | {"key": "mr/1"}), (403, "AccessDenied")),
+        (post_form(raw, bucket, form | {"x-amz-meta-a": "1"}), (403, "AccessDenied")),
+        (post_form(raw, other_bucket, form | {"bucket": bucket}), (403, "AccessDenied")),
+        (post_form(raw, other_bucket, form), (403, "AccessDenied")),
+        (post_form(raw, bucket, expired), (403, "AccessDenied")),
+        (post_form(raw, bucket, {"key": "k"}), (403, "AccessDenied")),
+        (post_form(raw, bucket, form | {"x-amz-signature": "0" * 64}), (403, "SignatureDoesNotMatch")),
+        (post_form(raw, bucket, form, b""), (400, "EntityTooSmall")),
+        (post_form(raw, bucket, form, bytes(201)), (400, "EntityTooLarge")),
+        (post_form(raw, bucket, form | wrong_checksum), (400, "BadDigest")),
+        (post_form(raw, bucket, form, ending=later_field), (400, "MalformedPOSTRequest")),
+        (
+            post_form(raw, bucket, signer.generate_presigned_post(bucket, "k", copy, [copy])["fields"]),
+            (501, "NotImplemented"),
+        ),
+    ]:
+        assert response.outcome == expected, response.body
+    assert list_keys(s3, bucket) == list_keys(s3, other_bucket) == []
+
+
+def test_form_has_only_the_rights_of_its_access_key(cluster, s3, raw, bucket):
+    signer = cluster.create_client(0, cluster.create_key("--append", f"{bucket}/ct/"))
+    redirect = {"success_action_redirect": "https://portal.hospital.test/done"}
+    forms = [signer.generate_presigned_post(bucket, key, dict(redirect), [redirect])["fields"] for key in ["ct/1", "2"]]
+    response = post_form(raw, bucket, forms[0])
+    assert response.status == 303 and f"/done?bucket={bucket}&key=ct%2F1&etag=" in response.headers["location"]
+    for form in forms:
+        assert post_form(raw, bucket, form, b"other").outcome == (403, "AccessDenied")
+    check_object(s3, bucket, "ct/1", b"scan")
