@@ -9,6 +9,7 @@ import pytest
 
 from cluster import Cluster, start_cluster
 from raw_client import RawClient
+from samples import set_versioning
 from stall_probe import MAX_ATTEMPT_COUNT, STALL_MARGIN_S, STALL_PROBE
 
 # The clients must use neither the developer's settings nor any host but the cluster.
@@ -67,6 +68,12 @@ def s3(cluster: Cluster) -> Any:
 @pytest.fixture
 def bucket(cluster: Cluster) -> str:
     return cluster.create_bucket()
+
+
+@pytest.fixture
+def versioned_bucket(s3: Any, bucket: str) -> str:
+    set_versioning(s3, bucket)
+    return bucket
 
 
 @pytest.fixture

@@ -34,3 +34,24 @@ def check_object(s3: Any, bucket: str, key: str, expected: bytes, **options: Any
 def list_keys(s3: Any, bucket: str) -> list[str]:
     pages = s3.get_paginator("list_objects_v2").paginate(Bucket=bucket)
     return [entry["Key"] for page in pages for entry in page.get("Contents", [])]
+
+
+def set_versioning(s3: Any, bucket: str, status: str = "Enabled") -> None:
+    s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": status})
+
+
+def put_version(s3: Any, bucket: str, key: str, body: bytes = b"", **options: Any) -> str:
+    return s3.put_object(Bucket=bucket, Key=key, Body=body, **options).get("VersionId", "null")
+
+
+def upload_in_parts(s3: Any, bucket: str, key: str, body: bytes, **options: Any) -> dict[str, Any]:
+    upload = {"Bucket": bucket, "Key": key}
+    upload["UploadId"] = s3.create_multipart_upload(**upload, **options)["UploadId"]
+    part = {"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=body)["ETag"]}
+    return s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+
+
+def list_versions(s3: Any, bucket: str, kind: str = "Versions", **options: Any) -> list[tuple[str, str]]:
+    """Return the key and ID of each of the `Versions` or `DeleteMarkers`."""
+    pages = s3.get_paginator("list_object_versions").paginate(Bucket=bucket, **options)
+    return [(entry["Key"], entry["VersionId"]) for page in pages for entry in page.get(kind, [])]

@@ -32,8 +32,9 @@ def test_options_that_would_be_ignored_are_refused(s3, raw, bucket):
     with expect_error("NotImplemented"):
         s3.create_bucket(Bucket=f"{bucket}-2", CreateBucketConfiguration={"Tags": [{"Key": "a", "Value": "b"}]})
     s3.put_object(Bucket=bucket, Key="k")
-    for query in ["versionId=1", "retention", "legal-hold"]:
-        assert raw.send_signed("GET", f"/{bucket}/k?{query}").outcome == (501, "NotImplemented")
+    assert raw.send_signed("GET", f"/{bucket}/k?versionId=1").outcome == (400, "InvalidArgument")
+    for query in ["retention", "legal-hold"]:
+        assert raw.send_signed("GET", f"/{bucket}/k?{query}").outcome == (400, "InvalidRequest")
 
 
 def test_only_the_owner_has_a_grant(s3, bucket):

@@ -262,7 +262,6 @@ def test_unsupported_features_are_refused(s3, raw, bucket):
     for option in [
         {"ACL": "public-read"},
         {"GrantRead": "id=1"},
-        {"ObjectLockLegalHoldStatus": "ON"},
         {"ServerSideEncryption": "aws:kms"},
         {"SSECustomerAlgorithm": "AES256", "SSECustomerKey": "k" * 32},
         {"StorageClass": "GLACIER"},
@@ -272,10 +271,10 @@ def test_unsupported_features_are_refused(s3, raw, bucket):
         with expect_error("NotImplemented"):
             s3.put_object(Bucket=bucket, Key="k", Body=b"1", **option)
     with expect_error("NotImplemented"):
-        s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
-    with expect_error("NotImplemented"):
-        s3.create_bucket(Bucket=f"{bucket}-locked", ObjectLockEnabledForBucket=True)
-    with expect_error("NotImplemented"):
+        s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled", "MFADelete": "Enabled"})
+    with expect_error("InvalidRequest"):
+        s3.put_object(Bucket=bucket, Key="k", Body=b"1", ObjectLockLegalHoldStatus="ON")
+    with expect_error("InvalidArgument"):
         s3.delete_object(Bucket=bucket, Key="k", VersionId="1")
     for method, target, headers in [
         ("DELETE", f"/{bucket}?metadataConfiguration", {}),
@@ -329,6 +328,8 @@ def test_subresource_is_not_answered_with_the_object(s3, raw, bucket):
     queries = {model.operation_model(name).http["requestUri"].partition("?")[2] for name in model.operation_names}
     for query in (queries | {"annotation", "annotation&annotationName=a"}) - {""}:
         assert raw.send_signed("HEAD", f"/{bucket}/k?{query}").status == 501, query
-        if query not in ["acl", "attributes", "tagging"]:
+        if query in ["legal-hold", "retention"]:
+            assert raw.send_signed("GET", f"/{bucket}/k?{query}").outcome == (400, "InvalidRequest"), query
+        elif query not in ["acl", "attributes", "tagging"]:
             assert raw.send_signed("GET", f"/{bucket}/k?{query}").outcome == (501, "NotImplemented"), query
     assert raw.send_signed("GET", f"/{bucket}/k?cache-key=1").body == b"content"

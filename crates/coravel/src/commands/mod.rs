@@ -17,6 +17,7 @@ pub mod keyring;
 mod names;
 pub mod node;
 pub mod object;
+mod object_restore;
 mod revocation_check;
 pub mod revoke;
 pub mod salvage;

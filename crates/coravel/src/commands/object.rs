@@ -1,10 +1,11 @@
 //! `coravel object`.
 
 use super::gateway::GatewayArguments;
+use super::object_restore::RestoreArguments;
 use crate::terminal::print_line;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
-use coravel_client::ObjectName;
+use coravel_client::{ObjectName, VersionName};
 
 #[derive(Subcommand)]
 pub enum ObjectCommand {
@@ -12,12 +13,17 @@ pub enum ObjectCommand {
     Inspect(ObjectArguments),
     /// Re-encode the object, and fail unless all six stored projections equal the result
     Verify(ObjectArguments),
+    /// Return the keys of a bucket with versioning to their versions of an earlier time
+    Restore(RestoreArguments),
 }
 
 #[derive(Args)]
 pub struct ObjectArguments {
     #[arg(value_name = "s3://BUCKET/KEY", value_parser = parse_object_url)]
     name: ObjectName,
+    /// The version to examine instead of the current one
+    #[arg(long, value_name = "ID")]
+    version_id: Option<VersionName>,
     /// Print one JSON document
     #[arg(long)]
     json: bool,
@@ -38,19 +44,22 @@ pub(super) fn parse_object_url(url: &str) -> Result<ObjectName, &'static str> {
 
 impl ObjectCommand {
     pub async fn run_command(self) -> Result<()> {
-        let (Self::Inspect(arguments) | Self::Verify(arguments)) = &self;
+        let (arguments, compares_bytes) = match self {
+            Self::Inspect(arguments) => (arguments, false),
+            Self::Verify(arguments) => (arguments, true),
+            Self::Restore(arguments) => return arguments.run_command().await,
+        };
         let (context, config) = arguments.gateway.create_context()?;
         let client = coravel_s3::start_client(&context, &config).await?;
-        let report = match self {
-            Self::Inspect(_) => client.inspect_object(&arguments.name).await?,
-            Self::Verify(_) => client.verify_object(&arguments.name).await?,
-        };
+        let report = client
+            .examine_version(&arguments.name, arguments.version_id, compares_bytes)
+            .await?;
         match arguments.json {
             true => print_line(serde_json::to_string_pretty(&report)?)?,
             false => print_line(&report)?,
         }
         ensure!(
-            matches!(self, Self::Inspect(_)) || report.is_intact(),
+            !compares_bytes || report.is_intact(),
             "not every projection is present and equal to a fresh encode"
         );
         Ok(())

@@ -7,6 +7,7 @@ use crate::{Client, Result};
 use bytes::Bytes;
 use coravel_protocol::command::ObjectName;
 use coravel_protocol::node::NodeFailure;
+use coravel_protocol::versions::VersionName;
 use coravel_segment::{SegmentDecoder, SegmentEncoder, SegmentError};
 use coravel_transport::StreamOptions;
 use coravel_types::{
@@ -186,21 +187,23 @@ impl Examination {
 impl Client {
     /// Returns each segment's owners, its recorded digests, and which owners have it.
     pub async fn inspect_object(&self, name: &ObjectName) -> Result<ObjectReport> {
-        self.examine_object(name, false).await
+        self.examine_version(name, None, false).await
     }
 
     /// Decodes the object, re-encodes that version, and compares the result with all six stored
     /// projections of each segment, byte for byte. See [`ObjectReport::is_intact`].
     pub async fn verify_object(&self, name: &ObjectName) -> Result<ObjectReport> {
-        self.examine_object(name, true).await
+        self.examine_version(name, None, true).await
     }
 
-    async fn examine_object(
+    /// `verify_object` if `compares_bytes`, or else `inspect_object`, for `version` if it is given.
+    pub async fn examine_version(
         &self,
         name: &ObjectName,
+        version: Option<VersionName>,
         compares_bytes: bool,
     ) -> Result<ObjectReport> {
-        let object = self.lookup_object(name).await?;
+        let object = self.lookup_version(name, version).await?;
         let segments = futures::stream::iter(object.get_segments().to_vec())
             .map(|segment| self.examine_segment(segment, compares_bytes))
             .buffered(CONCURRENCY);
@@ -208,7 +211,9 @@ impl Client {
         Ok(ObjectReport {
             bucket: name.bucket.clone(),
             key: name.key.clone(),
-            version: info.version.to_string(),
+            version: info
+                .name
+                .map_or_else(|| info.version.to_string(), |name| name.to_string()),
             size: info.size,
             etag: info.attributes.etag.to_string(),
             segments: segments.collect().await,

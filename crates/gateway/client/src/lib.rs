@@ -22,6 +22,7 @@ mod mutation;
 mod objects;
 mod read;
 mod requester;
+mod restore;
 #[cfg(test)]
 mod test_support;
 mod tickets;
@@ -51,5 +52,6 @@ pub use multipart::{PartList, StoredPart, UploadInfo};
 pub use objects::{DateStrength, ListedObject, ObjectInfo, StoredObject, Tags};
 pub use read::{ObjectReader, OpenObject};
 pub use requester::{Requester, SignedHeader, run_for_requester, run_with_signed_header};
+pub use restore::{RestoreOutcome, RestoreRequest};
 pub use versions::ListedVersion;
 pub use write::{CommitOptions, ObjectWriter, PartWriter};

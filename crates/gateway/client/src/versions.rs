@@ -118,8 +118,16 @@ impl Client {
             };
         if !is_plain {
             let bucket = bucket.into();
+            let expected_count = deletions.len();
             let operation = VersionOperation::DeleteVersions { bucket, deletions };
-            return self.run_version_operation(operation).await;
+            let outcome = self.run_version_operation(operation).await?;
+            if outcome.deletions.len() != expected_count {
+                let reason =
+                    "the deletions have committed, and the catalog no longer has their outcomes"
+                        .into();
+                return Err(ClientError::OutcomeUnknown { reason });
+            }
+            return Ok(outcome);
         }
         let outcomes = vec![DeletionOutcome::Deleted; deletions.len()];
         let keys = deletions.into_iter().map(|entry| entry.key).collect();

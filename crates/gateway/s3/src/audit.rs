@@ -54,6 +54,15 @@ pub(crate) struct AuditRecord {
     /// The keys of DeleteObjects.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub keys: Vec<String>,
+    /// One for each of `keys`, if any of them names a version.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub version_ids: Vec<Option<String>>,
+    /// The indexes of those of `keys` whose deletion a lock has prevented.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub locked_indexes: Vec<usize>,
+    /// The version that the request has read, written or named.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version_id: Option<String>,
     /// The listed keys whose metadata failed authentication.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub unauthentic_keys: Vec<String>,
@@ -82,6 +91,9 @@ impl AuditRecord {
             bucket: None,
             key: None,
             keys: Vec::new(),
+            version_ids: Vec::new(),
+            locked_indexes: Vec::new(),
+            version_id: None,
             unauthentic_keys: Vec::new(),
             copy_source: None,
             status: None,

@@ -1,8 +1,10 @@
 //! Errors of the gateway process, and the S3 form of the client's errors.
 
+use crate::operations::format_http_date;
 use coravel_client::{ClientError, ErrorKind, Refusal, has_met_overload};
 use coravel_segment::KeyId;
 use hyper::StatusCode;
+use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Error, S3ErrorCode};
 use std::net::SocketAddr;
 use std::{io, path::PathBuf};
@@ -79,6 +81,16 @@ pub(crate) fn convert_client_error(error: ClientError) -> S3Error {
         {
             S3ErrorCode::SlowDown
         }
+        (
+            ClientError::Refused(Refusal::DeleteMarker {
+                version_id,
+                date_unix_ms,
+            }),
+            _,
+        ) => {
+            return create_delete_marker_error(S3ErrorCode::NoSuchKey, version_id, *date_unix_ms);
+        }
+        (ClientError::VersionsUnavailable { .. }, _) => S3ErrorCode::NotImplemented,
         (ClientError::Refused(refusal), _) => get_refusal_code(refusal),
         (ClientError::Overloaded(_), _) => S3ErrorCode::SlowDown,
         (_, ErrorKind::Refused | ErrorKind::InvalidInput) => S3ErrorCode::InvalidRequest,
@@ -93,17 +105,45 @@ pub(crate) fn convert_client_error(error: ClientError) -> S3Error {
 
 fn get_refusal_code(refusal: &Refusal) -> S3ErrorCode {
     match refusal {
-        Refusal::PermissionDenied { .. } => S3ErrorCode::AccessDenied,
-        Refusal::InvalidRequest { .. } => S3ErrorCode::InvalidRequest,
+        Refusal::PermissionDenied { .. } | Refusal::VersionLocked => S3ErrorCode::AccessDenied,
+        Refusal::InvalidRequest { .. } | Refusal::LockNotEnabled => S3ErrorCode::InvalidRequest,
         Refusal::NoSuchBucket => S3ErrorCode::NoSuchBucket,
         Refusal::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
         Refusal::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
         Refusal::NoSuchKey => S3ErrorCode::NoSuchKey,
+        Refusal::NoSuchVersion => S3ErrorCode::NoSuchVersion,
+        Refusal::InvalidBucketState => S3ErrorCode::InvalidBucketState,
         Refusal::NoSuchUpload => S3ErrorCode::NoSuchUpload,
         Refusal::InvalidPart { .. } => S3ErrorCode::InvalidPart,
         Refusal::PreconditionFailed => S3ErrorCode::PreconditionFailed,
         _ => S3ErrorCode::ServiceUnavailable,
     }
+}
+
+/// `code` is `MethodNotAllowed` if the request has named the marker.
+pub(crate) fn create_delete_marker_error(
+    code: S3ErrorCode,
+    version_id: &str,
+    date_unix_ms: u64,
+) -> S3Error {
+    let mut headers = vec![
+        ("content-type", "application/xml".to_owned()),
+        ("x-amz-delete-marker", "true".to_owned()),
+        ("x-amz-version-id", version_id.to_owned()),
+    ];
+    if code == S3ErrorCode::MethodNotAllowed {
+        headers.push(("last-modified", format_http_date(date_unix_ms)));
+        headers.push(("allow", "DELETE".to_owned()));
+    }
+    let headers = headers.into_iter().filter_map(|(name, value)| {
+        Some((
+            HeaderName::from_static(name),
+            HeaderValue::try_from(value).ok()?,
+        ))
+    });
+    let mut error = S3Error::with_message(code, "the version is a delete marker");
+    error.set_headers(headers.collect());
+    error
 }
 
 pub(crate) fn create_conflict_error() -> S3Error {

@@ -7,6 +7,7 @@ use crate::requester::check_requester;
 use crate::{Client, ObjectName, Result, StoredObject};
 use coravel_protocol::command::{CatalogPosition, Command, Mutation, Operation, Refusal};
 use coravel_protocol::query::PositionResponse;
+use coravel_protocol::versions::VersionName;
 use coravel_rpc::CatalogError;
 use coravel_types::CommitIndex;
 use futures::future::join;
@@ -23,10 +24,14 @@ impl Client {
         Ok(self.0.level6.positions.query_position(catalog).await?)
     }
 
-    /// Like `lookup_object`, for a caller that will write. It reads a position meanwhile, because
+    /// Like `lookup_version`, for a caller that will write. It reads a position meanwhile, because
     /// the write's own may then be too late to order it.
-    pub async fn lookup_object_for_write(&self, name: &ObjectName) -> Result<StoredObject> {
-        tokio::join!(self.lookup_object(name), self.sample_position()).0
+    pub async fn lookup_version_for_write(
+        &self,
+        name: &ObjectName,
+        version: Option<VersionName>,
+    ) -> Result<StoredObject> {
+        tokio::join!(self.lookup_version(name, version), self.sample_position()).0
     }
 
     /// Commits an operation that stores no segment.

@@ -36,7 +36,6 @@ impl Caller {
     }
 
     /// Nobody can delete a retained version, and it occupies capacity that all hospitals share.
-    #[allow(dead_code, reason = "for Object Lock")]
     pub fn check_retention(&self, duration: Duration) -> S3Result {
         let (seconds, max_seconds) = (duration.as_secs(), self.0.grants.max_retention_seconds);
         if seconds <= max_seconds {

@@ -69,11 +69,15 @@ const CREATE_HEADERS: &[&str] = &[
     "x-amz-meta-*",
     // Without a copy source, both directives mean the request's own metadata.
     "x-amz-metadata-directive",
+    "x-amz-object-lock-legal-hold",
+    "x-amz-object-lock-mode",
+    "x-amz-object-lock-retain-until-date",
     "x-amz-server-side-encryption",
     "x-amz-storage-class",
     "x-amz-tagging",
-    // `s3cmd modify` sends the response headers of HeadObject back. This one requests nothing.
+    // `s3cmd modify` sends the response headers of HeadObject back. These request nothing.
     "x-amz-tagging-count",
+    "x-amz-version-id",
 ];
 /// mc repeats this header of CreateMultipartUpload in the later requests of the upload.
 const ENCRYPTION_HEADERS: &[&str] = &["x-amz-server-side-encryption"];
@@ -91,6 +95,7 @@ const CONDITION_HEADERS: &[&str] = &[
     "x-amz-copy-source-range",
     "x-amz-if-*",
 ];
+const BYPASS_HEADERS: &[&str] = &["x-amz-bypass-governance-retention"];
 const WRITE_CONDITIONS: &[&str] = &["if-match", "if-none-match"];
 /// With the directive, mc asks MinIO for the tags in the response. S3 ignores it.
 const READ_HEADERS: &[&str] = &["if-*", "x-amz-checksum-mode", "x-amz-tagging-directive"];
@@ -144,14 +149,23 @@ const RULES: &[OperationRule] = &[
         &[CREATE_HEADERS, COPY_HEADERS, WRITE_CONDITIONS,
           &["x-amz-checksum-algorithm", "x-amz-tagging-directive",
             "x-amz-object-annotation-directive"]]),
-    define_rule("DeleteObject", WRITE, &["versionId"], &[&["if-match"]]),
-    define_rule("DeleteObjects", WRITE, &["delete"], &[CHECKSUM_HEADERS]).with_target(AnyPart),
+    define_rule("DeleteObject", WRITE, &["versionId"], &[BYPASS_HEADERS, &["if-match"]]),
+    define_rule("DeleteObjects", WRITE, &["delete"], &[CHECKSUM_HEADERS, BYPASS_HEADERS])
+        .with_target(AnyPart),
     // `metadata` asks MinIO for more fields. Its clients also work with S3, which ignores it.
     define_rule("ListObjects", READ,
         &["delimiter", "encoding-type", "marker", "max-keys", "metadata", "prefix"], &[]).with_target(ListedPrefix),
     define_rule("ListObjectsV2", READ,
         &["continuation-token", "delimiter", "encoding-type", "fetch-owner", "list-type",
           "max-keys", "metadata", "prefix", "start-after"], &[]).with_target(ListedPrefix),
+    define_rule("ListObjectVersions", READ,
+        &["delimiter", "encoding-type", "key-marker", "max-keys", "metadata", "prefix",
+          "version-id-marker", "versions"], &[]).with_target(ListedPrefix),
+    define_rule("GetObjectRetention", READ, &["retention", "versionId"], &[]),
+    define_rule("PutObjectRetention", WRITE, &["retention", "versionId"],
+        &[CHECKSUM_HEADERS, BYPASS_HEADERS]),
+    define_rule("GetObjectLegalHold", READ, &["legal-hold", "versionId"], &[]),
+    define_rule("PutObjectLegalHold", WRITE, &["legal-hold", "versionId"], &[CHECKSUM_HEADERS]),
     define_rule("GetObjectAttributes", READ, &["attributes", "versionId"],
         &[&["x-amz-max-parts", "x-amz-object-attributes", "x-amz-part-number-marker"]]),
     define_rule("GetObjectAcl", READ, &["acl", "versionId"], &[]),
@@ -191,6 +205,9 @@ const RULES: &[OperationRule] = &[
     define_rule("GetBucketTagging", READ_OR_CONFIGURE, &["tagging"], &[]),
     define_rule("PutBucketTagging", CONFIGURE, &["tagging"], &[CHECKSUM_HEADERS]),
     define_rule("DeleteBucketTagging", CONFIGURE, &["tagging"], &[]),
+    define_rule("PutBucketVersioning", CONFIGURE, &["versioning"], &[CHECKSUM_HEADERS]),
+    define_rule("PutObjectLockConfiguration", CONFIGURE, &["object-lock"],
+        &[CHECKSUM_HEADERS, &["x-amz-bucket-object-lock-token"]]),
     define_rule("GetBucketCors", READ_OR_CONFIGURE, &["cors"], &[]),
     define_rule("PutBucketCors", WRITE_OR_CONFIGURE, &["cors"], &[CHECKSUM_HEADERS]),
     define_rule("DeleteBucketCors", WRITE_OR_CONFIGURE, &["cors"], &[]),
@@ -202,11 +219,9 @@ const FIXED_VALUES: &[(&str, &[&str])] = &[
         "x-amz-acl",
         &["private", "bucket-owner-full-control", "bucket-owner-read"],
     ),
-    ("x-amz-bucket-object-lock-enabled", &["false"]),
     ("x-amz-object-annotation-directive", &["EXCLUDE"]),
     ("x-amz-object-ownership", &["BucketOwnerEnforced"]),
     ("x-amz-server-side-encryption", &["AES256"]),
-    ("versionId", &["null"]),
 ];
 
 fn match_name(patterns: &[&str], name: &str) -> bool {

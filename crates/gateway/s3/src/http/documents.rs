@@ -70,6 +70,21 @@ pub(super) fn clear_empty_etags(body: &mut s3s::Body) {
     });
 }
 
+/// s3s would write all delete markers before all versions, and clients such as mc depend on their
+/// common order. So ListObjectVersions gives it each marker as a `Version` without a `Size`.
+pub(super) fn rename_delete_markers(body: &mut s3s::Body) {
+    edit_document(body, |text| {
+        let pieces = text.split_inclusive("</Version>").map(|piece| {
+            if piece.contains("<Size>") {
+                return piece.to_owned();
+            }
+            let piece = piece.replace("<Version>", "<DeleteMarker>");
+            piece.replace("</Version>", "</DeleteMarker>")
+        });
+        pieces.collect()
+    });
+}
+
 pub(super) fn add_request_id(error_body: &mut s3s::Body, request_id: &str) {
     let ending = format!("<RequestId>{request_id}</RequestId></Error>");
     edit_document(error_body, |text| text.replace("</Error>", &ending));

@@ -1,7 +1,8 @@
 //! One request, from its header to its response: admission, audit and CORS around s3s.
 
 use super::documents::{
-    add_request_id, clear_empty_etags, escape_control_characters, find_error_code, unquote_etag,
+    add_request_id, clear_empty_etags, escape_control_characters, find_error_code,
+    rename_delete_markers, unquote_etag,
 };
 use super::form::{convert_form, is_form_upload};
 use super::headers::{
@@ -21,7 +22,7 @@ use crate::audit::{AuditLog, AuditRecord, MAX_CLAIM_SIZE, ResponseFailure, trunc
 use crate::error::IntoS3Result;
 use crate::metrics::GatewayMetrics;
 use crate::{GatewayConfig, LimitsConfig, cors};
-use coravel_client::{Client, Direction, SignedHeader, run_with_signed_header};
+use coravel_client::{Client, Direction, SignedHeader, VersionName, run_with_signed_header};
 use coravel_runtime::CpuClass;
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, HeaderName, HeaderValue};
@@ -323,6 +324,17 @@ impl RequestHandler {
         escape_control_characters(response.body_mut());
         if state.head.query.contains_key("attributes") {
             unquote_etag(response.body_mut());
+        }
+        if state.head.query.contains_key("versions") {
+            rename_delete_markers(response.body_mut());
+        }
+        let version_id = get_header_text(response.headers(), "x-amz-version-id").or(state
+            .head
+            .query
+            .get("versionId")
+            .map(String::as_str));
+        if let Some(name) = version_id.and_then(|id| id.parse::<VersionName>().ok()) {
+            state.update_record(|record| record.version_id = Some(name.to_string()));
         }
         if !state.record.lock().unauthentic_keys.is_empty() {
             clear_empty_etags(response.body_mut());

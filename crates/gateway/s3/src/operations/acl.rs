@@ -1,6 +1,7 @@
 //! The one ACL of every bucket and object: its hospital has full control.
 
 use super::attributes::{create_name, create_owner};
+use super::versioning::lookup_version;
 use super::{Operations, Reply};
 use crate::error::IntoS3Result;
 use s3s::dto::*;
@@ -40,7 +41,12 @@ pub(super) async fn get_object_acl(
     request: S3Request<GetObjectAclInput>,
 ) -> Reply<GetObjectAclOutput> {
     let name = create_name(&request.input.bucket, &request.input.key);
-    operations.client.lookup_object(&name).await.into_s3()?;
+    lookup_version(
+        &operations.client,
+        &name,
+        request.input.version_id.as_deref(),
+    )
+    .await?;
     Ok(S3Response::new(GetObjectAclOutput {
         grants: Some(vec![create_owner_grant()]),
         owner: create_owner(),
@@ -66,6 +72,6 @@ pub(super) async fn put_object_acl(
         }
     }
     let name = create_name(&input.bucket, &input.key);
-    operations.client.lookup_object(&name).await.into_s3()?;
+    lookup_version(&operations.client, &name, input.version_id.as_deref()).await?;
     Ok(S3Response::new(PutObjectAclOutput::default()))
 }

@@ -8,7 +8,7 @@ use hyper::HeaderMap;
 use hyper::header::HeaderValue;
 use s3s::dto::{ETag, Metadata, Owner, Timestamp};
 use s3s::{S3Error, S3Result, s3_error};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 /// Request headers that are stored with an object and returned when it is read.
 pub(crate) const STORED_HEADERS: [&str; 6] = [
@@ -195,10 +195,22 @@ pub(super) fn convert_etag(attributes: &ObjectAttributes) -> ETag {
     ETag::Strong(attributes.etag.to_string())
 }
 
+fn convert_system_time(unix_ms: u64) -> SystemTime {
+    const END_OF_YEAR_9999_MS: u64 = 253_402_300_799_999;
+    UNIX_EPOCH + Duration::from_millis(unix_ms.min(END_OF_YEAR_9999_MS))
+}
+
+pub(super) fn convert_exact_time(unix_ms: u64) -> Timestamp {
+    convert_system_time(unix_ms).into()
+}
+
 /// Truncates to seconds, so that listings agree with `Last-Modified` and with conditions.
 pub(super) fn convert_time(unix_ms: u64) -> Timestamp {
-    const END_OF_YEAR_9999_SECONDS: u64 = 253_402_300_799;
-    (UNIX_EPOCH + Duration::from_secs((unix_ms / 1000).min(END_OF_YEAR_9999_SECONDS))).into()
+    convert_exact_time(unix_ms - unix_ms % 1000)
+}
+
+pub(crate) fn format_http_date(unix_ms: u64) -> String {
+    httpdate::fmt_http_date(convert_system_time(unix_ms))
 }
 
 /// Every object belongs to the hospital, whichever key wrote it.

@@ -1,6 +1,7 @@
 //! Buckets and their configuration.
 
 use super::attributes::{convert_time, create_owner};
+use super::object_lock::create_locked_bucket;
 use super::{Operations, Reply};
 use crate::access::Caller;
 use crate::config::DEFAULT_REGION;
@@ -28,7 +29,12 @@ pub(super) async fn create_bucket(
             "directory buckets are not supported"
         ));
     }
-    match operations.client.create_bucket(&input.bucket).await {
+    let result = if input.object_lock_enabled_for_bucket == Some(true) {
+        Ok(create_locked_bucket(&operations.client, &input.bucket).await?)
+    } else {
+        operations.client.create_bucket(&input.bucket).await
+    };
+    match result {
         // As in Amazon's us-east-1, creating one's own bucket again succeeds.
         Err(ClientError::Refused(Refusal::BucketExists)) => {}
         result => result.into_s3()?,
@@ -124,19 +130,6 @@ pub(super) async fn get_bucket_location(
     }))
 }
 
-/// Reports that versioning has never been enabled.
-pub(super) async fn get_bucket_versioning(
-    operations: &Operations,
-    request: S3Request<GetBucketVersioningInput>,
-) -> Reply<GetBucketVersioningOutput> {
-    operations
-        .client
-        .get_bucket(&request.input.bucket)
-        .await
-        .into_s3()?;
-    Ok(S3Response::new(GetBucketVersioningOutput::default()))
-}
-
 /// Reports that the bucket has no policy.
 pub(super) async fn get_bucket_policy(
     operations: &Operations,
@@ -148,22 +141,6 @@ pub(super) async fn get_bucket_policy(
         .await
         .into_s3()?;
     Err(s3_error!(NoSuchBucketPolicy, "the bucket has no policy"))
-}
-
-/// Reports that Object Lock has never been enabled.
-pub(super) async fn get_object_lock_configuration(
-    operations: &Operations,
-    request: S3Request<GetObjectLockConfigurationInput>,
-) -> Reply<GetObjectLockConfigurationOutput> {
-    operations
-        .client
-        .get_bucket(&request.input.bucket)
-        .await
-        .into_s3()?;
-    Err(s3_error!(
-        ObjectLockConfigurationNotFoundError,
-        "the bucket does not have Object Lock"
-    ))
 }
 
 pub(super) async fn get_bucket_cors(

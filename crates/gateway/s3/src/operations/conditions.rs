@@ -114,7 +114,7 @@ pub(super) async fn resolve_precondition(
         require_version(
             headers,
             client
-                .lookup_object_for_write(name)
+                .lookup_version_for_write(name, None)
                 .await
                 .into_s3()?
                 .get_info(),

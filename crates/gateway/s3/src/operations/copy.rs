@@ -8,13 +8,17 @@ use super::conditions::{
     check_read_conditions, convert_commit_result, require_version, resolve_precondition,
 };
 use super::multipart::{parse_part_number, parse_upload_id, store_part};
+use super::object_lock::resolve_lock;
 use super::tagging::parse_tag_header;
+use super::versioning::{get_new_version_id, get_version_id, parse_version_id};
 use super::write::{Content, transfer_object};
 use super::{Operations, Reply};
 use crate::access::{Caller, Resource, Right};
 use crate::checksum::parse_algorithm;
 use crate::error::{IntoS3Result, convert_client_error};
-use coravel_client::{Client, ObjectName, StoredObject, TicketScope};
+use coravel_client::{
+    Client, ClientError, CommitOptions, ObjectName, Refusal, StoredObject, TicketScope,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use s3s::dto::{
     CopyObjectInput, CopyObjectOutput, CopyObjectResult, CopyPartResult, CopySource,
@@ -23,12 +27,13 @@ use s3s::dto::{
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 use std::ops::Range;
 
-/// Checks the caller's right to read the source, and the request's conditions on it.
+/// Checks the caller's right to read the source, and the request's conditions on it. Also returns
+/// its name, unless the request selects a version of a bucket with versioning.
 async fn open_source<T>(
     client: &Client,
     request: &S3Request<T>,
     source: &CopySource,
-) -> S3Result<(ObjectName, StoredObject)> {
+) -> S3Result<(Option<ObjectName>, StoredObject)> {
     let CopySource::Bucket {
         bucket,
         key,
@@ -41,14 +46,19 @@ async fn open_source<T>(
         ));
     };
     Caller::from_request(request)?.check_right(Right::Read, bucket, Resource::Key(key))?;
-    if version_id.as_deref().is_some_and(|id| id != "null") {
-        return Err(s3_error!(
-            NotImplemented,
-            "the only supported value of versionId is null"
-        ));
-    }
-    let name = create_name(bucket, key);
-    let object = client.lookup_object_for_write(&name).await.into_s3()?;
+    let (name, version) = (
+        create_name(bucket, key),
+        parse_version_id(version_id.as_deref())?,
+    );
+    let object = match client.lookup_version_for_write(&name, version).await {
+        Err(ClientError::Refused(Refusal::DeleteMarker { .. })) if version.is_some() => {
+            return Err(s3_error!(
+                InvalidRequest,
+                "the copy source is a delete marker"
+            ));
+        }
+        result => result.into_s3()?,
+    };
     if check_read_conditions(
         &request.headers,
         "x-amz-copy-source-",
@@ -61,7 +71,8 @@ async fn open_source<T>(
             "the copy source has not changed"
         ));
     }
-    Ok((name, object))
+    let is_current = version.and(object.get_info().name).is_none();
+    Ok((is_current.then_some(name), object))
 }
 
 fn read_source(client: &Client, object: &StoredObject, range: Range<u64>) -> S3Result<Content> {
@@ -101,13 +112,16 @@ async fn store_object_copy(
 ) -> Reply<CopyObjectOutput> {
     let client = &operations.client;
     let (source_name, source) = open_source(client, &request, &request.input.copy_source).await?;
+    let lock = resolve_lock(client, &request, &request.input.bucket).await?;
     let S3Request { input, headers, .. } = request;
     let name = create_name(&input.bucket, &input.key);
+    let is_replacement = source_name.as_ref() == Some(&name);
     let source_info = source.get_info();
     let replaces_metadata =
         parse_directive(input.metadata_directive.as_ref().map(|name| name.as_str()))?;
-    if name == source_name
+    if is_replacement
         && !replaces_metadata
+        && lock.is_none()
         && input.storage_class.is_none()
         && input.checksum_algorithm.is_none()
         && input.server_side_encryption.is_none()
@@ -144,19 +158,21 @@ async fn store_object_copy(
     } else if let Some(checksum) = &source_info.attributes.checksum {
         content.verifier.require_algorithm(checksum.algorithm)?;
     }
-    let precondition = if name == source_name {
+    let precondition = if is_replacement {
         require_version(&headers, source_info)?
     } else {
         resolve_precondition(client, &name, &headers).await?
     };
     let (writer, attributes) = transfer_object(operations, &name, content, metadata).await?;
-    let result = if name == source_name {
+    let result = if is_replacement {
         // An update of the metadata must not undo a change that was acknowledged during the copy.
         writer
-            .commit_replacement(&attributes, &source, new_tags.as_ref(), None)
+            .commit_replacement(&attributes, &source, new_tags.as_ref(), lock)
             .await
     } else {
-        writer.commit(&attributes, tags, precondition).await
+        writer
+            .commit(&attributes, tags, CommitOptions { precondition, lock })
+            .await
     };
     let info = convert_commit_result(result, precondition)?;
     let result = create_with_checksums!(
@@ -168,6 +184,8 @@ async fn store_object_copy(
     );
     Ok(S3Response::new(CopyObjectOutput {
         copy_object_result: Some(result),
+        copy_source_version_id: get_version_id(source_info),
+        version_id: get_new_version_id(&info),
         ..Default::default()
     }))
 }
@@ -222,6 +240,7 @@ async fn store_part_copy(
     );
     Ok(S3Response::new(UploadPartCopyOutput {
         copy_part_result: Some(result),
+        copy_source_version_id: get_version_id(source.get_info()),
         ..Default::default()
     }))
 }

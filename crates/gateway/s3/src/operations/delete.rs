@@ -1,55 +1,85 @@
 //! DeleteObject and DeleteObjects.
 
 use super::attributes::{create_name, filter_xml_key};
-use super::conditions::{convert_commit_result, resolve_precondition};
+use super::conditions::{convert_commit_result, require_version};
+use super::versioning::{convert_version_error, parse_version_id};
 use super::{Operations, Reply};
-use crate::error::IntoS3Result;
+use crate::error::{IntoS3Result, convert_client_error, create_conflict_error};
 use crate::http::RequestState;
-use coravel_client::{Precondition, TicketScope};
+use coravel_client::{Deletion, DeletionOutcome, Precondition, Refusal, TicketScope, VersionName};
 use coravel_types::{MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE};
 use s3s::dto::{
     DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject,
-    ObjectIdentifier,
+    Error as KeyError, ObjectIdentifier,
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+/// Returns the entry of a response, without its key. `marker` names the commit's delete markers.
+fn describe_deletion(
+    version: Option<VersionName>,
+    outcome: DeletionOutcome,
+    marker: Option<VersionName>,
+) -> S3Result<DeletedObject> {
+    let marker = match outcome {
+        DeletionOutcome::Deleted => marker.filter(|_| version.is_none()),
+        DeletionOutcome::MarkerRemoved => version,
+        DeletionOutcome::Locked => return Err(convert_client_error(Refusal::VersionLocked.into())),
+        // The version that replaced the matching one may have the same ETag.
+        DeletionOutcome::PreconditionFailed => return Err(create_conflict_error()),
+    };
+    Ok(DeletedObject {
+        key: None,
+        version_id: version.map(|name| name.to_string()),
+        delete_marker: marker.map(|_| true),
+        delete_marker_version_id: marker.map(|name| name.to_string()),
+    })
+}
 
 pub(super) async fn delete_object(
     operations: &Operations,
     request: S3Request<DeleteObjectInput>,
 ) -> Reply<DeleteObjectOutput> {
-    let client = &operations.client;
-    let name = create_name(&request.input.bucket, &request.input.key);
+    let (client, input) = (&operations.client, &request.input);
+    let name = create_name(&input.bucket, &input.key);
+    let version = parse_version_id(input.version_id.as_deref())?;
+    let is_conditional = request.headers.contains_key("if-match");
     let deletion = async {
-        let precondition = resolve_precondition(client, &name, &request.headers).await?;
-        let keys = vec![name.key.clone()];
-        let result = client
-            .delete_objects(&name.bucket, keys, precondition)
-            .await;
+        let mut precondition = Precondition::None;
+        if is_conditional {
+            let lookup = client.lookup_version_for_write(&name, version).await;
+            let object = lookup.map_err(|error| convert_version_error(error, version))?;
+            precondition = require_version(&request.headers, object.get_info())?;
+        }
+        let deletions = vec![Deletion {
+            key: name.key.clone(),
+            version,
+            precondition,
+            bypasses_governance: input.bypass_governance_retention == Some(true),
+        }];
+        let result = client.delete_versions(&name.bucket, deletions).await;
         convert_commit_result(result, precondition)
     };
     // The ticket of a conditional deletion does not wait for its lookup.
-    if request.headers.contains_key("if-match") {
+    let outcome = if is_conditional {
         client
             .run_with_ticket(TicketScope::for_key(&name), deletion)
-            .await?;
+            .await?
     } else {
-        deletion.await?;
-    }
-    Ok(S3Response::new(DeleteObjectOutput::default()))
+        deletion.await?
+    };
+    let deleted = describe_deletion(version, outcome.deletions[0], outcome.name)?;
+    Ok(S3Response::new(DeleteObjectOutput {
+        delete_marker: deleted.delete_marker,
+        version_id: deleted.version_id.or(deleted.delete_marker_version_id),
+        request_charged: None,
+    }))
 }
 
 fn check_identifier(object: &ObjectIdentifier) -> S3Result {
-    let has_condition =
-        object.e_tag.is_some() || object.size.is_some() || object.last_modified_time.is_some();
-    if has_condition
-        || object
-            .version_id
-            .as_deref()
-            .is_some_and(|id| !matches!(id, "" | "null"))
-    {
+    if object.e_tag.is_some() || object.size.is_some() || object.last_modified_time.is_some() {
         return Err(s3_error!(
             NotImplemented,
-            "DeleteObjects does not support conditions or versions"
+            "DeleteObjects does not support conditions"
         ));
     }
     if !(1..=MAX_OBJECT_KEY_SIZE).contains(&object.key.len()) {
@@ -61,12 +91,18 @@ fn check_identifier(object: &ObjectIdentifier) -> S3Result {
     Ok(())
 }
 
-/// Deletes all of the keys or none.
+/// Reports each entry that is locked or has an invalid version ID, and deletes the others in one
+/// commit.
 pub(super) async fn delete_objects(
     operations: &Operations,
     request: S3Request<DeleteObjectsInput>,
 ) -> Reply<DeleteObjectsOutput> {
-    let DeleteObjectsInput { bucket, delete, .. } = request.input;
+    let DeleteObjectsInput {
+        bucket,
+        delete,
+        bypass_governance_retention,
+        ..
+    } = request.input;
     if !(1..=MAX_DELETED_KEY_COUNT).contains(&delete.objects.len()) {
         return Err(s3_error!(
             MalformedXML,
@@ -74,24 +110,59 @@ pub(super) async fn delete_objects(
         ));
     }
     delete.objects.iter().try_for_each(check_identifier)?;
-    let keys: Vec<_> = delete
-        .objects
-        .iter()
-        .map(|object| object.key.clone())
-        .collect();
-    RequestState::from_extensions(&request.extensions)?
-        .update_record(|record| record.keys = keys.clone());
-    operations
-        .client
-        .delete_objects(&bucket, keys, Precondition::None)
-        .await
-        .into_s3()?;
-    let deleted = delete.objects.into_iter().map(|object| DeletedObject {
-        key: filter_xml_key(object.key),
-        ..Default::default()
+    let (mut deletions, mut failures) = (Vec::new(), Vec::new());
+    for object in delete.objects {
+        match parse_version_id(object.version_id.as_deref().filter(|id| !id.is_empty())) {
+            Ok(version) => deletions.push(Deletion {
+                key: object.key,
+                version,
+                precondition: Precondition::None,
+                bypasses_governance: bypass_governance_retention == Some(true),
+            }),
+            Err(error) => failures.push((object.key, object.version_id, error)),
+        }
+    }
+    let format_version = |deletion: &Deletion| deletion.version.map(|name| name.to_string());
+    let state = RequestState::from_extensions(&request.extensions)?;
+    state.update_record(|record| {
+        record.keys = deletions
+            .iter()
+            .map(|deletion| deletion.key.clone())
+            .collect();
+        if deletions.iter().any(|deletion| deletion.version.is_some()) {
+            record.version_ids = deletions.iter().map(format_version).collect();
+        }
     });
+    let commit = operations
+        .client
+        .delete_versions(&bucket, deletions.clone());
+    let outcome = commit.await.into_s3()?;
+    let (mut deleted, mut locked_indexes) = (Vec::new(), Vec::new());
+    for (index, deletion) in deletions.into_iter().enumerate() {
+        match describe_deletion(deletion.version, outcome.deletions[index], outcome.name) {
+            Ok(entry) => deleted.push(DeletedObject {
+                key: filter_xml_key(deletion.key),
+                ..entry
+            }),
+            Err(error) => {
+                let version_id = format_version(&deletion);
+                failures.push((deletion.key, version_id, error));
+                locked_indexes.push(index);
+            }
+        }
+    }
+    state.update_record(|record| record.locked_indexes = locked_indexes);
+    let errors = failures
+        .into_iter()
+        .map(|(key, version_id, error)| KeyError {
+            key: filter_xml_key(key),
+            version_id: version_id.and_then(filter_xml_key),
+            code: Some(error.code().as_str().to_owned()),
+            message: error.message().map(str::to_owned),
+        });
     Ok(S3Response::new(DeleteObjectsOutput {
-        deleted: (delete.quiet != Some(true)).then(|| deleted.collect()),
-        ..Default::default()
+        deleted: (delete.quiet != Some(true)).then_some(deleted),
+        errors: Some(errors.collect()),
+        request_charged: None,
     }))
 }

@@ -24,7 +24,7 @@ pub(super) fn parse_page_size(requested: Option<i32>) -> S3Result<u16> {
     }
 }
 
-fn create_range(
+pub(super) fn create_range(
     prefix: &Option<String>,
     delimiter: &Option<String>,
     start_after: &Option<String>,
@@ -40,12 +40,12 @@ fn create_range(
 
 /// Applies `encoding-type`, which lets a response carry names that XML cannot.
 #[derive(Clone, Copy)]
-struct NameEncoder {
+pub(super) struct NameEncoder {
     is_url: bool,
 }
 
 impl NameEncoder {
-    fn new(encoding: &Option<EncodingType>) -> S3Result<Self> {
+    pub(super) fn new(encoding: &Option<EncodingType>) -> S3Result<Self> {
         match encoding.as_ref().map(EncodingType::as_str) {
             name @ (None | Some("url")) => Ok(Self {
                 is_url: name.is_some(),
@@ -57,16 +57,40 @@ impl NameEncoder {
         }
     }
 
-    fn encode_name(self, name: impl Into<Option<String>>) -> Option<String> {
+    pub(super) fn encode_name(self, name: impl Into<Option<String>>) -> Option<String> {
         name.into().map(|name| match self.is_url {
             true => utf8_percent_encode(&name, ESCAPED_PATH_BYTES).to_string(),
             false => name,
         })
     }
 
-    fn convert_prefixes(self, prefixes: Vec<String>) -> Option<Vec<CommonPrefix>> {
+    pub(super) fn convert_prefixes(self, prefixes: Vec<String>) -> Option<Vec<CommonPrefix>> {
         let prefixes = prefixes.into_iter().map(|prefix| self.encode_name(prefix));
         Some(prefixes.map(|prefix| CommonPrefix { prefix }).collect())
+    }
+
+    /// Returns the entry without an owner.
+    pub(super) fn convert_object(self, object: ListedObject) -> Object {
+        let ListedObject {
+            key,
+            info,
+            is_authentic,
+        } = object;
+        Object {
+            key: self.encode_name(key),
+            size: Some(info.size as i64),
+            e_tag: Some(if is_authentic {
+                convert_etag(&info.attributes)
+            } else {
+                ETag::Strong(String::new())
+            }),
+            last_modified: Some(convert_time(info.modified_unix_ms)),
+            checksum_algorithm: convert_algorithm(&info.attributes).map(|name| vec![name]),
+            checksum_type: convert_checksum_type(&info.attributes),
+            storage_class: is_authentic.then(|| get_storage_class(&info.attributes).into()),
+            owner: None,
+            restore_status: None,
+        }
     }
 
     fn convert_objects(
@@ -74,33 +98,19 @@ impl NameEncoder {
         objects: Vec<ListedObject>,
         owner: Option<Owner>,
     ) -> Option<Vec<Object>> {
-        let objects = objects.into_iter().map(
-            |ListedObject {
-                 key,
-                 info,
-                 is_authentic,
-             }| Object {
-                key: self.encode_name(key),
-                size: Some(info.size as i64),
-                e_tag: Some(if is_authentic {
-                    convert_etag(&info.attributes)
-                } else {
-                    ETag::Strong(String::new())
-                }),
-                last_modified: Some(convert_time(info.modified_unix_ms)),
-                checksum_algorithm: convert_algorithm(&info.attributes).map(|name| vec![name]),
-                checksum_type: convert_checksum_type(&info.attributes),
-                storage_class: is_authentic.then(|| get_storage_class(&info.attributes).into()),
-                owner: owner.clone(),
-                restore_status: None,
-            },
-        );
+        let objects = objects.into_iter().map(|object| Object {
+            owner: owner.clone(),
+            ..self.convert_object(object)
+        });
         Some(objects.collect())
     }
 }
 
 /// Returns the name after which the next page starts, if there is one. A page of size 0 has none.
-fn get_next_marker<T>(page: &ListPage<T>, get_key: impl Fn(&T) -> &String) -> Option<String> {
+pub(super) fn get_next_marker<T>(
+    page: &ListPage<T>,
+    get_key: impl Fn(&T) -> &String,
+) -> Option<String> {
     let last_name = page
         .entries
         .last()
@@ -110,7 +120,7 @@ fn get_next_marker<T>(page: &ListPage<T>, get_key: impl Fn(&T) -> &String) -> Op
 }
 
 /// Names the keys in the audit record, because no other log may hold them.
-fn report_unauthentic_keys<'a>(
+pub(super) fn report_unauthentic_keys<'a>(
     extensions: &Extensions,
     entries: impl Iterator<Item = (&'a String, bool)>,
 ) -> S3Result {

@@ -12,13 +12,15 @@ mod encryption;
 mod list;
 mod multipart;
 mod object_attributes;
+mod object_lock;
 mod part_checksums;
 mod read;
 mod tagging;
 mod upload_completion;
+mod versioning;
 mod write;
 
-pub(crate) use attributes::STORED_HEADERS;
+pub(crate) use attributes::{STORED_HEADERS, format_http_date};
 
 use crate::access::AppendCondition;
 use crate::http::RequestState;
@@ -59,12 +61,14 @@ dispatch_operations! {
     bucket::head_bucket(HeadBucketInput) -> HeadBucketOutput;
     bucket::list_buckets(ListBucketsInput) -> ListBucketsOutput;
     bucket::get_bucket_location(GetBucketLocationInput) -> GetBucketLocationOutput;
-    bucket::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
     bucket::get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput;
     bucket::put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput;
     bucket::delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput;
     bucket::get_bucket_policy(GetBucketPolicyInput) -> GetBucketPolicyOutput;
-    bucket::get_object_lock_configuration(GetObjectLockConfigurationInput)
+    versioning::get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
+    versioning::put_bucket_versioning(PutBucketVersioningInput) -> PutBucketVersioningOutput;
+    versioning::list_object_versions(ListObjectVersionsInput) -> ListObjectVersionsOutput;
+    object_lock::get_object_lock_configuration(GetObjectLockConfigurationInput)
         -> GetObjectLockConfigurationOutput;
     bucket_tagging::get_bucket_tagging(GetBucketTaggingInput) -> GetBucketTaggingOutput;
     bucket_tagging::put_bucket_tagging(PutBucketTaggingInput) -> PutBucketTaggingOutput;
@@ -73,6 +77,12 @@ dispatch_operations! {
     encryption::put_bucket_encryption(PutBucketEncryptionInput) -> PutBucketEncryptionOutput;
     encryption::delete_bucket_encryption(DeleteBucketEncryptionInput)
         -> DeleteBucketEncryptionOutput;
+    object_lock::put_object_lock_configuration(PutObjectLockConfigurationInput)
+        -> PutObjectLockConfigurationOutput;
+    object_lock::get_object_retention(GetObjectRetentionInput) -> GetObjectRetentionOutput;
+    object_lock::put_object_retention(PutObjectRetentionInput) -> PutObjectRetentionOutput;
+    object_lock::get_object_legal_hold(GetObjectLegalHoldInput) -> GetObjectLegalHoldOutput;
+    object_lock::put_object_legal_hold(PutObjectLegalHoldInput) -> PutObjectLegalHoldOutput;
     acl::get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput;
     acl::get_object_acl(GetObjectAclInput) -> GetObjectAclOutput;
     acl::put_object_acl(PutObjectAclInput) -> PutObjectAclOutput;

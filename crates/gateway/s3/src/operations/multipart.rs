@@ -5,6 +5,7 @@ use super::attributes::{
     create_with_checksums, filter_xml_key, get_storage_class, parse_metadata,
 };
 use super::list::parse_page_size;
+use super::object_lock::{format_lock, resolve_lock};
 use super::tagging::parse_tag_header;
 use super::write::Content;
 use super::{Operations, Reply};
@@ -40,6 +41,7 @@ pub(super) async fn create_multipart_upload(
     operations: &Operations,
     request: S3Request<CreateMultipartUploadInput>,
 ) -> Reply<CreateMultipartUploadOutput> {
+    let lock = resolve_lock(&operations.client, &request, &request.input.bucket).await?;
     let input = request.input;
     let type_name = input.checksum_type.as_ref().map(ChecksumType::as_str);
     let checksum = match (&input.checksum_algorithm, type_name) {
@@ -52,11 +54,14 @@ pub(super) async fn create_multipart_upload(
             ));
         }
     };
-    let attributes = ObjectAttributes {
+    let mut attributes = ObjectAttributes {
         metadata: parse_metadata(&request.headers, input.metadata)?,
         checksum,
         ..Default::default()
     };
+    let lock_headers = format_lock(lock.unwrap_or_default()).into_iter();
+    let stored_headers = &mut attributes.metadata.headers;
+    stored_headers.extend(lock_headers.map(|(name, value)| (name.to_owned(), value)));
     let tags = parse_tag_header(input.tagging.as_deref())?;
     let name = create_name(&input.bucket, &input.key);
     let upload = operations

@@ -7,8 +7,8 @@ use super::attributes::{
 use super::list::parse_page_size;
 use super::part_checksums::list_part_checksums;
 use super::read::enforce_read_conditions;
+use super::versioning::{get_version_id, lookup_version};
 use super::{Operations, Reply};
-use crate::error::IntoS3Result;
 use coravel_client::{ChecksumAlgorithm, ObjectAttributes};
 use s3s::dto::{
     Checksum, GetObjectAttributesInput, GetObjectAttributesOutput, GetObjectAttributesParts,
@@ -106,7 +106,7 @@ pub(super) async fn get_object_attributes(
         ));
     }
     let name = create_name(&input.bucket, &input.key);
-    let object = operations.client.lookup_object(&name).await.into_s3()?;
+    let object = lookup_version(&operations.client, &name, input.version_id.as_deref()).await?;
     let info = object.get_info();
     enforce_read_conditions(&request, &object, None)?;
     let attributes = &info.attributes;
@@ -122,6 +122,7 @@ pub(super) async fn get_object_attributes(
         object_size: has_size.then_some(info.size as i64),
         storage_class: has_class.then(|| get_storage_class(attributes).into()),
         last_modified: Some(convert_time(info.modified_unix_ms)),
+        version_id: get_version_id(info),
         ..Default::default()
     }))
 }

@@ -1,11 +1,13 @@
 //! GetObject and HeadObject.
 
 use super::attributes::{
-    STORAGE_CLASS_HEADER, STORED_HEADERS, convert_etag, convert_time, create_checksum_headers,
-    create_name, insert_header,
+    STORAGE_CLASS_HEADER, STORED_HEADERS, convert_etag, create_checksum_headers, create_name,
+    format_http_date, insert_header,
 };
 use super::conditions::{allow_range, check_read_conditions};
+use super::object_lock::format_lock;
 use super::part_checksums::create_part_checksum_headers;
+use super::versioning::{convert_version_error, get_version_id, lookup_version, parse_version_id};
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, create_custom_error};
 use crate::http::{RequestState, get_header_text};
@@ -15,7 +17,7 @@ use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
 use s3s::dto::{
     GetObjectInput, GetObjectOutput, HeadObjectInput, HeadObjectOutput, Metadata,
-    Range as RangeHeader, StreamingBlob, TimestampFormat,
+    Range as RangeHeader, StreamingBlob,
 };
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use std::ops::Range;
@@ -36,8 +38,13 @@ pub(super) async fn get_object(
         let selection = select_range(headers, info, part_number).ok()?;
         (!is_unmodified).then(|| selection.unwrap_or(0..info.size))
     };
-    let opening = operations.client.open_object(&name, predict_range);
-    let opened = opening.await.into_s3()?;
+    let version = parse_version_id(input.version_id.as_deref())?;
+    let opening = operations
+        .client
+        .open_version(&name, version, predict_range);
+    let opened = opening
+        .await
+        .map_err(|error| convert_version_error(error, version))?;
     let (range, mut headers) = plan_response(&request, opened.get_object(), input.part_number)?;
     let metadata = split_user_metadata(opened.get_object().get_info(), &mut headers);
     let mut reader = opened.into_reader(range).into_s3()?;
@@ -58,7 +65,7 @@ pub(super) async fn head_object(
 ) -> Reply<HeadObjectOutput> {
     let input = &request.input;
     let name = create_name(&input.bucket, &input.key);
-    let object = operations.client.lookup_object(&name).await.into_s3()?;
+    let object = lookup_version(&operations.client, &name, input.version_id.as_deref()).await?;
     let (_, mut headers) = plan_response(&request, &object, input.part_number)?;
     let output = HeadObjectOutput {
         metadata: split_user_metadata(object.get_info(), &mut headers),
@@ -126,6 +133,9 @@ fn plan_response<T>(
     {
         headers.insert("x-amz-tagging-count", tags.len().into());
     }
+    for (name, value) in format_lock(object.get_lock()) {
+        insert_header(&mut headers, name, value)?;
+    }
     // A client checks the bytes that it receives against this value.
     if get_header_text(&request.headers, "x-amz-checksum-mode") == Some("ENABLED") {
         if let Some(part_headers) = create_part_checksum_headers(&info.attributes, part_number)? {
@@ -141,15 +151,14 @@ fn create_object_headers<T>(request: &S3Request<T>, info: &ObjectInfo) -> S3Resu
     let mut headers = HeaderMap::with_capacity(12);
     let etag = convert_etag(&info.attributes).to_http_header();
     headers.insert("etag", etag.map_err(S3Error::internal_error)?);
-    let mut modified = Vec::with_capacity(32);
-    convert_time(info.modified_unix_ms)
-        .format(TimestampFormat::HttpDate, &mut modified)
-        .map_err(S3Error::internal_error)?;
     insert_header(
         &mut headers,
         "last-modified",
-        String::from_utf8_lossy(&modified),
+        format_http_date(info.modified_unix_ms),
     )?;
+    if let Some(version_id) = get_version_id(info) {
+        insert_header(&mut headers, "x-amz-version-id", version_id)?;
+    }
     insert_header(&mut headers, "content-type", DEFAULT_CONTENT_TYPE)?;
     let state = RequestState::from_extensions(&request.extensions)?;
     let stored = info.attributes.metadata.headers.iter();

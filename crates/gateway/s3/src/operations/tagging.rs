@@ -1,6 +1,7 @@
 //! Object tags.
 
 use super::attributes::create_name;
+use super::versioning::{convert_version_error, get_version_id, lookup_version, parse_version_id};
 use super::{Operations, Reply};
 use crate::error::IntoS3Result;
 use coravel_client::{Client, ClientError, ObjectName, Refusal, Tags, TicketScope};
@@ -58,13 +59,29 @@ fn validate_tags(mut tags: Tags, max_count: usize) -> S3Result<Tags> {
     Ok(tags)
 }
 
-async fn replace_tags(client: &Client, name: &ObjectName, tags: &Tags) -> S3Result {
+/// Returns the ID of the changed version.
+async fn replace_tags(
+    client: &Client,
+    name: &ObjectName,
+    version_id: Option<&str>,
+    tags: &Tags,
+) -> S3Result<Option<String>> {
+    let selector = parse_version_id(version_id)?;
     let attempts = async {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let object = client.lookup_object_for_write(name).await?;
-            match client.set_tags(name, object.get_info().version, tags).await {
+            let object = client.lookup_version_for_write(name, selector).await?;
+            let info = object.get_info();
+            let result = match selector.and(info.name) {
+                Some(selector) => {
+                    client
+                        .set_version_tags(name, selector, info.version, tags)
+                        .await
+                }
+                None => client.set_tags(name, info.version, tags).await,
+            };
+            match result {
                 Err(ClientError::Refused(Refusal::PreconditionFailed | Refusal::Conflict)) => {}
-                result => return result,
+                result => return result.map(|()| get_version_id(info)),
             }
         }
         Err(Refusal::Conflict.into())
@@ -72,7 +89,7 @@ async fn replace_tags(client: &Client, name: &ObjectName, tags: &Tags) -> S3Resu
     client
         .run_with_ticket(TicketScope::for_key(name), attempts)
         .await
-        .into_s3()
+        .map_err(|error| convert_version_error(error, selector))
 }
 
 pub(super) async fn get_object_tagging(
@@ -80,10 +97,11 @@ pub(super) async fn get_object_tagging(
     request: S3Request<GetObjectTaggingInput>,
 ) -> Reply<GetObjectTaggingOutput> {
     let name = create_name(&request.input.bucket, &request.input.key);
-    let object = operations.client.lookup_object(&name).await.into_s3()?;
+    let version_id = request.input.version_id.as_deref();
+    let object = lookup_version(&operations.client, &name, version_id).await?;
     Ok(S3Response::new(GetObjectTaggingOutput {
         tag_set: format_tag_set(object.get_tags().into_s3()?),
-        version_id: None,
+        version_id: get_version_id(object.get_info()),
     }))
 }
 
@@ -93,8 +111,9 @@ pub(super) async fn put_object_tagging(
 ) -> Reply<PutObjectTaggingOutput> {
     let name = create_name(&request.input.bucket, &request.input.key);
     let tags = parse_tag_set(request.input.tagging.tag_set, MAX_TAG_COUNT)?;
-    replace_tags(&operations.client, &name, &tags).await?;
-    Ok(S3Response::new(PutObjectTaggingOutput::default()))
+    let version_id = request.input.version_id.as_deref();
+    let version_id = replace_tags(&operations.client, &name, version_id, &tags).await?;
+    Ok(S3Response::new(PutObjectTaggingOutput { version_id }))
 }
 
 pub(super) async fn delete_object_tagging(
@@ -102,6 +121,7 @@ pub(super) async fn delete_object_tagging(
     request: S3Request<DeleteObjectTaggingInput>,
 ) -> Reply<DeleteObjectTaggingOutput> {
     let name = create_name(&request.input.bucket, &request.input.key);
-    replace_tags(&operations.client, &name, &Tags::new()).await?;
-    Ok(S3Response::new(DeleteObjectTaggingOutput::default()))
+    let version_id = request.input.version_id.as_deref();
+    let version_id = replace_tags(&operations.client, &name, version_id, &Tags::new()).await?;
+    Ok(S3Response::new(DeleteObjectTaggingOutput { version_id }))
 }

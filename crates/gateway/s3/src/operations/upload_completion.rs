@@ -5,12 +5,15 @@ use super::attributes::{
 };
 use super::conditions::{convert_commit_result, resolve_precondition};
 use super::multipart::parse_upload_id;
+use super::object_lock::take_stored_lock;
 use super::part_checksums::create_checksum_entry;
+use super::versioning::get_new_version_id;
 use super::{Operations, Reply};
 use crate::checksum::{combine_checksums, find_checksum_header, get_header_name};
 use crate::error::IntoS3Result;
 use coravel_client::{
-    Client, ClientError, ObjectAttributes, ObjectInfo, ObjectName, Refusal, StoredPart, TicketScope,
+    Client, ClientError, CommitOptions, ObjectAttributes, ObjectInfo, ObjectName, Refusal,
+    StoredPart, TicketScope,
 };
 use coravel_segment::{ChecksumAlgorithm, ETag};
 use coravel_types::UploadId;
@@ -76,6 +79,7 @@ pub(super) async fn complete_multipart_upload(
         &info.attributes,
         CompleteMultipartUploadOutput {
             location: Some(request.uri.path().to_owned()),
+            version_id: get_new_version_id(&info),
             bucket: Some(name.bucket),
             key: filter_xml_key(name.key),
             checksum_type: convert_checksum_type(&info.attributes),
@@ -100,6 +104,7 @@ async fn commit_upload(
         let listing = listing.into_s3()?;
         let parts = select_parts(&listing.parts, requested)?;
         let mut attributes = combine_attributes(listing.upload.attributes, &parts)?;
+        let lock = take_stored_lock(&mut attributes.metadata.headers)?;
         attributes
             .metadata
             .headers
@@ -108,7 +113,14 @@ async fn commit_upload(
         let precondition = resolve_precondition(client, name, &request.headers).await?;
         let tags = &listing.upload.tags;
         let result = client
-            .complete_upload(name, upload, &parts, &attributes, tags, precondition)
+            .complete_upload(
+                name,
+                upload,
+                &parts,
+                &attributes,
+                tags,
+                CommitOptions { precondition, lock },
+            )
             .await;
         // A part that was replaced after the listing may still have the requested ETag.
         if !matches!(

@@ -2,14 +2,17 @@
 
 use super::attributes::{convert_etag, create_checksum_headers, create_name, parse_metadata};
 use super::conditions::{convert_commit_result, resolve_precondition};
+use super::object_lock::resolve_lock;
 use super::tagging::parse_tag_header;
+use super::versioning::get_new_version_id;
 use super::{Operations, Reply};
 use crate::checksum::BodyVerifier;
 use crate::error::IntoS3Result;
 use crate::http::{RequestState, get_header_text};
 use bytes::Bytes;
 use coravel_client::{
-    ClientError, ObjectAttributes, ObjectMetadata, ObjectName, ObjectWriter, PartWriter,
+    ClientError, CommitOptions, ObjectAttributes, ObjectMetadata, ObjectName, ObjectWriter,
+    PartWriter,
 };
 use coravel_segment::ETag;
 use futures::stream::BoxStream;
@@ -180,16 +183,20 @@ pub(super) async fn put_object(
     mut request: S3Request<PutObjectInput>,
 ) -> Reply<PutObjectOutput> {
     let content = Content::from_request(request.input.body.take(), &request)?;
+    let lock = resolve_lock(&operations.client, &request, &request.input.bucket).await?;
     let S3Request { input, headers, .. } = request;
     let name = create_name(&input.bucket, &input.key);
     let metadata = parse_metadata(&headers, input.metadata)?;
     let tags = parse_tag_header(input.tagging.as_deref())?;
     let precondition = resolve_precondition(&operations.client, &name, &headers).await?;
     let (writer, attributes) = transfer_object(operations, &name, content, metadata).await?;
-    let result = writer.commit(&attributes, &tags, precondition).await;
+    let result = writer
+        .commit(&attributes, &tags, CommitOptions { precondition, lock })
+        .await;
     let info = convert_commit_result(result, precondition)?;
     let output = PutObjectOutput {
         e_tag: Some(convert_etag(&info.attributes)),
+        version_id: get_new_version_id(&info),
         ..Default::default()
     };
     Ok(S3Response::with_headers(

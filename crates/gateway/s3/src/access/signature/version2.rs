@@ -17,6 +17,8 @@ const SUBRESOURCES: &[&str] = &[
     "response-content-encoding", "response-content-language", "response-content-type",
     "response-expires", "restore", "select", "select-type", "storageClass", "tagging", "torrent",
     "uploadId", "uploads", "versionId", "versioning", "versions", "website",
+    // boto3 omits these. Unsigned, they would let a URL that was signed for a PUT change a lock.
+    "legal-hold", "retention",
 ];
 
 pub(crate) struct Claim<'a> {

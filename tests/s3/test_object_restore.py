@@ -1,0 +1,96 @@
+"""`coravel object restore`."""
+
+import time
+from datetime import UTC, datetime
+
+import pytest
+
+from cluster import expect_error
+from samples import list_keys, list_versions, put_version, read_object, set_versioning
+
+
+def read_time():
+    time.sleep(0.3)
+    text = f"{datetime.now(UTC):%Y-%m-%dT%H:%M:%S.%fZ}"
+    time.sleep(0.3)
+    return text
+
+
+def read_bucket(s3, bucket):
+    return {key: read_object(s3, bucket, key) for key in list_keys(s3, bucket)}
+
+
+def restore_location(cluster, location, to, *options):
+    return cluster.run_gateway_command("object", "restore", f"s3://{location}", "--to", to, *options).splitlines()[-1]
+
+
+def test_restore_is_repeatable_and_reversible(cluster, s3, bucket):
+    put_version(s3, bucket, "a/null", b"before versioning")
+    set_versioning(s3, bucket)
+    for key in ["a/overwritten", "a/overwritten", "a/deleted", "a/recreated", "a/untouched", "b/overwritten"]:
+        put_version(s3, bucket, key, f"{key} {time.time()}".encode())
+    s3.delete_object(Bucket=bucket, Key="a/recreated")
+    intact, intact_time = read_bucket(s3, bucket), read_time()
+    for key in ["a/null", "a/overwritten", "a/overwritten", "a/recreated", "a/new", "b/overwritten"]:
+        put_version(s3, bucket, key, b"damaged")
+    s3.delete_object(Bucket=bucket, Key="a/deleted")
+    damaged, damaged_time, versions = read_bucket(s3, bucket), read_time(), sorted(list_versions(s3, bucket))
+
+    counts = "3 restored, 2 deleted, 1 unchanged, 0 skipped."
+    assert restore_location(cluster, f"{bucket}/a/", intact_time, "--dry-run") == f"Dry run: {counts}"
+    assert read_bucket(s3, bucket) == damaged
+    assert restore_location(cluster, f"{bucket}/a/", intact_time) == f"Keys: {counts}"
+    assert read_bucket(s3, bucket) == intact | {"b/overwritten": b"damaged"}
+    assert restore_location(cluster, bucket, intact_time) == "Keys: 1 restored, 0 deleted, 6 unchanged, 0 skipped."
+    restored_time = read_time()
+    for to, expected in [(damaged_time, damaged), (intact_time, intact), (restored_time, intact)] * 2:
+        restore_location(cluster, bucket, to)
+        assert read_bucket(s3, bucket) == expected, to
+    assert sorted(list_versions(s3, bucket)) == versions
+
+
+def test_removed_version_is_reported_and_new_keys_can_be_kept(cluster, s3, versioned_bucket):
+    bucket = versioned_bucket
+    _, removed = (put_version(s3, bucket, "k", body) for body in [b"outdated", b"intact"])
+    intact_time = read_time()
+    for key in ["k", "new"]:
+        put_version(s3, bucket, key, b"later")
+    s3.delete_object(Bucket=bucket, Key="k", VersionId=removed)
+    with pytest.raises(AssertionError, match='skip "k": its version of that time has been removed or replaced'):
+        restore_location(cluster, bucket, intact_time, "--keep-new-keys")
+    assert read_bucket(s3, bucket) == {"k": b"later", "new": b"later"}
+
+
+def test_key_whose_only_earlier_version_was_removed_is_not_hidden(cluster, s3, versioned_bucket):
+    removed = put_version(s3, versioned_bucket, "k", b"intact")
+    intact_time = read_time()
+    put_version(s3, versioned_bucket, "k", b"later")
+    s3.delete_object(Bucket=versioned_bucket, Key="k", VersionId=removed)
+    with pytest.raises(AssertionError, match="1 keys were skipped"):
+        restore_location(cluster, versioned_bucket, intact_time)
+    assert read_bucket(s3, versioned_bucket) == {"k": b"later"}
+
+
+def test_restored_version_gets_a_new_date(cluster, s3, versioned_bucket):
+    name = {"Bucket": versioned_bucket, "Key": "k"}
+    version_id = put_version(s3, versioned_bucket, "k", b"AAAA")
+    intact_time = read_time()
+    put_version(s3, versioned_bucket, "k", b"BBBB")
+    date = s3.head_object(**name)["LastModified"]
+    restore_location(cluster, versioned_bucket, intact_time)
+    with expect_error("PreconditionFailed"):
+        s3.get_object(**name, Range="bytes=2-", IfUnmodifiedSince=date)
+    assert s3.get_object(**name, IfModifiedSince=date)["VersionId"] == version_id
+
+
+def test_mistyped_prefix_is_an_error(cluster, versioned_bucket):
+    with pytest.raises(AssertionError, match="no version under the prefix"):
+        restore_location(cluster, f"{versioned_bucket}/absent", read_time())
+
+
+def test_unversioned_bucket_is_refused(cluster, s3, bucket):
+    to = read_time()
+    put_version(s3, bucket, "k")
+    with pytest.raises(AssertionError, match="needs the bucket's versioning to be enabled"):
+        restore_location(cluster, bucket, to)
+    assert list_keys(s3, bucket) == ["k"]
