@@ -122,12 +122,17 @@ impl Masks {
     ///
     /// A target may repeat its nonce. Each keystream byte therefore belongs to one byte of the
     /// projection, whatever range is requested.
-    pub fn apply_masks(&self, offset: usize, bytes: &mut [u8]) {
+    ///
+    /// Meanwhile `prefetched` is loaded into the CPU's cache. AES leaves the memory bus idle, so
+    /// this hides the cache misses of the caller's next pass (journal/repair-data-path.md).
+    pub fn apply_masks(&self, offset: usize, bytes: &mut [u8], prefetched: &[u8]) {
         /// Stays in the L1 cache for all keystreams.
         const CHUNK_SIZE: usize = 16 << 10;
+        let mut prefetched_parts = prefetched.chunks(CHUNK_SIZE.div_ceil(self.0.len()));
         for (index, chunk) in bytes.chunks_mut(CHUNK_SIZE).enumerate() {
             for keystream in &self.0 {
-                keystream.apply_keystream(offset + index * CHUNK_SIZE, chunk);
+                let part = prefetched_parts.next().unwrap_or_default();
+                keystream.apply_keystream(offset + index * CHUNK_SIZE, chunk, part);
             }
         }
     }
@@ -181,7 +186,7 @@ mod tests {
             for position in positions {
                 self.derive_masks(plan, position)
                     .unwrap()
-                    .apply_masks(0, &mut sum);
+                    .apply_masks(0, &mut sum, &[]);
             }
             sum
         }
@@ -217,7 +222,7 @@ mod tests {
         let buffer = &mut [0; _];
         let label = encode_label(ClusterId([3; 16]), plan, &parties, [1, 4], buffer);
         let mut mask = [0; 64];
-        Keystream::new(derive_mask_key(&[5; 32], label)).apply_keystream(0, &mut mask);
+        Keystream::new(derive_mask_key(&[5; 32], label)).apply_keystream(0, &mut mask, &[]);
         assert_eq!(
             u128::from_be_bytes(*mask.first_chunk().unwrap()),
             0x2cab5cb38defe3512fac8211ba9a081a

@@ -130,20 +130,24 @@ impl<'a> OwnBlocks<'a> {
     ) -> Result<ProjectionDigests, NodeFailure> {
         let item = self.open_item(fragment.item_index).await?;
         let (stripes, output) = (&fragment.stripes, &mut message[fragment.bytes.clone()]);
-        let blocks = item
-            .projection
-            .read_blocks(stripes.clone())
-            .await
-            .map_err(convert_read_error)?;
         let ProjectionHeader { geometry, slot, .. } = item.projection.get_header();
+        let projection = &item.projection;
+        let read_blocks = async |stripes| {
+            projection
+                .read_blocks(stripes)
+                .await
+                .map_err(convert_read_error)
+        };
         match item.operation {
-            Operation::Copy => output.copy_from_slice(&blocks),
+            Operation::Copy => output.copy_from_slice(&read_blocks(stripes.clone()).await?),
             Operation::AddTerm {
                 filter,
                 ref masks,
                 target_slot,
                 has_input,
             } => {
+                let unverified = projection.load_unverified_blocks(stripes.clone()).await;
+                let unverified = unverified.map_err(convert_read_error)?;
                 let own_ranges = geometry.locate_blocks(slot, stripes.clone());
                 let sum_ranges = geometry.locate_blocks(target_slot, stripes.clone());
                 for ((stripe, own_range), (_, sum_range)) in own_ranges.zip(sum_ranges) {
@@ -151,8 +155,15 @@ impl<'a> OwnBlocks<'a> {
                     if !has_input {
                         sum.fill(0);
                     }
-                    filter.add_term(geometry.get_column_count(stripe), &blocks[own_range], sum);
-                    masks.apply_masks(geometry.get_block_offset(target_slot, stripe), sum);
+                    // The masks go first, so that the checksum and the term find the block in cache.
+                    let prefetched = unverified.get(own_range).unwrap_or_default();
+                    masks.apply_masks(
+                        geometry.get_block_offset(target_slot, stripe),
+                        sum,
+                        prefetched,
+                    );
+                    let block = read_blocks(stripe..stripe + 1).await?;
+                    filter.add_term(geometry.get_column_count(stripe), &block, sum);
                 }
             }
         }

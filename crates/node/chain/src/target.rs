@@ -138,7 +138,7 @@ impl Attempt {
         let mut current = None;
         while !link.is_complete() {
             let DataMessage {
-                blocks,
+                mut blocks,
                 fragments,
                 digests,
             } = match link.receive_input().await.map_err(BatchError::Source)? {
@@ -165,7 +165,7 @@ impl Attempt {
                     }
                 }
                 if let Some(incoming) = &mut current {
-                    incoming.add_fragment(fragment, &blocks)?;
+                    incoming.add_fragment(fragment, &mut blocks)?;
                 }
                 if let Some(incoming) = current.take_if(|_| fragment.ends_item) {
                     incoming.finish_item(index, results)?;
@@ -227,27 +227,33 @@ impl<'a> IncomingItem<'a> {
         })
     }
 
-    fn add_fragment(&mut self, fragment: &Fragment, message: &[u8]) -> Result<(), StoreError> {
-        let blocks = &message[fragment.bytes.clone()];
-        let get_offset = |stripe| {
-            self.item
-                .segment
-                .geometry
-                .get_block_offset(self.slot, stripe)
-        };
-        let remove_masks = |first_stripe, blocks: &mut [u8]| {
-            if let Some(masks) = &self.masks {
-                masks.apply_masks(get_offset(first_stripe), blocks);
-            }
-        };
-        match &mut self.destination {
-            Destination::Record(record) => record.append_blocks(blocks, remove_masks)?,
-            Destination::Range(range) => {
-                let start =
-                    get_offset(fragment.stripes.start) - get_offset(self.item.get_stripes().start);
-                let copy = &mut range[start..][..blocks.len()];
-                copy.copy_from_slice(blocks);
-                remove_masks(fragment.stripes.start, copy);
+    /// Removes the masks in `message`, and copies each block while it is in the CPU's cache.
+    fn add_fragment(&mut self, fragment: &Fragment, message: &mut [u8]) -> Result<(), StoreError> {
+        let (geometry, blocks) = (
+            self.item.segment.geometry,
+            &mut message[fragment.bytes.clone()],
+        );
+        let item_offset = geometry.get_block_offset(self.slot, self.item.get_stripes().start);
+        for (stripe, range) in geometry.locate_blocks(self.slot, fragment.stripes.clone()) {
+            let (block, offset) = (
+                &mut blocks[range],
+                geometry.get_block_offset(self.slot, stripe),
+            );
+            let mut remove_masks = |destination: &[u8]| {
+                if let Some(masks) = &self.masks {
+                    masks.apply_masks(offset, block, &destination[..block.len()]);
+                }
+            };
+            match &mut self.destination {
+                Destination::Record(record) => {
+                    remove_masks(record.get_unwritten_bytes());
+                    record.append_blocks(block)?;
+                }
+                Destination::Range(range) => {
+                    let destination = &mut range[offset - item_offset..];
+                    remove_masks(destination);
+                    destination[..block.len()].copy_from_slice(block);
+                }
             }
         }
         Ok(())
@@ -326,7 +332,7 @@ pub(crate) async fn commit_ranges(
     ranges.sort_by_key(|range| range.stripes.start);
     let mut record = context.store.create_record(header)?;
     for range in ranges {
-        record.append_blocks(&range.blocks, |_, _| {})?;
+        record.append_blocks(&range.blocks)?;
     }
     let Some(record) = verify_record(record, &segment, digests)? else {
         return Ok(ItemOutcome::DigestMismatch);

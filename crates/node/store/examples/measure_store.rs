@@ -161,7 +161,7 @@ async fn measure_transfers(config: &StoreConfig, segment_size: usize, total_size
             for (descriptor, digests) in chunk {
                 let mut record = store.create_record(descriptor.to_header(SLOT))?;
                 for stripes in messages {
-                    record.append_blocks(get_message(stripes.clone()), |_, _| {})?;
+                    record.append_blocks(get_message(stripes.clone()))?;
                 }
                 records.push(record.verify(descriptor, *digests)?);
             }

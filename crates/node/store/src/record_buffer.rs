@@ -57,24 +57,21 @@ impl PartialRecord {
         &self.record.get_payload_mut()[range.start as usize..range.end as usize]
     }
 
-    /// Calls `transform` on the copy of each block, and then computes its checksum, while the
-    /// block is in the CPU's cache.
-    pub fn append_blocks(
-        &mut self,
-        blocks: &[u8],
-        mut transform: impl FnMut(usize, &mut [u8]),
-    ) -> Result<(), StoreError> {
+    /// Copies each block and computes its checksum, while the block is in the CPU's cache.
+    pub fn append_blocks(&mut self, blocks: &[u8]) -> Result<(), StoreError> {
         let (header, first_stripe) = (self.header, self.block_checksums.len());
         let stripes = find_stripes(header, first_stripe, blocks.len())?;
-        let offset = format::get_payload_offset(header, first_stripe) as usize;
-        let destination = &mut self.record.get_payload_mut()[offset..];
         for (index, range) in header.geometry.locate_blocks(header.slot, stripes) {
-            let block = &mut destination[range.clone()];
-            block.copy_from_slice(&blocks[range]);
-            transform(index, block);
+            let block = &blocks[range];
+            self.get_unwritten_bytes()[..block.len()].copy_from_slice(block);
             (self.block_checksums).push(format::compute_block_checksum(header, index, block));
         }
         Ok(())
+    }
+
+    fn get_unwritten_bytes(&mut self) -> &mut [u8] {
+        let offset = format::get_payload_offset(self.header, self.block_checksums.len());
+        &mut self.record.get_payload_mut()[offset as usize..]
     }
 
     pub fn finish(mut self, digests: ProjectionDigests) -> Result<Record, StoreError> {
@@ -111,17 +108,20 @@ impl RecordBuffer {
         self.partial.is_complete()
     }
 
-    /// Copies one or more whole blocks, and calls `transform` on the copy of each with its stripe
-    /// index.
-    pub fn append_blocks(
-        &mut self,
-        blocks: &[u8],
-        mut transform: impl FnMut(usize, &mut [u8]),
-    ) -> Result<(), StoreError> {
-        self.partial.append_blocks(blocks, |stripe_index, block| {
-            transform(stripe_index, block);
-            self.verifier.add_block(block);
-        })
+    /// Returns the memory of the blocks that are not appended yet, for a cache prefetch.
+    pub fn get_unwritten_bytes(&mut self) -> &[u8] {
+        self.partial.get_unwritten_bytes()
+    }
+
+    /// Copies one or more whole blocks.
+    pub fn append_blocks(&mut self, blocks: &[u8]) -> Result<(), StoreError> {
+        let (header, first_stripe) = (self.partial.header, self.partial.block_checksums.len());
+        let stripes = find_stripes(header, first_stripe, blocks.len())?;
+        for (_, range) in header.geometry.locate_blocks(header.slot, stripes) {
+            self.partial.append_blocks(&blocks[range.clone()])?;
+            self.verifier.add_block(&blocks[range]);
+        }
+        Ok(())
     }
 
     /// Fails with `Corruption::Digest` unless the blocks are the whole projection of `descriptor`.

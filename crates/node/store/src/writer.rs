@@ -80,7 +80,7 @@ impl ProjectionWriter {
         match &mut storage {
             Storage::File(file) => file.append_piece(&self.store, &blocks).await?,
             Storage::Memory(record, _) => {
-                record.append_blocks(&blocks, |_, _| {})?;
+                record.append_blocks(&blocks)?;
                 if !record.is_complete() && self.must_release_memory() {
                     let mut file = SpillFile::create(&self.store).await?;
                     file.append_piece(&self.store, record.get_blocks()).await?;
@@ -188,7 +188,7 @@ impl SpillFile {
             let blocks = (bytes.get(range.start as usize..range.end as usize))
                 .filter(|blocks| compute_checksum(blocks) == checksum)
                 .ok_or_else(|| io::Error::other("the upload's temporary file is corrupt"))?;
-            record.append_blocks(blocks, |_, _| {})?;
+            record.append_blocks(blocks)?;
         }
         Ok((record, permit))
     }

@@ -35,8 +35,10 @@ impl Keystream {
         vectorized.chain(std::iter::once_with(create_portable))
     }
 
-    /// XORs the keystream from `offset` into `bytes`. Both are whole numbers of symbols.
-    pub fn apply_keystream(&self, offset: usize, bytes: &mut [u8]) {
+    /// XORs the keystream from `offset` into `bytes`. Both are whole numbers of symbols. A
+    /// kernel may load `prefetched` into the CPU's cache meanwhile.
+    #[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+    pub fn apply_keystream(&self, offset: usize, bytes: &mut [u8], prefetched: &[u8]) {
         let size = bytes.len();
         assert!(
             offset.is_multiple_of(SYMBOL_SIZE) && size.is_multiple_of(SYMBOL_SIZE),
@@ -45,7 +47,7 @@ impl Keystream {
         let counter = (offset / AES_BLOCK_SIZE) as u64;
         match self {
             #[cfg(target_arch = "x86_64")]
-            Self::Vaes(cipher) => cipher.xor_keystream(counter, bytes),
+            Self::Vaes(cipher) => cipher.xor_keystream(counter, bytes, prefetched),
             Self::Portable(cipher) => portable::xor_keystream(cipher, counter, bytes),
         }
     }
@@ -75,7 +77,7 @@ mod tests {
             reference.apply_keystream(&mut expected);
             for (kernel_index, keystream) in Keystream::list_supported(key).enumerate() {
                 let mut actual = input.clone();
-                keystream.apply_keystream(offset, &mut actual);
+                keystream.apply_keystream(offset, &mut actual, &input[case_index..]);
                 assert!(
                     actual == expected,
                     "case_index={case_index}, kernel_index={kernel_index}"
@@ -93,7 +95,11 @@ mod tests {
             let measure_rate = |_| {
                 let started_at = std::time::Instant::now();
                 for index in 0..1000 {
-                    keystream.apply_keystream(index * 16_576, std::hint::black_box(&mut bytes));
+                    keystream.apply_keystream(
+                        index * 16_576,
+                        std::hint::black_box(&mut bytes),
+                        &[],
+                    );
                 }
                 1000.0 * bytes.len() as f64 / started_at.elapsed().as_nanos() as f64
             };

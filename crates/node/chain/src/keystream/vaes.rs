@@ -9,6 +9,7 @@ use zeroize::Zeroizing;
 const ROUND_COUNT: usize = 10;
 /// Independent vectors per iteration, which hide the latency of a round.
 const UNROLL_COUNT: usize = 8;
+const CACHE_LINE_SIZE: usize = 64;
 
 type RoundKeys = [__m128i; ROUND_COUNT + 1];
 
@@ -40,12 +41,16 @@ impl Cipher {
     }
 
     /// `bytes` is a whole number of 512-bit vectors.
-    pub fn xor_keystream(&self, counter: u64, bytes: &mut [u8]) {
+    pub fn xor_keystream(&self, counter: u64, bytes: &mut [u8], prefetched: &[u8]) {
         match self.width {
             // SAFETY: `list_supported` selects this width only if it detects VAES and AVX-512F.
-            Width::Bits512 => unsafe { xor_with_512_bits(&self.round_keys, counter, bytes) },
+            Width::Bits512 => unsafe {
+                xor_with_512_bits(&self.round_keys, counter, bytes, prefetched)
+            },
             // SAFETY: `list_supported` selects this width only if it detects VAES and AVX2.
-            Width::Bits256 => unsafe { xor_with_256_bits(&self.round_keys, counter, bytes) },
+            Width::Bits256 => unsafe {
+                xor_with_256_bits(&self.round_keys, counter, bytes, prefetched)
+            },
         }
     }
 }
@@ -84,7 +89,7 @@ macro_rules! define_kernel {
     ($name:ident, $features:literal, $vector:ty, $block_count:literal,
      $broadcast:ident, $add:ident, $xor:ident, $round:ident, $last_round:ident) => {
         #[target_feature(enable = $features)]
-        fn $name(round_keys: &RoundKeys, counter: u64, bytes: &mut [u8]) {
+        fn $name(round_keys: &RoundKeys, counter: u64, bytes: &mut [u8], prefetched: &[u8]) {
             type VectorBytes = [u8; 16 * $block_count];
 
             #[inline]
@@ -119,7 +124,12 @@ macro_rules! define_kernel {
             // SAFETY: the types have the same size, and every bit pattern is valid in both.
             let mut counters = unsafe { transmute::<[[u64; 2]; $block_count], $vector>(counters) };
             let (groups, remainder) = bytes.as_chunks_mut().0.as_chunks_mut::<UNROLL_COUNT>();
+            let mut lines = prefetched.chunks(CACHE_LINE_SIZE);
+            let lines_per_group = lines.len().div_ceil(groups.len().max(1));
             for group in groups {
+                for line in lines.by_ref().take(lines_per_group) {
+                    _mm_prefetch::<_MM_HINT_T1>(line.as_ptr().cast());
+                }
                 xor_vectors(&keys, &mut counters, group);
             }
             for vector in remainder {

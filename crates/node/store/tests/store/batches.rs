@@ -46,7 +46,9 @@ async fn only_a_whole_record_with_the_catalogs_digest_is_verified() {
         (&projection, all.clone(), projection.digests, 1),
     ] {
         let mut record = fixture.store.create_record(projection.header).unwrap();
-        (record.append_blocks(&source.get_blocks(stripes), |_, block| block[0] ^= mask)).unwrap();
+        let mut blocks = source.get_blocks(stripes);
+        blocks[0] ^= mask;
+        record.append_blocks(&blocks).unwrap();
         let error = record.verify(&projection.get_descriptor(), digests).err();
         assert!(
             matches!(

@@ -279,7 +279,7 @@ impl Projection {
 
     pub fn build_record(&self, store: &ProjectionStore) -> Result<VerifiedRecord, StoreError> {
         let mut record = store.create_record(self.header)?;
-        record.append_blocks(&self.blocks, |_, _| {})?;
+        record.append_blocks(&self.blocks)?;
         record.verify(&self.get_descriptor(), self.digests)
     }
 
