@@ -2,6 +2,7 @@
 
 use crate::CpuClass;
 use crate::simulator::BoxFuture;
+use crate::thread_times::{ThreadSet, ThreadTimes};
 use coravel_types::WorkClass;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
@@ -47,6 +48,7 @@ struct Executor {
     runtime: Option<Runtime>,
     handle: Handle,
     thread_count: usize,
+    threads: Option<Arc<ThreadSet>>,
 }
 
 impl Executors {
@@ -65,6 +67,7 @@ impl Executors {
             runtime: None,
             handle: Handle::current(),
             thread_count: 1,
+            threads: None,
         })))
     }
 
@@ -108,6 +111,11 @@ impl Executors {
     /// Returns 1 if the runtime is the caller's.
     pub fn get_thread_count(&self, class: impl Into<CpuClass>) -> usize {
         self.0[class.into() as usize].thread_count
+    }
+
+    /// Returns `None` if the runtime is the caller's, or the kernel has no scheduler statistics.
+    pub fn read_thread_times(&self, class: impl Into<CpuClass>) -> Option<ThreadTimes> {
+        self.0[class.into() as usize].threads.as_ref()?.read_times()
     }
 
     /// Returns false if every class runs on the caller's runtime.
@@ -164,16 +172,23 @@ impl Executor {
             let message = format!("the {name} thread count must be at least 1, got 0");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        let threads = Arc::new(ThreadSet::default());
+        let (started, stopped) = (threads.clone(), threads.clone());
         let runtime = Builder::new_multi_thread()
             .worker_threads(thread_count)
             .thread_name(name)
-            .on_thread_start(move || class.lower_current_thread())
+            .on_thread_start(move || {
+                started.add_current_thread();
+                class.lower_current_thread();
+            })
+            .on_thread_stop(move || stopped.remove_current_thread())
             .enable_all()
             .build()?;
         Ok(Self {
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
             thread_count,
+            threads: Some(threads),
         })
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! [`scheduler`] makes every decision, without I/O. [`Repairer`] carries them out.
 
+mod batch_limit;
 mod batch_task;
 mod config;
 mod metrics;

@@ -6,6 +6,7 @@ use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge}
 #[derive(Default)]
 pub(crate) struct RepairMetrics {
     pub in_flight: Gauge,
+    pub batch_limit: Gauge,
     pub receiving: Gauge,
     pub uncommitted_bytes: Gauge,
     pub restored_bytes: Counter,
@@ -20,6 +21,7 @@ impl RepairMetrics {
         let metrics = Self::default();
         for (name, help, gauge) in [
             ("repair_attempts_in_flight", "Attempts with this node as the target", &metrics.in_flight),
+            ("repair_batch_limit", "Batches that the CPU time left by other work permits at once", &metrics.batch_limit),
             ("repair_receiving_attempts", "Attempts whose batch has received its first block", &metrics.receiving),
             ("repair_uncommitted_bytes", "Bytes that the attempts in flight have received", &metrics.uncommitted_bytes),
         ] {

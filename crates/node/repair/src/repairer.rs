@@ -1,5 +1,6 @@
 //! Carries out the scheduler's actions, and tells it what happens.
 
+use crate::batch_limit::{BatchLimit, LoadSample};
 use crate::batch_task::{BatchControl, run_batch_task};
 use crate::config::RepairConfig;
 use crate::metrics::RepairMetrics;
@@ -37,6 +38,9 @@ pub trait RepairHost: Send + Sync + 'static {
         segments: Vec<LiveSegment>,
         priority: Priority,
     ) -> impl Future<Output = Result<Vec<LiveSegment>, StoreError>> + Send;
+
+    /// Returns the size of all projections that remain to be restored, listed or not.
+    fn get_backlog_bytes(&self) -> u64;
 
     fn record_outcome(&self, segment: SegmentId, outcome: RepairOutcome);
 
@@ -182,6 +186,7 @@ impl Repairer {
             context,
             host,
             batches: BTreeMap::new(),
+            batch_limit: None,
             probes: BTreeMap::new(),
             next_tick: Instant::now(),
         };
@@ -221,6 +226,8 @@ struct Driver<Host> {
     host: Arc<Host>,
     scheduler: Scheduler,
     batches: BTreeMap<BatchId, (Arc<BatchControl>, AbortOnDropHandle<()>)>,
+    /// `None` while the scheduler is idle, or if the threads' times are unknown.
+    batch_limit: Option<BatchLimit>,
     probes: BTreeMap<NodeId, AbortOnDropHandle<()>>,
     next_tick: Instant,
 }
@@ -229,7 +236,12 @@ impl<Host: RepairHost> Driver<Host> {
     fn get_next_wakeup(&self) -> Option<Instant> {
         let is_idle = self.scheduler.is_idle() && self.probes.is_empty();
         let tick = (!is_idle).then_some(self.next_tick);
+        let limit = self
+            .batch_limit
+            .as_ref()
+            .filter(|_| !self.batches.is_empty());
         tick.into_iter()
+            .chain(limit.map(BatchLimit::get_next_update))
             .chain(self.scheduler.get_next_wakeup())
             .min()
     }
@@ -254,9 +266,44 @@ impl<Host: RepairHost> Driver<Host> {
             self.probes
                 .retain(|&node, _| peers.get_reachability(node, now) == Reachability::Unreachable);
         }
+        self.update_batch_limit(now);
         while let Some(action) = self.scheduler.poll_action(now) {
             self.run_action(action);
         }
+    }
+
+    fn update_batch_limit(&mut self, now: Instant) {
+        if self.scheduler.is_idle() {
+            self.batch_limit = None;
+            return;
+        }
+        if self
+            .batch_limit
+            .as_ref()
+            .is_some_and(|limit| now < limit.get_next_update())
+        {
+            return;
+        }
+        let (context, max_in_flight) = (&self.context, self.context.config.max_in_flight.get());
+        let executors = context.nodes.get_view().get_endpoint().get_executors();
+        let sample = executors
+            .read_thread_times(Priority::Background)
+            .map(|thread_times| LoadSample {
+                time: now,
+                thread_times,
+                received_bytes: context.metrics.received_bytes.get(),
+            });
+        match (&mut self.batch_limit, sample) {
+            (Some(limit), Some(sample)) => {
+                limit.update_limit(sample, self.host.get_backlog_bytes())
+            }
+            (limit, sample) => *limit = sample.map(|sample| BatchLimit::new(max_in_flight, sample)),
+        }
+        let limit = self.batch_limit.as_ref();
+        let batch_count = limit.map_or(max_in_flight as usize, BatchLimit::get_batch_count);
+        context.metrics.batch_limit.set(batch_count as i64);
+        self.scheduler
+            .handle_event(RepairEvent::BatchLimitChanged(batch_count), now);
     }
 
     fn refresh_cluster(&mut self, now: Instant) {

@@ -383,6 +383,10 @@ impl RepairHost for NodeContext {
         find_missing(&self.store.with_class(class), slot, segments).await
     }
 
+    fn get_backlog_bytes(&self) -> u64 {
+        self.planner.lock().summarize_backlog().pending_bytes
+    }
+
     fn set_urgent_groups(&self, groups: BTreeSet<GroupId>) {
         self.update_planner(|planner| planner.set_urgent_groups(groups));
     }

@@ -157,8 +157,7 @@ impl Scheduler {
             return usage.reserved_count == 0 && usage.batch_count < MAX_READ_BATCH_COUNT;
         }
         // The reserved batch must leave the capacity of two batches, which a copy requires.
-        self.batches.get_usage(WorkClass::Repair).reserved_count == 0
-            && self.config.max_in_flight.get() > 2
+        self.batches.get_usage(WorkClass::Repair).reserved_count == 0 && self.batch_limit > 2
     }
 
     /// Returns the class and the size limit of a batch whose first projection has `first_size`.
@@ -187,7 +186,7 @@ impl Scheduler {
     fn has_capacity(&self, count: usize, size: u64) -> bool {
         let usage = self.batches.get_usage(WorkClass::Repair);
         usage.batch_count == 0
-            || (usage.batch_count + count <= self.config.max_in_flight.get() as usize
+            || (usage.batch_count + count <= self.batch_limit
                 && usage.size + count as u64 * size <= self.config.max_buffer_bytes)
     }
 
