@@ -282,19 +282,24 @@ impl Pipeline<'_> {
                 self.finished_count += usize::from(fragment.ends_item);
                 continue;
             }
-            self.send_blocks(&blocks[processed], take(&mut digests))
-                .await?;
+            self.send_blocks(
+                Buffer::copy_from_bytes(&blocks[processed]),
+                take(&mut digests),
+            )
+            .await?;
             processed = fragment.bytes.end..fragment.bytes.end;
             if let Some(Err(failure)) = result {
                 self.fail_item(failure).await?;
             }
         }
-        self.send_blocks(&blocks[processed], digests).await
+        blocks.truncate(processed.end);
+        blocks.remove_prefix(processed.start);
+        self.send_blocks(blocks, digests).await
     }
 
     async fn send_blocks(
         &mut self,
-        blocks: &[u8],
+        blocks: Buffer,
         digests: Vec<ProjectionDigests>,
     ) -> Result<(), ServeError> {
         if blocks.is_empty() {

@@ -1,6 +1,7 @@
 //! The sending end of one link.
 
 use coravel_protocol::node::{BatchNotice, NodeFailure, NodeReply};
+use coravel_runtime::Buffer;
 use coravel_transport::{Stream, TransportError};
 use coravel_types::ProjectionDigests;
 
@@ -25,7 +26,7 @@ impl OutboundLink {
     /// `digests` belong to the items that start in `blocks`, and may be empty.
     pub async fn send_blocks(
         &mut self,
-        blocks: &[u8],
+        blocks: Buffer,
         digests: Vec<ProjectionDigests>,
     ) -> Result<(), TransportError> {
         if digests.is_empty() {
@@ -33,7 +34,7 @@ impl OutboundLink {
         } else {
             self.send_notice(BatchNotice::Digests(digests)).await?;
         }
-        self.stream.send_bytes(blocks).await
+        self.stream.send_buffer(blocks).await
     }
 
     /// Omits the remaining blocks of the first incomplete item.
