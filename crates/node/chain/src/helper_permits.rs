@@ -19,12 +19,17 @@ const MESSAGE_BUDGETS: [usize; 2] = [18 << 20, 34 << 20];
 const DEFAULT_STREAM_COUNT: usize = 512;
 /// The memory for receive windows and read-ahead. Without any, a stream is only slower.
 /// A sixteenth of it is the Trust's reserve in a `FairQuota`, which no batch uses.
-const PREFETCH_BUDGET: usize = 64 << 20;
+const PREFETCH_BUDGET: usize = 96 << 20;
 /// What a `FairQuota` grants one calling operator. Chains share one order, so it is often alone.
 const LONE_CALLER_BUDGET: usize = PREFETCH_BUDGET / 4 * 3;
 /// Equal shares, because a chain runs at the pace of its helper with the smallest one
 /// (journal/simulation.md).
-const MAX_PREFETCH_SIZE: usize = 3 << 20;
+const EQUAL_PREFETCH_SIZE: usize = 3 << 20;
+/// While few streams run, each reads a whole projection in one disk job, and needs fewer credit
+/// frames (journal/repair-data-path.md).
+const MAX_PREFETCH_SIZE: usize = 6912 << 10;
+/// Beyond `EQUAL_PREFETCH_SIZE`, this replaces `PREFETCH_DIVISOR`.
+const SURPLUS_DIVISOR: usize = 8;
 /// A stream takes at most one part in this many of what is free in `LONE_CALLER_BUDGET`.
 const PREFETCH_DIVISOR: usize = 4;
 /// What another operator's stream asks for once `LONE_CALLER_BUDGET` is spent.
@@ -103,7 +108,8 @@ impl HelperPermits {
             message_bytes,
         )?;
         let free_size = LONE_CALLER_BUDGET.saturating_sub(self.prefetch_bytes.get_total_usage());
-        let share = (free_size / PREFETCH_DIVISOR).clamp(MIN_PREFETCH_SIZE, MAX_PREFETCH_SIZE);
+        let max_share = (free_size / SURPLUS_DIVISOR).clamp(EQUAL_PREFETCH_SIZE, MAX_PREFETCH_SIZE);
+        let share = (free_size / PREFETCH_DIVISOR).clamp(MIN_PREFETCH_SIZE, max_share);
         let window_size = (share / WINDOW_DIVISOR)
             .min(sizes.total_size)
             .min(max_window_size as usize);
@@ -187,12 +193,12 @@ mod tests {
         });
         for permit in held {
             assert!(
-                permit.window_size >= 256 << 10,
+                permit.window_size >= 512 << 10,
                 "window_size={}",
                 permit.window_size
             );
             assert!(
-                permit.read_ahead_size >= 512 << 10,
+                permit.read_ahead_size >= 1 << 20,
                 "read_ahead_size={}",
                 permit.read_ahead_size
             );
@@ -200,7 +206,7 @@ mod tests {
     }
 
     #[test]
-    fn granted_memory_stays_within_112_mib() {
+    fn granted_memory_stays_within_144_mib() {
         let permits = HelperPermits::new(512);
         let held = [Priority::Foreground, Priority::Background]
             .map(|it| acquire_all(&permits, it, 16 << 20));
@@ -210,6 +216,6 @@ mod tests {
                 + permit.read_ahead_size
         };
         let size: usize = held.iter().flatten().map(get_size).sum();
-        assert!((64 << 20..=112 << 20).contains(&size), "size={size}");
+        assert!((96 << 20..=144 << 20).contains(&size), "size={size}");
     }
 }

@@ -40,7 +40,7 @@ impl Default for RepairConfig {
         Self {
             max_in_flight: const { NonZeroU32::new(16).unwrap() },
             max_buffer_bytes: 128 << 20,
-            max_in_flight_bytes: 16 << 20,
+            max_in_flight_bytes: 48 << 20,
             max_helper_streams: const { NonZeroU32::new(512).unwrap() },
             max_helper_bytes_per_second: 0,
             max_bytes_per_second: 0,
