@@ -1,10 +1,77 @@
 # The CPU cost of a rebuild, and its effect on reads
 
-Unless stated, figures are from 8 vCPUs of a Zen 5 whose other 24 were compiling: 12 nodes, 4 gateways, tmpfs with huge pages,
-100 objects of 60 MB. Equal runs differ by 10%. Costs are CPU-seconds per restored GB.
+Figures are from 8 vCPUs of a Zen 5 whose other 24 were compiling: 12 nodes, 4 gateways, tmpfs with huge pages, and 100 to 170 objects
+of 60 MB. Equal runs differ by 10%, and some by 40%. Costs are CPU-seconds per restored GB. Links still had TLS records of 16 KiB.
+
+## Profile of release 0.7.0
+
+| Pass | Cost |
+|---|---|
+| Repair threads: TCP, scheduling and other kernel code | 1.21 |
+| Link cipher | 0.85 |
+| Socket copies and page zeroing | 0.52 |
+| Masks; checksums; BLAKE3; terms; copies | 0.31; 0.28; 0.16; 0.14; 0.11 |
+| Other user code | 0.58 |
+| Disk threads: reads; writes | 0.60; 0.23 |
+| Foreground threads, half of it in the catalog, which the benchmark polls for the status | 0.78 |
+| Total | 5.8 |
+
+A message of 256 KiB costs five data packets, an acknowledgement and half a credit frame on each link.
 
 ## Cache misses under the masks
 
 A helper's checksum was the first pass over a block that a disk thread had read a megabyte earlier, so it ran at the speed of
 DRAM. The target's copy into its record missed in the same way. XOR commutes, so the masks now go first, and their kernel prefetches
 the block that the next pass needs. Checksum and term then run per block of 64 KiB, not per message.
+
+| Two or three profiles each | Masks | Checksums | Terms | Copies | Sum | Link cipher, as a control |
+|---|---|---|---|---|---|---|
+| Before | 0.33, 0.34 | 0.27, 0.25 | 0.15, 0.19 | 0.10, 0.11 | 0.85, 0.89 | 0.84, 0.98 |
+| After | 0.43 to 0.48 | 0.14 | 0.07 to 0.09 | 0.07 to 0.09 | 0.75 to 0.79 | 0.95 to 0.97 |
+
+That is 0.13, or 2% of a repair, which whole runs cannot resolve. The 512-bit masks now wait for memory. The 256-bit kernel takes twice as
+long and should hide more of the misses; that was not measured.
+
+## Windows and read-ahead
+
+| Four runs each, alternating | Cost | Of that, disk reads |
+|---|---|---|
+| Windows of 1 MiB, read-ahead of 2 MiB | 5.7 to 6.0 | 0.53 to 0.72 |
+| Windows of 3 MiB, read-ahead of 6 MiB | 4.8 to 5.4 | 0.39 to 0.48 |
+| The same, with messages of 512 KiB | 5.1 to 5.9 | 0.40 to 0.53 |
+| The same, with messages of 1 MiB | 4.9 to 6.2 | 0.38 to 0.63 |
+
+A second series, on a busier machine, repeated only the gain in disk reads, and did not show it with a read-ahead of 4 MiB. Those sizes also need 9 MiB for each
+stream, which a helper's memory does not allow. So the target's window is 3 MiB, a helper's share is up to 6.75 MiB while it has few streams, and its budget is
+half as large again. That combination was not measured by itself. Larger messages gain nothing.
+
+## Batches in flight
+
+25 reads and 4.5 uploads a second, with one schedule. Each row is one run with about 115 reads, so its p99 is the second slowest.
+
+| Repair | GB/s | Read p50; p90; p99, ms | Upload p99, ms | Queue time per wakeup of a node's read threads, µs | Queue time per CPU time of repair threads |
+|---|---|---|---|---|---|
+| None | | 39; 52; 64 | 328 | 149 | |
+| 16 batches | 0.51 | 61; 79; 95 | 673 | 220 | 7.0 |
+| 2 batches | 0.51 | 52; 67; 78 | 377 | 178 | 2.7 |
+| 16 batches under `SCHED_IDLE` | 0.48 | 45; 62; 92 | 429 | 138 | 7.8 |
+
+At a quarter more load, the read threads waited 275 µs without repair, 338 with 2 batches and 296 with 16. Their delay so depends more on the reads than on
+repair, and a threshold for it would stop repair on a busy machine without helping. Pacing repair to 0.14 GB/s did not lower the p99 there either.
+What delays reads is the number of runnable repair threads, and their own queue time shows it. The limit therefore follows that ratio.
+
+| Adaptive limit, three background threads | Limit | GB/s | Read p50; p90; p99, ms | Upload p99, ms |
+|---|---|---|---|---|
+| Off | 16 | 0.60 | 54; 68; 86 | 552 |
+| Target ratio 3 | 2 to 5 | 0.42 | 57; 90; 145 | 740 |
+| Target ratio 1.5 | 2 | 0.51 | 47; 62; 78 | 372 |
+
+The last two rows ran at nearly the same limit, so their difference is the noise of this machine. On 8 cores the limit stays near its minimum.
+
+The target sees only its own CPUs. Helpers could report their ratios, but one busy or lying operator is in four chains of five, and would
+hold every target at its minimum rate. Omitting it as slow costs less.
+
+## What failed
+
+- **A smaller working set.** With 1, 2, 4 and 16 batches an idle rebuild cost 5.1, 5.8, 5.5 and 5.9. One batch lost a quarter of the rate.
+- **Fewer background threads.** One thread for each node cost 5.3 to 5.7, and six 5.6 to 6.2. One thread would limit a target to a core.
