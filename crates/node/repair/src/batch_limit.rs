@@ -27,6 +27,8 @@ const REBUILD_DEADLINE: Duration = Duration::from_hours(24);
 const MIN_REMAINING_TIME: Duration = Duration::from_hours(1);
 /// Bytes per second that restore 500 TB on 166 nodes within `REBUILD_DEADLINE`.
 const MIN_RATE: f64 = 35e6;
+/// The rate oscillates around the threshold for growth, which therefore exceeds the required rate.
+const RATE_MARGIN: f64 = 1.2;
 
 /// Cumulative counters of the target.
 #[derive(Clone, Copy)]
@@ -110,7 +112,7 @@ impl BatchLimit {
         let remaining_time = REBUILD_DEADLINE
             .saturating_sub(self.last_sample.time - self.started_at)
             .max(MIN_REMAINING_TIME);
-        (backlog_bytes as f64 / remaining_time.as_secs_f64()).max(MIN_RATE)
+        RATE_MARGIN * (backlog_bytes as f64 / remaining_time.as_secs_f64()).max(MIN_RATE)
     }
 }
 
@@ -179,7 +181,7 @@ mod tests {
             let limits = simulate_limits(elapsed, backlog_bytes, |count| (count * 10e6, 30.0));
             let rate = limits[50..].iter().sum::<usize>() as f64 / 50.0 * 10e6;
             assert!(
-                (expected_rate..1.25 * expected_rate).contains(&rate),
+                (expected_rate..1.5 * expected_rate).contains(&rate),
                 "elapsed_hours={elapsed_hours}, rate={rate}"
             );
         }
