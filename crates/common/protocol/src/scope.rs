@@ -117,6 +117,7 @@ impl ClusterStatus {
             }),
             repair: restrict_total(self.repair, scope),
             object_count: restrict_total(self.object_count, scope),
+            noncurrent_version_count: restrict_total(self.noncurrent_version_count, scope),
             segment_count: restrict_total(self.segment_count, scope),
             unreadable_segment_count: restrict_total(self.unreadable_segment_count, scope),
             unverified_segment_count: restrict_total(self.unverified_segment_count, scope),

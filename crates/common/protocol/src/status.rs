@@ -268,6 +268,10 @@ pub struct ClusterStatus {
     #[cbor(n(16), default)]
     #[serde(default)]
     pub repair_failing_nodes: Vec<NodeId>,
+    /// Versions that are neither current nor delete markers. `object_count` omits them.
+    #[cbor(n(30), default)]
+    #[serde(default)]
+    pub noncurrent_version_count: u64,
     #[cbor(n(50), default)]
     #[serde(default)]
     pub losses: Vec<LossStatus>,

@@ -7,6 +7,7 @@ mod recorder;
 mod register;
 #[cfg(test)]
 mod tests;
+pub mod versions;
 mod waiting;
 mod workload;
 

@@ -348,7 +348,7 @@ fn is_absent_error(error: &S3Error) -> bool {
 }
 
 /// A fault may cost availability. It must not turn a valid request into an invalid one.
-fn is_expected_error(error: &S3Error) -> bool {
+pub(crate) fn is_expected_error(error: &S3Error) -> bool {
     match error {
         S3Error::Connect { .. } | S3Error::Transport { .. } | S3Error::Timeout { .. } => true,
         S3Error::Status { status, .. } => matches!(status, 409 | 500 | 503),

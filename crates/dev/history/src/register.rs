@@ -5,7 +5,7 @@ use porcupine_rs::{CheckResult, Model, Operation, check_operations_timeout};
 use std::collections::HashSet;
 use std::time::Duration;
 
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const SEARCH_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Debug)]
 struct Register;

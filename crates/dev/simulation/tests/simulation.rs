@@ -42,6 +42,21 @@ fn seeds_pass_and_replay() {
     assert_ne!(reports[0]["trace_hash"], reports[2]["trace_hash"]);
 }
 
+#[test]
+fn versions_and_locks_survive_faults() {
+    let reports = std::thread::scope(|scope| {
+        let runs = [1, 2]
+            .map(|seed| scope.spawn(move || run_for_report(&format!("seed {seed} --versions"))));
+        runs.map(|run| run.join().unwrap())
+    });
+    for report in reports {
+        assert!(
+            report["verified_version_count"].as_u64() > Some(5),
+            "{report}"
+        );
+    }
+}
+
 fn run_recovery_script(script: &str) {
     for seed in 1..=3 {
         run_for_report(&format!("recovery {script} {seed}"));
@@ -86,6 +101,11 @@ fn assert_bug_is_detected(bug: &str, expected_messages: &[&str]) {
 #[test]
 fn stale_lookups_are_detected() {
     assert_bug_is_detected("stale-lookups", &["not linearizable"]);
+}
+
+#[test]
+fn bypassed_locks_are_detected() {
+    assert_bug_is_detected("bypassed-locks --versions", &["the versions of key"]);
 }
 
 #[test]

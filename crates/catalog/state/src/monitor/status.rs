@@ -157,6 +157,7 @@ impl Monitor {
             unrecoverable_objects,
             catalog,
             object_count: header.object_count,
+            noncurrent_version_count: header.noncurrent_version_count.unwrap_or(0),
             segment_count: header.segment_count,
             processes,
             readable: counts.unrecoverable_count + counts.unverified_count == 0,

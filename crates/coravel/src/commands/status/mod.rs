@@ -17,7 +17,8 @@ use summary::format_summary;
 use tables::*;
 
 /// The fields that the catalog sets to 0 for a scope without totals.
-const TOTAL_FIELDS: [&str; 6] = [
+const TOTAL_FIELDS: [&str; 7] = [
+    "noncurrent_version_count",
     "object_count",
     "repair",
     "segment_count",

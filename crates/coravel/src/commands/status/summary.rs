@@ -20,7 +20,14 @@ pub fn format_summary(status: &ClusterStatus) -> String {
     ];
     if status.processes.scope.includes_totals() {
         let (objects, segments) = (status.object_count, status.segment_count);
-        rows.push(("Objects:", format!("{objects} in {segments} segments")));
+        let versions = match status.noncurrent_version_count {
+            0 => String::new(),
+            count => format!(" and {count} noncurrent versions"),
+        };
+        rows.push((
+            "Objects:",
+            format!("{objects}{versions} in {segments} segments"),
+        ));
         rows.push(("Repair:", format_repair(status)));
     }
     rows.push(("Catalog:", format_catalog(&status.catalog)));

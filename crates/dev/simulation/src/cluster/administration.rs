@@ -3,7 +3,7 @@
 use super::{BUCKET, Cluster, Operator};
 use crate::engine::{HostId, get_address};
 use anyhow::{Result, bail, ensure};
-use coravel_client::{ObjectName, ObjectReport, ProjectionState};
+use coravel_client::{ObjectName, ObjectReport, ProjectionState, VersionName};
 use coravel_history::retry_until_ok;
 use coravel_protocol::command::{AdminCommand, Command};
 use coravel_protocol::node::{NodeRequest, ScrubSummary};
@@ -151,12 +151,23 @@ impl Cluster {
 
     /// Checks that all six projections of every segment equal a fresh encode (P4).
     pub fn verify_objects(&mut self, keys: Vec<String>) -> Result<()> {
+        self.verify_versions(
+            keys.iter()
+                .map(|key| (build_object_name(key), None))
+                .collect(),
+        )
+    }
+
+    /// Like `verify_objects`. `None` selects the current version.
+    pub fn verify_versions(
+        &mut self,
+        versions: Vec<(ObjectName, Option<VersionName>)>,
+    ) -> Result<()> {
         self.run_client(self.gateways[0], async move |client| {
-            for key in keys {
-                let name = build_object_name(&key);
+            for (name, version) in versions {
                 // The first request on a connection from before a power loss fails.
                 let report = retry_until_ok("six reachable nodes", async || {
-                    let report = client.verify_object(&name).await?;
+                    let report = client.examine_version(&name, version, true).await?;
                     ensure!(!is_inconclusive(&report), "{report}");
                     Ok(report)
                 })

@@ -68,7 +68,7 @@ fn build_error(status: u16, code: &str, message: String) -> S3Error {
     }
 }
 
-fn convert_error(error: ClientError) -> S3Error {
+pub(super) fn convert_error(error: ClientError) -> S3Error {
     let (status, code) = match (&error, error.get_kind()) {
         (ClientError::Refused(Refusal::NoSuchKey), _) => (404, "NoSuchKey"),
         (ClientError::Refused(Refusal::PreconditionFailed), _) => (412, "PreconditionFailed"),
@@ -81,7 +81,10 @@ fn convert_error(error: ClientError) -> S3Error {
     build_error(status, code, error.to_string())
 }
 
-fn build_attributes(md5: impl Into<[u8; 16]>, part_count: Option<u16>) -> ObjectAttributes {
+pub(super) fn build_attributes(
+    md5: impl Into<[u8; 16]>,
+    part_count: Option<u16>,
+) -> ObjectAttributes {
     ObjectAttributes {
         etag: ETag {
             md5: md5.into(),
@@ -123,7 +126,10 @@ async fn commit_conditionally<T, F: Future<Output = coravel_client::Result<T>>>(
 }
 
 impl Gateway {
-    async fn send_request<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    pub(super) async fn send_request<
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    >(
         &self,
         handle_request: impl FnOnce(Client) -> F,
     ) -> Result<T> {

@@ -4,6 +4,7 @@ mod gateway;
 mod injection;
 mod plan;
 mod settings;
+mod versions;
 
 pub use settings::choose_cluster_options;
 
@@ -11,6 +12,7 @@ use crate::cluster::{Cluster, REPLICA_COUNT, get_host_name};
 use crate::engine::{HostId, get_elapsed_time, wake_process, with_world};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
+use coravel_history::versions::VersionWorkload;
 use coravel_history::{
     Action, Recorder, Summary, Workload, WorkloadOptions, check_history, write_history,
 };
@@ -34,6 +36,9 @@ pub struct SeedOptions {
     pub seed: u64,
     #[arg(long, default_value_t = 4)]
     rounds: usize,
+    /// Also runs a workload on versions and locks, which doubles the load.
+    #[arg(long)]
+    versions: bool,
     /// Adds a bug that the checks must detect.
     #[arg(long)]
     plant: Option<PlantedBug>,
@@ -50,6 +55,8 @@ pub enum PlantedBug {
     NoNodeSyncs,
     /// The disks of the catalog replicas ignore syncs.
     NoCatalogSyncs,
+    /// A gateway bypasses governance retention in every request. Needs `--versions`.
+    BypassedLocks,
 }
 
 #[derive(Debug, Serialize)]
@@ -58,6 +65,7 @@ pub struct SeedReport {
     trace_hash: String,
     simulated_seconds: u64,
     verified_object_count: usize,
+    verified_version_count: usize,
     #[serde(flatten)]
     summary: Summary,
 }
@@ -66,6 +74,7 @@ struct Run {
     cluster: Cluster,
     recorder: Arc<Recorder<Gateway>>,
     workload: Arc<Workload<Gateway>>,
+    version_workload: Option<Arc<VersionWorkload<Gateway>>>,
     random: SmallRng,
     /// Nodes that need a scrub.
     corrupt_hosts: Vec<HostId>,
@@ -76,9 +85,12 @@ pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
     let mut run = Run::start(options)?;
     let result = run.run_rounds(options.rounds);
     // A write that is in flight must be in the history, also after an error.
-    let workload = run.workload.clone();
+    let (workload, version_workload) = (run.workload.clone(), run.version_workload.clone());
     let stop_result = run.run_user_task(async move {
         workload.stop_clients().await;
+        if let Some(workload) = version_workload {
+            *workload.stop_flag.write().await = true;
+        }
         Ok(())
     });
     let result = result
@@ -100,6 +112,7 @@ pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
     Ok(SeedReport {
         seed: options.seed,
         verified_object_count: result?,
+        verified_version_count: run.verify_all_versions()?,
         trace_hash: with_world(|world| world.get_trace_hash()),
         simulated_seconds: get_elapsed_time().as_secs(),
         summary: Summary::from_events(&events),
@@ -126,7 +139,8 @@ impl Run {
             planted_bug: options.plant,
             first_etags: Arc::default(),
         });
-        let recorder = Arc::new(Recorder::new(gateways.collect()));
+        let gateways = Vec::from_iter(gateways);
+        let recorder = Arc::new(Recorder::new(gateways.clone()));
         let workload_options = WorkloadOptions {
             client_count: CLIENT_COUNT,
             max_delay: MAX_CLIENT_DELAY,
@@ -136,13 +150,18 @@ impl Run {
         let workload = cluster.processes.run_task(cluster.admin_host, async move {
             Ok(Arc::new(Workload::start(task_recorder, &workload_options)))
         })?;
-        Ok(Self {
+        let mut run = Self {
             cluster,
             recorder,
             workload,
+            version_workload: None,
             random,
             corrupt_hosts: Vec::new(),
-        })
+        };
+        if options.versions {
+            run.start_version_workload(gateways, options.seed)?;
+        }
+        Ok(run)
     }
 
     fn run_user_task<T: 'static>(
@@ -220,11 +239,16 @@ impl Run {
         // Under a stream of writes, some sixth projection is always in transit.
         let (workload, (sender, receiver)) =
             (self.workload.clone(), tokio::sync::oneshot::channel());
+        let version_workload = self.version_workload.clone();
         let suspension = self
             .cluster
             .processes
             .spawn_task(self.cluster.admin_host, async move {
                 let _guard = workload.suspend_clients().await;
+                let _version_guard = match &version_workload {
+                    Some(workload) => Some(workload.stop_flag.write().await),
+                    None => None,
+                };
                 _ = sender.send(());
                 std::future::pending::<()>().await;
             });
