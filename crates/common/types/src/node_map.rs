@@ -45,7 +45,7 @@ pub struct ChangedKeys {
     nodes: Vec<(NodeId, bool)>,
     /// The groups with a changed owner or previous owner.
     groups: Vec<GroupId>,
-    /// Those of `groups` of which each node is a source after the change.
+    /// Includes each of `groups` of which a node has become a source.
     groups_by_source: BTreeMap<NodeId, Vec<GroupId>>,
 }
 
@@ -56,12 +56,19 @@ impl ChangedKeys {
             .chain(delta.previous_owners.iter().map(|&((group, _), _)| group))
             .collect();
         let mut groups_by_source = BTreeMap::<_, Vec<_>>::new();
-        for &group in &groups {
-            for node in Slot::ALL
-                .iter()
-                .flat_map(|&slot| newer.list_sources(group, slot))
-            {
-                groups_by_source.entry(node).or_default().push(group);
+        for (group, assignments) in &delta.groups {
+            for (slot, assignment) in Slot::ALL.into_iter().zip(assignments) {
+                if older.get_owner(*group, slot) != Some(assignment.owner) {
+                    groups_by_source
+                        .entry(assignment.owner)
+                        .or_default()
+                        .push(*group);
+                }
+            }
+        }
+        for ((group, _), nodes) in &delta.previous_owners {
+            for &node in nodes.iter().flatten() {
+                groups_by_source.entry(node).or_default().push(*group);
             }
         }
         let is_visible = |id| {

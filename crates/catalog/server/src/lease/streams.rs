@@ -23,6 +23,11 @@ use tokio::time::{sleep, timeout};
 const REPLY_TIMEOUT: Duration = Duration::from_secs(60);
 /// After a node has failed to store a whole placement map.
 const PLACEMENT_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// The nodes receive a new placement map at random times within this duration per node. At once, its
+/// writes would saturate a machine with many nodes, and its parts the leader's link.
+const PLACEMENT_SPREAD_PER_NODE: Duration = Duration::from_micros(500);
+/// Fewer nodes receive it at once.
+const MIN_SPREAD_NODE_COUNT: u32 = 100;
 const PLACEMENT_FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Ten times the map of 1,000 nodes and 65,536 groups.
 const MAX_PLACEMENT_SIZE: usize = 64 << 20;
@@ -151,6 +156,12 @@ impl HeadExchange<'_> {
                 self.select_action(broadcast, &report)
             };
             sent_round = sent_round.filter(|_| matches!(action, HeadAction::StoreHead(..)));
+            if matches!(action, HeadAction::StoreHead(_, Some(_))) {
+                let node_count = lease.streams.0.lock().len() as u32;
+                if node_count >= MIN_SPREAD_NODE_COUNT {
+                    sleep(PLACEMENT_SPREAD_PER_NODE * rand::random_range(0..node_count)).await;
+                }
+            }
             sent_settled = *settled_heads.borrow();
             let request = HeadRequest {
                 action,

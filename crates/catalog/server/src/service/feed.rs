@@ -35,6 +35,10 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(900);
 /// After an update, the next waits this long per watcher. That bounds the CPU spent on sending
 /// when changes come in bursts, and delays no change that comes alone.
 const PAUSE_PER_WATCHER: Duration = Duration::from_micros(100);
+/// Until the groups are placed, all nodes register at once and no request waits for the map.
+const FIRST_START_PAUSE_FACTOR: u32 = 20;
+/// An estimate for the encoding of one node's record.
+const RECORD_SIZE: usize = 1536;
 /// While the node's party has no memory for an update.
 const QUOTA_RETRY_DELAY: Duration = Duration::from_millis(100);
 const SEND_TIMEOUT: Duration = Duration::from_secs(60);
@@ -170,6 +174,14 @@ impl Watcher {
         let result = match self.filter.clone() {
             None => (published.list_updates(self.known_version), 0),
             Some(mut filter) => {
+                // A whole node map is charged before it is built, so that a refusal costs no CPU.
+                let is_whole = self.known_version != Some(published.map.version)
+                    && published.find_delta(self.known_version).is_none();
+                let estimate = usize::from(is_whole) * RECORD_SIZE * published.map.nodes.len();
+                if estimate > 0 {
+                    permits.add_memory(estimate).ok()?;
+                    permits.subtract_memory(estimate);
+                }
                 let update = published.build_node_update(&mut filter, self.known_version);
                 let size = update.as_ref().map_or(0, Bytes::len);
                 if size > 0 {
@@ -235,6 +247,7 @@ pub async fn follow_map(replica: Arc<Replica>) -> Result<(), ReplicaError> {
             if map.membership != published.map.membership {
                 apply_map(&replica, &map);
             }
+            let has_groups = !map.groups.is_empty();
             published = if map.version.incarnation == published.map.version.incarnation {
                 published.advance_to(map)
             } else {
@@ -244,7 +257,12 @@ pub async fn follow_map(replica: Arc<Replica>) -> Result<(), ReplicaError> {
             if let Some(leadership) = &*replica.leadership.borrow() {
                 leadership.lease.handle_map_change();
             }
-            sleep(replica.feed.get_publication_pause()).await;
+            let factor = if has_groups {
+                1
+            } else {
+                FIRST_START_PAUSE_FACTOR
+            };
+            sleep(replica.feed.get_publication_pause() * factor).await;
         } else if applied.changed().await.is_err() {
             return std::future::pending().await; // `follow_raft_state` reports the cause.
         }
@@ -319,6 +337,10 @@ async fn push_updates(
             _ = hints.changed() => true,
             () = sleep(KEEPALIVE_INTERVAL) => true,
         };
+        if watcher.filter.is_some() {
+            // Each lookup of a gateway waits for its map, so gateways go before the many nodes.
+            tokio::task::yield_now().await;
+        }
         if !*replica.is_current.borrow() || (needs_lease(stream) && !may_serve(replica)) {
             return Ok(());
         }

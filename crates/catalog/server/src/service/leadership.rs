@@ -43,6 +43,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(20);
 const FIRST_REPORTS_TIMEOUT: Duration = Duration::from_secs(4);
 /// Computing hints takes at most one part in this many of a core.
 const HINT_PAUSE_FACTOR: u32 = 10;
+/// Each change of the hints wakes every node, so a large cluster publishes watermarks less often.
+const MIN_PROGRESS_INTERVAL_PER_NODE: Duration = Duration::from_micros(800);
 
 /// The soft state of one term. It exists once the leader has applied every earlier commit.
 pub struct Leadership {
@@ -254,7 +256,12 @@ async fn publish_hints(replica: &Replica, leadership: &Leadership) {
             }
             sleep(pause.min(POLL_INTERVAL)).await;
         }
-        let _ = timeout(POLL_INTERVAL, leadership.node_change.notified()).await;
+        let interval = MIN_PROGRESS_INTERVAL_PER_NODE * replica.state.get_map().nodes.len() as u32;
+        let _ = timeout(
+            interval.max(POLL_INTERVAL),
+            leadership.node_change.notified(),
+        )
+        .await;
     }
 }
 

@@ -15,6 +15,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 const MAX_RELEASE_COUNT: usize = 4096;
+/// A release wakes every node and delays the gateways' lookups, so a large cluster collects them.
+const RELEASE_INTERVAL_PER_HUNDRED_NODES: Duration = Duration::from_millis(200);
 /// Bounds the cleanup of one poll. At four polls a second it allows 16,384 rows a second.
 const MAX_CLEANUP_COMMAND_COUNT: usize = 8;
 /// An expired lease's segments are kept for `grace_period`, but for at most this many times
@@ -41,7 +43,13 @@ impl Monitor {
         }
         commands.extend(self.find_expired_leases(&view, now)?);
         commands.extend(self.build_findings_update(machine)?);
-        commands.extend(self.find_releases(&view));
+        if now >= self.next_release_time
+            && let Some(releases) = self.find_releases(&view)
+        {
+            commands.push(releases);
+            self.next_release_time =
+                now + RELEASE_INTERVAL_PER_HUNDRED_NODES * (self.nodes.len() / 100) as u32;
+        }
         commands.extend(self.find_finished_rebuilds(&view));
         commands.extend(self.find_cleanup(&view, unix_ms)?);
         let lost_level = self.find_lost_feature_level(&view)?;

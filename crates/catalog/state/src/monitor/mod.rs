@@ -71,6 +71,7 @@ pub struct Monitor {
     verifications: BTreeMap<GroupId, IntervalCount>,
     /// For each slot that is being rebuilt, with its operator.
     tail_planners: BTreeMap<Slot, (OperatorId, TailPlanner)>,
+    next_release_time: Instant,
     /// When each operator was last rebalanced.
     rebalance_times: BTreeMap<OperatorId, Instant>,
 }
@@ -96,6 +97,7 @@ impl Monitor {
             status_losses: None,
             verifications: BTreeMap::new(),
             tail_planners: BTreeMap::new(),
+            next_release_time: now,
             rebalance_times: BTreeMap::new(),
         };
         (monitor.commit_times).record_index(machine.get_position().index, now);
