@@ -11,6 +11,7 @@ use coravel_cluster_tests::{
 };
 use coravel_devcluster::{ClusterOptions, DevCluster, Role};
 use coravel_protocol::command::CatalogPosition;
+use coravel_protocol::status::ClusterStatus;
 use coravel_s3_client::{S3Client, S3Config};
 use coravel_types::{FeatureLevel, FeatureRange, GatewayId, Identity, NodeState};
 use serde::Deserialize;
@@ -409,7 +410,13 @@ async fn check_restore_after_finalization(fixture: Fixture) -> Result<()> {
     .await?;
     assert!(cluster.accept_lost_heads().await?.is_some());
     let status = cluster.wait_for("writable", |it| it.writable).await?;
-    assert_eq!(status.processes.feature_level, FeatureRange::SERVED.max);
+    assert!(status.processes.feature_level >= FeatureLevel::TICKETS_AND_LEASES);
+    // A head proves only the level that introduced heads. The nodes' reports restore the rest.
+    let has_latest_level =
+        |it: &ClusterStatus| it.processes.feature_level == FeatureRange::SERVED.max;
+    cluster
+        .wait_for("the latest level", has_latest_level)
+        .await?;
     let names = list_process_names(&cluster);
     cluster.wait_until_ready(&names).await?;
     finish_with_digests(cluster, &index, index.before_backup.clone()).await
