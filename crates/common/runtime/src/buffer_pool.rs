@@ -29,12 +29,24 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(20);
 const OFFSET_RANGE: usize = 4096;
 const OFFSET_STEP: usize = 11 * CACHE_LINE_SIZE;
 const HUGE_PAGE_SIZE: usize = 2 << 20;
+/// The capacity for a data message or a stripe. Such regions take nearly all passes over the data and
+/// are nearly full, so they may share huge pages. In others, those would make untouched parts resident.
+const DATA_CAPACITY: usize = 320 << 10;
 
 static POOLS: [[Shard; SHARD_COUNT]; 3] = [const { [const { Shard::new() }; SHARD_COUNT] }; 3];
-static PAGE_ALLOCATOR: PageAllocator = PageAllocator::new();
+static PAGE_ALLOCATOR: PageAllocator = PageAllocator::new(Advice::NoHugePage);
+static HUGE_PAGE_ALLOCATOR: PageAllocator = PageAllocator::new(Advice::HugePage);
 static FREE_BYTES: AtomicUsize = AtomicUsize::new(0);
+static USES_HUGE_DATA_PAGES: AtomicBool = AtomicBool::new(false);
 static IS_TRIMMER_RUNNING: AtomicBool = AtomicBool::new(false);
 static MAPPING_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Puts the later buffers of data messages and stripes on huge pages. That saves a gateway a tenth of
+/// its CPU time per byte read. A node gains nothing, and would keep 2 MiB more resident
+/// (journal/large-records.md).
+pub fn enable_huge_data_pages() {
+    USES_HUGE_DATA_PAGES.store(true, Ordering::Relaxed);
+}
 
 /// A region never moves from one pool to another.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,7 +107,11 @@ impl Mapping {
     }
 
     fn create_staggered(capacity: usize) -> Option<Self> {
-        let memory = PAGE_ALLOCATOR.allocate_pages(capacity + OFFSET_RANGE)?;
+        let allocator = match capacity {
+            DATA_CAPACITY if USES_HUGE_DATA_PAGES.load(Ordering::Relaxed) => &HUGE_PAGE_ALLOCATOR,
+            _ => &PAGE_ALLOCATOR,
+        };
+        let memory = allocator.allocate_pages(capacity + OFFSET_RANGE)?;
         let index = MAPPING_COUNT.fetch_add(1, Ordering::Relaxed);
         let offset = index.wrapping_mul(OFFSET_STEP) % OFFSET_RANGE;
         Some(Self { memory, offset })
@@ -235,6 +251,32 @@ mod tests {
                 let buffer = Buffer::allocate_page_aligned(size);
                 assert_eq!((buffer.len(), buffer.as_ptr().addr() % 4096), (size, 0));
             }
+        }
+    }
+
+    /// Returns whether the mapping that contains `buffer` has the advice `HugePage`.
+    fn has_huge_page_advice(buffer: &[u8]) -> bool {
+        let contains_buffer = |line: &str| {
+            let (start, end) = line.split(' ').next()?.split_once('-')?;
+            let [start, end] = [start, end].map(|text| usize::from_str_radix(text, 16).ok());
+            Some((start?..end?).contains(&buffer.as_ptr().addr()))
+        };
+        let text = std::fs::read_to_string("/proc/self/smaps").unwrap();
+        let mut lines = text
+            .lines()
+            .skip_while(|line| contains_buffer(line) != Some(true));
+        let flags = lines.find(|line| line.starts_with("VmFlags:")).unwrap();
+        flags.split(' ').any(|flag| flag == "hg")
+    }
+
+    #[test]
+    fn only_messages_and_stripes_share_huge_pages() {
+        let is_supported = std::fs::exists("/sys/kernel/mm/transparent_hugepage").unwrap();
+        enable_huge_data_pages();
+        for (capacity, expected) in [(160 << 10, false), (320 << 10, true), (640 << 10, false)] {
+            let mapping = Mapping::create(Pool::Message, capacity).unwrap();
+            let actual = has_huge_page_advice(&mapping.memory);
+            assert_eq!(actual, expected && is_supported, "capacity={capacity}");
         }
     }
 

@@ -71,23 +71,30 @@ impl Drop for PageRange {
     }
 }
 
-/// Holds the unused part of the latest batch, which occupies no physical memory.
-pub(crate) struct PageAllocator(Mutex<Option<PageRange>>);
+pub(crate) struct PageAllocator {
+    /// The rest of the latest batch. It occupies no physical memory, except part of one huge page.
+    unused: Mutex<Option<PageRange>>,
+    /// `HugePage` or `NoHugePage`.
+    advice: Advice,
+}
 
 impl PageAllocator {
-    pub const fn new() -> Self {
-        Self(Mutex::new(None))
+    pub const fn new(advice: Advice) -> Self {
+        Self {
+            unused: Mutex::new(None),
+            advice,
+        }
     }
 
     /// Returns at least `size` zeroed bytes, or `None` if the kernel refuses a mapping.
     pub fn allocate_pages(&self, size: usize) -> Option<PageRange> {
-        let mut unused = self.0.lock();
+        let mut unused = self.unused.lock();
         if let Some(pages) = unused.as_mut().and_then(|it| it.split_prefix(size)) {
             return Some(pages);
         }
         let batch = MmapMut::map_anon(size.next_multiple_of(BATCH_SIZE)).ok()?;
-        // Huge pages would make the untouched parts of buffers resident. A kernel without them fails.
-        let _ = batch.advise(Advice::NoHugePage);
+        // A kernel without transparent huge pages fails, and uses 4 KiB pages.
+        let _ = batch.advise(self.advice);
         (unused.insert(PageRange::from_mapping(batch))).split_prefix(size)
     }
 }
@@ -98,7 +105,7 @@ mod tests {
 
     #[test]
     fn ranges_are_disjoint_and_outlive_the_rest_of_their_batch() {
-        let allocator = PageAllocator::new();
+        let allocator = PageAllocator::new(Advice::NoHugePage);
         let sizes = [1, 5000, 4096, BATCH_SIZE / 2, BATCH_SIZE, BATCH_SIZE + 1, 1];
         let mut ranges = Vec::from_iter((1u8..).zip(sizes).map(|(marker, size)| {
             let mut pages = allocator.allocate_pages(size).unwrap();

@@ -56,6 +56,7 @@ pub async fn run_gateway(
     let keyring = load_keyring(&config.keyring_file)?;
     check_keyring_backup(&keyring, &config.keyring_file)?;
     retain_freed_buffers();
+    coravel_runtime::enable_huge_data_pages();
     let mut background_tasks = JoinSet::new();
     let mut tls_config = None;
     if let Some(files) = &config.tls {
