@@ -4,12 +4,14 @@ use crate::{ProblemKind, Readiness, ServiceError};
 use coravel_issuance::{IssuerClient, read_issuer_address};
 use coravel_pki::{Credentials, directory};
 use coravel_transport::Endpoint;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 use tokio::time::sleep;
 
 /// The last third of a certificate's life is the time in which a failed issuer can be repaired.
-const RENEWAL_FRACTION: f64 = 2.0 / 3.0;
+/// Each renewal of a node changes the cluster map, so those that joined together spread theirs.
+const RENEWAL_FRACTIONS: Range<f64> = 0.6..2.0 / 3.0;
 const ATTEMPTS_PER_LIFETIME: u32 = 30;
 const MIN_ATTEMPT_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(3600);
@@ -18,10 +20,11 @@ const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Runs until the future is dropped. Does nothing while `directory` names no issuer.
 pub async fn renew_automatically(endpoint: Endpoint, directory: PathBuf, readiness: Readiness) {
+    let renewal_fraction = rand::random_range(RENEWAL_FRACTIONS);
     loop {
         let credentials = endpoint.get_credentials();
         let lifetime = compute_lifetime(&credentials);
-        let due_time = credentials.get_issue_time() + lifetime.mul_f64(RENEWAL_FRACTION);
+        let due_time = credentials.get_issue_time() + lifetime.mul_f64(renewal_fraction);
         if let Ok(remaining) = due_time.duration_since(SystemTime::now()) {
             readiness.set_problem(ProblemKind::Renewal, None);
             sleep(remaining.min(MAX_CHECK_INTERVAL)).await;

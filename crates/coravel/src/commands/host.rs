@@ -5,7 +5,8 @@ use crate::terminal::{format_seconds, print_line};
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use coravel_protocol::command::{AdminCommand, Command, MAX_MAINTENANCE_SECONDS};
-use coravel_types::{Identity, NodeState};
+use coravel_protocol::status::{ClusterStatus, OperatorStatus};
+use coravel_types::{Identity, NodeState, WRITE_QUORUM};
 
 #[derive(Subcommand)]
 pub enum HostCommand {
@@ -63,11 +64,33 @@ impl MaintenanceArguments {
             return Ok(format!("The maintenance of host {host} has ended."));
         }
         result.with_context(|| format!("do not stop host {host}"))?;
-        Ok(format!(
+        let mut message = format!(
             "Host {host} may stop: all data stays readable. For {}, its nodes are not marked out.",
             format_seconds(self.duration_seconds.into())
-        ))
+        );
+        let status = administrator.get_status().await;
+        if status.is_ok_and(|status| count_remaining_slots(&status) < WRITE_QUORUM) {
+            message += "\nWarning: writes fail while it is stopped, because fewer than five operators remain.";
+        }
+        Ok(message)
     }
+}
+
+/// Counts the slots with a node that is up and not in maintenance. An operator's status has only
+/// its own nodes, so for it this is an upper bound.
+fn count_remaining_slots(status: &ClusterStatus) -> usize {
+    let remains = |operator: &&OperatorStatus| {
+        let mut nodes = status
+            .nodes
+            .iter()
+            .filter(|node| Some(node.id.operator) == operator.id)
+            .peekable();
+        let is_listed = nodes.peek().is_some();
+        let has_running_node =
+            nodes.any(|node| node.disk_health.is_some() && node.maintenance_end_unix_ms.is_none());
+        operator.holds_slot() && operator.reachable && (has_running_node || !is_listed)
+    };
+    status.operators.iter().filter(remains).count()
 }
 
 impl HostSelection {

@@ -398,7 +398,7 @@ async fn revoked_expired_and_foreign_identities_obtain_no_certificate() {
 
     deployment.kill_service("store", "node-c");
     deployment.run_command(
-        "certificate issue node 2 --authority alpha/keys --dir store/etc/coravel/node-c --validity 3s",
+        "certificate issue node 2 --authority alpha/keys --dir store/etc/coravel/node-c --validity 6s",
     );
     let expiring = deployment.load_credentials("store", "node-c");
     wait_until("the expiry", || {

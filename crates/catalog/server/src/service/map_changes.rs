@@ -4,6 +4,7 @@ use super::commands::run_internal_commands;
 use super::events::Caller;
 use super::health::{HealthScope, compute_health};
 use super::leadership::{Leadership, confirm_leadership, get_leadership};
+use super::party_status::compute_party_pause;
 use crate::error::build_unavailable;
 use crate::integrity::confirm_rows;
 use crate::replica::Replica;
@@ -18,9 +19,11 @@ use coravel_protocol::events::{Action, Event};
 use coravel_protocol::head::PlacementMap;
 use coravel_runtime::read_wall_clock_ms;
 use coravel_types::{CatalogHostId, Identity, OperatorId, Revocation};
+use futures::FutureExt;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::{Instant, sleep};
 
 /// Orders the changes of the map, each of which is planned on the result of the last.
 #[derive(Default)]
@@ -69,7 +72,8 @@ pub async fn set_maintenance(
     duration_seconds: u32,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let leadership = get_leadership(replica)?;
-    let _operator_guard = leadership.map_locks.lock_operator(caller.identity).await;
+    let operator_guard = leadership.map_locks.lock_operator(caller.identity).await;
+    let start = Instant::now();
     let end_unix_ms =
         (duration_seconds > 0).then(|| read_wall_clock_ms() + u64::from(duration_seconds) * 1000);
     let scope = HealthScope {
@@ -84,7 +88,12 @@ pub async fn set_maintenance(
     let plan = move |state: &StateMachine, health: &_| {
         state.plan_maintenance(caller.identity, &host, end_unix_ms, health)
     };
-    change_map(replica, &leadership, scope, event, plan).await
+    let result = change_map(replica, &leadership, scope, event, plan).await;
+    // The check visits every placement group, so an operator must not repeat it at once (I17).
+    if let Some(guard) = operator_guard {
+        tokio::spawn(sleep(compute_party_pause(start.elapsed())).map(|()| drop(guard)));
+    }
+    result
 }
 
 fn select_health_scope(command: &Command) -> HealthScope {

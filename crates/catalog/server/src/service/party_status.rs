@@ -13,7 +13,6 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-/// Each computation is followed by a pause of this many times its duration, up to `MAX_PAUSE`.
 const PAUSE_FACTOR: u32 = 4;
 const MAX_PAUSE: Duration = Duration::from_millis(500);
 
@@ -23,6 +22,11 @@ pub struct StatusQueue {
     /// Taken before `next_start`, so that each party has one position in that queue.
     parties: parking_lot::Mutex<HashMap<StatusScope, Arc<Mutex<()>>>>,
     next_start: Mutex<Option<Instant>>,
+}
+
+/// Returns the pause after a computation of `duration` for an operator or a hospital.
+pub fn compute_party_pause(duration: Duration) -> Duration {
+    MAX_PAUSE.min(duration * PAUSE_FACTOR)
 }
 
 pub async fn compute_party_status(
@@ -42,7 +46,7 @@ pub async fn compute_party_status(
     }
     let start = Instant::now();
     let result = compute_status(replica, scope).await;
-    *next_start = Some(Instant::now() + MAX_PAUSE.min(start.elapsed() * PAUSE_FACTOR));
+    *next_start = Some(Instant::now() + compute_party_pause(start.elapsed()));
     // Last, because the computation has brought the map up to date.
     if replica.state.get_map().is_revoked(caller) {
         return Err(build_unavailable(format!("{caller} is revoked")));

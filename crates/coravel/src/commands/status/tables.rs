@@ -179,10 +179,12 @@ pub fn format_nodes(status: &ClusterStatus) -> String {
             names.format_operator(node.id.operator),
             // Another party wrote these two.
             node.host.replace(char::is_control, " "),
-            node.mount_point
-                .as_deref()
-                .unwrap_or("/")
-                .replace(char::is_control, " "),
+            // A leader before release 0.8.0 sends neither.
+            match (node.mount_point.as_deref(), node.host.is_empty()) {
+                (Some(path), _) => path.replace(char::is_control, " "),
+                (None, false) => "/".to_owned(),
+                (None, true) => String::new(),
+            },
         ]
     });
     format_table([header].into_iter().chain(rows))

@@ -49,13 +49,16 @@ async fn operators_take_turns_at_maintenance_and_see_only_their_own_nodes() -> R
     cluster.check_objects(&objects).await?;
     let status = run_words(&cluster, "status").await?;
     assert!(
-        status.contains("is in maintenance until") && !status.contains("LOSSES"),
+        status.contains("is in maintenance until") && !status.contains("will not return"),
         "{status}"
     );
+    let output = run_words(&cluster, &commands[admitted[0]]).await?;
+    assert!(output.contains("writes fail"), "{output}");
     cluster.start_and_wait(&stopped).await?;
     cluster.wait_until_repaired().await?;
     run_words(&cluster, &format!("{} --end", commands[admitted[0]])).await?;
-    run_as_party(&cluster, "op5-node0", &commands[5]).await?;
+    let output = run_as_party(&cluster, "op5-node0", &commands[5]).await?;
+    assert!(!output.contains("writes fail"), "{output}");
 
     for command in ["status --nodes", "events"] {
         let output = run_as_party(&cluster, "op5-node0", command).await?;
