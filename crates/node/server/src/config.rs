@@ -35,13 +35,16 @@ pub struct NodeConfig {
     /// Bounds the buffers of uploads, and separately those of each priority's reads.
     #[serde(default = "get_default_transfer_memory_bytes")]
     pub transfer_memory_bytes: usize,
-    /// How often the node lists its disk to find uploads that were never committed.
+    /// How often the node looks for uploads that were never committed.
     #[serde(default = "get_default_sweep_interval", with = "humantime_serde")]
     pub sweep_interval: Duration,
     /// The time from the end of one background scrub to the start of the next.
     #[serde(default = "get_default_scrub_interval", with = "humantime_serde")]
     pub scrub_interval: Duration,
-    /// The read rate of the background scrub.
+    /// The background scrub exceeds `scrub_bytes_per_second` to end within this time.
+    #[serde(default = "get_default_max_scrub_duration", with = "humantime_serde")]
+    pub max_scrub_duration: Duration,
+    /// The least read rate of the background scrub.
     #[serde(default = "get_default_scrub_rate")]
     pub scrub_bytes_per_second: NonZeroU64,
     /// How long the node serves gateways without receiving the catalog's revocations.
@@ -71,6 +74,7 @@ impl NodeConfig {
             transfer_memory_bytes: get_default_transfer_memory_bytes(),
             sweep_interval: get_default_sweep_interval(),
             scrub_interval: get_default_scrub_interval(),
+            max_scrub_duration: get_default_max_scrub_duration(),
             scrub_bytes_per_second: get_default_scrub_rate(),
             max_revocation_age: get_default_max_revocation_age(),
             repair: RepairConfig::default(),
@@ -92,6 +96,10 @@ fn get_default_sweep_interval() -> Duration {
 
 fn get_default_scrub_interval() -> Duration {
     Duration::from_hours(7 * 24)
+}
+
+fn get_default_max_scrub_duration() -> Duration {
+    Duration::from_hours(21 * 24)
 }
 
 fn get_default_max_revocation_age() -> Duration {

@@ -197,6 +197,7 @@ impl NodeContext {
                 }
                 Err(error) => {
                     tracing::error!(group = %batch[0].group, %error, "cannot delete projections");
+                    self.checkpointer.clear_sweep_mark(batch[0].group);
                 }
             }
         }

@@ -24,8 +24,10 @@ mod requests;
 mod restore_checks;
 mod safety_record;
 mod scrub;
+mod scrub_pacer;
 mod service;
 mod settlement;
+mod sweep;
 mod uncommitted;
 mod uploads;
 

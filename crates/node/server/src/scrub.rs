@@ -1,28 +1,30 @@
 //! Verifies the stored projections against the catalog's index and digests.
 
 use crate::checkpoint::{ScrubPosition, wait_until_due};
-use crate::collector::sweep_orphans;
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
 use crate::planner::Planner;
 use crate::reconciler::{add_damaged_segment, find_missing};
+use crate::scrub_pacer::ScrubPacer;
+use crate::sweep::{SweepScope, sweep_orphans};
 use coravel_protocol::command::CatalogPosition;
 use coravel_protocol::gaps::CopyState;
 use coravel_protocol::node::ScrubSummary;
 use coravel_protocol::query::{IndexCursor, IndexEntry, ListGroupChanges, LiveSegment, Verdict};
-use coravel_store::{Presence, StoreError};
-use coravel_types::{DiskHealth, GroupId, MapVersion, SegmentDescriptor, SegmentId, Slot};
+use coravel_store::{Presence, ProjectionReader, StoreError};
+use coravel_types::{
+    BatchItem, DiskHealth, GroupId, MapVersion, SegmentDescriptor, SegmentId, Slot, WorkClass,
+};
 use std::collections::BTreeMap;
 use std::convert::Infallible;
-use std::num::NonZeroU64;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const PAGE_SIZE: u32 = 128;
-/// What a seek costs in the rate limit.
-const MIN_CHARGED_BYTES: u64 = 256 << 10;
+/// A page of small projections takes few requests, and a default segment's takes one.
+const READ_AHEAD_SIZE: usize = 4608 << 10;
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// Damaged segments beyond this number count as unrepaired while the node has any backlog.
 const MAX_TRACKED_DAMAGE_COUNT: usize = 16_384;
@@ -42,7 +44,8 @@ struct Scrub<'a> {
     context: &'a Arc<NodeContext>,
     /// `None` at the end.
     position: Option<ScrubPosition>,
-    bytes_per_second: Option<NonZeroU64>,
+    /// `None` in a scrub without a rate limit.
+    pacer: Option<ScrubPacer>,
     summary: ScrubSummary,
     damaged: Vec<LiveSegment>,
     /// The number of damaged projections at the current group's start, if this pass has seen it.
@@ -63,8 +66,8 @@ pub async fn scrub_periodically(context: &Arc<NodeContext>) -> Infallible {
         if saved_position.is_none() {
             wait_until_due(last_end, context.config.scrub_interval).await;
         }
-        let rate = context.config.scrub_bytes_per_second;
-        let mut scrub = Scrub::new(context, saved_position.unwrap_or_default(), Some(rate));
+        let pacer = ScrubPacer::new(&context.config, Instant::now());
+        let mut scrub = Scrub::new(context, saved_position.unwrap_or_default(), Some(pacer));
         while scrub.position.is_some() {
             if let Err(error) = scrub.scrub_page().await {
                 tracing::debug!(%error, "a step of the background scrub failed; retrying");
@@ -97,7 +100,8 @@ async fn scrub_and_sweep(context: Arc<NodeContext>) -> Result<ScrubSummary, Main
     while scrub.position.is_some() {
         scrub.scrub_page().await?;
     }
-    scrub.summary.deleted_count += sweep_orphans(&context, Duration::ZERO).await?;
+    scrub.summary.deleted_count +=
+        sweep_orphans(&context, SweepScope::AllRecords, Duration::ZERO).await?;
     let unrepaired_count = scrub.wait_for_repairs().await?;
     scrub.summary.unrepaired_count += unrepaired_count;
     context.metrics.scrub_passes.inc();
@@ -223,21 +227,21 @@ async fn run_reverification_pass(
     Ok(())
 }
 
-async fn verify_digest(
-    context: &NodeContext,
-    descriptor: SegmentDescriptor,
-) -> Result<(), StoreError> {
-    let store = &context.maintenance_store;
-    let reader = store.open_projection(descriptor.id).await?;
-    reader.verify_digest(descriptor).await
-}
-
 /// Returns `None` if the projection is durable and matches `descriptor`.
 async fn verify_projection(
     context: &NodeContext,
     descriptor: SegmentDescriptor,
 ) -> Result<Option<CopyState>, StoreError> {
-    match verify_digest(context, descriptor).await {
+    let reader = context.maintenance_store.open_projection(descriptor.id);
+    verify_opened_projection(reader.await, descriptor).await
+}
+
+/// Like `verify_projection`, with the result of opening it.
+async fn verify_opened_projection(
+    reader: Result<ProjectionReader, StoreError>,
+    descriptor: SegmentDescriptor,
+) -> Result<Option<CopyState>, StoreError> {
+    match async { reader?.verify_digest(descriptor).await }.await {
         Ok(()) => Ok(None),
         Err(StoreError::NotFound) => Ok(Some(CopyState::Absent)),
         // The only write is the one that clears the damage mark of a verified copy.
@@ -251,12 +255,12 @@ impl<'a> Scrub<'a> {
     fn new(
         context: &'a Arc<NodeContext>,
         position: ScrubPosition,
-        bytes_per_second: Option<NonZeroU64>,
+        pacer: Option<ScrubPacer>,
     ) -> Self {
         Self {
             context,
             position: Some(position),
-            bytes_per_second,
+            pacer,
             summary: ScrubSummary::default(),
             damaged: Vec::new(),
             earlier_damaged_count: None,
@@ -322,11 +326,12 @@ impl<'a> Scrub<'a> {
         if let Some(page) = &mut page {
             page.is_truncated &= page.next_cursor.complete_through < end.index;
         }
-        for entry in page.iter().flat_map(|page| &page.entries) {
-            if let IndexEntry::Live(segment) = entry {
-                self.scrub_segment(slot, *segment).await?;
-            }
-        }
+        let entries = page.iter().flat_map(|page| &page.entries);
+        let segments = Vec::from_iter(entries.filter_map(|entry| match *entry {
+            IndexEntry::Live(segment) => Some(segment),
+            IndexEntry::Dead(_) => None,
+        }));
+        self.scrub_segments(slot, &segments).await?;
         let is_group_intact = page.as_ref().is_some_and(|page| !page.is_truncated)
             && self.earlier_damaged_count == Some(self.summary.damaged_count);
         if is_group_intact && !self.context.is_catalog_rolled_back() {
@@ -347,10 +352,33 @@ impl<'a> Scrub<'a> {
         Ok(())
     }
 
-    async fn scrub_segment(&mut self, slot: Slot, segment: LiveSegment) -> Result<(), StoreError> {
+    /// Reads neighbouring records together, because a seek for each would take most of a
+    /// spinning disk's time.
+    async fn scrub_segments(
+        &mut self,
+        slot: Slot,
+        segments: &[LiveSegment],
+    ) -> Result<(), StoreError> {
+        let store = &self.context.maintenance_store;
+        let to_item = |segment: &LiveSegment| BatchItem::from_segment(segment.descriptor);
+        let items = Vec::from_iter(segments.iter().map(to_item));
+        let mut readers = store.read_batch(&items, WorkClass::Maintenance, READ_AHEAD_SIZE);
+        for &segment in segments {
+            let reader = readers.open_next().await.expect("each item has a reader");
+            self.scrub_segment(slot, segment, reader).await?;
+        }
+        Ok(())
+    }
+
+    async fn scrub_segment(
+        &mut self,
+        slot: Slot,
+        segment: LiveSegment,
+        reader: Result<ProjectionReader, StoreError>,
+    ) -> Result<(), StoreError> {
         let size = segment.descriptor.geometry.get_projection_size(slot) as u64;
         self.summary.checked_count += 1;
-        let mut result = verify_projection(self.context, segment.descriptor).await;
+        let mut result = verify_opened_projection(reader, segment.descriptor).await;
         // Beside an unreadable quarantined block, the read of an absent segment is an I/O error.
         if matches!(result, Err(StoreError::Io(_))) {
             let missing = find_missing(&self.context.maintenance_store, slot, vec![segment]).await;
@@ -367,8 +395,7 @@ impl<'a> Scrub<'a> {
                 add_damaged_segment(self.context, segment, copy);
                 self.summary.damaged_count += 1;
                 // Only a scrub without a rate limit waits for its repairs.
-                if self.bytes_per_second.is_none() && self.damaged.len() < MAX_TRACKED_DAMAGE_COUNT
-                {
+                if self.pacer.is_none() && self.damaged.len() < MAX_TRACKED_DAMAGE_COUNT {
                     (self.context).update_planner(|it| it.expect_attempt(segment.descriptor.id));
                     self.damaged.push(segment);
                 }
@@ -380,9 +407,9 @@ impl<'a> Scrub<'a> {
             }
             Err(error) => return Err(error),
         }
-        if let Some(rate) = self.bytes_per_second {
-            let seconds = size.max(MIN_CHARGED_BYTES) as f64 / rate.get() as f64;
-            sleep(Duration::from_secs_f64(seconds)).await;
+        if let Some(pacer) = &mut self.pacer {
+            let used_bytes = self.context.store.get_status().used_bytes;
+            sleep_until(pacer.schedule_next(size, used_bytes, Instant::now())).await;
         }
         Ok(())
     }

@@ -55,6 +55,13 @@ impl Span {
         start..start + self.get_size()
     }
 
+    pub fn get_start(self) -> Position {
+        Position {
+            sequence: self.get_sequence(),
+            offset: self.get_range().start,
+        }
+    }
+
     pub fn get_size(self) -> u64 {
         (self.0 % (1 << LENGTH_BITS)) * BLOCK_SIZE
     }

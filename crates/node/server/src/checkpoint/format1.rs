@@ -89,6 +89,7 @@ fn convert_state(state: NodeState) -> super::NodeState {
     });
     super::NodeState {
         seen_indexes: Vec::new(),
+        sweep_progress: None,
         groups: groups.collect(),
         last_sweep_end: state.last_sweep_end,
         last_scrub_end: state.last_scrub_end,

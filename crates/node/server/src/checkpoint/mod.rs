@@ -9,7 +9,7 @@ use crate::reconciler::PendingRepair;
 use crate::safety_record::SafetyFacts;
 use coravel_protocol::query::IndexCursor;
 use coravel_protocol::status::MAX_SEEN_INCARNATION_COUNT;
-use coravel_store::{ProjectionStore, StoreError};
+use coravel_store::{LogPosition, ProjectionStore, StoreError};
 use coravel_types::tagged::{append_value, decode_value};
 use coravel_types::{CatalogIncarnation, ClusterMap, CommitIndex, GroupId};
 use minicbor::{Decode, Encode};
@@ -43,6 +43,55 @@ pub struct NodeState {
     /// a restore has lost.
     #[cbor(n(4), default)]
     pub seen_indexes: Vec<(CatalogIncarnation, CommitIndex)>,
+    #[n(5)]
+    pub sweep_progress: Option<SweepProgress>,
+}
+
+/// What the next orphan sweep may omit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct SweepProgress {
+    /// The rotation of the groups that are swept whole continues after this one.
+    #[n(0)]
+    pub last_whole_group: GroupId,
+    #[n(1)]
+    pub marks: BTreeMap<GroupId, SweepMark>,
+}
+
+/// A position in a group's log. Every record before it has been live during this assignment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct SweepMark {
+    #[n(0)]
+    incarnation: CatalogIncarnation,
+    #[n(1)]
+    epoch: CommitIndex,
+    #[n(2)]
+    sequence: u32,
+    #[n(3)]
+    offset: u64,
+}
+
+impl SweepMark {
+    pub fn new(incarnation: CatalogIncarnation, epoch: CommitIndex) -> Self {
+        Self {
+            incarnation,
+            epoch,
+            sequence: 0,
+            offset: 0,
+        }
+    }
+
+    pub fn get_position(self) -> LogPosition {
+        let (sequence, offset) = (self.sequence, self.offset);
+        LogPosition { sequence, offset }
+    }
+
+    pub fn with_position(self, LogPosition { sequence, offset }: LogPosition) -> Self {
+        Self {
+            sequence,
+            offset,
+            ..self
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Encode, Decode)]
@@ -94,6 +143,10 @@ impl NodeState {
         );
     }
 
+    pub fn get_sweep_progress(&mut self) -> &mut SweepProgress {
+        self.sweep_progress.get_or_insert_default()
+    }
+
     fn clear_watermarks(&mut self) {
         for record in self.groups.values_mut() {
             record.watermark = CommitIndex(0);
@@ -140,6 +193,7 @@ impl Checkpointer {
             if checkpoint.is_copy {
                 tracing::warn!("the data directory is a copy; reconciling every group from 0");
                 state.clear_watermarks();
+                state.sweep_progress = None;
                 // The copy of an extent that was being written may lack any of its blocks.
                 state.scrub_position = Some(ScrubPosition::default());
             }
@@ -152,6 +206,7 @@ impl Checkpointer {
                 last_sweep_end: SystemTime::now(),
                 last_scrub_end: SystemTime::now(),
                 scrub_position: None,
+                sweep_progress: None,
             };
             (state, SafetyFacts::default())
         });
@@ -201,7 +256,16 @@ impl Checkpointer {
         }
     }
 
+    /// Makes the next orphan sweep check the whole group.
+    pub fn clear_sweep_mark(&self, group: GroupId) {
+        if let Some(progress) = &mut self.state.lock().sweep_progress {
+            progress.marks.remove(&group);
+        }
+    }
+
+    /// For a damaged group. One that has lost its index has adopted its deleted records again.
     pub fn clear_watermark(&self, group: GroupId) {
+        self.clear_sweep_mark(group);
         if let Some(record) = self.state.lock().groups.get_mut(&group) {
             record.watermark = CommitIndex(0);
         }
@@ -213,7 +277,7 @@ impl Checkpointer {
         let mut written_state = self.written_state.lock().await;
         let mut state = self.state.lock().clone();
         if !context.pending_deletions.lock().is_empty() {
-            state.last_sweep_end = crate::collector::DEFERRED_SWEEP_TIME;
+            state.last_sweep_end = crate::sweep::DEFERRED_SWEEP_TIME;
         }
         if state == *written_state {
             return;
@@ -297,6 +361,7 @@ mod tests {
             last_sweep_end: SystemTime::UNIX_EPOCH + Duration::from_secs(6),
             last_scrub_end: SystemTime::UNIX_EPOCH + Duration::from_secs(7),
             scrub_position: None,
+            sweep_progress: None,
         };
         let check_payload = |payload: &[u8], state: &NodeState, facts: &SafetyFacts| {
             assert_eq!(

@@ -53,15 +53,19 @@ pub struct Projection {
 
 impl Projection {
     pub fn generate(counter: u32, slot: Slot) -> Self {
+        Self::generate_in_group(GROUP, counter, slot, 1_500_000)
+    }
+
+    pub fn generate_in_group(group: GroupId, counter: u32, slot: Slot, data_size: usize) -> Self {
         let lease = LeaseId([9; _]);
         let segment = SegmentId {
-            group: GROUP,
+            group,
             shard: 0,
             hospital: HOSPITAL,
             lease,
             counter,
         };
-        let geometry = Geometry::from_sizes(256 << 10, 1_500_000, 100).unwrap();
+        let geometry = Geometry::from_sizes(256 << 10, data_size, 100).unwrap();
         let header = ProjectionHeader {
             segment,
             slot,

@@ -10,3 +10,4 @@ mod reconciliation;
 mod requests;
 mod restored_map;
 mod revocation_age;
+mod sweep;

@@ -1,11 +1,11 @@
 //! Writes the index file, and reads the segment IDs from it, which are not in memory.
 
 use super::{Group, GroupWriter, INDEX_NAME, Log};
-use crate::StoreError;
 use crate::data_directory::allow_absence;
 use crate::index_format::{Entry, IndexContents, encode_frame, get_frame_size, parse_index};
-use crate::location::{Location, Span};
+use crate::location::{Location, Position, Span};
 use crate::record::{PREFIX_SIZE, Prefix};
+use crate::{SegmentListing, StoreError};
 use coravel_types::{SegmentId, WorkClass};
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
@@ -34,6 +34,27 @@ impl Group {
         class: WorkClass,
     ) -> Result<Vec<(SegmentId, Location)>, StoreError> {
         (self.run_exclusively(class, async |mut writer| writer.list_records().await)).await
+    }
+
+    /// Returns the live records from `start` on, in the order of the disk. It needs no I/O if
+    /// `start` is the tail. A `start` beyond the tail is from an earlier log, and omits nothing.
+    pub async fn list_records_from(
+        self: &Arc<Self>,
+        class: WorkClass,
+        start: Position,
+    ) -> Result<SegmentListing, StoreError> {
+        let list = async move |mut writer: GroupWriter| {
+            let (end, mut segments) = (writer.log.tail, Vec::new());
+            if start != end {
+                let records = writer.list_records().await?.into_iter();
+                segments.extend(
+                    (records.map(|(segment, location)| (segment, location.span.get_start())))
+                        .filter(|(_, position)| *position >= start || start > end),
+                );
+            }
+            Ok(SegmentListing { segments, end })
+        };
+        self.run_exclusively(class, list).await
     }
 }
 
