@@ -60,6 +60,7 @@ pub(crate) struct ClientState {
     pub cache: OnceLock<Arc<StripeCache>>,
     pub lookup_limiter: LookupLimiter,
     pub hedge_budget: parking_lot::Mutex<HedgeBudget>,
+    pub placement_run: parking_lot::Mutex<crate::write::PlacementRun>,
     pub metrics: Arc<ClientMetrics>,
     pub admission: Arc<Admission>,
     /// Sixth transfers that outlive their write.
@@ -153,6 +154,7 @@ impl Client {
             manifests: create_manifest_cache(config.manifest_cache_bytes),
             cache: OnceLock::new(),
             hedge_budget: Default::default(),
+            placement_run: Default::default(),
             metrics,
             admission: Arc::new(Admission::new(
                 config.memory_bytes,

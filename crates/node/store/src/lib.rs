@@ -16,6 +16,7 @@ mod group;
 mod index_format;
 mod location;
 mod maintenance;
+mod neighbor_cache;
 mod offline;
 mod reader;
 mod record;

@@ -3,6 +3,7 @@
 mod confirmation;
 mod inline_task;
 mod placement;
+mod placement_run;
 mod segment_writer;
 mod transfer;
 mod uncommitted_version;
@@ -10,6 +11,7 @@ mod version_order;
 mod version_writer;
 
 pub(crate) use placement::list_owners;
+pub(crate) use placement_run::PlacementRun;
 pub(crate) use version_writer::VersionWriter;
 
 use crate::{Client, ClientError, ObjectInfo, Result, StoredObject, Tags};

@@ -257,6 +257,7 @@ fn check_retry(client: &Client, attempt_count: &mut u32, error: ClientError) -> 
     }
     tracing::debug!(%error, "writing the segment again under a new ID");
     client.0.metrics.segment_retries.inc();
+    client.0.placement_run.lock().end_run();
     *attempt_count += 1;
     Ok(())
 }
@@ -268,7 +269,10 @@ impl Attempt {
         lease: &Lease,
         geometry: Geometry,
     ) -> Result<Self> {
-        let choice = find_writable_group(&client.0.monitor).await?;
+        let size = geometry.get_projection_size(Slot::ALL[0]);
+        let preferred = client.0.placement_run.lock().get_preferred_group(size);
+        let choice = find_writable_group(&client.0.monitor, preferred).await?;
+        (client.0.placement_run.lock()).record_segment(choice.group, size);
         let segment = lease.allocate_segment_id(choice.group);
         Ok(Self {
             segment,
@@ -338,7 +342,10 @@ impl Attempt {
 
 /// Returns a group with at least five usable owners. Before it refuses, it probes the owners that
 /// earlier failures have excluded.
-async fn find_writable_group(monitor: &NodeMonitor) -> Result<GroupChoice> {
+async fn find_writable_group(
+    monitor: &NodeMonitor,
+    preferred: Option<GroupId>,
+) -> Result<GroupChoice> {
     let choose_group = |preferred| {
         let (map, hints) = (monitor.get_view().get_map(), monitor.get_view().get_hints());
         let table = monitor.get_table().lock();
@@ -354,7 +361,7 @@ async fn find_writable_group(monitor: &NodeMonitor) -> Result<GroupChoice> {
         count: 0,
         reason: "the placement groups are not placed".to_owned(),
     };
-    let choice = match choose_group(None) {
+    let choice = match choose_group(preferred) {
         Some(choice) => choice,
         None => {
             monitor.wait_for_placement().await;

@@ -4,12 +4,14 @@
 //! numbers behind each rule are in journal/disk-scheduler.md.
 
 mod pacer;
+mod speed_estimator;
 #[cfg(test)]
 mod tests;
 
 use crate::backend::{Job, Request};
 use coravel_types::WorkClass;
 use pacer::Pacer;
+use speed_estimator::SpeedEstimator;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -24,8 +26,6 @@ const BACKGROUND_TIME_BUDGET: Duration = Duration::from_millis(6);
 /// Cancelled reads leave a queue, with their buffers, whenever its length is a multiple of this.
 const CANCELLATION_CHECK_INTERVAL: usize = 64;
 const MAX_DEPTH: usize = 8;
-/// After this many transfers, the depth no longer results from the initial `unit_time`.
-const MIN_SAMPLE_COUNT: u64 = 8;
 /// By class: the most requests at the device.
 const MAX_RUNNING_COUNTS: [usize; 4] = [32, 8, 2 * MAX_DEPTH, 2];
 /// By class: a waiting request starts once higher classes have started this many times its cost.
@@ -104,7 +104,7 @@ pub(crate) struct Scheduler {
     completed_cost: u64,
     /// An estimate of the median device time of one unit of cost.
     unit_time: Duration,
-    sample_count: u64,
+    speed_estimator: SpeedEstimator,
     was_last_flush_slow: bool,
     pacer: Pacer,
     /// When each running request that is not a read left the queue, oldest first.
@@ -120,7 +120,7 @@ impl Default for Scheduler {
             started_cost: 0,
             completed_cost: 0,
             unit_time: BACKGROUND_TIME_BUDGET,
-            sample_count: 0,
+            speed_estimator: SpeedEstimator::default(),
             was_last_flush_slow: false,
             pacer: Pacer::default(),
             change_start_times: Vec::new(),
@@ -236,9 +236,10 @@ impl Scheduler {
         {
             self.change_start_times.remove(index);
         }
-        if ticket.request.get_transfer().is_none() {
+        let Some(transfer) = ticket.request.get_transfer() else {
             return;
-        }
+        };
+        self.speed_estimator.record_transfer(transfer, device_time);
         let concurrent_cost = self.started_cost - ticket.completed_cost;
         if device_time > self.unit_time.mul_f64(2.0 * concurrent_cost as f64) + STALL_MARGIN {
             self.pacer.record_stall(ticket.class, device_time, now);
@@ -249,7 +250,6 @@ impl Scheduler {
             .unit_time
             .mul_f64(if is_slower { 9.0 / 8.0 } else { 8.0 / 9.0 });
         self.unit_time = unit_time.max(Duration::from_micros(100));
-        self.sample_count += 1;
     }
 
     pub fn is_queue_empty(&self) -> bool {
@@ -265,7 +265,7 @@ impl Scheduler {
             stall_duration: waiting_since.map_or(Duration::ZERO, |time| now - *time),
             queued_counts: self.queues.each_ref().map(ClassQueue::get_queued_count),
             depth: self.get_depth(),
-            is_slow: self.sample_count >= MIN_SAMPLE_COUNT && self.get_depth() == 1,
+            is_slow: self.speed_estimator.is_slow(),
             paced_requests_per_second: self.pacer.get_rate_limit(now),
         }
     }

@@ -7,5 +7,6 @@ mod fixture;
 mod format_fixture;
 mod migration;
 mod model;
+mod neighbors;
 mod projections;
 mod read_errors;

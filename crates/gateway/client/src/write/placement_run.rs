@@ -1,0 +1,93 @@
+//! Keeps consecutive small segments in one group. No I/O.
+//!
+//! The instances of a study then lie together on their disks, which read them with few seeks. A run
+//! is no larger than one full segment, so it loads its owners no more than a large upload does
+//! (journal/hard-disks.md).
+
+use coravel_types::GroupId;
+
+/// A node reads a larger projection without its neighbours.
+const MAX_SMALL_SEGMENT_SIZE: usize = 512 << 10;
+const MAX_RUN_SIZE: usize = 4 << 20;
+const MAX_RUN_COUNT: usize = 64;
+/// A run has at most this share of the small segments so far, so that a few uploads spread too.
+const HISTORY_DIVISOR: usize = 32;
+
+/// One client's current run. All sizes are of one projection.
+#[derive(Default)]
+pub(crate) struct PlacementRun {
+    /// `None` between runs.
+    group: Option<GroupId>,
+    size: usize,
+    segment_count: usize,
+    /// The small segments of all runs.
+    total_count: usize,
+}
+
+impl PlacementRun {
+    /// Returns the group that a segment of `size` bytes should have, if it continues the run.
+    pub fn get_preferred_group(&self, size: usize) -> Option<GroupId> {
+        let max_count = MAX_RUN_COUNT.min(self.total_count / HISTORY_DIVISOR);
+        self.group.filter(|_| {
+            size <= MAX_SMALL_SEGMENT_SIZE
+                && self.size + size <= MAX_RUN_SIZE
+                && self.segment_count < max_count
+        })
+    }
+
+    /// A small segment that does not continue the run starts the next.
+    pub fn record_segment(&mut self, group: GroupId, size: usize) {
+        if size > MAX_SMALL_SEGMENT_SIZE {
+            return;
+        }
+        if self.get_preferred_group(size) != Some(group) {
+            (self.group, self.size, self.segment_count) = (Some(group), 0, 0);
+        }
+        self.size += size;
+        self.segment_count += 1;
+        self.total_count = self.total_count.saturating_add(1);
+    }
+
+    /// After a failed attempt, which must not be repeated on the same owners.
+    pub fn end_run(&mut self) {
+        self.group = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the length of each run of `count` more segments. No group has two runs.
+    fn list_run_lengths(run: &mut PlacementRun, size: usize, count: u16) -> Vec<usize> {
+        run.end_run();
+        let place_segment = |index| {
+            let group = run.get_preferred_group(size).unwrap_or(GroupId(index));
+            run.record_segment(group, size);
+            group
+        };
+        let groups = Vec::from_iter((0..count).map(place_segment));
+        groups.chunk_by(GroupId::eq).map(<[_]>::len).collect()
+    }
+
+    #[test]
+    fn runs_grow_with_the_history_up_to_the_size_of_a_segment() {
+        let mut run = PlacementRun::default();
+        assert_eq!(list_run_lengths(&mut run, 76_000, 64), [1; 64]);
+        list_run_lengths(&mut run, 76_000, 2000);
+        assert_eq!(list_run_lengths(&mut run, 76_000, 200), [55, 55, 55, 35]);
+        assert_eq!(list_run_lengths(&mut run, 0, 130), [64, 64, 2]);
+        assert_eq!(list_run_lengths(&mut run, 600_000, 4), [1; 4]);
+    }
+
+    #[test]
+    fn large_segment_leaves_the_run_and_a_failure_ends_it() {
+        let mut run = PlacementRun::default();
+        list_run_lengths(&mut run, 1000, 2000);
+        run.record_segment(GroupId(5000), 1000);
+        run.record_segment(GroupId(5001), 4 << 20);
+        assert_eq!(run.get_preferred_group(1000), Some(GroupId(5000)));
+        run.end_run();
+        assert_eq!(run.get_preferred_group(1000), None);
+    }
+}

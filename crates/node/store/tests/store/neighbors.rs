@@ -1,0 +1,60 @@
+//! Gateways' reads of neighbouring small records.
+
+use crate::fixture::{Projection, SimulatedStore};
+use coravel_disk::DeviceTiming;
+use coravel_store::{ProjectionStore, StoreError, StoreLimits};
+use futures::{StreamExt, stream};
+use std::time::Duration;
+
+async fn store_study(count: u32) -> (SimulatedStore, ProjectionStore, Vec<Projection>) {
+    let mut node = SimulatedStore::new(1);
+    node.config.limits = StoreLimits::default();
+    node.device.set_timing(Some(DeviceTiming::SPINNING_DISK));
+    let store = node.reopen_store().await;
+    let generate = |counter| Projection::generate(counter, 300_000, counter.into());
+    let projections: Vec<_> = (0..count).map(generate).collect();
+    for projection in &projections {
+        projection.upload_to(&store).await.unwrap();
+    }
+    (node, store, projections)
+}
+
+async fn check_read(store: &ProjectionStore, projection: &Projection) {
+    let stripes = projection.get_stripes();
+    let reader = store.open_stripes(projection.header, [stripes.clone()]);
+    let blocks = reader.await.unwrap().read_blocks(stripes.clone()).await;
+    assert!(blocks.unwrap()[..] == projection.get_blocks(stripes)[..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neighbors_share_requests_and_a_lone_record_is_read_by_itself() {
+    let (node, store, projections) = store_study(100).await;
+    for _ in 0..3 {
+        check_read(&store, &projections[60]).await;
+    }
+    let earlier = node.device.get_counters();
+    assert!(earlier.read_bytes < 400_000, "{earlier:?}");
+
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let reads = stream::iter(&projections).map(|projection| check_read(&store, projection));
+    reads.buffer_unordered(32).count().await;
+    let read_count = node.device.get_counters().read_count - earlier.read_count;
+    assert!(read_count <= 6, "read_count={read_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn window_hides_neither_a_later_append_nor_a_deletion() {
+    let (_node, store, projections) = store_study(20).await;
+    for projection in &projections {
+        check_read(&store, projection).await;
+    }
+    let appended = Projection::generate(99, 300_000, 99);
+    appended.upload_to(&store).await.unwrap();
+    check_read(&store, &appended).await;
+    assert_eq!(store.get_status().corruption_count, 0);
+
+    let deleted = &projections[3];
+    (store.delete_projections(vec![deleted.get_id()]).await).unwrap();
+    let reader = store.open_stripes(deleted.header, [deleted.get_stripes()]);
+    assert!(matches!(reader.await, Err(StoreError::NotFound)));
+}
