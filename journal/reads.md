@@ -174,6 +174,68 @@ Its median is lower in five of six comparisons, but it does **not** confirm a p9
 | Nearest operator paused | 212; 295 | 133; 320 and 164; 237 |
 | Rebuild (25 to 55 reads) | 293; 750 | 265; 363 and 194; 322 |
 
+## The cost of a read in release 0.8
+
+A read cost 3.5 CPU-s per GB on 32 Zen 3 vCPUs, against MinIO's 2.3, and the goal was 2.1. **No change of the read path came near it.** Unless stated, figures are
+from 8 vCPUs of a shared Zen 5 with 12 nodes, tmpfs and 60 MB objects, where 0.7.0 costs 1.43 and MinIO 1.53. That machine therefore hides the gap.
+
+| 0.7.0, CPU-s per GB | Node | Gateway |
+|---|---|---|
+| `pread`; CRC | 0.10; 0.06 | |
+| AES-GCM of the link and the stripe | 0.09 | 0.20 |
+| Decoding | | 0.09 |
+| `recv` | | 0.13 |
+| `writev`: page zeroing, the copy and TCP | 0.22 | 0.20 |
+| Scheduling and the rest | 0.14 | 0.14 |
+
+With a lease, one task already takes each stripe from the socket to the HTTP write, with under one page fault per MB and about one system call per 256 KiB and hop.
+
+The switches below forced the AVX2 kernels. Those in the first five rows alternated within one cluster, in five to seven rounds. Equal settings differ by about 5%.
+
+| Change, by itself | Result | Verdict |
+|---|---|---|
+| Prefetch instructions in the decoder | The gateway's CPU time -1 to -2% in each of three comparisons. Not measured on Zen 3 | **Kept** |
+| A lease for every read, as in be71e9e | Equal CPU time; the median 72 against 65 ms beside background threads, and 56 against 42 without | Rejected: one core then does all of a read's work |
+| A task that decodes, and another that writes HTTP | The gateway's CPU time +9 to +19%; the median 41 against 42 ms | Rejected |
+| A lookahead of 8 or 16 MiB, not 2 | -1 to -5% below saturation, +8% at it | Within the noise |
+| HTTP buffers of 256 KiB or 1 MiB | +8% and +4% | No gain |
+| Node reads of 1.1 or 0.5 MB | +5% and +10%, from 1.1 and 2.7 more context switches per MB | Rejected |
+| Ranges of 4 MiB; a window of 1.1 MB | +19%; +4% | Rejected |
+| Buffer pools by CPU; huge pages for them; 1 to 4 MiB of unsent bytes; later checks for hedges | Within the noise | Not kept here |
+
+On Zen 3 the switches for leases, buffers, node reads and windows gave 3.3 to 3.9 against 3.35 to 3.6, and an extra context switch cost about 40 µs. A cheaper link cipher gained
+nothing there either. So that machine is probably bound by memory traffic and by transfers between its L3 caches. be71e9e avoided both by reading 256 KiB on the sending thread,
+which only tmpfs allows. Under saturation 2.4% of the segments were hedged, which is 0.6% more projections, so hedging was left alone.
+
+0.3 MB GETs from 16 clients ran at 3,207, 4,186 and 3,604 a second, alternating with MinIO's 1,416, 1,466 and 1,463. Thread wakeups take 18% of the gateway's time and 27% of
+the nodes', and glibc's allocator about 7% of the gateway's.
+
+### Background threads double a read's latency
+
+21 reads a second beside eight threads that only use CPU time, in seven alternating rounds. The CPU time per GB was equal within 7%.
+
+| Those threads | p50, ms | p99, the second slowest of about 130 |
+|---|---|---|
+| Stopped | 42 | 71 |
+| `SCHED_BATCH` at nice 15, like repair | 78 | 156 |
+| `SCHED_IDLE` | 46 | 80 |
+
+The likely cause is that the kernel places a waking thread on an idle CPU, and counts a CPU with only `SCHED_IDLE` threads as idle, but not one at nice 15. Read threads then
+queue behind each other. `SCHED_IDLE` alone [starves repair](bug-031-idle-cpu-class.md). The next design is `SCHED_IDLE` with a foreground watchdog that raises starved threads,
+which needs `LimitNICE` in the units.
+
+### A failure during a rebuild
+
+21 reads and 3.75 uploads a second, about 40 reads per row, no errors. Hedging was not changed. The design load on Zen 3 was not measured.
+
+| Fault | Slowest read, ms | Slowest upload, ms |
+|---|---|---|
+| A node is paused, two runs | 86, 139 | 301, 575 |
+| A node is killed | 111 | 339 |
+| A follower is paused, two runs | 122, 157 | 740, 517 |
+| A follower is killed near the rebuild's end | 79 | 206 |
+| The leader is paused, after the rebuild | 440 | 1,252 |
+
 ## Not done
 
 - A 64 KiB range fetches a whole 256 KiB stripe, and the key stripe again for every request.

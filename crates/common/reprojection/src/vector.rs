@@ -39,6 +39,17 @@ pub trait Vector: Copy + BitXor<Output = Self> {
     fn store_symbol(self, symbol: &mut Symbol);
 }
 
+/// Starts loading the cache line at `address`, which need not be valid.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
+pub fn prefetch_symbol(address: *const Symbol) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: SSE is part of x86-64, and a prefetch never faults.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
+    }
+}
+
 /// A computation over symbols.
 pub trait Kernel {
     /// This method and every function that it calls with `V` must be `#[inline(always)]`;

@@ -5,12 +5,15 @@
 //! and the lags are chosen so that those three symbols are always decoded already.
 
 use crate::{COLUMN_SIZE, Column, InstructionSet, ROW_COUNT, Slot};
-use coravel_reprojection::vector::{Kernel, Lane, Symbol, Vector};
+use coravel_reprojection::vector::{Kernel, Lane, Symbol, Vector, prefetch_symbol};
 use coravel_reprojection::{RepeatedSlot, check_distinct_slots, with_const_index};
 
 /// The most steps per row whose results stay in registers. Older symbols are loaded from the grid,
 /// where the store-to-load latency is off the critical path.
 const MAX_HISTORY_LENGTH: usize = 3;
+/// A read's blocks and grid have usually left the core's own caches. Its bins are prefetched this
+/// many steps ahead, and its columns half as many (journal/reads.md).
+const PREFETCH_STEP_COUNT: usize = 16;
 
 /// Arguments of [`decode_grid`] that do not describe one grid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -190,13 +193,14 @@ impl<const SLOT_MASK: usize> DecodeKernel<'_, SLOT_MASK> {
                 *symbol = V::load_symbol(&self.columns[first_column - delay][row]);
             }
         });
-        #[expect(
-            clippy::needless_range_loop,
-            reason = "index selects within each row of bins"
-        )]
         for index in 0..step_count {
             let window = &mut self.columns[index..][..lookback + 1];
             for_each_row!(row, {
+                let column = window
+                    .as_ptr()
+                    .wrapping_add(lookback + PREFETCH_STEP_COUNT / 2);
+                prefetch_symbol(column.cast::<Symbol>().wrapping_add(row));
+                prefetch_symbol(bins[row].as_ptr().wrapping_add(index + PREFETCH_STEP_COUNT));
                 let mut symbol = V::load_symbol(&bins[row][index]);
                 for_each_row!(other, {
                     let delay = delays[row][other];
