@@ -119,3 +119,6 @@ gateway, 0.7.0 refused 492 of 771 GETs from 64 closed-loop clients, 286 of 322 s
 
 The limit is 25 s, below the Java SDK's timeout of 30 s. **The cost:** a lasting overload now has a backlog of 25 s, not of 48 transfers, so the goal of a recovery
 within 2 s is given up for large transfers, and a client with a shorter timeout gets timeouts in place of refusals. Small requests are unchanged.
+
+With this rule the same runs had no refusal of 64 or 256 GETs at once, of 128 PUTs of distinct keys, or of `s5cmd`, and the gateway's peak memory was 1.2 GB, as before.
+64 clients that overwrite the same 8 keys still got `SlowDown` for 60 of 97 PUTs. The likely cause is I11, which refuses a delayed write whose key has changed; the messages were not recorded.

@@ -14,3 +14,7 @@ At 1 Gbit/s a 60 MB study needs 480 ms on the hospital's link, whatever the clus
 | Prefetch | The command asks the running gateway on a Unix socket | A second writer of the directory would share neither its bound nor the memory. S3 GETs need an access key, and send every byte to the command |
 
 A running read could insert a segment again after its purge, so the last 262,144 purged IDs are refused.
+
+The first version read one stripe at a time from the directory: 6.1 GB/s, and 55 ms for a lone read of 60 MB, against 29 ms from nodes on loopback. Two at a time
+give 7.2 GB/s and 40 ms, in one run each. Each stripe still costs three thread wakeups, so larger reads are the next step.
+A cache that is too small to hit (100 MB for 1.4 GB) raised the gateway's CPU time from 0.58 to 0.70 s per GB.

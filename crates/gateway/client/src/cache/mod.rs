@@ -16,6 +16,7 @@ use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
 use segment_lru::SegmentLru;
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -23,6 +24,8 @@ use std::sync::Arc;
 
 /// An estimate of the memory that indexes one stripe.
 const STRIPE_OVERHEAD: u64 = 256;
+/// The stripes that a read loads at once: its smallest window.
+const READ_AHEAD_COUNT: usize = 2;
 /// This many purged segments are refused, because a running read could insert them again.
 const MAX_PURGED_COUNT: u64 = 1 << 18;
 
@@ -114,32 +117,41 @@ impl StripeCache {
         if let Some(disk) = &self.disk {
             disk.mark_used(id);
         }
-        let initial_state = (self, keyring, stripes, None::<SegmentDecoder>);
-        let read_stripe = move |(cache, keyring, mut stripes, decoder): (
-            Arc<Self>,
-            Arc<Keyring>,
-            Range<usize>,
-            _,
-        )| async move {
-            let index = stripes.next()?;
+        let opening = async move {
             let open_key = |sealed: &[u8]| {
                 SegmentDecoder::from_key_stripe(&keyring, id, geometry, sealed).ok()
             };
-            let decoder = match decoder {
-                Some(decoder) => decoder,
-                None => cache.open_stripe(descriptor, 0, open_key).await?,
+            let decoder = self.open_stripe(descriptor, 0, open_key).await?;
+            let read_stripe = move |index| {
+                self.clone()
+                    .read_data_stripe(descriptor, decoder.clone(), index)
             };
-            let open_data = |sealed: &[u8]| {
-                let mut grid = PlaintextBuffer::copy_from_bytes(sealed);
-                decoder.open_stripe(index, &mut grid).ok()?;
-                Some(grid.into_bytes())
-            };
-            let plaintext = cache.open_stripe(descriptor, index, open_data).await?;
-            // A hit in memory waits for nothing, so a fast consumer would never yield.
-            tokio::task::coop::consume_budget().await;
-            Some((plaintext, (cache, keyring, stripes, Some(decoder))))
+            Some(
+                stream::iter(stripes)
+                    .map(read_stripe)
+                    .buffered(READ_AHEAD_COUNT),
+            )
         };
-        stream::unfold(initial_state, read_stripe).fuse()
+        let results = stream::once(opening).filter_map(ready).flatten();
+        results
+            .take_while(|stripe| ready(stripe.is_some()))
+            .filter_map(ready)
+    }
+
+    async fn read_data_stripe(
+        self: Arc<Self>,
+        descriptor: SegmentDescriptor,
+        decoder: SegmentDecoder,
+        index: usize,
+    ) -> Option<Bytes> {
+        // A hit in memory waits for nothing, so a fast consumer would never yield.
+        tokio::task::coop::consume_budget().await;
+        let open_data = |sealed: &[u8]| {
+            let mut grid = PlaintextBuffer::copy_from_bytes(sealed);
+            decoder.open_stripe(index, &mut grid).ok()?;
+            Some(grid.into_bytes())
+        };
+        self.open_stripe(descriptor, index, open_data).await
     }
 
     async fn purge_segments(&self, segments: &[SegmentId]) -> io::Result<()> {

@@ -307,3 +307,27 @@ fn truncated_or_future_records_are_refused() {
         Err(SegmentError::RecordVersion(2))
     );
 }
+
+#[test]
+fn only_the_authentic_plaintext_is_sealed_again() {
+    let keyring = Keyring::generate();
+    let (data, segment) = encode_sample(&keyring);
+    let decoder = segment.create_decoder(&keyring, FIRST_SLOTS).unwrap();
+    let mut grid = vec![0; decoder.get_grid_size(1)];
+    let blocks = segment.get_blocks(1, FIRST_SLOTS);
+    decoder.decode_stripe(1, blocks, &mut grid).unwrap();
+    let mut sealed = decoder.reseal_stripe(1, &grid).unwrap();
+    assert_eq!(decoder.reseal_stripe(2, &grid), None);
+    grid[0] ^= 1;
+    assert_eq!(decoder.reseal_stripe(1, &grid), None);
+
+    let key_stripe = decoder.get_key_stripe();
+    let open_key =
+        |keyring, bytes| SegmentDecoder::from_key_stripe(keyring, SEGMENT, segment.geometry, bytes);
+    assert!(open_key(&keyring, &key_stripe[1..]).is_err());
+    let other_keyring = Keyring::generate();
+    assert!(open_key(&other_keyring, key_stripe).is_err());
+    let decoder = open_key(&keyring, key_stripe).unwrap();
+    decoder.open_stripe(1, &mut sealed).unwrap();
+    assert_eq!(sealed[..STRIPE_DATA_SIZE], data[..STRIPE_DATA_SIZE]);
+}
