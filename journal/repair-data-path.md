@@ -71,6 +71,30 @@ The last two rows ran at nearly the same limit, so their difference is the noise
 The target sees only its own CPUs. Helpers could report their ratios, but one busy or lying operator is in four chains of five, and would
 hold every target at its minimum rate. Omitting it as slow costs less.
 
+## On 32 cores of a Zen 3
+
+Three alternating runs with 300 objects, on a noisy host, before and after all changes of this entry. Links had large records with AEGIS.
+
+| | Cost | Idle rebuild, GB/s | Read p99 under the design load, ms |
+|---|---|---|---|
+| Before | 12.95, 12.6, 11.9 | 1.66, 1.76, 1.98 | 4,491, 627, 415 |
+| After | 11.45, 11.06, 10.2 | 1.99, 2.10, 2.29 | 1,828, 454, 230 |
+
+The loaded rebuild reached 0.37 to 0.45 GB/s, but outlasted its load of 10 s, so that overstates it. The target ratio was not tuned there.
+The cheaper link cipher gained little on that machine, so its limit is probably memory traffic and not arithmetic.
+
+## Start and end
+
+In a profile of a rebuild of 1.2 s on 8 cores, repair threads ran from 50 ms after the replacement command started, and until 50 ms before the benchmark saw the end.
+That time is the command and the polling, so nothing was changed.
+
+## Twenty thousand repairs
+
+A target holds each projection until it has verified the digest, so 1 MiB for each repair of a 1 MiB projection remains out of reach. The bound that holds is per node.
+A test of 21,000 segments with default settings shows it; about 1,000 of them are in flight at the pause. Its first run failed an exact count of the projections stored during
+the pause, because batches whose blocks have already left the paused helpers complete too (110 projections in the second run). The count is now a minimum, and the test checks each
+segment that has four live helpers.
+
 ## What failed
 
 - **A smaller working set.** With 1, 2, 4 and 16 batches an idle rebuild cost 5.1, 5.8, 5.5 and 5.9. One batch lost a quarter of the rate.

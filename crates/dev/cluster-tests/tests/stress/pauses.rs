@@ -94,14 +94,24 @@ async fn repairs_of_default_stripes_survive_paused_helpers() {
     );
 }
 
-/// Each target's backlog is more than twice `max_buffer_bytes`. The rate ceiling, which keeps
-/// repairs in flight until the pause, is the only repair setting that is not the default.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 #[ignore = "long form: 5 GB of projections"]
 async fn full_segments_with_default_settings_survive_paused_helpers() -> Result<()> {
+    run_backlog_scenario(180, DEFAULT_SEGMENT_SIZE).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "long form: 7 GB of projections"]
+async fn twenty_thousand_segments_with_default_settings_survive_paused_helpers() -> Result<()> {
+    run_backlog_scenario(20_000, 160 << 10).await
+}
+
+/// Each target's backlog is more than twice `max_buffer_bytes`. The rate ceiling, which keeps
+/// repairs in flight until the pause, is the only repair setting that is not the default.
+async fn run_backlog_scenario(repair_count: usize, object_size: usize) -> Result<()> {
     let scale = Scale {
-        repair_count: 180,
-        object_size: DEFAULT_SEGMENT_SIZE,
+        repair_count,
+        object_size,
         stripe_size: 256 << 10,
         nodes_per_operator: 2,
         min_pause_duration: Duration::from_secs(30),
@@ -112,7 +122,7 @@ async fn full_segments_with_default_settings_survive_paused_helpers() -> Result<
     )]);
     let rebuild = HeldRebuild::start(scale, options).await?;
     let (cluster, targets) = (&rebuild.cluster, &rebuild.targets);
-    // Each target runs up to 16 batches of one or two projections.
+    // Each target runs up to 16 batches of at least one projection.
     wait_for_metric(cluster, targets, "repair_receiving_attempts", |count| {
         count >= 32
     })
@@ -130,15 +140,21 @@ async fn full_segments_with_default_settings_survive_paused_helpers() -> Result<
             peak_memory = peak_memory.select_larger(measure_node_memory(cluster)?);
             let counters = rebuild.read_counters().await?;
             let stored_count = list_segments(cluster, targets)?.len();
+            // A segment with three live helpers is stored too if its blocks had left the paused ones.
             ensure!(
-                counters.in_flight_count == 0 && stored_count == expected_count,
-                "stored_count={stored_count} {counters:?}"
+                counters.in_flight_count == 0
+                    && stored_count >= expected_count
+                    && rebuild.count_affected_segments(&paused)?.0 == 0,
+                "stored_count={stored_count} expected_count={expected_count} {counters:?}"
             );
             Ok(())
         })
         .await?;
         let duration = started_at.elapsed();
-        eprintln!("  {expected_count} projections are stored after {duration:.2?}");
+        let stored_count = list_segments(cluster, targets)?.len();
+        eprintln!(
+            "  {stored_count} of at least {expected_count} projections are stored after {duration:.2?}"
+        );
         ensure!(duration < scale.min_pause_duration, "duration={duration:?}");
         Ok(())
     };
