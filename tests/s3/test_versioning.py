@@ -34,6 +34,7 @@ def test_every_operation_takes_a_version_id(cluster, s3, versioned_bucket):
         s3.delete_object(**old, IfMatch='"0"')
     assert s3.delete_object(**old)["VersionId"] == first
     s3.delete_object(**old)
+    s3.delete_object(**old, IfMatch="*")
     with expect_error("NoSuchVersion"):
         s3.get_object(**old)
     with expect_error("NoSuchVersion"):

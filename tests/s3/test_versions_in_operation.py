@@ -103,13 +103,20 @@ def test_old_versions_are_rebuilt_and_salvaged_while_tools_use_locks(tmp_path):
             cluster.stop_process(*cluster.list_processes(operator=operator))
         for version_id, content in zip(versions, contents, strict=True):
             check_object(s3, bucket, "k", content, VersionId=version_id)
-        nodes = new_nodes + [node for slot in (3, 4, 5) for node in cluster.list_processes(operator=f"op{slot}")]
+        cluster.stop_process(*new_nodes)
+        wait_until(
+            lambda: (
+                set(versions) <= {entry.get("version_id") for entry in cluster.get_status()["unrecoverable_objects"]}
+            ),
+            "the IDs of the unreadable versions",
+        )
+        nodes = [node for slot in (3, 4, 5) for node in cluster.list_processes(operator=f"op{slot}")]
         for node in nodes:
             cluster.stop_process(node, signal.SIGTERM)
         keyring = cluster.get_gateway_file(cluster.get_gateway_config()["keyring_file"])
         # The status is 1, because only the catalog knows which version is current.
         with pytest.raises(AssertionError):
-            directories = [node["data_dir"] for node in nodes]
+            directories = [node["data_dir"] for node in new_nodes + nodes]
             run_command(BINARY, "salvage", "--keyring", keyring, "--output", tmp_path / "output", *directories)
         candidates = sorted((tmp_path / "output").glob(f"candidates/*/**/{bucket}/k"), reverse=True)
         assert [contents.index(path.read_bytes()) for path in candidates] == [0, 1, 2]

@@ -380,6 +380,10 @@ pub struct AffectedObject {
     pub bucket: String,
     #[n(2)]
     pub key: String,
+    /// Set for a version that is or has been noncurrent.
+    #[n(3)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version_id: Option<String>,
 }
 
 /// A position in the list of affected objects. The default is its start.

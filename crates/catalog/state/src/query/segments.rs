@@ -100,6 +100,7 @@ impl View {
             hospital,
             bucket: BUCKETS.decode_key(bucket_key, |key| key.read_name())?,
             key: name.key,
+            version_id: name.version.map(|version| version.to_string()),
         }))
     }
 

@@ -336,6 +336,7 @@ fn status_names_objects_and_uploads_with_unrecoverable_segments() {
         hospital: GATEWAY.hospital,
         bucket: BUCKET.into(),
         key: key.into(),
+        version_id: None,
     });
     assert_eq!(leader.get_status().unrecoverable_objects, expected);
     let tail = leader.harness.build_object(&[0]);

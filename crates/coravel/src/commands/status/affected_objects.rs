@@ -99,5 +99,13 @@ pub fn format_unrecoverable(status: &ClusterStatus) -> String {
 
 fn format_object(object: &AffectedObject) -> String {
     let name = format!("s3://{}/{}", object.bucket, object.key);
-    format!("hospital {}: {name:?}", object.hospital)
+    let version = object
+        .version_id
+        .as_ref()
+        .map(|id| format!(" version {}", id.escape_debug()));
+    format!(
+        "hospital {}: {name:?}{}",
+        object.hospital,
+        version.unwrap_or_default()
+    )
 }

@@ -6,7 +6,9 @@ use super::versioning::{convert_version_error, parse_version_id};
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, convert_client_error, create_conflict_error};
 use crate::http::RequestState;
-use coravel_client::{Deletion, DeletionOutcome, Precondition, Refusal, TicketScope, VersionName};
+use coravel_client::{
+    ClientError, Deletion, DeletionOutcome, Precondition, Refusal, TicketScope, VersionName,
+};
 use coravel_types::{MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE};
 use s3s::dto::{
     DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject,
@@ -46,9 +48,13 @@ pub(super) async fn delete_object(
     let deletion = async {
         let mut precondition = Precondition::None;
         if is_conditional {
-            let lookup = client.lookup_version_for_write(&name, version).await;
-            let object = lookup.map_err(|error| convert_version_error(error, version))?;
-            precondition = require_version(&request.headers, object.get_info())?;
+            match client.lookup_version_for_write(&name, version).await {
+                Ok(object) => precondition = require_version(&request.headers, object.get_info())?,
+                // A repeated request succeeds. Unlike `null`, its ID is never used again.
+                Err(ClientError::Refused(Refusal::NoSuchVersion))
+                    if version != Some(VersionName::Null) => {}
+                Err(error) => return Err(convert_version_error(error, version)),
+            }
         }
         let deletions = vec![Deletion {
             key: name.key.clone(),
