@@ -46,7 +46,12 @@ take a buffer that no quota covers, for bytes that nobody reads.
 | Large AES-GCM records, upload connections, pools by CPU, one keepalive tick (efe6aa97) | 5.16 | 1.27 | 6.07, 5.51 |
 | AEGIS (a0114a32), with other changes of that quarter of an hour | 4.80 | 1.15 | 5.20, 5.09 |
 
-The four changes of the second row were not measured apart. These runs used AWS-LC, so they understate the gain on a Zen 3.
+The four changes of the second row were not measured apart. These runs used AWS-LC, so I expected a larger gain on the Zen 3.
+
+**The Zen 3 showed none.** With all of the above and the CRC below (ca82e12f), three runs on a noisy host took 3.62, 3.52 and 3.33 per GB read, against 3.35 to 3.60
+for the earlier code in another series, and 11.9 to 13.0 per GB restored, against 12.4 for 0.6.0. No series alternated the two ciphers. libaegis selects its kernel by
+VAES and AVX2 alone, and `-mtune=znver3` does not change its speed here. The untested hypothesis is that 32 vCPUs there are bound by memory traffic, and that the
+saved cycles were hidden behind cache misses. Every removed pass was one over cached data. The cold ones remain: the disk buffer, and the pages of two sockets.
 
 ## CRC-64
 
@@ -104,4 +109,4 @@ one acknowledgement, and on a repair link half a credit frame. A third of `write
 | The same, huge pages | 0.33, 0.31 | 0.25, 0.24 |
 
 That is at most 4% of a read, so it was not built. It needs a frame that tells the sender when the peer's process has read a buffer, because on loopback TCP's
-acknowledgement does not, and the buffers of a failed connection must be unmapped. It may gain more on a Zen 3, whose copies cost more.
+acknowledgement does not, and the buffers of a failed connection must be unmapped. It would not reduce the writes to memory, because the ring is as cold as the kernel's pages.
