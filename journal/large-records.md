@@ -71,6 +71,20 @@ Open-loop reads at 2.5 GB/s, with 6 threads per node and 8 per gateway:
 In the runs with 0.72 and 0.73 the client's own cost was also 15 to 40% higher. On the Zen 3, a similar setting stayed within the noise of 5%.
 Only gateways use them. Nodes gained nothing, and `hundreds_of_repairs_survive_paused_helpers` then peaked at 1,022 KiB per repair against 965, with a limit of 1,024.
 
+## Together
+
+Three alternating runs with open-loop reads of 2.5 GB/s, three rebuilds without load, and writes of 0.6 GB/s. The new build also has the other commits up to that time,
+and huge pages on nodes too.
+
+| | 0.7.0 | With these changes |
+|---|---|---|
+| Read | 1.34, 1.41, 1.34 | 1.31, 1.20, 1.25 |
+| Restore: range and median of nine | 5.44 to 6.58; 5.94 | 5.00 to 5.81; 5.36 |
+| Write, gateways | 3.33, 3.20, 3.29 | 3.10, 3.22, 3.06 |
+| Write, nodes, mostly page faults in the host | 2.41, 2.96, 3.56 | 1.87, 3.21, 3.29 |
+| Context switches per GB written | 45,000 | 28,000 |
+| Read p99 of about 125 reads, ms | 109, 93, 98 | 114, 112, 111 |
+
 ## What gained nothing
 
 | Change | Result |
