@@ -1,0 +1,53 @@
+# Hard disks
+
+All figures are simulated, one seed each, on an unchanged disk model: 8 ms per seek and per flush, 180 MB/s, no cache.
+[capacity.md](../docs/capacity.md#simulated-hard-disks) has the commands and the current figures.
+
+## Repair
+
+### The cause
+
+An earlier run gave 39 to 47 MB/s per disk. It restored only 90 MB per node, so **about half of that shortfall was the run's start and tail**: batches shrink
+over the last 272 MiB. With 360 MB per node and a separate figure for the steady phase, the counters showed the rest. The guess had been that the target interleaves
+its batches, but its scheduler already finishes one before the next. The helpers read 2 MiB at a time, and sought 700 times per GB, which is half of their time.
+
+Three nodes per operator, under the reads and uploads of an operator with 60 disks. Pairs are 60 MB / 0.3 MB objects; the latter have the same rate of requests, not of bytes.
+
+| Cumulative | Steady MB/s | Whole run | Helpers' seeks per GB | Targets' seeks | Targets' flushes |
+|---|---|---|---|---|---|
+| Release 0.7.0 | 80 / 105 | 58 / 70 | 703 / 708 | 160 / 177 | 233 / 249 |
+| A helper reads a batch as one run | 114 / 125 | 79 / 80 | 190 / 265 | 161 / 166 | 216 / 235 |
+| Batches of 16 MiB that do not shrink; the least busy group first | 116 / 133 | 87 / 86 | 122 / 186 | 102 / 101 | 158 / 167 |
+| Short sequential transfers ignored in the test for a slow disk (with placement runs) | 127 / 141 | 87 / 83 | 102 / 149 | 85 / 90 | 143 / 155 |
+
+A run still consists of 1.25 MiB requests, so reads wait no longer: with eight nodes per operator, the p99 of over 400 reads was 148 ms before and 153 after, at 78 and 112 MB/s.
+The order of writes and syncs is unchanged. Fast disks keep the short windows, whose buffers fit the CPU's cache; their steady rate was 527 before and 530 after.
+
+### What failed or was left out
+
+- The first test for a slow disk was the scheduler's depth. A series of small appends takes 0.4 ms each on a spinning disk too, and made it look fast.
+- A helper that has no memory for a run takes short reads. Waiting for memory could deadlock chains.
+- Keeping a group for several batches would share flushes, but would concentrate a target's load on five helpers. It was not built.
+
+### Realistic groups were not simulated
+
+The simulation keeps every byte in memory, so its groups have 17 to 135 MB per node, and a real one has 30 GB. Small groups overstate directory syncs. They also stay below the
+512 MiB of unindexed data from which each commit writes an index frame. With a frame for every batch, a target's limit is 134 MB/s in place of 154 (calculated).
+
+## Studies
+
+200 instances of 0.3 MB in random groups cost 870 seeks. One group for all of them would be worse by itself, because four disks would each seek 200 times (calculated).
+So there are two parts, which were measured only together: the gateway's placement runs, and the node's windows of 2 MiB.
+
+| 8 nodes per operator, 1.38 studies a second per node of one operator | Seeks per study | p50 | p99 |
+|---|---|---|---|
+| Random groups | 870 | 7.3 s | 10.9 s |
+| Runs and windows | 118 | 0.35 s | 0.58 s |
+
+The first row is overloaded, and grows with the run. A run is as large as one full segment, so groups stay as balanced as with large objects once they hold many. Runs
+grow with the gateway's history, so that a few hundred uploads still spread. Studies that arrive at one gateway at the same time interleave, and lose that share of their locality.
+
+A window may have been read before a record was appended. Each record from a window is therefore verified, and read by itself if that fails, so stale bytes never count as damage.
+
+**The rebuild misses 100 MB/s under the design's bytes in instances**: 71 MB/s with the study reads, and 42 with their uploads too. By estimate, each of five disks reads all
+of a run where four would do, windows overhang it, and each commit of small uploads takes a seek and a flush. Reading a run from the same four sources is the next step; packing instances removes all three.
