@@ -159,14 +159,15 @@ async fn log_exceeds_max_log_bytes_until_the_receiver_of_a_snapshot_has_caught_u
         let hosts = list_other_hosts(&[follower]).into_iter();
         (hosts.map(|host| cluster.get_metric(host, "log_bytes"))).fold(0.0, f64::max)
     };
-    let wait_for_purge = || {
+    let wait_for_purge = async |max_bytes| {
         wait_until("the logs are purged", async || {
-            (get_log_bytes() < 8e6).then_some(())
+            (get_log_bytes() < max_bytes).then_some(())
         })
+        .await
     };
     let pause = cluster.pause_host(follower).await;
     commit_large_entries(&cluster).await;
-    wait_for_purge().await;
+    wait_for_purge(8e6).await;
     // The follower accepts the snapshot, and cannot write it.
     let stall = cluster.stall_state_machine(follower).await;
     drop(pause);
@@ -187,5 +188,6 @@ async fn log_exceeds_max_log_bytes_until_the_receiver_of_a_snapshot_has_caught_u
         cluster.list_buckets_on_host(follower).await.ok()
     })
     .await;
-    wait_for_purge().await;
+    // The retained suffix can span two files of 8 MiB.
+    wait_for_purge(20e6).await;
 }
