@@ -1,14 +1,15 @@
 //! MD5 of large bodies, on threads of its own and beside their encoding.
 //!
-//! One MD5 stream is a serial dependency chain. With few streams each gets a thread. With many, a
-//! thread advances 16 of them in the lanes of one vector, which takes a fraction of the CPU time
-//! per byte at under half the speed per stream (journal/gateway.md).
+//! One MD5 stream is a serial dependency chain. With few streams each gets a thread. With more, a
+//! thread advances up to 16 of them in vector lanes, which takes a fraction of the CPU time per
+//! byte at a lower speed per stream (journal/upload-cost.md).
 
 use bytes::{Buf, Bytes};
 use coravel_runtime::CpuClass;
 use md5_many::{Md5Many, Md5State};
 use parking_lot::{Condvar, Mutex};
 use std::collections::VecDeque;
+use std::hint::black_box;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -17,10 +18,8 @@ use tokio::sync::Notify;
 pub(crate) type Md5Digest = [u8; 16];
 
 const LANE_COUNT: usize = 16;
-/// With fewer streams than this, each is hashed by itself.
-const MIN_STREAMS_FOR_LANES: usize = 4;
-/// With fewer busy lanes than this, the scalar code is faster.
-const MIN_BUSY_LANE_COUNT: usize = 3;
+/// The lanes of one AVX2 vector. `md5_many` is slow at any count that fills no whole vector.
+const NARROW_LANE_COUNT: usize = 8;
 const BLOCK_SIZE: usize = 64;
 /// A thread returns its streams to the queue after this many bytes of each.
 const MAX_STEP_SIZE: usize = 128 * 1024;
@@ -31,6 +30,14 @@ const MIN_CHUNK_CHARGE: usize = 16 * 1024;
 const MAX_FILL_DELAY: Duration = Duration::from_micros(1500);
 
 pub(crate) struct Md5Pool(Arc<Scheduler>);
+
+/// The MD5 code for this CPU.
+#[derive(Clone, Copy)]
+struct Engine {
+    vector_code: Md5Many,
+    /// With fewer streams than this, the scalar code takes less CPU time.
+    min_lane_count: usize,
+}
 
 #[derive(Default)]
 struct Scheduler {
@@ -45,6 +52,8 @@ struct Queue {
     /// Streams that have pending chunks and that no thread holds.
     ready: VecDeque<Arc<StreamState>>,
     stream_count: usize,
+    /// `Engine::min_lane_count`.
+    min_lane_count: usize,
     /// Streams whose producers wait for space or for the digest.
     blocked_stream_count: usize,
     busy_thread_count: usize,
@@ -64,18 +73,42 @@ struct Pending {
     chunks: VecDeque<Bytes>,
 }
 
+impl Engine {
+    /// A lane has 40 to 80% of the scalar speed, depending on the latency of the CPU's vector
+    /// instructions. Takes under a millisecond.
+    fn measure_speeds() -> Self {
+        let (vector_code, input) = (Md5Many::new(), [0; 4096]);
+        let measure_duration = |stream_count: usize| {
+            let mut states = [Md5State::new(); NARROW_LANE_COUNT];
+            let inputs = [&input[..]; NARROW_LANE_COUNT];
+            let run_once = |_| {
+                let start = Instant::now();
+                vector_code.update_many(&mut states[..stream_count], &inputs[..stream_count]);
+                black_box(&mut states);
+                start.elapsed()
+            };
+            (0..16).map(run_once).min().unwrap_or_default()
+        };
+        let ratio = measure_duration(NARROW_LANE_COUNT).div_duration_f64(measure_duration(1));
+        Self {
+            vector_code,
+            min_lane_count: (ratio.ceil() as usize).clamp(2, NARROW_LANE_COUNT),
+        }
+    }
+}
+
 impl Queue {
     /// Returns the number of threads that may be busy, and the number of streams for each.
     fn get_limits(&self) -> (usize, usize) {
-        match self.stream_count < MIN_STREAMS_FOR_LANES {
-            true => (MIN_STREAMS_FOR_LANES, 1),
+        match self.stream_count < self.min_lane_count {
+            true => (self.min_lane_count, 1),
             false => (self.stream_count.div_ceil(LANE_COUNT), LANE_COUNT),
         }
     }
 
     fn should_wait_for_streams(&self) -> bool {
-        self.blocked_stream_count == 0
-            && self.ready.len() < self.get_limits().1.min(self.stream_count * 7 / 8)
+        let expected_count = self.stream_count - self.stream_count / 8;
+        self.blocked_stream_count == 0 && self.ready.len() < self.get_limits().1.min(expected_count)
     }
 
     fn has_work(&self) -> bool {
@@ -85,11 +118,12 @@ impl Queue {
 
 impl Md5Pool {
     pub fn start(thread_count: usize) -> io::Result<Self> {
-        let pool = Self(Arc::default());
+        let (pool, engine) = (Self(Arc::default()), Engine::measure_speeds());
+        pool.0.queue.lock().min_lane_count = engine.min_lane_count;
         for _ in 0..thread_count {
             let scheduler = pool.0.clone();
             let thread = thread::Builder::new().name("md5".to_owned());
-            thread.spawn(move || scheduler.run_thread())?;
+            thread.spawn(move || scheduler.run_thread(engine))?;
         }
         Ok(pool)
     }
@@ -111,9 +145,8 @@ impl Drop for Md5Pool {
 }
 
 impl Scheduler {
-    fn run_thread(&self) {
+    fn run_thread(&self, engine: Engine) {
         CpuClass::Upload.lower_current_thread();
-        let engine = Md5Many::new();
         let mut batch = Vec::with_capacity(LANE_COUNT);
         let mut queue = self.queue.lock();
         while !queue.is_closed {
@@ -145,7 +178,7 @@ impl Scheduler {
 }
 
 /// Hashes part of each stream's first chunk, and retains the streams that have more pending.
-fn advance_streams(engine: Md5Many, streams: &mut Vec<Arc<StreamState>>) {
+fn advance_streams(engine: Engine, streams: &mut Vec<Arc<StreamState>>) {
     let (mut hashers, mut chunks): (Vec<_>, Vec<_>) = streams
         .iter()
         .map(|stream| {
@@ -170,7 +203,7 @@ fn advance_streams(engine: Md5Many, streams: &mut Vec<Arc<StreamState>>) {
 }
 
 /// Moves a prefix of each chunk into its hasher.
-fn hash_step(engine: Md5Many, hashers: &mut [Md5State], chunks: &mut [Bytes]) {
+fn hash_step(engine: Engine, hashers: &mut [Md5State], chunks: &mut [Bytes]) {
     let hash_prefix = |hasher: &mut Md5State, chunk: &mut Bytes, size: usize| {
         hasher.update(&chunk.split_to(size.min(chunk.len())));
     };
@@ -183,7 +216,7 @@ fn hash_step(engine: Md5Many, hashers: &mut [Md5State], chunks: &mut [Bytes]) {
             lanes.push(index);
         }
     }
-    if lanes.len() < MIN_BUSY_LANE_COUNT {
+    if lanes.len() < engine.min_lane_count {
         for index in lanes {
             hash_prefix(&mut hashers[index], &mut chunks[index], MAX_STEP_SIZE);
         }
@@ -195,7 +228,8 @@ fn hash_step(engine: Md5Many, hashers: &mut [Md5State], chunks: &mut [Bytes]) {
         let mut states: [_; LANE_COUNT] = std::array::from_fn(|lane| hashers[get_index(lane)]);
         let inputs: [_; LANE_COUNT] =
             std::array::from_fn(|lane| &chunks[get_index(lane)][..step_size]);
-        engine.update_many(&mut states, &inputs);
+        let width = lanes.len().next_multiple_of(NARROW_LANE_COUNT);
+        (engine.vector_code).update_many(&mut states[..width], &inputs[..width]);
         for (&index, state) in lanes.iter().zip(states) {
             hashers[index] = state;
             chunks[index].advance(step_size);
@@ -309,6 +343,10 @@ mod tests {
     #[test]
     fn every_lane_count_gives_the_reference_digests() {
         let mut random = StdRng::seed_from_u64(1);
+        let engine = Engine {
+            vector_code: Md5Many::new(),
+            min_lane_count: 2,
+        };
         for lane_count in 1..=LANE_COUNT {
             let mut data = vec![0; 1 << 19];
             random.fill_bytes(&mut data);
@@ -322,7 +360,7 @@ mod tests {
                 hashers[lane].update(&chunk.split_to(lane * 7));
             }
             while chunks.iter().any(|chunk| !chunk.is_empty()) {
-                hash_step(Md5Many::new(), &mut hashers, &mut chunks);
+                hash_step(engine, &mut hashers, &mut chunks);
             }
             for (hasher, input) in hashers.iter().zip(inputs) {
                 assert_eq!(hasher.finalize(), Md5::checksum(&input));
