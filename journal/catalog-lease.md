@@ -75,7 +75,7 @@ A second model ran real clusters through full restarts in each order, pauses bey
 disks, a rollback of two catalog disks, and a restore beside an old quorum. Each recovered by itself or by the command in `status`.
 
 - **A backup taken after `accept-loss --unfenced` served without a fence**, because its record was not enforced. A record of another incarnation now
-  always requires a lease. A backup without a record cannot be told from that of a cluster which never issued a head, so it remains a limit.
+  always requires a lease. A backup without a record cannot be told from that of a cluster which never issued a head, so it has its own [gate](restore-gate.md).
 - **File-level copies of three operators' directories stop the catalog**, where 0.6.0 served. A copy may lack a promise, so it must not count.
 - `isolated_old_quorum` is stricter than before, and `unready_gateway_on_three_hosts` keeps its assertions.
 - `image_before_refill` is a sound limit: the four running disks are the same with and without one more commit. Heads would bound that loss to unsettled commits, not prevent it.

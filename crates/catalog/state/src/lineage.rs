@@ -1,10 +1,10 @@
 //! Which commits of earlier incarnations a catalog includes.
 
-use crate::error::StateResult;
+use crate::error::{StateError, StateResult};
 use crate::keys::Key;
 use crate::machine::{LINEAGE_ROW, StateMachine};
 use crate::records::Header;
-use crate::tables::{RawTable, Tables};
+use crate::tables::{LEASES, RawTable, Tables};
 use coravel_protocol::command::CatalogPosition;
 use coravel_types::{CatalogIncarnation, CommitIndex};
 use minicbor::{Decode, Encode};
@@ -71,6 +71,22 @@ impl<T: RawTable> Tables<T> {
 }
 
 impl StateMachine {
+    /// Returns whether a restore started the incarnation. It reads no row.
+    pub fn is_restored(&self) -> bool {
+        self.get_view().state.header.is_restored()
+    }
+
+    /// Returns whether a gateway has ever opened an upload lease in this incarnation.
+    pub fn has_opened_upload_lease(&self) -> Result<bool, StateError> {
+        let view = self.get_view();
+        let start = Key::from_integer(view.state.header.incarnation_started_at.0);
+        self.run_guarded(|| {
+            let mut leases =
+                (view.tables).scan_range(LEASES, &start, &Key::from_integer(u64::MAX))?;
+            Ok(leases.next().transpose()?.is_some())
+        })
+    }
+
     /// Returns the wall clock of the restore that started the incarnation, if it is recorded.
     pub fn get_restored_unix_ms(&self) -> Option<u64> {
         self.get_view().state.header.restored_unix_ms

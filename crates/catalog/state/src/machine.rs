@@ -220,7 +220,10 @@ impl StateMachine {
         &self.0.faults
     }
 
-    fn run_guarded<T>(&self, operation: impl FnOnce() -> StateResult<T>) -> StateResult<T> {
+    pub(crate) fn run_guarded<T>(
+        &self,
+        operation: impl FnOnce() -> StateResult<T>,
+    ) -> StateResult<T> {
         self.0.faults.check_faults()?;
         operation().map_err(|error| self.0.faults.resolve_error(error))
     }

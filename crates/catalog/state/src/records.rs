@@ -80,6 +80,10 @@ pub(crate) struct Header {
 }
 
 impl Header {
+    pub fn is_restored(&self) -> bool {
+        self.incarnation_started_at > CommitIndex(1)
+    }
+
     pub fn get_position(&self) -> CatalogPosition {
         CatalogPosition {
             incarnation: self.incarnation,

@@ -120,7 +120,7 @@ impl SnapshotSummary {
         Ok(Self {
             is_format1,
             position: header.get_position(),
-            is_restored: header.incarnation_started_at > CommitIndex(1),
+            is_restored: header.is_restored(),
             started_at: header.incarnation_started_at,
             lineage: lineage.unwrap_or_else(|| Lineage::from_header(&header)),
             branches,

@@ -11,6 +11,8 @@ pub struct LeaseDeadline {
     /// The restart epoch and the revision of the epoch record under which the leader found a lost
     /// head. The replica refuses requests until either changes. Without a record the revision is 0.
     lost_revision: Option<(u32, u64)>,
+    /// See `restore_gate`. It is never reset.
+    pub is_gate_open: bool,
 }
 
 /// A `LeaseDeadline` on its way to another replica.
@@ -22,6 +24,9 @@ pub struct LeaseTransfer {
     remaining_ms: u64,
     #[n(2)]
     lost_revision: Option<(u32, u64)>,
+    /// Release 0.7.0 omits it.
+    #[cbor(n(3), default)]
+    is_gate_open: bool,
 }
 
 impl LeaseDeadline {
@@ -59,12 +64,14 @@ impl LeaseDeadline {
             restart_epoch: self.restart_epoch,
             remaining_ms: self.get_remaining_time(now).as_millis() as u64,
             lost_revision: self.lost_revision,
+            is_gate_open: self.is_gate_open,
         }
     }
 
     /// The remainder counts from `requested_at`, so a delayed reply does not prolong the lease.
     pub fn handle_transfer(&mut self, transfer: LeaseTransfer, requested_at: Instant) {
         self.lost_revision = self.lost_revision.max(transfer.lost_revision);
+        self.is_gate_open |= transfer.is_gate_open;
         if transfer.remaining_ms > 0 {
             let deadline = requested_at + Duration::from_millis(transfer.remaining_ms);
             self.extend_deadline(transfer.restart_epoch, deadline);

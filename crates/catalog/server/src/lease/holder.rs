@@ -1,6 +1,7 @@
 //! Checks a replica's lease, and obtains it from the other replicas.
 
 use super::deadline::{LeaseDeadline, LeaseTransfer};
+use super::restore_gate::recover_gate;
 use crate::error::build_unavailable;
 use crate::internal::PeerRequest;
 use crate::replica::Replica;
@@ -49,15 +50,19 @@ pub async fn wait_for_lease(replica: &Replica) -> Result<(), CatalogFailure> {
         return Ok(());
     }
     replica.check_active()?;
+    if wait_for_lease_change(replica, || may_serve(replica)).await {
+        return Ok(());
+    }
+    Err(build_unavailable(
+        "the catalog has no lease from the nodes; `coravel status` has the cause",
+    ))
+}
+
+/// Returns whether `condition` holds within `LEASE_TIMEOUT`.
+pub(super) async fn wait_for_lease_change(replica: &Replica, condition: impl Fn() -> bool) -> bool {
     let mut changes = replica.lease.subscribe();
-    let renewal = async { while !may_serve(replica) && changes.changed().await.is_ok() {} };
-    Box::pin(timeout(LEASE_TIMEOUT, renewal))
-        .await
-        .map_err(|_| {
-            build_unavailable(
-                "the catalog has no lease from the nodes; `coravel status` has the cause",
-            )
-        })
+    let change = async move { while !condition() && changes.changed().await.is_ok() {} };
+    Box::pin(timeout(LEASE_TIMEOUT, change)).await.is_ok()
 }
 
 pub(super) fn update_lease(replica: &Replica, update: impl FnOnce(&mut LeaseDeadline)) {
@@ -76,6 +81,7 @@ pub fn build_transfer(replica: &Replica) -> LeaseTransfer {
 /// other voters.
 pub async fn follow_lease(replica: Arc<Replica>) -> Result<(), ReplicaError> {
     loop {
+        recover_gate(&replica).await?;
         let view = replica.get_view();
         let mut hosts = if view.is_leader && !may_serve(&replica) {
             replica.list_voter_hosts()

@@ -2,6 +2,7 @@
 
 use super::holder::{get_restart_epoch, may_serve, update_lease};
 use super::placement::PublishedPlacement;
+use super::restore_gate::{CLOSED_GATE_PROBLEM, is_gate_closed, open_gate};
 use super::signatures::sign_statement;
 use super::streams::HeadStreams;
 use super::tracker::{CatalogState, LeaseTracker, Step, VerifiedReport};
@@ -13,8 +14,9 @@ use coravel_catalog_state::{Branches, EpochRecord, HeadState, InternalCommand, L
 use coravel_protocol::catalog::CatalogFailure;
 use coravel_protocol::head::{Head, LeaseEpoch, LeaseStatus, Signed, has_catalog_lease};
 use coravel_protocol::history::BranchPosition;
-use coravel_protocol::roster::Roster;
+use coravel_protocol::roster::{QuorumKind, Roster};
 use coravel_types::{ClusterMap, CommitIndex, MapVersion, NodeId};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tokio::sync::{Mutex, Notify, mpsc, watch};
@@ -59,6 +61,8 @@ pub struct LeaderLease {
     /// The highest index for which a caller wants a head at once.
     urgent_index: watch::Sender<CommitIndex>,
     pub(super) wakeup: Notify,
+    /// The nodes that have reported as release 0.6.0, which stores no head.
+    legacy_nodes: parking_lot::Mutex<BTreeSet<NodeId>>,
 }
 
 impl Default for LeaderLease {
@@ -76,6 +80,7 @@ impl Default for LeaderLease {
             report_receiver: report_receiver.into(),
             urgent_index: Default::default(),
             wakeup: Notify::new(),
+            legacy_nodes: Default::default(),
         }
     }
 }
@@ -85,6 +90,10 @@ impl LeaderLease {
         // The receiver lives as long as `self`.
         let _ = self.report_sender.send(report).await;
         self.wakeup.notify_one();
+    }
+
+    pub fn record_legacy_node(&self, node: NodeId) {
+        self.legacy_nodes.lock().insert(node);
     }
 
     /// Makes the next head, which includes a changed cluster map, start at once.
@@ -143,7 +152,7 @@ pub async fn maintain_lease(replica: &Replica, leadership: &Leadership) {
             }
         }
         let mut next_time = Instant::now() + POLL_INTERVAL;
-        if has_reports || issues_heads(&replica.state.get_map()) {
+        if has_reports || is_gate_closed(replica) || issues_heads(&replica.state.get_map()) {
             match leader.run_step().await {
                 Ok(time) => next_time = next_time.min(time.unwrap_or(next_time)),
                 Err(failure) => tracing::debug!(%failure, "a step of the lease failed"),
@@ -181,6 +190,10 @@ impl LeaseLeader<'_> {
             .decide_step(&state, confirmed_at, restart_epoch)
             .await?;
         self.publish_progress(&state, &step, restart_epoch);
+        // A lost head is recorded by now, so opening the gate then serves no request.
+        if is_gate_closed(replica) && self.has_fence_quorum_reported() {
+            open_gate(replica);
+        }
         match (step, &state.record) {
             (Step::CommitRecord(record), _) => {
                 commit_record(replica, self.leadership, *record).await?;
@@ -246,6 +259,15 @@ impl LeaseLeader<'_> {
             configured_lease: replica.config.replication.lease_duration,
             includes_position: &includes_position,
         }))
+    }
+
+    fn has_fence_quorum_reported(&self) -> bool {
+        let legacy_nodes = self.leadership.lease.legacy_nodes.lock();
+        let find_report =
+            |node, _| (self.tracker.has_report(node) || legacy_nodes.contains(&node)).then_some(());
+        (self.roster.1)
+            .find_quorum_value(QuorumKind::Fence, find_report)
+            .is_some()
     }
 
     fn publish_progress(&self, state: &HeadState, step: &Step, restart_epoch: u32) {
@@ -346,6 +368,7 @@ pub async fn get_lease_status(replica: &Replica) -> Result<LeaseStatus, CatalogF
     };
     let problem = match lost_head {
         Some(head) => Some(super::lost_heads::describe_lost_head(replica, &head).await?),
+        None if is_gate_closed(replica) => Some(CLOSED_GATE_PROBLEM.to_owned()),
         None => (!may_serve(replica)).then(|| describe_missing_lease(&progress)),
     };
     Ok(LeaseStatus {

@@ -2,6 +2,7 @@
 
 use super::holder::{get_restart_epoch, may_serve};
 use super::leader::commit_record;
+use super::restore_gate::{is_gate_closed, open_gate};
 use super::tracker::{Step, build_accepting_record};
 use crate::error::build_unavailable;
 use crate::replica::Replica;
@@ -91,11 +92,18 @@ pub async fn accept_lost_head(
         tracing::warn!(%incarnation, %index, "an administrator accepted the loss of a head");
         record = Some(accepting);
         actions.push(Action::AcceptLoss { incarnation });
-    } else if position.is_some() && position != accepted_position && !may_serve(replica) {
+    } else if position.is_some()
+        && position != accepted_position
+        && (!may_serve(replica) || is_gate_closed(replica))
+    {
         return refuse("no node has reported a head that the catalog lacks".into());
     }
     if let Some(record) = record.filter(|_| is_unfenced && !may_serve(replica)) {
         start_unfenced_epoch(replica, &leadership, &record).await?;
+        actions.push(Action::ServeUnfenced);
+    } else if is_unfenced && is_gate_closed(replica) {
+        open_gate(replica);
+        tracing::warn!("an administrator admitted gateways before the nodes have reported");
         actions.push(Action::ServeUnfenced);
     }
     leadership.lease.wakeup.notify_one();

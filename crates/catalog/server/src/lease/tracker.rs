@@ -275,6 +275,11 @@ impl LeaseTracker {
         nodes
     }
 
+    /// Returns whether `node` has sent a report to this leader, from any disk.
+    pub fn has_report(&self, node: NodeId) -> bool {
+        self.reports.contains_key(&node)
+    }
+
     fn is_connected(&self, rosters: &Rosters, kind: QuorumKind, now: Instant) -> bool {
         let get_value = |report: &VerifiedReport| is_recent(report, now).then_some(());
         self.find_quorum_value(rosters, kind, get_value).is_some()

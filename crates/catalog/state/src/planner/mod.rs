@@ -105,8 +105,7 @@ impl StateMachine {
 /// Returns whether a restore may have lost assignments, so that nodes list the groups that they
 /// store in the map. A catalog with a lease adopts the nodes' placement map instead.
 pub(crate) fn tracks_unassigned_groups(view: &View) -> bool {
-    view.state.header.incarnation_started_at > CommitIndex(1)
-        && !has_catalog_lease(view.state.map.membership.feature_level)
+    view.state.header.is_restored() && !has_catalog_lease(view.state.map.membership.feature_level)
 }
 
 /// A copy of the map under edit. After a refusal it may be half edited, and must be discarded.

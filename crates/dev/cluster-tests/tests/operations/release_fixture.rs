@@ -19,10 +19,14 @@ use serde_json::Value;
 use std::collections::BTreeMap;
 use std::fs;
 use std::process::Stdio;
+use std::time::Duration;
 use tokio::process::Command;
+use tokio::time::timeout;
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures");
 const FINALIZE: &str = "upgrade finalize";
+/// A gateway whose catalog serves answers within this time.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_PART_SIZE: usize = 5 << 20;
 
 #[derive(Clone, Copy)]
@@ -430,6 +434,109 @@ async fn backup_of_level_5_is_restored_after_the_finalization() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn backup_of_level_6_is_restored_after_the_finalization() -> Result<()> {
     check_restore_after_finalization(release_0_6::FIXTURE).await
+}
+
+/// Fails unless the gateway answers a lookup of `key` with 503, or not within `REFUSAL_TIMEOUT`.
+async fn check_lookup_is_refused(cluster: &TestCluster, key: &str) -> Result<()> {
+    if let Ok(result) = timeout(REFUSAL_TIMEOUT, cluster.s3[0].head_object(key)).await {
+        let status = result.as_ref().err().map(|error| error.get_status());
+        ensure!(matches!(status, Some(None | Some(503))), "{result:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_without_an_epoch_answers_no_gateway_before_the_nodes_report() -> Result<()> {
+    let (mut cluster, _) = extract_cluster(release_0_6::FIXTURE, Release::Current).await?;
+    start_and_raise_level(&mut cluster, release_0_6::FIXTURE.level).await?;
+    run_words(&cluster, FINALIZE).await?;
+    cluster.s3[0].put_object("later", "later").await?;
+    let catalog = cluster.get_administrator().get_catalog().clone();
+    retry_until_ok("a settled head", async || {
+        let status = catalog.get_lease_status().await?;
+        status.settled.context("no head is settled")
+    })
+    .await?;
+
+    let (replicas, nodes) = (
+        cluster.list_names(Role::Catalog),
+        cluster.list_names(Role::Node),
+    );
+    cluster.kill_processes(&replicas)?;
+    cluster.pause_processes(&nodes)?;
+    restore_catalog(&cluster, "backup").await?;
+    cluster.start_and_wait(&replicas).await?;
+    let status = retry_until_ok("a leader", async || Ok(catalog.get_lease_status().await?)).await?;
+    check_lookup_is_refused(&cluster, "later").await?;
+    let problem = status.problem.context("the status has no problem")?;
+    ensure!(problem.contains("refuses gateways"), "{problem}");
+
+    cluster.kill_processes(&["gateway0"])?;
+    cluster.start_processes(&["gateway0"])?;
+    retry_until_ok("a started gateway without a map", async || {
+        let text = cluster
+            .request_monitoring("gateway0", "/health/ready")
+            .await?;
+        ensure!(text.contains("has sent no cluster map"), "{text}");
+        Ok(())
+    })
+    .await?;
+
+    cluster.resume_processes(&nodes)?;
+    let find_lost_head = retry_until_ok("a lost head", async || {
+        let status = catalog.get_lease_status().await?;
+        status.lost_head.context("no head is lost")
+    });
+    tokio::try_join!(find_lost_head, check_lookup_is_refused(&cluster, "later"))?;
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_catalog_of_level_6_serves_with_nodes_of_release_0_6() -> Result<()> {
+    let fixture = release_0_6::FIXTURE;
+    let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
+    let nodes = cluster.list_names(Role::Node);
+    cluster.set_binary(&nodes, &Release::Previous.find_binary()?)?;
+    restore_catalog(&cluster, "backup").await?;
+    start_and_raise_level(&mut cluster, fixture.level).await?;
+    check_digests(&cluster.s3[0], &index.before_backup).await?;
+
+    // The gateways' upload leases record that the nodes have reported.
+    let replicas = cluster.list_names(Role::Catalog);
+    cluster.kill_processes(&[&replicas[..], &nodes[..]].concat())?;
+    cluster.start_and_wait(&replicas).await?;
+    let catalog = cluster.get_administrator().get_catalog().clone();
+    retry_until_ok("a status without a problem", async || {
+        let problem = catalog.get_lease_status().await?.problem;
+        ensure!(problem.is_none(), "{problem:?}");
+        Ok(())
+    })
+    .await?;
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn unfenced_restore_of_level_6_serves_without_a_fence_quorum() -> Result<()> {
+    let (mut cluster, index) = extract_cluster(release_0_6::FIXTURE, Release::Current).await?;
+    restore_catalog(&cluster, "backup").await?;
+    let absent_nodes = ["op3-node0", "op4-node0", "op5-node0"];
+    let mut names = list_process_names(&cluster);
+    names.retain(|name| !absent_nodes.contains(&name.as_str()));
+    cluster.start_processes(&names)?;
+    let catalog = cluster.get_administrator().get_catalog().clone();
+    let status = retry_until_ok("a leader", async || Ok(catalog.get_lease_status().await?)).await?;
+    let problem = status.problem.context("the status has no problem")?;
+    ensure!(problem.contains("accept-loss --unfenced"), "{problem}");
+
+    run_words(&cluster, "catalog accept-loss --unfenced").await?;
+    let key = index.before_backup.keys().next().context("no object")?;
+    retry_until_ok("a lookup", async || {
+        Ok(cluster.s3[0].head_object(key).await?)
+    })
+    .await?;
+    cluster.start_and_wait(&absent_nodes).await?;
+    check_digests(&cluster.s3[0], &index.before_backup).await?;
+    cluster.finish()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

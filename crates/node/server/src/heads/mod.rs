@@ -69,6 +69,7 @@ pub async fn exchange_heads(
     let catalog = context.view.get_catalog();
     let mut search_cursor = CatalogHostId(0);
     loop {
+        let incarnation = context.view.get_map().version.incarnation;
         match catalog.open_head_stream().await {
             Ok(stream) => {
                 let Err(error) = exchange.serve_stream(stream).await;
@@ -80,11 +81,15 @@ pub async fn exchange_heads(
             Err(error) => {
                 tracing::debug!(%error, "cannot open the stream of heads");
                 let mut maps = context.view.subscribe_map();
-                let lease_level = maps.wait_for(|map| {
-                    map.version == MapVersion::default()
+                // A restored catalog refuses gateways until it has the nodes' reports.
+                let has_head = exchange.store.lock().get_record().head.is_some();
+                let retry_condition = maps.wait_for(|map| {
+                    has_head
+                        || map.version == MapVersion::default()
+                        || map.version.incarnation != incarnation
                         || has_catalog_lease(map.membership.feature_level)
                 });
-                drop(timeout(LEGACY_RETRY_DELAY, lease_level).await);
+                drop(timeout(LEGACY_RETRY_DELAY, retry_condition).await);
             }
         }
         sleep(RECONNECT_DELAY.mul_f32(rand::random_range(0.5..1.5))).await;
