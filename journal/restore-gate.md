@@ -37,4 +37,4 @@ Only the last was built.
 
 ## Tests
 
-`release_fixture.rs` has three. `backup_without_an_epoch_answers_no_gateway_before_the_nodes_report` pauses the nodes, and got 404 without the gate.
+`release_fixture.rs` has four. `backup_without_an_epoch_answers_no_gateway_before_the_nodes_report` pauses the nodes, and got 404 without the gate.

@@ -516,6 +516,27 @@ async fn restored_catalog_of_level_6_serves_with_nodes_of_release_0_6() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn catalog_that_release_0_6_has_restored_serves_throughout_its_upgrade() -> Result<()> {
+    let (mut cluster, index) = extract_cluster(release_0_6::FIXTURE, Release::Previous).await?;
+    let replicas = cluster.list_names(Role::Catalog);
+    cluster.wipe_processes(&replicas)?;
+    let status = Command::new(Release::Previous.find_binary()?)
+        .current_dir(cluster.get_directory())
+        .args(["catalog", "restore", "--from", "backup"])
+        .args(["--config", "catalog0/config.toml"])
+        .stdout(Stdio::null())
+        .status()
+        .await?;
+    ensure!(status.success(), "release 0.6.0 did not restore: {status}");
+    start_and_raise_level(&mut cluster, release_0_6::FIXTURE.level).await?;
+    for name in &replicas {
+        cluster.install_release(&[name], Release::Current).await?;
+        check_digests(&cluster.s3[0], &index.before_backup).await?;
+    }
+    cluster.finish()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn unfenced_restore_of_level_6_serves_without_a_fence_quorum() -> Result<()> {
     let (mut cluster, index) = extract_cluster(release_0_6::FIXTURE, Release::Current).await?;
     restore_catalog(&cluster, "backup").await?;
