@@ -28,6 +28,8 @@ pub trait TypedQuery: Into<Query> {
     }
 }
 
+// The derive does not recognize `Option` through `$type`, so such a field with `decode_with` also
+// needs `default`.
 macro_rules! define_queries {
     ($($(#[$documentation:meta])*
        $tag:literal: $name:ident { $($(#[$field_attribute:meta])* $field:ident: $type:ty),* $(,)? }
@@ -73,7 +75,7 @@ define_queries! {
         /// A manifest with more segments is omitted. Release 0.6.0 ignores this.
         #[n(2)] max_segment_count: Option<u32>,
         /// `None` selects the latest version. Releases before 0.8.0 ignore this.
-        #[cbor(n(3), decode_with = "tagged::decode_strictly")] version: Option<VersionName>,
+        #[cbor(n(3), default, decode_with = "tagged::decode_strictly")] version: Option<VersionName>,
     } -> LookupResponse;
     /// Gateways.
     4: ListObjects { #[n(0)] bucket: String, #[n(1)] range: ListRange } -> ListPage<ObjectEntry>;
@@ -114,7 +116,7 @@ define_queries! {
         #[n(0)] bucket: String,
         #[n(1)] range: ListRange,
         /// Also lists the versions of the key `range.start_after` that are older than this one.
-        #[cbor(n(2), decode_with = "tagged::decode_strictly")] after_version: Option<VersionName>,
+        #[cbor(n(2), default, decode_with = "tagged::decode_strictly")] after_version: Option<VersionName>,
     } -> ListPage<VersionEntry>;
 }
 
