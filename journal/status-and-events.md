@@ -46,5 +46,7 @@ half of the nodes of four operators for its lease, and those need not own a grou
 `host drain` first marks all nodes and then moves their groups. Draining 24 disks in turn would move groups onto the next disk to be drained.
 It stays with the Trust: each unfinished move is an entry in the map, which an operator could multiply by draining and marking in.
 
-Not done: gateways keep writing to a host in maintenance. With two such hosts, a write that reaches only five owners just before both stop
-has three reachable projections until one returns.
+Gateways keep writing to a host in maintenance, and a write commits with five projections. The first check admitted two hosts of one group,
+which left three projections of such a write. A group now has one host in maintenance at a time, so operators take turns. A hint to the
+gateways was rejected: it arrives late, and with six single-machine operators there is no other group to write to. Still open: a machine
+that owns two slots of a group. A refusal would leave it no way to stop.

@@ -50,18 +50,18 @@ def test_machine_with_24_disks_joins_and_takes_over_from_a_retired_one(site, loa
 
 
 def test_maintenance(site, load):
-    first, second, third = (site.stores[name] for name in ["beta", "gamma", "delta"])
+    first, second = (site.stores[name] for name in ["beta", "gamma"])
     site.wait_for_full_redundancy()
     first.run_script(RUNBOOK.get_block("Host", "--for", name_host(first)))
     first.run_script("systemctl stop coravel-node@0")
     load.check_answers()
-    second.wait_for_success(RUNBOOK.get_block("Host", "--for", name_host(second)))
-    result = third.execute_script(RUNBOOK.get_block("Host", "--for", name_host(third)))
+    result = second.execute_script(RUNBOOK.get_block("Host", "--for", name_host(second)))
     assert result.returncode == 1 and "do not stop" in result.stderr
     first.run_script("systemctl start coravel-node@0")
     wait_until_ready(first, "node")
-    for machine in [first, second]:
-        machine.run_script(RUNBOOK.get_block("Host", "--end", name_host(machine)))
+    first.run_script(RUNBOOK.get_block("Host", "--end", name_host(first)))
+    second.wait_for_success(RUNBOOK.get_block("Host", "--for", name_host(second)))
+    second.run_script(RUNBOOK.get_block("Host", "--end", name_host(second)))
     site.wait_for_full_redundancy()
 
 

@@ -3,7 +3,7 @@
 use super::consequences::check_groups_stay_readable;
 use super::membership::get_node_mut;
 use super::{ClusterHealth, Draft, PlanOutcome};
-use crate::error::{RequestResult, StateError, ensure_valid, extract_outcome};
+use crate::error::{RequestResult, StateError, StateResult, ensure_valid, extract_outcome};
 use crate::log_command::InternalCommand;
 use crate::machine::{StateMachine, View};
 use coravel_protocol::command::Refusal;
@@ -30,7 +30,9 @@ impl StateMachine {
                 // A machine that stops takes the nodes of every operator on it down.
                 let stopping_nodes = list_host_nodes(&view.state.map, host, StatusScope::Trust)?;
                 check_groups_stay_readable(&view, &stopping_nodes, health)?;
-                check_lease_quorum(&view, &stopping_nodes, health)?;
+                let other_nodes = &list_maintenance_nodes(&view)? - &stopping_nodes;
+                check_no_shared_group(&view.state.map, &stopping_nodes, &other_nodes)?;
+                check_lease_quorum(&view.state.map, &(&stopping_nodes | &other_nodes), health)?;
             }
             Ok(Some(InternalCommand::SetMaintenance { nodes, end_unix_ms }))
         };
@@ -75,21 +77,50 @@ fn list_host_nodes(
     Ok(nodes)
 }
 
+/// Returns the nodes of every operator on each host that has an unrevoked node in maintenance.
+fn list_maintenance_nodes(view: &View) -> StateResult<BTreeSet<NodeId>> {
+    let (map, maintenance) = (&view.state.map, view.tables.read_maintenance()?);
+    let hosts = BTreeSet::from_iter(map.nodes.iter().filter_map(|(&id, node)| {
+        let may_stop = maintenance.contains_key(&id) && !map.is_revoked(Identity::Node(id));
+        may_stop.then_some(&node.registration.host)
+    }));
+    let nodes = map.nodes.iter();
+    Ok(nodes
+        .filter_map(|(&id, node)| hosts.contains(&node.registration.host).then_some(id))
+        .collect())
+}
+
+/// Gateways write to a host until it stops, and a write commits with five projections. Four of
+/// those remain only if at most one owner of the group stops.
+fn check_no_shared_group(
+    map: &ClusterMap,
+    stopping_nodes: &BTreeSet<NodeId>,
+    other_nodes: &BTreeSet<NodeId>,
+) -> Result<(), Refusal> {
+    for (group, assignments) in map.list_groups() {
+        let has_owner_in =
+            |nodes: &BTreeSet<NodeId>| assignments.iter().any(|it| nodes.contains(&it.owner));
+        ensure_valid!(
+            !(has_owner_in(other_nodes) && has_owner_in(stopping_nodes)),
+            "the host shares placement group {group} with another host in maintenance, so an \
+             object that is written before both stop could be unreadable; wait until that \
+             maintenance has ended"
+        );
+    }
+    Ok(())
+}
+
 /// Without a lease the catalog refuses every read, however many projections are reachable.
 fn check_lease_quorum(
-    view: &View,
+    map: &ClusterMap,
     stopping_nodes: &BTreeSet<NodeId>,
     health: &ClusterHealth,
-) -> RequestResult<()> {
-    let map = &view.state.map;
+) -> Result<(), Refusal> {
     if map.groups.is_empty() || !has_catalog_lease(map.membership.feature_level) {
         return Ok(());
     }
-    let maintenance = view.tables.read_maintenance()?;
     let quorum = Roster::from_map(map).find_quorum_value(QuorumKind::Lease, |node, _| {
-        let is_absent = stopping_nodes.contains(&node)
-            || maintenance.contains_key(&node)
-            || health.unavailable_nodes.contains(&node);
+        let is_absent = stopping_nodes.contains(&node) || health.unavailable_nodes.contains(&node);
         (!is_absent).then_some(())
     });
     ensure_valid!(

@@ -72,13 +72,12 @@ fn assert_refusal(outcome: Outcome, expected: &str) {
 fn hosts_in_maintenance_count_as_down_while_they_still_report() {
     let mut leader = Leader::with_event_log();
     let hosts = [0, 1, 2].map(|slot| leader.get_owner_host(slot));
-    leader
-        .start_maintenance(Identity::Admin, &hosts[0])
-        .unwrap();
+    let down_nodes = list_operator_nodes(0);
+    leader.run_for(10, &down_nodes);
     leader
         .start_maintenance(Identity::Admin, &hosts[1])
         .unwrap();
-    let expected = "2 nodes in maintenance count as down";
+    let expected = "1 nodes in maintenance count as down";
     assert_refusal(
         leader.start_maintenance(Identity::Admin, &hosts[2]),
         expected,
@@ -96,6 +95,40 @@ fn hosts_in_maintenance_count_as_down_while_they_still_report() {
     leader
         .start_maintenance(Identity::Admin, &hosts[2])
         .unwrap();
+}
+
+#[test]
+fn placement_group_has_one_host_in_maintenance_at_a_time() {
+    let mut leader = Leader::with_event_log();
+    let hosts = [0, 1].map(|slot| leader.get_owner_host(slot));
+    leader
+        .start_maintenance(Identity::Admin, &hosts[0])
+        .unwrap();
+    let outcome = leader.start_maintenance(Identity::Admin, &hosts[1]);
+    assert_refusal(outcome, "with another host in maintenance");
+    // The machines of one operator share no group.
+    for node in list_operator_nodes(0) {
+        let host = build_registration(node).host;
+        leader.start_maintenance(Identity::Admin, &host).unwrap();
+    }
+}
+
+#[test]
+fn maintenance_of_a_shared_host_accounts_for_every_operator_on_it() {
+    let mut leader = Leader::with_event_log();
+    let mut empty_node_registration = build_registration(build_node_id(1, 3));
+    (
+        empty_node_registration.host,
+        empty_node_registration.capacity_bytes,
+    ) = ("shared".into(), 1);
+    leader
+        .harness
+        .register_node(build_node_id(1, 3), empty_node_registration);
+    leader.set_host(&[leader.harness.get_owner(0, 0)], "shared");
+    let caller = Identity::Node(build_node_id(1, 3));
+    leader.start_maintenance(caller, "shared").unwrap();
+    let outcome = leader.start_maintenance(Identity::Admin, &leader.get_owner_host(2));
+    assert_refusal(outcome, "with another host in maintenance");
 }
 
 #[test]

@@ -36,21 +36,28 @@ async fn operators_take_turns_at_maintenance_and_see_only_their_own_nodes() -> R
     let requests = (0..3).map(|index| run_as_party(&cluster, &nodes[index], &commands[index]));
     let results = futures::future::join_all(requests).await;
     let admitted = Vec::from_iter((0..3).filter(|&index| results[index].is_ok()));
-    assert_eq!(admitted.len(), 2, "{results:?}");
-    assert_failure(
-        run_words(&cluster, "host drain host-op5-node0").await,
-        "fewer than 4",
-    );
+    assert_eq!(admitted.len(), 1, "{results:?}");
     let result = run_as_party(&cluster, "op5-node0", &commands[4]).await;
     assert_failure(result, "has no node that the caller administers");
 
-    let stopped = Vec::from_iter(admitted.iter().map(|&index| &nodes[index]));
-    cluster.stop_processes(&stopped)?;
-    cluster.check_objects(&objects).await?;
+    let stopped = [&nodes[admitted[0]], &nodes[3]];
+    cluster.stop_processes(&stopped[..1])?;
     let status = run_words(&cluster, "status").await?;
     assert!(
         status.contains("is in maintenance until") && !status.contains("will not return"),
         "{status}"
+    );
+    cluster.stop_processes(&stopped[1..])?;
+    cluster.check_objects(&objects).await?;
+    cluster
+        .wait_for("two down nodes", |status| {
+            let nodes = status.nodes.iter();
+            nodes.filter(|node| node.disk_health.is_none()).count() == 2
+        })
+        .await?;
+    assert_failure(
+        run_words(&cluster, "host drain host-op5-node0").await,
+        "fewer than 4",
     );
     let output = run_words(&cluster, &commands[admitted[0]]).await?;
     assert!(output.contains("writes fail"), "{output}");
