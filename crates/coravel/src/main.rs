@@ -53,7 +53,7 @@ enum Command {
     /// Enrol or replace an operator
     #[command(subcommand)]
     Operator(enrolment::OperatorCommand),
-    /// Enrol a hospital
+    /// Enrol a hospital, or set its quota
     #[command(subcommand)]
     Hospital(enrolment::HospitalCommand),
     /// Run or set up the service with which an operator or a hospital certifies its machines

@@ -128,6 +128,16 @@ pub fn describe_action(map: &ClusterMap, caller: Identity, command: &Command) ->
         (Command::Revoke(signed), _) => Some(Action::Revoke {
             revocation: signed.revocation,
         }),
+        (
+            &Command::SetQuota {
+                hospital,
+                quota_bytes,
+            },
+            _,
+        ) => Some(Action::SetQuota {
+            hospital,
+            quota_bytes,
+        }),
         (&Command::AcceptLoss(incarnation), _) => Some(Action::AcceptLoss { incarnation }),
         _ => None,
     }

@@ -137,6 +137,9 @@ pub enum InternalCommand {
     /// overwrites and aborts have queued.
     #[n(50)]
     SupersedeQueuedSegments,
+    /// From `FeatureLevel::VERSIONS_AND_NODE_MAPS`. Adds some older segments to the hospitals' usage.
+    #[n(230)]
+    CountUsage,
     /// From `FeatureLevel::TICKETS_AND_LEASES`. Starts a lease epoch, changes its rosters or accepts
     /// a lost head. Refused with `Conflict` unless the revision follows the current one.
     #[n(140)]

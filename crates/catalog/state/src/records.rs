@@ -77,6 +77,20 @@ pub(crate) struct Header {
     /// The rows of `VERSIONS` that are not delete markers. `None` until the first one.
     #[n(15)]
     pub noncurrent_version_count: Option<u64>,
+    /// `None` below feature level 8.
+    #[cbor(n(16), decode_with = "tagged::decode_strictly")]
+    pub usage_scan: Option<UsageScan>,
+}
+
+/// The segments that the hospitals' usage counts.
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+#[cbor(flat)]
+pub(crate) enum UsageScan {
+    /// Those whose key in `SEGMENTS` is at most this one's.
+    #[n(0)]
+    Through(#[n(0)] SegmentKey),
+    #[n(1)]
+    Complete,
 }
 
 impl Header {
@@ -430,6 +444,9 @@ pub(crate) enum SegmentRecord {
     /// In the dead queue and in its group's index.
     #[n(2)]
     Dead,
+    /// `Retained`, with the bytes that it adds to its hospital's usage. From feature level 8.
+    #[n(230)]
+    Charged(#[n(0)] u64),
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]

@@ -11,6 +11,7 @@ use coravel_protocol::events::Event;
 use coravel_protocol::process::ProcessRecord;
 use coravel_protocol::query::Setting;
 use coravel_protocol::ticket::TicketTime;
+use coravel_protocol::usage::HospitalUsage;
 use coravel_types::tagged::{self, DecodeError};
 use coravel_types::{CommitIndex, HospitalId, MapDelta};
 use minicbor::{Decode, Decoder, Encode};
@@ -148,6 +149,8 @@ define_tables! {
     24 VERSION_POSITIONS: TicketTime;
     /// Partition, sequence number. The value has the index of the command that logged the event.
     25 EVENTS: (CommitIndex, Event);
+    /// Hospital. Empty below feature level 8.
+    26 USAGE: HospitalUsage;
 }
 
 pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {

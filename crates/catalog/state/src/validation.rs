@@ -47,7 +47,9 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
             (health.problems.iter())
                 .try_for_each(|it| check_range("problem size", it.len(), 1..=MAX_PROBLEM_SIZE))
         }
-        Command::FinalizeUpgrade { .. } | Command::AcceptLoss(_) if caller == Identity::Admin => {
+        Command::FinalizeUpgrade { .. } | Command::AcceptLoss(_) | Command::SetQuota { .. }
+            if caller == Identity::Admin =>
+        {
             Ok(())
         }
         Command::RenewLease { .. } | Command::CloseLease { .. } => {
@@ -85,7 +87,10 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
         Command::Administer(command) if caller == Identity::Admin => {
             validate_admin_command(command)
         }
-        Command::Administer(_) | Command::FinalizeUpgrade { .. } | Command::AcceptLoss(_) => {
+        Command::Administer(_)
+        | Command::FinalizeUpgrade { .. }
+        | Command::AcceptLoss(_)
+        | Command::SetQuota { .. } => {
             Err(build_denial(format!("{caller} is not an administrator")))
         }
     }

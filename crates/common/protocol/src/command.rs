@@ -8,9 +8,9 @@ use crate::versions::{VersionLock, VersionOperation};
 use bytes::Bytes;
 use coravel_types::tagged;
 use coravel_types::{
-    CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GroupId, LeaseId, Manifest,
-    NodeId, NodeRegistration, OperatorId, Revocation, SegmentId, SignedRevocation, SlotGrant,
-    Software, UploadId, VersionId,
+    CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GroupId, HospitalId, LeaseId,
+    Manifest, NodeId, NodeRegistration, OperatorId, Revocation, SegmentId, SignedRevocation,
+    SlotGrant, Software, UploadId, VersionId,
 };
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -90,6 +90,14 @@ pub enum Command {
         #[n(1)]
         duration_seconds: u32,
     },
+    /// Administrators. `None` removes the quota. Nothing that is stored is affected.
+    #[n(230)]
+    SetQuota {
+        #[n(0)]
+        hospital: HospitalId,
+        #[n(1)]
+        quota_bytes: Option<u64>,
+    },
 }
 
 impl Command {
@@ -118,6 +126,7 @@ impl Command {
             | Self::FinalizeUpgrade { .. } => FeatureLevel::INITIAL,
             Self::ReportHealth(_) => FeatureLevel::HEALTH_REPORTS,
             Self::AbandonSegments { .. } => FeatureLevel::STRICT_RECOVERY,
+            Self::SetQuota { .. } => FeatureLevel::VERSIONS_AND_NODE_MAPS,
             Self::AcceptLoss(_) => FeatureLevel::BATCHED_REPAIR,
         }
     }
@@ -621,6 +630,19 @@ pub enum Refusal {
     #[error("Object Lock needs the bucket's versioning to be enabled, and to stay so")]
     #[n(204)]
     InvalidBucketState,
+    #[error(
+        "the write would exceed the hospital's quota of {quota_bytes} bytes: {stored_bytes} are \
+         stored, and {grace_period_bytes} are deleted but count until their grace period ends"
+    )]
+    #[n(230)]
+    QuotaExceeded {
+        #[n(0)]
+        quota_bytes: u64,
+        #[n(1)]
+        stored_bytes: u64,
+        #[n(2)]
+        grace_period_bytes: u64,
+    },
 }
 
 impl Refusal {

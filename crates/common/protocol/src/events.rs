@@ -1,8 +1,8 @@
 //! The event log: administrative actions and losses. No event has a bucket name or an object key.
 
 use coravel_types::{
-    CatalogHostId, CatalogIncarnation, CommitIndex, FeatureLevel, Identity, NodeId, OperatorId,
-    PublicKey, Revocation, Slot,
+    CatalogHostId, CatalogIncarnation, CommitIndex, FeatureLevel, HospitalId, Identity, NodeId,
+    OperatorId, PublicKey, Revocation, Slot,
 };
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -64,6 +64,7 @@ pub enum Action {
     #[n(14)] AcceptLoss { #[n(0)] incarnation: CatalogIncarnation },
     /// The catalog serves although too few nodes have answered.
     #[n(15)] ServeUnfenced,
+    #[n(230)] SetQuota { #[n(0)] hospital: HospitalId, #[n(1)] quota_bytes: Option<u64> },
 }
 
 #[derive(

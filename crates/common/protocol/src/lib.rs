@@ -18,4 +18,5 @@ pub mod roster;
 pub mod scope;
 pub mod status;
 pub mod ticket;
+pub mod usage;
 pub mod versions;

@@ -4,6 +4,7 @@ use crate::command::{CatalogPosition, ObjectName, SettingName};
 use crate::events::EventPage;
 use crate::process::ProcessResponse;
 use crate::ticket::TicketTime;
+use crate::usage::HospitalUsage;
 use crate::versions::{BucketVersioning, VersionEntry, VersionName, VersionState};
 use bytes::Bytes;
 use coravel_types::tagged::{self, DecodeError, Tagged};
@@ -118,6 +119,8 @@ define_queries! {
         /// Also lists the versions of the key `range.start_after` that are older than this one.
         #[cbor(n(2), default, decode_with = "tagged::decode_strictly")] after_version: Option<VersionName>,
     } -> ListPage<VersionEntry>;
+    /// Gateways; from feature level 8.
+    230: GetUsage {} -> HospitalUsage;
 }
 
 impl GetProcess {

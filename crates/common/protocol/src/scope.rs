@@ -63,6 +63,7 @@ impl StatusScope {
             Action::DrainHost { .. } | Action::SetMaintenance { .. } => {
                 Self::from_identity(event.actor) == self
             }
+            Action::SetQuota { hospital, .. } => self == Self::Hospital(hospital),
             Action::Revoke { revocation } => match revocation {
                 Revocation::Identity(identity) => self.includes_process(identity),
                 Revocation::Operator(_) => true,
@@ -115,6 +116,10 @@ impl ClusterStatus {
             unrecoverable_objects: filter_items(self.unrecoverable_objects, |object| {
                 scope == StatusScope::Hospital(object.hospital)
             }),
+            usage: filter_items(self.usage, |usage| {
+                scope == StatusScope::Hospital(usage.hospital)
+            }),
+            is_counting_usage: self.is_counting_usage,
             repair: restrict_total(self.repair, scope),
             object_count: restrict_total(self.object_count, scope),
             noncurrent_version_count: restrict_total(self.noncurrent_version_count, scope),

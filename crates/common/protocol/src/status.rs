@@ -279,6 +279,14 @@ pub struct ClusterStatus {
     #[cbor(n(51), default)]
     #[serde(default)]
     pub lacks_lease: bool,
+    /// Of each hospital that has stored data or has a quota. Empty below feature level 8.
+    #[cbor(n(40), default)]
+    #[serde(default)]
+    pub usage: Vec<crate::usage::HospitalUsage>,
+    /// The catalog is still counting what was stored before feature level 8, so `usage` is too low.
+    #[cbor(n(41), default)]
+    #[serde(default)]
+    pub is_counting_usage: bool,
 }
 
 impl ClusterStatus {

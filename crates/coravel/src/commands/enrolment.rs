@@ -2,6 +2,7 @@
 
 use super::admin::AdminArguments;
 use super::certificate::read_request;
+use super::quota::QuotaArguments;
 use crate::terminal::print_line;
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -36,6 +37,8 @@ pub enum OperatorCommand {
 pub enum HospitalCommand {
     /// Certify a hospital's signing request, or renew its certificate
     Enrol(EnrolArguments),
+    /// Limit the bytes that a hospital stores
+    Quota(QuotaArguments),
 }
 
 #[derive(Args)]
@@ -108,7 +111,10 @@ impl OperatorCommand {
 
 impl HospitalCommand {
     pub async fn run_command(self) -> Result<()> {
-        let Self::Enrol(arguments) = self;
+        let arguments = match self {
+            Self::Enrol(arguments) => arguments,
+            Self::Quota(arguments) => return arguments.run_command().await,
+        };
         let request = arguments.read_request()?;
         let trust = arguments.admin.create_administrator()?.open_trust()?;
         arguments.write_certificates(&trust.enrol_hospital(&arguments.build_enrolment(&request))?)

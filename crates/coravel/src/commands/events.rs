@@ -2,6 +2,7 @@
 
 use super::admin::PartyArguments;
 use super::names::PartyNames;
+use super::quota::format_quota;
 use crate::terminal::{format_bytes, format_seconds, print_diagnostic, print_line};
 use crate::timestamp::format_unix_seconds;
 use anyhow::{Result, ensure};
@@ -161,6 +162,13 @@ fn describe_action(names: &PartyNames, action: &Action) -> String {
         }
         Action::AcceptLoss { incarnation } => {
             format!("accepted the lost commits of incarnation {incarnation}")
+        }
+        Action::SetQuota {
+            hospital,
+            quota_bytes,
+        } => {
+            let (name, quota) = (names.format_hospital(hospital), format_quota(quota_bytes));
+            format!("set the quota of hospital {name} to {quota}")
         }
         Action::ServeUnfenced => "let the catalog serve without a fence".to_owned(),
     }

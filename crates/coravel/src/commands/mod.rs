@@ -18,6 +18,7 @@ mod names;
 pub mod node;
 pub mod object;
 mod object_restore;
+mod quota;
 mod revocation_check;
 pub mod revoke;
 pub mod salvage;

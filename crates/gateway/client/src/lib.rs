@@ -20,6 +20,7 @@ mod metrics;
 mod multipart;
 mod mutation;
 mod objects;
+mod quota;
 mod read;
 mod requester;
 mod restore;

@@ -107,6 +107,7 @@ fn get_refusal_code(refusal: &Refusal) -> S3ErrorCode {
     match refusal {
         Refusal::PermissionDenied { .. } | Refusal::VersionLocked => S3ErrorCode::AccessDenied,
         Refusal::InvalidRequest { .. } | Refusal::LockNotEnabled => S3ErrorCode::InvalidRequest,
+        Refusal::QuotaExceeded { .. } => S3ErrorCode::AccessDenied,
         Refusal::NoSuchBucket => S3ErrorCode::NoSuchBucket,
         Refusal::BucketExists => S3ErrorCode::BucketAlreadyOwnedByYou,
         Refusal::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,

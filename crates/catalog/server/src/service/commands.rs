@@ -40,7 +40,7 @@ pub async fn run_command(
     }
     if matches!(
         command,
-        Command::FinalizeUpgrade { .. } | Command::AcceptLoss(_)
+        Command::FinalizeUpgrade { .. } | Command::AcceptLoss(_) | Command::SetQuota { .. }
     ) {
         return Box::pin(commit_logged_command(replica, clock, sender, command)).await;
     }

@@ -191,7 +191,11 @@ pub async fn run_local_query(
     prepare_read(replica).await?;
     let is_point_query = matches!(
         query,
-        Query::GetPosition(_) | Query::GetBucket(_) | Query::LookupObject(_) | Query::GetSetting(_)
+        Query::GetPosition(_)
+            | Query::GetBucket(_)
+            | Query::GetUsage(_)
+            | Query::LookupObject(_)
+            | Query::GetSetting(_)
     );
     let blocking_time_us = &replica.reads.blocking_time_us;
     let is_inline = is_point_query && blocking_time_us.load(Relaxed) < MAX_INLINE_TIME_US;

@@ -105,11 +105,13 @@ impl Batch<'_> {
             if is_part
                 && (precedes_restore || self.tables.precedes_rollback_report(segment.lease)?)
             {
+                self.count_released_segment(segment)?;
                 self.tables.remove(SEGMENTS, &Key::for_segment(segment))?;
             } else if is_part && awaits_report()? {
                 let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
                 self.tables.insert(GRACE_QUEUE, &queue_key, &())?;
             } else {
+                self.count_released_segment(segment)?;
                 self.add_dead_segment(segment)?;
             }
         }

@@ -21,6 +21,7 @@ mod segments;
 mod signed_dates;
 pub(crate) mod structure;
 mod uploads;
+mod usage;
 mod version_dates;
 mod versions;
 
@@ -54,6 +55,8 @@ pub(crate) struct Batch<'a> {
     unix_ms: u64,
     /// The segments of objects and aborted uploads that the current command has superseded.
     superseded_count: usize,
+    /// What `finish_command` must add to the hospitals' usage.
+    usage_changes: usage::UsageChanges,
 }
 
 /// A mutation whose lease is open and belongs to its caller.
@@ -77,6 +80,7 @@ impl<'a> Batch<'a> {
             changed_groups: BTreeSet::new(),
             unix_ms: 0,
             superseded_count: 0,
+            usage_changes: Default::default(),
         }
     }
 
@@ -124,6 +128,7 @@ impl<'a> Batch<'a> {
 
     /// Writes the rows that mirror `state`, and returns the state hash after the command.
     pub fn finish_command(&mut self) -> StateResult<StateHash> {
+        self.store_usage_changes()?;
         let Self { tables, state, .. } = self;
         while let Some(group) = self.changed_groups.pop_first() {
             let summary = state.groups.get(group);
@@ -165,6 +170,10 @@ impl<'a> Batch<'a> {
             }
             Command::RegisterSoftware(software) => self.register_software(caller, software),
             Command::FinalizeUpgrade { min_level } => self.finalize_upgrade(*min_level),
+            Command::SetQuota {
+                hospital,
+                quota_bytes,
+            } => Ok(self.set_quota(*hospital, *quota_bytes)?),
             Command::AcceptLoss(incarnation) => self.accept_loss(*incarnation),
             Command::ReportHealth(health) => self.report_health(caller, health),
             Command::CloseLease { lease } => self.close_lease(require_gateway(caller)?, *lease),
@@ -315,6 +324,7 @@ impl<'a> Batch<'a> {
             }),
             InternalCommand::RaiseFeatureLevel(level) => self.raise_feature_level(*level),
             InternalCommand::ExpireLeases(leases) => Ok(self.expire_leases(leases)?),
+            InternalCommand::CountUsage => self.continue_usage_scan(),
             InternalCommand::SupersedeQueuedSegments => Ok(self.supersede_queued_segments()?),
             InternalCommand::EndGracePeriods { through_unix_ms } => {
                 Ok(self.end_grace_periods(*through_unix_ms, &[])?)

@@ -111,6 +111,10 @@ impl Batch<'_> {
         self.update_map(|map| {
             map.membership.feature_level = level;
             Ok(())
-        })
+        })?;
+        if level >= FeatureLevel::VERSIONS_AND_NODE_MAPS {
+            self.continue_usage_scan()?;
+        }
+        Ok(())
     }
 }

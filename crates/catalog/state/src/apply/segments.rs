@@ -1,6 +1,7 @@
 //! Admits segments to the live index (I3, I10) and moves them to the grace queue.
 
 use super::cleanup::PART_SUFFIX;
+use super::usage::compute_charge;
 use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::group_summary::GroupSummary;
@@ -17,7 +18,7 @@ use coravel_types::{
 };
 
 /// The slot whose projection sizes a group's `live_bytes` counts.
-const SHORTEST_SLOT: Slot = Slot::ALL[2];
+pub(super) const SHORTEST_SLOT: Slot = Slot::ALL[2];
 /// From feature level 5, a command supersedes at most this many segments of objects and uploads, and
 /// queues the others, because every read waits for it. A change needs a new feature level.
 const MAX_SUPERSEDED_COUNT: usize = 4096;
@@ -30,7 +31,8 @@ pub(super) struct NewSegment {
 }
 
 impl Batch<'_> {
-    /// Checks the write quorum of every segment, and that those from `first_new_index` are new.
+    /// Checks the write quorum of every segment, and that those from `first_new_index` are new and fit
+    /// the quota.
     pub(super) fn check_segments(
         &self,
         request: &Request,
@@ -56,6 +58,12 @@ impl Batch<'_> {
                 acknowledged_slots,
             }));
         }
+        let charges = new_segments
+            .iter()
+            .map(|new| compute_charge(new.segment.descriptor.geometry));
+        self.tables
+            .get_usage(request.hospital)?
+            .check_quota(charges.sum())?;
         Ok(new_segments)
     }
 
@@ -150,6 +158,7 @@ impl Batch<'_> {
             });
             (self.tables).insert(SEGMENTS, &Key::for_segment(new.key), &record)?;
             self.add_index_entry(new.key, IndexRecord::Live)?;
+            self.count_added_segment(new.key, descriptor.geometry);
             let summary = self.edit_summary(new.key.group);
             summary.live_count += 1;
             summary.live_bytes += descriptor.geometry.get_projection_size(SHORTEST_SLOT) as u64;
@@ -218,10 +227,10 @@ impl Batch<'_> {
 
     /// `suffix` ends the key of the entry in `GRACE_QUEUE`.
     fn start_grace_period(&mut self, segment: SegmentKey, suffix: &[u8]) -> StateResult<()> {
-        self.remove_live_segment(segment)?;
+        let live = self.remove_live_segment(segment)?;
+        let record = self.count_retained_segment(segment, live.geometry);
         let key = Key::for_segment(segment);
-        self.tables
-            .insert(SEGMENTS, &key, &SegmentRecord::Retained)?;
+        self.tables.insert(SEGMENTS, &key, &record)?;
         let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
         (self.tables).insert(GRACE_QUEUE, &queue_key.add_bytes(suffix), &())
     }
@@ -256,7 +265,7 @@ impl Batch<'_> {
     }
 
     /// Removes `segment` from its group's index and from the totals.
-    fn remove_live_segment(&mut self, segment: SegmentKey) -> StateResult<()> {
+    fn remove_live_segment(&mut self, segment: SegmentKey) -> StateResult<LiveRecord> {
         let live = self.tables.get_live_record(segment)?;
         let index_key = Key::for_index_entry(live.committed_at, segment);
         self.tables.remove(GROUP_INDEX, &index_key)?;
@@ -267,7 +276,8 @@ impl Batch<'_> {
             summary.last_live_at = CommitIndex(0);
         }
         self.state.header.segment_count -= 1;
-        Ok(())
+        self.count_removed_segment(segment, live.geometry);
+        Ok(live)
     }
 
     pub(super) fn add_index_entry(

@@ -254,6 +254,9 @@ impl Monitor {
         let mut add_commands = |command: InternalCommand, row_count: usize| {
             commands.extend(std::iter::repeat_n(command, row_count.div_ceil(batch_size)));
         };
+        if view.is_counting_usage() {
+            add_commands(InternalCommand::CountUsage, max_count);
+        }
         let (start, mut queued_count) = (Key::default(), 0);
         let mut chunks = tables.scan_range(SUPERSEDE_QUEUE, &start, &start.to_prefix_end())?;
         while queued_count < max_count

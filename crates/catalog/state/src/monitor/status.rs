@@ -5,6 +5,7 @@ use super::node_state::{NodeObservation, OwnedGroup};
 use crate::error::StateError;
 use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
+use crate::tables::USAGE;
 use coravel_protocol::process::ProcessSummary;
 use coravel_protocol::scope::StatusScope;
 use coravel_protocol::status::*;
@@ -156,6 +157,13 @@ impl Monitor {
             repair,
             unrecoverable_objects,
             catalog,
+            usage: Vec::from_iter(
+                view.tables
+                    .list_all_rows(USAGE)?
+                    .into_iter()
+                    .map(|(_, usage)| usage),
+            ),
+            is_counting_usage: view.is_counting_usage(),
             object_count: header.object_count,
             noncurrent_version_count: header.noncurrent_version_count.unwrap_or(0),
             segment_count: header.segment_count,

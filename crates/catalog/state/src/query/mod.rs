@@ -76,6 +76,9 @@ impl View {
                 encode_response(query, self.list_group_changes(query)?)
             }
             Query::ListEvents(query) => encode_response(query, self.list_events(caller, query)?),
+            Query::GetUsage(query) => {
+                encode_response(query, self.tables.get_usage(get_hospital()?)?)
+            }
             Query::GetProcess(query) => encode_response(query, self.get_process(caller)?),
             Query::GetVerdicts(query) => {
                 encode_response(query, self.get_verdicts(caller, &query.segments)?)

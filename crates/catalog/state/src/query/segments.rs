@@ -47,7 +47,7 @@ impl View {
         let marker_key = Key::for_expired_lease_marker(key.lease);
         Ok(match self.tables.get(SEGMENTS, &Key::for_segment(key))? {
             Some(SegmentRecord::Live(record)) => Verdict::Live(record.to_live_segment(id)),
-            Some(SegmentRecord::Retained) => Verdict::Retained,
+            Some(SegmentRecord::Retained | SegmentRecord::Charged(_)) => Verdict::Retained,
             Some(SegmentRecord::Dead) => Verdict::Dead,
             None if key.lease.0 < self.state.header.incarnation_started_at.0 => Verdict::Unknown,
             None if self.tables.get(OPEN_LEASES, &lease_key)?.is_some() => Verdict::Retained,

@@ -33,6 +33,7 @@ mod snapshots;
 mod tickets;
 mod upgrades;
 mod uploads;
+mod usage;
 mod version_harness;
 mod version_model;
 mod versions;

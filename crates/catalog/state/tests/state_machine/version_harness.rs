@@ -29,7 +29,10 @@ impl VersionHarness {
     }
 
     pub fn with_level(level: FeatureLevel) -> Self {
-        let harness = Harness::with_level(level);
+        Self::from_harness(Harness::with_level(level))
+    }
+
+    pub fn from_harness(harness: Harness) -> Self {
         let branch = Branch {
             id: BRANCH,
             ..Branch::default()

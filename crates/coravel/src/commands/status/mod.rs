@@ -85,6 +85,7 @@ impl StatusArguments {
         }
         let mut sections = vec![format_summary(status), format_operators(status)];
         sections.extend(format_losses(status));
+        sections.extend(format_usage(status));
         sections.extend(format_maintenance(&status.nodes));
         sections.push(format_releases(&status.processes.releases));
         if status.processes.problem_count > 0 {

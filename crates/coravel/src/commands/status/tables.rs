@@ -1,6 +1,7 @@
 //! The lists of the status.
 
 use crate::commands::names::PartyNames;
+use crate::commands::quota::format_quota;
 use crate::terminal::{format_bytes, format_seconds};
 use crate::timestamp::format_unix_seconds;
 use coravel_protocol::process::{ProcessSummary, ReleaseStatus};
@@ -21,6 +22,23 @@ pub fn format_releases(releases: &[ReleaseStatus]) -> String {
         ]
     });
     format_table([header].into_iter().chain(rows))
+}
+
+pub fn format_usage(status: &ClusterStatus) -> Option<String> {
+    let header = ["HOSPITAL", "STORED", "IN GRACE PERIOD", "QUOTA"].map(String::from);
+    let rows = status.usage.iter().map(|usage| {
+        [
+            usage.hospital.to_string(),
+            format_bytes(usage.stored_bytes),
+            format_bytes(usage.grace_period_bytes),
+            format_quota(usage.quota_bytes),
+        ]
+    });
+    let mut text = format_table([header].into_iter().chain(rows));
+    if status.is_counting_usage {
+        text += "\nThe catalog is still counting the data from before the upgrade.";
+    }
+    (!status.usage.is_empty()).then_some(text)
 }
 
 pub fn format_problems(processes: &ProcessSummary) -> String {

@@ -90,8 +90,10 @@ pub(super) async fn store_part(
     let (part_number, upload) = (parse_part_number(part_number)?, parse_upload_id(upload_id)?);
     // No part follows the highest part number, so this reads only the upload's record.
     let listing = client.list_parts(name, upload, MAX_PART_COUNT as u16, 1);
-    let (listing, ()) = tokio::join!(listing, client.sample_position());
+    let quota = client.check_quota(content.size);
+    let (listing, quota, ()) = tokio::join!(listing, quota, client.sample_position());
     let listing = listing.into_s3()?;
+    quota.into_s3()?;
     if let Some(checksum) = listing.upload.attributes.checksum {
         content.verifier.require_algorithm(checksum.algorithm)?;
     }

@@ -165,7 +165,11 @@ pub(super) async fn transfer_object(
 ) -> S3Result<(ObjectWriter, ObjectAttributes)> {
     let client = &operations.client;
     if content.size >= MIN_BUCKET_CHECK_SIZE {
-        client.get_bucket(&name.bucket).await.into_s3()?;
+        let (bucket, quota) = (
+            client.get_bucket(&name.bucket),
+            client.check_quota(content.size),
+        );
+        tokio::try_join!(bucket, quota).into_s3()?;
     }
     let mut writer = client
         .start_put(name, content.size, &metadata)
