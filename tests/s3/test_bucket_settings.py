@@ -1,4 +1,4 @@
-"""Bucket tags and the reported encryption."""
+"""Bucket tags, the reported encryption and Block Public Access."""
 
 from cluster import expect_error
 
@@ -32,3 +32,18 @@ def test_encryption_is_always_reported(s3, bucket):
     assert rule["ApplyServerSideEncryptionByDefault"] == {"SSEAlgorithm": "AES256"}
     for request in [s3.put_object, s3.head_object, s3.get_object]:
         assert request(Bucket=bucket, Key="k")["ServerSideEncryption"] == "AES256"
+
+
+def test_bucket_is_never_public(s3, raw, bucket):
+    flags = {"BlockPublicAcls": False, "IgnorePublicAcls": False, "BlockPublicPolicy": True}
+    s3.put_public_access_block(Bucket=bucket, PublicAccessBlockConfiguration=flags)
+    stored = s3.get_public_access_block(Bucket=bucket)["PublicAccessBlockConfiguration"]
+    assert stored == flags | {"RestrictPublicBuckets": False}
+    s3.delete_public_access_block(Bucket=bucket)
+    with expect_error("NoSuchPublicAccessBlockConfiguration"):
+        s3.get_public_access_block(Bucket=bucket)
+    s3.put_bucket_acl(Bucket=bucket, ACL="private")
+    with expect_error("NotImplemented"):
+        s3.put_bucket_acl(Bucket=bucket, ACL="public-read")
+    assert s3.get_bucket_policy_status(Bucket=bucket)["PolicyStatus"] == {"IsPublic": False}
+    assert raw.send_request("GET", f"/{bucket}", {}).outcome == (403, "AccessDenied")

@@ -61,6 +61,10 @@ const DOCUMENTS: Content = Elements(&[
             ("Days", Integer), ("Mode", Text), ("Years", Integer),
         ]))])),
     ])),
+    ("PublicAccessBlockConfiguration", Elements(&[
+        ("BlockPublicAcls", Text), ("BlockPublicPolicy", Text), ("IgnorePublicAcls", Text),
+        ("RestrictPublicBuckets", Text),
+    ])),
     ("Retention", Elements(&[("Mode", Text), ("RetainUntilDate", Text)])),
     ("ServerSideEncryptionConfiguration", Elements(&[("Rule", Elements(&[
         ("ApplyServerSideEncryptionByDefault", Elements(&[

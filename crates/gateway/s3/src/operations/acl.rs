@@ -5,7 +5,7 @@ use super::versioning::lookup_version;
 use super::{Operations, Reply};
 use crate::error::IntoS3Result;
 use s3s::dto::*;
-use s3s::{S3Request, S3Response, s3_error};
+use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 fn create_owner_grant() -> Grant {
     let Owner { display_name, id } = create_owner().unwrap_or_default();
@@ -54,15 +54,10 @@ pub(super) async fn get_object_acl(
     }))
 }
 
-/// Accepts only the ACL that the object has. Tools send it back after a copy.
-pub(super) async fn put_object_acl(
-    operations: &Operations,
-    request: S3Request<PutObjectAclInput>,
-) -> Reply<PutObjectAclOutput> {
-    let input = request.input;
+fn check_acl(policy: Option<AccessControlPolicy>) -> S3Result {
     let summarize_grant =
         |grant: Grant| (grant.grantee.map(|it| (it.type_, it.id)), grant.permission);
-    if let Some(policy) = input.access_control_policy {
+    if let Some(policy) = policy {
         let grants = policy.grants.into_iter().flatten().map(summarize_grant);
         if !grants.eq([summarize_grant(create_owner_grant())]) {
             return Err(s3_error!(
@@ -71,6 +66,31 @@ pub(super) async fn put_object_acl(
             ));
         }
     }
+    Ok(())
+}
+
+/// Accepts only the ACL that the bucket has.
+pub(super) async fn put_bucket_acl(
+    operations: &Operations,
+    request: S3Request<PutBucketAclInput>,
+) -> Reply<PutBucketAclOutput> {
+    let input = request.input;
+    check_acl(input.access_control_policy)?;
+    operations
+        .client
+        .get_bucket(&input.bucket)
+        .await
+        .into_s3()?;
+    Ok(S3Response::new(PutBucketAclOutput::default()))
+}
+
+/// Accepts only the ACL that the object has. Tools send it back after a copy.
+pub(super) async fn put_object_acl(
+    operations: &Operations,
+    request: S3Request<PutObjectAclInput>,
+) -> Reply<PutObjectAclOutput> {
+    let input = request.input;
+    check_acl(input.access_control_policy)?;
     let name = create_name(&input.bucket, &input.key);
     lookup_version(&operations.client, &name, input.version_id.as_deref()).await?;
     Ok(S3Response::new(PutObjectAclOutput::default()))

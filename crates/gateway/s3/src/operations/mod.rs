@@ -14,6 +14,7 @@ mod multipart;
 mod object_attributes;
 mod object_lock;
 mod part_checksums;
+mod public_access;
 mod read;
 mod tagging;
 mod upload_completion;
@@ -83,6 +84,13 @@ dispatch_operations! {
     object_lock::put_object_retention(PutObjectRetentionInput) -> PutObjectRetentionOutput;
     object_lock::get_object_legal_hold(GetObjectLegalHoldInput) -> GetObjectLegalHoldOutput;
     object_lock::put_object_legal_hold(PutObjectLegalHoldInput) -> PutObjectLegalHoldOutput;
+    public_access::get_public_access_block(GetPublicAccessBlockInput) -> GetPublicAccessBlockOutput;
+    public_access::put_public_access_block(PutPublicAccessBlockInput) -> PutPublicAccessBlockOutput;
+    public_access::delete_public_access_block(DeletePublicAccessBlockInput)
+        -> DeletePublicAccessBlockOutput;
+    public_access::get_bucket_policy_status(GetBucketPolicyStatusInput)
+        -> GetBucketPolicyStatusOutput;
+    acl::put_bucket_acl(PutBucketAclInput) -> PutBucketAclOutput;
     acl::get_bucket_acl(GetBucketAclInput) -> GetBucketAclOutput;
     acl::get_object_acl(GetObjectAclInput) -> GetObjectAclOutput;
     acl::put_object_acl(PutObjectAclInput) -> PutObjectAclOutput;
