@@ -87,6 +87,23 @@ fn node_map_has_exactly_the_stored_groups_and_those_of_which_the_node_was_a_sour
     }
 }
 
+#[test]
+fn first_map_of_an_empty_node_has_the_groups_of_which_it_is_an_owner_or_a_previous_owner() {
+    let maps = record_maps();
+    assert!(maps.iter().any(|map| !map.previous_owners.is_empty()));
+    for map in maps {
+        for &node in map.nodes.keys() {
+            let is_source = |&group: &GroupId| {
+                (Slot::ALL.iter()).any(|&slot| map.list_sources(group, slot).any(|id| id == node))
+            };
+            let expected_groups = map.list_groups().map(|(group, _)| group).filter(is_source);
+            let node_map = NodeMapFilter::new(node, GroupSet::default()).build_map(&map);
+            let groups = node_map.list_groups().map(|(group, _)| group);
+            assert_eq!(Vec::from_iter(groups), Vec::from_iter(expected_groups));
+        }
+    }
+}
+
 /// Returns the encoding of `map`, and the size of the update from `stored` to it.
 fn update_placement(stored: &[u8], map: &ClusterMap, previous: &ClusterMap) -> (Vec<u8>, usize) {
     let (current, next) = (Roster::from_map(previous), Roster::from_map(map));
