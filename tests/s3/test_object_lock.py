@@ -151,6 +151,17 @@ def test_write_key_neither_configures_the_bucket_nor_exceeds_its_retention_limit
             send_request()
 
 
+def test_key_without_max_retention_cannot_replace_the_default_retention(cluster, s3, bucket):
+    configuration = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 1}}}
+    s3.put_object_lock_configuration(Bucket=bucket, ObjectLockConfiguration=configuration)
+    client = cluster.create_client(0, cluster.create_key("--write", bucket))
+    version_id = put_version(client, bucket, "k")
+    # InvalidArgument is the result if the date has passed when the request arrives.
+    with expect_error("AccessDenied", "InvalidArgument"):
+        put_locked_version(client, bucket, "GOVERNANCE", datetime.now(UTC) + timedelta(milliseconds=900))
+    assert list_versions(s3, bucket) == [("k", version_id)]
+
+
 def format_configuration(children):
     return (
         f"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>{children}</ObjectLockConfiguration>"

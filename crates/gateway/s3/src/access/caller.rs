@@ -37,7 +37,9 @@ impl Caller {
 
     /// Nobody can delete a retained version, and it occupies capacity that all hospitals share.
     pub fn check_retention(&self, duration: Duration) -> S3Result {
-        let (seconds, max_seconds) = (duration.as_secs(), self.0.grants.max_retention_seconds);
+        // Rounded up, so that a limit of 0 refuses every retention: it would replace the default.
+        let seconds = duration.as_millis().div_ceil(1000);
+        let max_seconds = u128::from(self.0.grants.max_retention_seconds);
         if seconds <= max_seconds {
             return Ok(());
         }
