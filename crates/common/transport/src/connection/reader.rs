@@ -21,7 +21,7 @@ pub(super) struct Reader {
     records: RecordReader,
     /// Notified when a suspect connection becomes responsive again.
     pool_changes: Option<Arc<Notify>>,
-    /// A failure of a consumer's read, for the driver to close the connection with.
+    /// The first failure of a read, with which the driver closes the connection.
     pub error: Option<ConnectionError>,
 }
 
@@ -86,8 +86,21 @@ impl Reader {
         }
     }
 
-    /// Returns whether the socket may hold more data.
+    /// Returns whether the socket may hold more data. An error is permanent: a consumer can read
+    /// before the driver closes the connection, and must not continue after a rejected record.
     pub fn read_socket(
+        &mut self,
+        connection: &Connection,
+        now: Instant,
+    ) -> Result<bool, ConnectionError> {
+        if let Some(error) = &self.error {
+            return Err(error.clone());
+        }
+        let result = self.read_records(connection, now);
+        result.inspect_err(|error| self.error = Some(error.clone()))
+    }
+
+    fn read_records(
         &mut self,
         connection: &Connection,
         now: Instant,

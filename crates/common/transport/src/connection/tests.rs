@@ -1,16 +1,22 @@
-//! The protocol state and the deframer, in virtual time.
+//! The protocol state, the deframer and the reader, in virtual time.
 
 use super::deframer::Deframer;
-use super::{PeerLimits, Role, State};
+use super::{Connection, ConnectionOwner, PeerLimits, Role, State};
 use crate::frame::{Chunk, Frame, HEADER_SIZE, MAX_CHUNK_SIZE, StreamId};
+use crate::socket::create_socket_pair;
+use crate::tls::{TlsConfig, accept_session, compute_sealed_size, connect_session};
 use crate::{
     AbortReason, ConnectionError, FairQuota, MAX_MESSAGE_SIZE, ProtocolViolation, StreamOptions,
     TransportError,
 };
+use coravel_pki::TestCluster;
+use coravel_runtime::CpuClass;
 use coravel_types::{Identity, NodeId, OperatorId};
 use parking_lot::Mutex;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use std::io::IoSlice;
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -339,6 +345,38 @@ fn announced_size_reserves_no_memory() {
     let frame = build_data(FIRST, 10, MAX_MESSAGE_SIZE - 10);
     let message = end.state.lock().handle_frame(frame, end.now).unwrap();
     assert!(message.unwrap().get_capacity() < 100);
+}
+
+/// A consumer can take the read lease between the driver's failed read and its `close`.
+#[tokio::test]
+async fn reader_delivers_no_message_after_a_record_that_fails_authentication() {
+    let config = TlsConfig::new(TestCluster::new().issue_credentials(Identity::Admin)).unwrap();
+    let [first, second] = create_socket_pair();
+    let connect = connect_session(first, &config, CpuClass::Read);
+    let (dialer, mut peer) = tokio::try_join!(connect, accept_session(second, &config)).unwrap();
+    let owner = ConnectionOwner::Pool(Arc::default());
+    let (connection, _driver) = Connection::new(dialer, owner, Arc::default());
+    let now = Instant::now();
+    let _stream = connection.open_stream(StreamOptions::default(), now);
+    let chunk = Chunk {
+        size: 1,
+        following_size: 0,
+    };
+    let content = [&Frame::Data(FIRST, chunk).encode_header()[..], b"x"].concat();
+    let results = [1, 0].map(|tag_mask| {
+        let mut record = vec![0; compute_sealed_size(content.len())];
+        let size = peer.sealer.seal_data(&content, &mut record).unwrap();
+        record[size - 1] ^= tag_mask;
+        let slices = [IoSlice::new(&record[..size])];
+        assert_eq!(peer.socket.write_slices(&slices).unwrap(), size);
+        connection.reader.lock().read_socket(&connection, now)
+    });
+    let context = &mut Context::from_waker(Waker::noop());
+    let message = connection.state.lock().poll_message(FIRST, context);
+    assert!(message.is_pending(), "the second message was delivered");
+    for result in results {
+        assert!(matches!(result, Err(ConnectionError::Tls(_))), "{result:?}");
+    }
 }
 
 /// Small field values, so that many frames are valid and refer to the same streams.
