@@ -95,6 +95,12 @@ A test of 21,000 segments with default settings shows it; about 1,000 of them ar
 the pause, because batches whose blocks have already left the paused helpers complete too (110 projections in the second run). The count is now a minimum, and the test checks each
 segment that has four live helpers.
 
+## Read-ahead of small batches
+
+With only a budget in bytes, a helper held the whole projection of each of its 200 and more waiting streams. In `hundreds_of_repairs_survive_paused_helpers` a repair
+peaked at 826 to 982 KiB in five runs, against a limit of 1,024. With read-ahead for at most 150 streams it peaks at 673 to 695 KiB in three, and the last commit comes no later.
+Batches of 1 MiB or more spend the bytes first, so they are not affected. The cost to small batches on a spinning disk was not measured.
+
 ## What failed
 
 - **A smaller working set.** With 1, 2, 4 and 16 batches an idle rebuild cost 5.1, 5.8, 5.5 and 5.9. One batch lost a quarter of the rate.

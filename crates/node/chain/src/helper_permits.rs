@@ -20,6 +20,9 @@ const DEFAULT_STREAM_COUNT: usize = 512;
 /// The memory for receive windows and read-ahead. Without any, a stream is only slower.
 /// A sixteenth of it is the Trust's reserve in a `FairQuota`, which no batch uses.
 const PREFETCH_BUDGET: usize = 96 << 20;
+/// The streams with prefetch memory. Large batches spend `PREFETCH_BUDGET` first. Hundreds of small
+/// ones would each hold a whole projection while their chains wait (journal/repair-data-path.md).
+const PREFETCH_STREAM_COUNT: usize = 160;
 /// What a `FairQuota` grants one calling operator. Chains share one order, so it is often alone.
 const LONE_CALLER_BUDGET: usize = PREFETCH_BUDGET / 4 * 3;
 /// Equal shares, because a chain runs at the pace of its helper with the smallest one
@@ -69,13 +72,15 @@ pub(crate) struct HelperPermits {
     /// Indexed by priority.
     message_bytes: [ReservedQuota; 2],
     prefetch_bytes: FairQuota,
+    prefetch_streams: FairQuota,
 }
 
 /// The right to serve one batch, and the memory for it.
 pub(crate) struct HelperPermit {
     pub window_size: u32,
     pub read_ahead_size: usize,
-    _permits: [Option<QuotaPermit>; 3],
+    _permits: [QuotaPermit; 2],
+    _prefetch_permits: Option<(QuotaPermit, QuotaPermit)>,
 }
 
 impl HelperPermits {
@@ -88,6 +93,7 @@ impl HelperPermits {
                 )
             }),
             prefetch_bytes: FairQuota::new(PREFETCH_BUDGET),
+            prefetch_streams: FairQuota::new(PREFETCH_STREAM_COUNT),
         }
     }
 
@@ -116,7 +122,8 @@ impl HelperPermits {
         let read_ahead_size = (share - window_size).min(sizes.total_size);
         let prefetch = self
             .prefetch_bytes
-            .try_acquire(caller, window_size + read_ahead_size);
+            .try_acquire(caller, window_size + read_ahead_size)
+            .and_then(|bytes| Some((bytes, self.prefetch_streams.try_acquire(caller, 1)?)));
         let (window_size, read_ahead_size) = match prefetch {
             Some(_) => (window_size as u32, read_ahead_size),
             None => (0, 0),
@@ -124,7 +131,8 @@ impl HelperPermits {
         Some(HelperPermit {
             window_size,
             read_ahead_size,
-            _permits: [Some(stream), Some(messages), prefetch],
+            _permits: [stream, messages],
+            _prefetch_permits: prefetch,
         })
     }
 }
@@ -203,6 +211,15 @@ mod tests {
                 permit.read_ahead_size
             );
         }
+    }
+
+    #[test]
+    fn hundreds_of_small_batches_prefetch_at_most_16_mib() {
+        let permits = HelperPermits::new(1024);
+        let held = [Priority::Foreground, Priority::Background]
+            .map(|it| acquire_all(&permits, it, 96 << 10));
+        let size: usize = held.iter().flatten().map(|it| it.read_ahead_size).sum();
+        assert!((8 << 20..=16 << 20).contains(&size), "size={size}");
     }
 
     #[test]
