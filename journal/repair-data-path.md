@@ -98,7 +98,7 @@ segment that has four live helpers.
 ## Read-ahead of small batches
 
 With only a budget in bytes, a helper held the whole projection of each of its 200 and more waiting streams. In `hundreds_of_repairs_survive_paused_helpers` a repair
-peaked at 826 to 982 KiB in five runs, against a limit of 1,024. With read-ahead for at most 150 streams it peaks at 673 to 695 KiB in three, and the last commit comes no later.
+peaked at 826 to 982 KiB in five runs, against a limit of 1,024. With read-ahead for at most 150 streams it peaks at 673 to 703 KiB in five, and the last commit comes no later.
 Batches of 1 MiB or more spend the bytes first, so they are not affected. The cost to small batches on a spinning disk was not measured.
 
 ## What failed

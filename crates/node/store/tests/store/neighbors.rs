@@ -58,3 +58,27 @@ async fn window_hides_neither_a_later_append_nor_a_deletion() {
     let reader = store.open_stripes(deleted.header, [deleted.get_stripes()]);
     assert!(matches!(reader.await, Err(StoreError::NotFound)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn window_hides_neither_a_repair_nor_a_compaction() {
+    let (node, store, mut projections) = store_study(20).await;
+    for projection in &projections {
+        check_read(&store, projection).await;
+    }
+    // The segment ID is that of the stored copy, and the bytes are not.
+    projections[4] = Projection::generate(4, 300_000, 1004);
+    projections[4].restore_to(&store).await.unwrap();
+    check_read(&store, &projections[4]).await;
+
+    let (original_path, _) = node.locate_record(&projections[0]).await;
+    // The gaps are below `min_hole_size`, so only a compaction reclaims them.
+    let deleted = projections.chunks(4).flat_map(|chunk| &chunk[1..]);
+    let deleted_ids = deleted.map(Projection::get_id).collect();
+    store.delete_projections(deleted_ids).await.unwrap();
+    store.reclaim_space().await.unwrap();
+    for projection in projections.iter().step_by(4) {
+        check_read(&store, projection).await;
+    }
+    assert_ne!(node.locate_record(&projections[0]).await.0, original_path);
+    assert_eq!(store.get_status().corruption_count, 0);
+}
