@@ -49,9 +49,17 @@ take a buffer that no quota covers, for bytes that nobody reads.
 The four changes of the second row were not measured apart. These runs used AWS-LC, so I expected a larger gain on the Zen 3.
 
 **The Zen 3 showed none.** With all of the above and the CRC below (ca82e12f), three runs on a noisy host took 3.62, 3.52 and 3.33 per GB read, against 3.35 to 3.60
-for the earlier code in another series, and 11.9 to 13.0 per GB restored, against 12.4 for 0.6.0. No series alternated the two ciphers. libaegis selects its kernel by
+for the earlier code in another series, and 11.9 to 13.0 per GB restored, against 12.4 for 0.6.0. libaegis selects its kernel by
 VAES and AVX2 alone, and `-mtune=znver3` does not change its speed here. The untested hypothesis is that 32 vCPUs there are bound by memory traffic, and that the
 saved cycles were hidden behind cache misses. Every removed pass was one over cached data. The cold ones remain: the disk buffer, and the pages of two sockets.
+
+A later series alternated e783fbdb and a0114a32 three times on the Zen 3. AEGIS stays for its 4% on writes; the other ranges overlap.
+
+| CPU-s per GB | AES-GCM | AEGIS |
+|---|---|---|
+| Written | 7.44, 7.10, 7.15 | 6.68, 7.00, 6.84 |
+| Read | 3.24, 3.10, 3.06 | 3.06, 3.08, 3.05 |
+| Restored | 11.6, 12.2, 11.4 | 11.0, 10.9, 11.9 |
 
 ## CRC-64
 
