@@ -28,6 +28,8 @@ impl FeatureLevel {
     pub const TICKETS_AND_LEASES: Self = Self(7);
     /// The level of release 0.8 (docs/protocol.md).
     pub const VERSIONS_AND_NODE_MAPS: Self = Self(8);
+    /// The level of release 0.9 (docs/protocol.md).
+    pub const LIFECYCLE_AND_ERASURE: Self = Self(9);
 }
 
 impl Default for FeatureLevel {
@@ -56,7 +58,7 @@ impl FeatureRange {
     /// The levels whose state files, logs, backups and archives this release opens and replays.
     pub const READABLE: Self = Self {
         min: FeatureLevel::INITIAL,
-        max: FeatureLevel::VERSIONS_AND_NODE_MAPS,
+        max: FeatureLevel::LIFECYCLE_AND_ERASURE,
     };
     /// The levels at which this release serves requests. Only code that reads stored data needs to
     /// know a lower one.

@@ -106,10 +106,10 @@ async fn cluster_upgrades_finalizes_and_rebuilds_under_load() -> Result<()> {
     assert_eq!(levels, [6, 8].map(FeatureLevel));
     let text = cluster.run_command(&["status"]).await?;
     assert!(
-        text.contains("`coravel upgrade finalize` turns on level 8"),
+        text.contains("`coravel upgrade finalize` turns on level 9"),
         "{text}"
     );
-    for expected in ["from 6 to 8", "level 8 is already on"] {
+    for expected in ["from 6 to 9", "level 9 is already on"] {
         let text = cluster.run_command(&FINALIZE).await?;
         assert!(text.contains(expected), "{text}");
     }
@@ -196,7 +196,7 @@ async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() 
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("from 6 to 8")
+            .contains("from 6 to 9")
     );
     cluster.finish()
 }
@@ -209,7 +209,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         cluster
             .run_command(&FINALIZE)
             .await?
-            .contains("level 8 is already on")
+            .contains("level 9 is already on")
     );
     let names = ["catalog2", "op1-node0", "op2-node0", "gateway0"];
     cluster.stop_processes(&names)?;
@@ -223,7 +223,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
         // In that release, another thread can still log an event after the error.
         let is_event = |line: &str| line.contains(" INFO ") || line.contains(" WARN ");
         let last_line = log.lines().rfind(|it| !is_event(it)).unwrap_or_default();
-        let expected = ["feature level 8 is required", "1 to 6"];
+        let expected = ["feature level 9 is required", "1 to 6"];
         ensure!(
             expected.iter().all(|it| last_line.contains(it)),
             "{name}: {last_line}"
