@@ -22,7 +22,8 @@ from botocore.exceptions import ClientError
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = str(Path(os.environ.get("CORAVEL_BINARY", REPOSITORY / "target/release/coravel")).resolve())
-PREVIOUS_BINARY = str(os.environ.get("CORAVEL_0_6_BINARY", REPOSITORY / "target/tools/release-0.6/coravel"))
+PREVIOUS_BINARY = str(os.environ.get("CORAVEL_0_8_BINARY", REPOSITORY / "target/tools/release-0.8/coravel"))
+OLDEST_BINARY = str(os.environ.get("CORAVEL_0_6_BINARY", REPOSITORY / "target/tools/release-0.6/coravel"))
 STRIPE_SIZE = 256 << 10
 SEGMENT_SIZE = 16 << 20
 MIN_PART_SIZE = 5 << 20

@@ -1,12 +1,12 @@
 """Before `upgrade finalize`, a gateway needs the nodes to tell it whether a restore has superseded its catalog.
 
-From feature level 7 the catalog's lease replaces this check. Needs scripts/build-previous-release.
+From feature level 7 the catalog's lease replaces this check. Needs scripts/build-old-release 0.6.
 """
 
 import urllib.error
 import urllib.request
 
-from cluster import BINARY, PREVIOUS_BINARY, expect_error, start_cluster, wait_until
+from cluster import BINARY, OLDEST_BINARY, expect_error, start_cluster, wait_until
 from raw_client import RawClient
 
 
@@ -29,7 +29,7 @@ def wait_for_unconfirmed_catalog(gateway):
 
 
 def test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog():
-    with start_cluster(binary=PREVIOUS_BINARY) as cluster:
+    with start_cluster(binary=OLDEST_BINARY) as cluster:
         s3, bucket, gateway = cluster.create_client(), cluster.create_bucket(), cluster.get_gateway()
         nodes = cluster.list_processes(role="node")
         for process in [gateway, *nodes[:4]]:
@@ -45,7 +45,7 @@ def test_gateway_answers_only_after_three_operators_have_confirmed_its_catalog()
 
 
 def test_gateway_without_nodes_names_the_problem_and_is_not_ready():
-    with start_cluster(binary=PREVIOUS_BINARY) as cluster:
+    with start_cluster(binary=OLDEST_BINARY) as cluster:
         gateway = cluster.get_gateway()
         for process in [gateway, *cluster.list_processes(role="node")]:
             cluster.stop_process(process)

@@ -4,7 +4,18 @@ import os
 import signal
 import urllib.request
 
-from cluster import BINARY, MIN_PART_SIZE, PREVIOUS_BINARY, expect_error, run_command, start_cluster, wait_until
+import pytest
+
+from cluster import (
+    BINARY,
+    MIN_PART_SIZE,
+    OLDEST_BINARY,
+    PREVIOUS_BINARY,
+    expect_error,
+    run_command,
+    start_cluster,
+    wait_until,
+)
 
 
 def install_binary(cluster, processes, binary):
@@ -107,8 +118,9 @@ def check_state_hashes(replicas):
         assert read_counter(replica, "snapshots_installed") == 0, replica["name"]
 
 
-def test_gateways_of_both_releases_serve_each_operation_before_finalize():
-    with start_cluster("--gateways", 2, binary=PREVIOUS_BINARY) as cluster:
+@pytest.mark.parametrize("old_binary", [OLDEST_BINARY, PREVIOUS_BINARY], ids=["oldest", "previous"])
+def test_gateways_of_both_releases_serve_each_operation_before_finalize(old_binary):
+    with start_cluster("--gateways", 2, binary=old_binary) as cluster:
         replicas, nodes = (cluster.list_processes(role=role) for role in ["catalog", "node"])
         clients = {"old": cluster.create_client(0), "new": cluster.create_client(1)}
         install_binary(cluster, [cluster.get_gateway(1)], BINARY)
@@ -117,7 +129,7 @@ def test_gateways_of_both_releases_serve_each_operation_before_finalize():
         for stage, processes, binary in [
             ("mixed", [*replicas[:3], *nodes[:3]], BINARY),
             ("upgraded", [*replicas[3:], *nodes[3:]], BINARY),
-            ("rolled-back", replicas, PREVIOUS_BINARY),
+            ("rolled-back", replicas, old_binary),
         ]:
             install_binary(cluster, processes, binary)
             cluster.wait_for_full_redundancy()
@@ -128,6 +140,6 @@ def test_gateways_of_both_releases_serve_each_operation_before_finalize():
                     assert read_body(s3, Bucket=bucket, Key="multipart") == body, f"{bucket} in stage {stage}"
             check_state_hashes(replicas)
             cluster.wait_for_full_redundancy()
-            for status_binary in [PREVIOUS_BINARY, BINARY]:
+            for status_binary in [old_binary, BINARY]:
                 text = run_command(status_binary, "status", "--config", cluster.description["admin_config"])
                 assert f"Objects:     {3 * len(bodies)} in " in text, text

@@ -8,7 +8,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 
-from cluster import BINARY, PREVIOUS_BINARY, SEGMENT_SIZE, expect_error, run_command, start_cluster, wait_until
+from cluster import BINARY, OLDEST_BINARY, SEGMENT_SIZE, expect_error, run_command, start_cluster, wait_until
 from samples import check_object, generate_bytes, list_versions, put_version, set_versioning
 
 DATE = f"{datetime.now(UTC) + timedelta(days=30):%FT%TZ}"
@@ -123,7 +123,7 @@ def test_old_versions_are_rebuilt_and_salvaged_while_tools_use_locks(tmp_path):
 
 
 def test_upgraded_cluster_gains_versions_at_finalize():
-    with start_cluster("--gateways", 1, binary=PREVIOUS_BINARY) as cluster:
+    with start_cluster("--gateways", 1, binary=OLDEST_BINARY) as cluster:
         bucket = cluster.create_bucket()
         for key in ["k", "deleted"]:
             put_version(cluster.create_client(), bucket, key, b"old")

@@ -1,6 +1,6 @@
 """The status must show a wiped node's gaps while the leader, the nodes and the command run different releases.
 
-Two operators are down, and a third is emptied. Needs scripts/build-previous-release.
+Two operators are down, and a third is emptied. Needs scripts/build-old-release 0.6.
 """
 
 import shutil
@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 from harness import log_message, run_case, wait_until
-from known_support import PREVIOUS_BINARY, require_ready, sum_metric
+from known_support import OLDEST_BINARY, require_ready, sum_metric
 from restore_support import RestoreCluster, check_precondition
 from wrong_bytes_support import EMPTIED_NODE, list_unrecoverable_objects
 
@@ -25,8 +25,8 @@ def restart_processes(cluster, names, binary):
 
 
 def find_bug():
-    check_precondition(PREVIOUS_BINARY.exists(), f"{PREVIOUS_BINARY} does not exist")
-    old_binary, new_binary = str(PREVIOUS_BINARY), str(Path(sys.argv[1]).resolve())
+    check_precondition(OLDEST_BINARY.exists(), f"{OLDEST_BINARY} does not exist")
+    old_binary, new_binary = str(OLDEST_BINARY), str(Path(sys.argv[1]).resolve())
     sys.argv[1] = old_binary
     with RestoreCluster("gaps-during-upgrade") as cluster:
         cluster.put_objects([f"study{index}" for index in range(OBJECT_COUNT)])

@@ -1,6 +1,6 @@
 """Writes that are in flight during `upgrade finalize` from 0.6.0 must succeed, and keep their order.
 
-Needs scripts/build-previous-release.
+Needs scripts/build-old-release 0.6.
 """
 
 import os

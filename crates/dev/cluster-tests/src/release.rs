@@ -1,4 +1,4 @@
-//! The binaries of this release and of the previous one, which upgrades to it under load.
+//! The binaries of this release and of earlier ones, which upgrade to it under load.
 
 use crate::{TestCluster, TestOptions};
 use anyhow::{Context, Result, ensure};
@@ -12,8 +12,10 @@ use tokio::process::Command;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Release {
     Current,
-    /// Release 0.6.0.
+    /// Release 0.8.0.
     Previous,
+    /// Release 0.6.0, the oldest from which a rolling upgrade starts.
+    Oldest,
 }
 
 impl Release {
@@ -23,9 +25,14 @@ impl Release {
         let (variable, path, command) = match self {
             Self::Current => ("CORAVEL_BINARY", "coravel", "cargo build"),
             Self::Previous => (
+                "CORAVEL_0_8_BINARY",
+                "tools/release-0.8/coravel",
+                "scripts/build-old-release 0.8",
+            ),
+            Self::Oldest => (
                 "CORAVEL_0_6_BINARY",
                 "tools/release-0.6/coravel",
-                "scripts/build-previous-release",
+                "scripts/build-old-release 0.6",
             ),
         };
         if let Some(path) = env::var_os(variable) {
@@ -48,7 +55,7 @@ impl Release {
         options: &TestOptions,
     ) -> Result<DevCluster> {
         if self != Self::Current {
-            return start_previous_release(directory, options).await;
+            return start_old_release(self, directory, options).await;
         }
         let settings = options.settings.iter().map(|it| it.parse());
         let cluster_options = ClusterOptions {
@@ -61,10 +68,14 @@ impl Release {
     }
 }
 
-/// The previous release writes every file itself. Its processes are then restarted as children, so
+/// `release` writes every file itself. Its processes are then restarted as children, so
 /// that they end with the test.
-async fn start_previous_release(directory: &Path, options: &TestOptions) -> Result<DevCluster> {
-    let output = Command::new(Release::Previous.find_binary()?)
+async fn start_old_release(
+    release: Release,
+    directory: &Path,
+    options: &TestOptions,
+) -> Result<DevCluster> {
+    let output = Command::new(release.find_binary()?)
         .args(["dev", "up", "--detach", "--dir"])
         .arg(directory)
         .arg(format!(

@@ -108,6 +108,18 @@ impl S3Client {
         self.open_object(key).await?.read_body().await
     }
 
+    pub async fn get_version(&self, key: &str, version_id: &str) -> Result<Bytes, S3Error> {
+        let mut action = self.bucket.get_object(Some(&self.credentials), key);
+        action.query_mut().insert("versionId", version_id);
+        self.run_action(action).await?.read_body().await
+    }
+
+    pub async fn delete_version(&self, key: &str, version_id: &str) -> Result<(), S3Error> {
+        let mut action = self.bucket.delete_object(Some(&self.credentials), key);
+        action.query_mut().insert("versionId", version_id);
+        self.run_action(action).await.map(drop)
+    }
+
     pub async fn get_range(&self, key: &str, range: RangeInclusive<u64>) -> Result<Bytes, S3Error> {
         let value = format!("bytes={}-{}", range.start(), range.end());
         self.with_header("range", &value).get_object(key).await

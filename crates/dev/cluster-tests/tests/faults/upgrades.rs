@@ -1,4 +1,4 @@
-//! Upgrades from the previous release, whose real binary these tests run.
+//! Upgrades from earlier releases, whose real binaries these tests run.
 
 use crate::support::*;
 use anyhow::{Context, Result, ensure};
@@ -18,9 +18,9 @@ use std::time::Duration;
 
 const FINALIZE: [&str; 2] = ["upgrade", "finalize"];
 
-async fn start_old_cluster() -> Result<TestCluster> {
+async fn start_old_cluster(release: Release) -> Result<TestCluster> {
     let options = TestOptions::default().with_gateways(2);
-    TestCluster::start(&options.with_release(Release::Previous)).await
+    TestCluster::start(&options.with_release(release)).await
 }
 
 /// Checks that `upgrade finalize` fails and names exactly the processes `expected`.
@@ -81,6 +81,8 @@ async fn upgrade_processes(cluster: &mut TestCluster, load: &mut Load) -> Result
         cluster.install_release(names, Release::Current).await?;
     }
     check_blockers(cluster, &gateways).await?;
+    // A request is recorded when it ends, and a gateway retries a failing lookup for seconds.
+    drop(load.workload.suspend_clients().await);
     load.check_availability()?;
     // The workload has no load balancer, so the requests to a stopped gateway fail.
     cluster.install_release(&gateways, Release::Current).await
@@ -95,21 +97,30 @@ async fn stop_load_and_check_history(cluster: &TestCluster, load: &Load) -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn cluster_upgrades_finalizes_and_rebuilds_under_load() -> Result<()> {
-    let mut cluster = start_old_cluster().await?;
+async fn oldest_release_upgrades_finalizes_and_rebuilds_under_load() -> Result<()> {
+    check_upgrade_and_rebuild(Release::Oldest, 6).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn previous_release_upgrades_finalizes_and_rebuilds_under_load() -> Result<()> {
+    check_upgrade_and_rebuild(Release::Previous, 8).await
+}
+
+async fn check_upgrade_and_rebuild(release: Release, old_level: u32) -> Result<()> {
+    let mut cluster = start_old_cluster(release).await?;
     let objects = preload_objects(&cluster, "object", 8).await?;
     let mut load = Load::start(&cluster);
     upgrade_processes(&mut cluster, &mut load).await?;
 
     let summary = cluster.wait_for("a status", |_| true).await?.processes;
     let levels = [summary.feature_level, summary.available_feature_level];
-    assert_eq!(levels, [6, 8].map(FeatureLevel));
+    assert_eq!(levels, [old_level, 9].map(FeatureLevel));
     let text = cluster.run_command(&["status"]).await?;
     assert!(
         text.contains("`coravel upgrade finalize` turns on level 9"),
         "{text}"
     );
-    for expected in ["from 6 to 9", "level 9 is already on"] {
+    for expected in [&format!("from {old_level} to 9"), "level 9 is already on"] {
         let text = cluster.run_command(&FINALIZE).await?;
         assert!(text.contains(expected), "{text}");
     }
@@ -132,7 +143,7 @@ async fn cluster_upgrades_finalizes_and_rebuilds_under_load() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
-    let mut cluster = start_old_cluster().await?;
+    let mut cluster = start_old_cluster(Release::Oldest).await?;
     let mut objects = preload_objects(&cluster, "before-upgrade", 4).await?;
     let mut load = Load::start(&cluster);
     upgrade_processes(&mut cluster, &mut load).await?;
@@ -148,7 +159,7 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
 
     let first_names = ["op2-node0", "catalog1", "catalog3", "gateway1"];
     cluster
-        .install_release(&first_names, Release::Previous)
+        .install_release(&first_names, Release::Oldest)
         .await?;
     let snapshot_count = (cluster.read_metric("catalog1", "catalog_snapshots_installed")).await?;
     assert_eq!(snapshot_count, 0.0);
@@ -163,7 +174,7 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
     let mut other_names = Role::ALL.map(|role| cluster.list_names(role)).concat();
     other_names.retain(|name| !first_names.contains(&name.as_str()));
     cluster
-        .install_release(&other_names, Release::Previous)
+        .install_release(&other_names, Release::Oldest)
         .await?;
     stop_load_and_check_history(&cluster, &load).await?;
     finish_with_objects(cluster, &objects).await
@@ -171,7 +182,7 @@ async fn unfinalized_cluster_rolls_back_under_load() -> Result<()> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn process_that_is_down_blocks_finalize_until_it_is_upgraded_or_revoked() -> Result<()> {
-    let mut cluster = start_old_cluster().await?;
+    let mut cluster = start_old_cluster(Release::Oldest).await?;
     let names = Role::ALL.map(|role| cluster.list_names(role)).concat();
     let old_names = ["catalog4", "op5-node0", "gateway1"];
     cluster.kill_processes(&old_names)?;
@@ -215,7 +226,7 @@ async fn process_that_is_too_old_for_the_cluster_exits_and_says_why() -> Result<
     cluster.stop_processes(&names)?;
     cluster.wipe_processes(&["op1-node0"])?;
     let projection_count = count_projections(&cluster, &["op2-node0"])?;
-    cluster.set_binary(&names, &Release::Previous.find_binary()?)?;
+    cluster.set_binary(&names, &Release::Oldest.find_binary()?)?;
     cluster.start_processes(&names)?;
     wait_until("the exits", async || Ok(!cluster.is_any_running(&names)?)).await?;
     for name in names {
@@ -257,7 +268,7 @@ async fn request_of_a_later_release_gets_an_error_reply() -> Result<()> {
             _ => (stream.receive_message::<CatalogReply<()>>().await?).map_err(|it| it.to_string()),
         };
         let message = message.unwrap_err();
-        let expected = ["feature levels 6 to 8", "does not know the request", "999"];
+        let expected = ["feature levels 6 to 9", "does not know the request", "999"];
         assert!(expected.iter().all(|it| message.contains(it)), "{message}");
     }
     cluster.finish()

@@ -49,6 +49,9 @@ struct FixtureIndex {
     under_load: Digests,
     #[serde(default)]
     unacknowledged: Digests,
+    /// The digests of the key `locked` in the bucket `locked`, by version ID.
+    #[serde(default)]
+    locked_versions: Digests,
     upload_id: String,
     last_part_etag: String,
 }
@@ -225,6 +228,17 @@ async fn check_digests(s3: &S3Client, digests: &Digests) -> Result<()> {
     Ok(())
 }
 
+async fn check_locked_versions(cluster: &TestCluster, index: &FixtureIndex) -> Result<()> {
+    let s3 = S3Client::new(&cluster.get_s3_config("gateway0")?, "locked")?;
+    for (version_id, expected) in &index.locked_versions {
+        let denial = s3.delete_version("locked", version_id).await.unwrap_err();
+        assert_eq!(denial.get_status(), Some(403), "{denial}");
+        let body = s3.get_version("locked", version_id).await?;
+        assert_eq!(&compute_digest(&body), expected, "version_id={version_id}");
+    }
+    Ok(())
+}
+
 /// Returns the key and the digest of the object.
 async fn complete_upload(s3: &S3Client, index: &FixtureIndex) -> Result<(String, String)> {
     let (key, upload) = ("unfinished", &index.upload_id);
@@ -287,6 +301,7 @@ async fn check_upgrade_and_rebuild(fixture: Fixture) -> Result<()> {
     let status = cluster.wait_until_repaired().await?;
     assert_eq!(status.object_count, digests.len() as u64);
     cluster.verify_objects(digests.keys()).await?;
+    check_locked_versions(&cluster, &index).await?;
     // Every read now needs the rebuilt operator.
     cluster.kill_processes(&["op2-node0", "op3-node0"])?;
     check_digests(&reader, &digests).await?;
@@ -315,6 +330,7 @@ async fn finish_with_digests(
 ) -> Result<()> {
     digests.extend([complete_upload(&cluster.s3[0], index).await?]);
     check_digests(&cluster.s3[0], &digests).await?;
+    check_locked_versions(&cluster, index).await?;
     let status = cluster.wait_until_repaired().await?;
     assert_eq!(status.object_count, digests.len() as u64);
     cluster.verify_objects(digests.keys()).await?;
@@ -381,6 +397,7 @@ define_fixture_tests! {
     release_0_6_unfinalized: "0.6.0-unfinalized.tar.xz", 5;
     release_0_6: "0.6.0.tar.xz", 6;
     release_0_7: "0.7.0.tar.xz", 7;
+    release_0_8: "0.8.0.tar.xz", 8;
 }
 
 /// Finalizes the latest level, and then restores the fixture's backup, which lacks the nodes' heads.
@@ -496,7 +513,7 @@ async fn restored_catalog_of_level_6_serves_with_nodes_of_release_0_6() -> Resul
     let fixture = release_0_6::FIXTURE;
     let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
     let nodes = cluster.list_names(Role::Node);
-    cluster.set_binary(&nodes, &Release::Previous.find_binary()?)?;
+    cluster.set_binary(&nodes, &Release::Oldest.find_binary()?)?;
     restore_catalog(&cluster, "backup").await?;
     start_and_raise_level(&mut cluster, fixture.level).await?;
     check_digests(&cluster.s3[0], &index.before_backup).await?;
@@ -517,10 +534,10 @@ async fn restored_catalog_of_level_6_serves_with_nodes_of_release_0_6() -> Resul
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn catalog_that_release_0_6_has_restored_serves_throughout_its_upgrade() -> Result<()> {
-    let (mut cluster, index) = extract_cluster(release_0_6::FIXTURE, Release::Previous).await?;
+    let (mut cluster, index) = extract_cluster(release_0_6::FIXTURE, Release::Oldest).await?;
     let replicas = cluster.list_names(Role::Catalog);
     cluster.wipe_processes(&replicas)?;
-    let status = Command::new(Release::Previous.find_binary()?)
+    let status = Command::new(Release::Oldest.find_binary()?)
         .current_dir(cluster.get_directory())
         .args(["catalog", "restore", "--from", "backup"])
         .args(["--config", "catalog0/config.toml"])
@@ -565,7 +582,7 @@ async fn running_process_of_an_older_release_blocks_the_raise() -> Result<()> {
     let fixture = release_0_6_unfinalized::FIXTURE;
     let (mut cluster, index) = extract_cluster(fixture, Release::Current).await?;
     let old_name = "op2-node0";
-    cluster.set_binary(&[old_name], &Release::Previous.find_binary()?)?;
+    cluster.set_binary(&[old_name], &Release::Oldest.find_binary()?)?;
     let names = list_process_names(&cluster);
     cluster.start_processes(&names)?;
     wait_for_raise_advice(&cluster, old_name, fixture.level).await?;
@@ -585,7 +602,7 @@ async fn running_process_of_an_older_release_blocks_the_raise() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn rolling_upgrade_waits_for_the_finalization_of_the_previous_release() -> Result<()> {
     let fixture = release_0_6_unfinalized::FIXTURE;
-    let (mut cluster, index) = extract_cluster(fixture, Release::Previous).await?;
+    let (mut cluster, index) = extract_cluster(fixture, Release::Oldest).await?;
     let all_names = list_process_names(&cluster);
     cluster.start_and_wait(&all_names).await?;
     let names = ["catalog1", "op2-node0", "gateway0"];
@@ -602,8 +619,8 @@ async fn rolling_upgrade_waits_for_the_finalization_of_the_previous_release() ->
         );
     }
 
-    cluster.install_release(&names, Release::Previous).await?;
-    let status = Command::new(Release::Previous.find_binary()?)
+    cluster.install_release(&names, Release::Oldest).await?;
+    let status = Command::new(Release::Oldest.find_binary()?)
         .args(["upgrade", "finalize", "--config"])
         .arg(&cluster.get_description().admin_config)
         .stdout(Stdio::null())
