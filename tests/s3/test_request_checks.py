@@ -111,6 +111,17 @@ def test_unknown_xml_elements_are_refused(s3, raw, bucket):
     assert s3.get_object_tagging(Bucket=bucket, Key="k")["TagSet"] == [{"Key": "old", "Value": "1"}]
 
 
+def test_xml_may_have_whitespace_around_integers_and_elements(s3, raw, bucket):
+    for part_number, separator in [("1\n", ""), ("\n  1\n", ""), ("1", "&#xA;")]:
+        upload_id = s3.create_multipart_upload(Bucket=bucket, Key="k")["UploadId"]
+        etag = s3.upload_part(Bucket=bucket, Key="k", UploadId=upload_id, PartNumber=1, Body=b"1")["ETag"]
+        part = f"<Part><PartNumber>{part_number}</PartNumber>{separator}<ETag>{etag}</ETag></Part>"
+        document = f"<CompleteMultipartUpload>{separator}{part}</CompleteMultipartUpload>"
+        assert raw.send_signed("POST", f"/{bucket}/k?uploadId={upload_id}", body=document.encode()).status == 200
+        assert s3.get_object(Bucket=bucket, Key="k")["Body"].read() == b"1"
+        s3.delete_object(Bucket=bucket, Key="k")
+
+
 def test_multipart_upload_may_have_a_multipart_content_type(s3, bucket):
     name, content_type = {"Bucket": bucket, "Key": "k"}, 'multipart/related; type="application/dicom"; boundary=b'
     upload = name | {"UploadId": s3.create_multipart_upload(**name, ContentType=content_type)["UploadId"]}

@@ -1,6 +1,6 @@
 //! Corrections to the XML that s3s reads and writes.
 
-use super::schema::check_document_structure;
+use super::schema::normalize_document;
 use s3s::{HttpResponse, S3Result, s3_error};
 
 /// Returns a document of the same size and meaning that s3s parses correctly.
@@ -26,7 +26,7 @@ pub(super) fn prepare_request_document(document: &[u8]) -> S3Result<Vec<u8>> {
     }
     // s3s compares the size with Content-Length.
     output.resize(document.len(), b' ');
-    check_document_structure(&output)?;
+    normalize_document(&mut output)?;
     Ok(output)
 }
 

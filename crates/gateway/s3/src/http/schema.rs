@@ -8,14 +8,16 @@ use Content::{Elements, Integer, Text};
 use quick_xml::Reader;
 use quick_xml::events::{BytesStart, Event};
 use s3s::{S3Result, s3_error};
+use std::ops::Range;
 
 /// Bounds an error message. Every known name is shorter.
 const MAX_NAME_SIZE: usize = 64;
+const WHITESPACE: [char; 4] = [' ', '\t', '\n', '\r'];
 
 #[derive(Clone, Copy)]
 enum Content {
     Text,
-    /// Decimal digits with an optional sign.
+    /// Decimal digits with an optional sign, and optional whitespace around them.
     Integer,
     Elements(&'static [(&'static str, Content)]),
 }
@@ -76,13 +78,21 @@ const DOCUMENTS: Content = Elements(&[
     ("VersioningConfiguration", Elements(&[("MfaDelete", Text), ("Status", Text)])),
 ]);
 
-/// The open elements, outermost first.
 #[derive(Default)]
-struct ElementPath(Vec<(&'static str, Content)>);
+struct StructureChecker {
+    /// The open elements, outermost first.
+    path: Vec<(&'static str, Content)>,
+    /// The offset of the content of the last opened element.
+    content_start: usize,
+    /// The text so far of the open `Integer` element.
+    integer_text: String,
+    /// The offsets and the value of the content of each `Integer` element.
+    integers: Vec<(Range<usize>, i64)>,
+}
 
-impl ElementPath {
+impl StructureChecker {
     fn get_content(&self) -> Content {
-        self.0.last().map_or(DOCUMENTS, |element| element.1)
+        self.path.last().map_or(DOCUMENTS, |element| element.1)
     }
 
     fn open_element(&mut self, start: &BytesStart<'_>) -> Result<(), String> {
@@ -92,7 +102,7 @@ impl ElementPath {
             Text | Integer => None,
         };
         let element = element.ok_or_else(|| format!("unknown element {}", quote_name(name)))?;
-        self.0.push(*element);
+        self.path.push(*element);
         for attribute in start.attributes() {
             let name = attribute.map_err(|error| error.to_string())?.key;
             if name.as_namespace_binding().is_none() && name.prefix().is_none() {
@@ -102,30 +112,46 @@ impl ElementPath {
         Ok(())
     }
 
-    fn check_event(&mut self, event: &Event<'_>) -> Result<(), String> {
-        match (event, self.get_content()) {
-            (Event::Start(start), _) => self.open_element(start)?,
-            (Event::End(_), _) => drop(self.0.pop()),
-            (Event::DocType(_), _) => return Err("a document type declaration".to_owned()),
-            (Event::Text(_) | Event::GeneralRef(_), Text) => {}
+    fn close_element(&mut self, content_end: usize) -> Result<(), String> {
+        if let Integer = self.get_content() {
+            let text = std::mem::take(&mut self.integer_text);
+            let value = text.trim_matches(WHITESPACE).parse();
+            let value = value.map_err(|_| "content that is not an integer")?;
+            self.integers.push((self.content_start..content_end, value));
+        }
+        self.path.pop();
+        Ok(())
+    }
+
+    fn check_text(&mut self, text: &str) -> Result<(), String> {
+        match self.get_content() {
+            Text => {}
+            Integer => self.integer_text.push_str(text),
             // A body without a root element is an error only for an operation that parses it.
-            (Event::Text(_), _) if self.0.is_empty() => {}
-            (Event::Text(text), Integer) if is_integer(text) => {}
-            (Event::Text(text), Elements(_)) if text.trim_ascii().is_empty() => {}
-            (Event::Text(_) | Event::GeneralRef(_) | Event::Comment(_) | Event::PI(_), Integer) => {
-                return Err("content that is not an integer".to_owned());
-            }
-            (Event::Text(_) | Event::GeneralRef(_), _) => {
-                return Err("text where only elements are allowed".to_owned());
-            }
-            _ => {}
+            Elements(_) if self.path.is_empty() || text.trim_matches(WHITESPACE).is_empty() => {}
+            Elements(_) => return Err("text where only elements are allowed".to_owned()),
         }
         Ok(())
     }
-}
 
-fn is_integer(text: &[u8]) -> bool {
-    str::from_utf8(text).is_ok_and(|text| text.parse::<i64>().is_ok())
+    /// `offsets` are those of `event` in the document.
+    fn check_event(&mut self, event: &Event<'_>, offsets: Range<usize>) -> Result<(), String> {
+        match event {
+            Event::Start(start) => {
+                self.content_start = offsets.end;
+                self.open_element(start)
+            }
+            Event::End(_) => self.close_element(offsets.start),
+            Event::DocType(_) => Err("a document type declaration".to_owned()),
+            Event::Text(text) => self.check_text(&String::from_utf8_lossy(text)),
+            Event::GeneralRef(reference) => {
+                // No named entity is whitespace or a digit.
+                let character = reference.resolve_char_ref().ok().flatten().unwrap_or('&');
+                self.check_text(character.encode_utf8(&mut [0; 4]))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 fn quote_name(name: &[u8]) -> String {
@@ -133,19 +159,32 @@ fn quote_name(name: &[u8]) -> String {
     format!("{name:?}")
 }
 
-/// Refuses a `document` of which s3s would ignore a part.
-pub(super) fn check_document_structure(document: &[u8]) -> S3Result {
+/// Refuses a `document` of which s3s would ignore a part. Moves each integer to the start of its
+/// element, because s3s accepts whitespace only after one.
+pub(super) fn normalize_document(document: &mut [u8]) -> S3Result {
+    for (offsets, value) in check_document_structure(document)? {
+        let text = format!("{value:<width$}", width = offsets.len());
+        document[offsets].copy_from_slice(text.as_bytes());
+    }
+    Ok(())
+}
+
+/// Returns `StructureChecker::integers`.
+fn check_document_structure(document: &[u8]) -> S3Result<Vec<(Range<usize>, i64)>> {
     let mut reader = Reader::from_reader(document);
     reader.config_mut().expand_empty_elements = true;
-    let mut path = ElementPath::default();
+    // Unlike `buffer_position`, this counts a byte order mark.
+    let get_offset = |reader: &Reader<&[u8]>| document.len() - reader.get_ref().len();
+    let mut checker = StructureChecker::default();
     loop {
+        let start = get_offset(&reader);
         let result = match reader.read_event() {
-            Ok(Event::Eof) => return Ok(()),
-            Ok(event) => path.check_event(&event),
+            Ok(Event::Eof) => return Ok(checker.integers),
+            Ok(event) => checker.check_event(&event, start..get_offset(&reader)),
             Err(error) => Err(error.to_string()),
         };
         if let Err(reason) = result {
-            let path = Vec::from_iter(path.0.iter().map(|element| element.0)).join("/");
+            let path = Vec::from_iter(checker.path.iter().map(|element| element.0)).join("/");
             if path == "CreateBucketConfiguration/Tags" {
                 return Err(s3_error!(
                     NotImplemented,
@@ -166,7 +205,7 @@ mod tests {
             "<?xml version=\"1.0\"?>\n<ObjectLockConfiguration xmlns=\"s3\">\n {content}\n\
              </ObjectLockConfiguration>"
         );
-        check_document_structure(document.as_bytes())
+        normalize_document(&mut document.into_bytes())
             .map_err(|error| error.message().unwrap().to_owned())
     }
 
@@ -184,11 +223,36 @@ mod tests {
             ("<Rule Years=\"8\"/>".to_owned(), "unknown attribute"),
             (create_rule("<Mode><Mode/></Mode>"), "unknown element"),
             (create_rule("<Years>1.5</Years>"), "not an integer"),
+            (create_rule("<Days>1 2</Days>"), "not an integer"),
+            (create_rule("<Days>1&#xA;2</Days>"), "not an integer"),
+            (create_rule("<Days> </Days>"), "not an integer"),
+            (create_rule("&#xA;x"), "text where only"),
+            (create_rule("&amp;"), "text where only"),
+            (create_rule("&#xA0;"), "text where only"),
             (create_rule("<Days>1e3</Days>"), "not an integer"),
             (create_rule("<Days>1<!-- -->-2</Days>"), "not an integer"),
         ] {
             let message = check_lock_document(&content).unwrap_err();
             assert!(message.contains(expected), "{content}: {message}");
+        }
+    }
+
+    #[test]
+    fn whitespace_is_accepted_between_elements_and_around_integers() {
+        let build_document = |days| {
+            format!(
+                "\u{feff}<ObjectLockConfiguration>&#xA;<Rule>&#32;<DefaultRetention>\
+                 <Days>{days}</Days>&#9;</DefaultRetention></Rule></ObjectLockConfiguration>"
+            )
+        };
+        for (days, expected) in [
+            ("1\n", "1 "),
+            ("\r\n -30\t", "-30    "),
+            ("&#xA;1&#50;", "12         "),
+        ] {
+            let mut document = build_document(days).into_bytes();
+            normalize_document(&mut document).unwrap();
+            assert_eq!(str::from_utf8(&document), Ok(&*build_document(expected)));
         }
     }
 }
