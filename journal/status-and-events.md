@@ -48,5 +48,12 @@ It stays with the Trust: each unfinished move is an entry in the map, which an o
 
 Gateways keep writing to a host in maintenance, and a write commits with five projections. The first check admitted two hosts of one group,
 which left three projections of such a write. A group now has one host in maintenance at a time, so operators take turns. A hint to the
-gateways was rejected: it arrives late, and with six single-machine operators there is no other group to write to. Still open: a machine
-that owns two slots of a group. A refusal would leave it no way to stop.
+gateways was rejected: it arrives late, and with six single-machine operators there is no other group to write to. A machine
+that owns two slots of a group was first admitted, because a refusal leaves it only a drain. That granted a safety that did not hold, so it is refused now.
+
+The admission holds only for the map on which it was checked. Checking each later move would let a maintenance veto a whole plan, so a host in maintenance
+simply receives no group, and the periodic rebalancing catches up afterwards.
+
+An operator could renew its maintenance forever, and so exclude all others. A limit per host or per command fails, because it can alternate hosts, or end and
+restart. A fixed pause of a day would refuse an hour of work on consecutive days. So the limit is per operator, and the pause is as long as the turn was.
+The turns are logged, because an election would otherwise reset them. Two operators that collude can still alternate; the Trust can end their maintenance.

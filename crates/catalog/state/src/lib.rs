@@ -44,6 +44,7 @@ pub use limits::Limits;
 pub use lineage::Lineage;
 pub use log_command::{InternalCommand, LogCommand, MapChange, Release};
 pub use machine::{Durability, FORMAT_VERSION, RowTracker, StateMachine};
+pub use maintenance::{MaintenanceTurn, MaintenanceTurns};
 pub use monitor::{Monitor, MonitorConfig, ReportStreamId};
 pub use planner::{ClusterHealth, PlanOutcome, is_planned_command};
 pub use row_ranges::{RowHashes, RowRanges};

@@ -3,6 +3,7 @@
 use crate::epoch_record::EpochRecord;
 use crate::format1::Format1Command;
 use crate::limits::Limits;
+use crate::maintenance::MaintenanceTurns;
 use coravel_protocol::command::Command;
 use coravel_protocol::events::Event;
 use coravel_protocol::history::Branch;
@@ -167,6 +168,9 @@ pub enum InternalCommand {
         /// By the leader's wall clock. `None` ends the maintenance.
         #[n(1)]
         end_unix_ms: Option<u64>,
+        /// Replaces the stored turns. From `FeatureLevel::LIFECYCLE_AND_ERASURE`.
+        #[n(2)]
+        turns: Option<MaintenanceTurns>,
     },
 }
 

@@ -74,10 +74,8 @@ pub async fn set_maintenance(
     let leadership = get_leadership(replica)?;
     let operator_guard = leadership.map_locks.lock_operator(caller.identity).await;
     let start = Instant::now();
-    let end_unix_ms =
-        (duration_seconds > 0).then(|| read_wall_clock_ms() + u64::from(duration_seconds) * 1000);
     let scope = HealthScope {
-        has_nodes: end_unix_ms.is_some(),
+        has_nodes: duration_seconds > 0,
         has_hosts: false,
     };
     let action = Action::SetMaintenance {
@@ -86,7 +84,8 @@ pub async fn set_maintenance(
     };
     let event = caller.build_event(replica, action);
     let plan = move |state: &StateMachine, health: &_| {
-        state.plan_maintenance(caller.identity, &host, end_unix_ms, health)
+        let now_ms = read_wall_clock_ms();
+        state.plan_maintenance(caller.identity, &host, duration_seconds, now_ms, health)
     };
     let result = change_map(replica, &leadership, scope, event, plan).await;
     // The check visits every placement group, so an operator must not repeat it at once (I17).

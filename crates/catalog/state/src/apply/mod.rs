@@ -346,8 +346,16 @@ impl<'a> Batch<'a> {
             InternalCommand::ApplyWithEvent { command, event } => {
                 self.apply_with_event(command, event)
             }
-            InternalCommand::SetMaintenance { nodes, end_unix_ms } => {
+            InternalCommand::SetMaintenance {
+                nodes,
+                end_unix_ms,
+                turns,
+            } => {
                 self.require_feature_level(FeatureLevel::VERSIONS_AND_NODE_MAPS)?;
+                if let Some(turns) = turns {
+                    self.require_feature_level(FeatureLevel::LIFECYCLE_AND_ERASURE)?;
+                    self.tables.set_maintenance_turns(turns)?;
+                }
                 Ok(self.tables.set_maintenance(nodes, *end_unix_ms)?)
             }
             InternalCommand::SetLimits(limits) => {

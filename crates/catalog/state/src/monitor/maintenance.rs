@@ -5,6 +5,7 @@ use super::node_state::NodeObservation;
 use crate::error::StateResult;
 use crate::log_command::InternalCommand;
 use crate::machine::View;
+use crate::planner::Draft;
 
 impl NodeObservation {
     pub fn is_in_maintenance(&self) -> bool {
@@ -21,6 +22,13 @@ impl Monitor {
         Ok(())
     }
 
+    /// Expects that `load_maintenance` has seen `view`.
+    pub(super) fn create_draft<'a>(&self, view: &'a View) -> Draft<'a> {
+        let nodes = self.nodes.iter();
+        let nodes = nodes.filter_map(|(&id, node)| node.is_in_maintenance().then_some(id));
+        Draft::new(view, nodes.collect())
+    }
+
     pub(super) fn find_expired_maintenance(&self, wall_clock_ms: u64) -> Option<InternalCommand> {
         let nodes = Vec::from_iter(self.nodes.iter().filter_map(|(&id, node)| {
             (node.maintenance_end_unix_ms? <= wall_clock_ms).then_some(id)
@@ -28,6 +36,7 @@ impl Monitor {
         (!nodes.is_empty()).then_some(InternalCommand::SetMaintenance {
             nodes,
             end_unix_ms: None,
+            turns: None,
         })
     }
 }

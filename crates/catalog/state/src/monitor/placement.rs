@@ -28,7 +28,7 @@ impl Monitor {
         }
         if let Some(operator) = self.find_operator_to_rebalance(view, now) {
             self.rebalance_times.insert(operator, now);
-            let draft = draft.get_or_insert_with(|| Draft::new(view));
+            let draft = draft.get_or_insert_with(|| self.create_draft(view));
             draft.rebalance_operator(operator, &self.summarize_observations(now));
         }
         draft?.into_command()
@@ -79,7 +79,7 @@ impl Monitor {
         };
         list_nodes(delay).next()?;
         let nodes = Vec::from_iter(list_nodes(delay / 2));
-        let mut draft = draft.cloned().unwrap_or_else(|| Draft::new(view));
+        let mut draft = draft.cloned().unwrap_or_else(|| self.create_draft(view));
         (draft.mark_nodes_in(&nodes, &self.summarize_observations(now))).ok()?;
         Some(draft)
     }
@@ -128,7 +128,7 @@ impl Monitor {
         };
         let is_outage = outage.is_some();
         let outcome = outage.map_or(Ok(()), Err).and_then(|()| {
-            let mut draft = draft.cloned().unwrap_or_else(|| Draft::new(view));
+            let mut draft = draft.cloned().unwrap_or_else(|| self.create_draft(view));
             let outcome = draft.mark_nodes_out(&nodes, &self.summarize_disks());
             outcome
                 .map(|()| draft)

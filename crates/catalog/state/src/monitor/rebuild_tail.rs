@@ -30,7 +30,7 @@ impl Monitor {
             }
         }
         let edited = planner.is_plan_due(now).then(|| {
-            let mut draft = draft.cloned().unwrap_or_else(|| Draft::new(view));
+            let mut draft = draft.cloned().unwrap_or_else(|| self.create_draft(view));
             let limits = draft.compute_copy_limits(slot, &self.summarize_disks());
             let targets =
                 list_nodes().filter_map(|(id, node)| build_target(id, node, view, &limits));
@@ -56,7 +56,8 @@ impl Monitor {
     }
 }
 
-/// A node that is down, or whose disk has failed, is left to the mark-out.
+/// A node that is down, or whose disk has failed, is left to the mark-out. One without an entry in
+/// `limits` is in maintenance.
 fn build_target(
     id: NodeId,
     node: &NodeObservation,
@@ -76,7 +77,7 @@ fn build_target(
     if report.repair.unrecoverable_count > 0 {
         incomplete_groups.clear();
     }
-    let limit = (limits.nodes.get(&id)).filter(|_| report.disk_health == DiskHealth::Healthy);
+    let limit = Some(limits.nodes.get(&id)?).filter(|_| report.disk_health == DiskHealth::Healthy);
     // A false rate must not raise a node's share beyond its approved capacity (I17).
     let owned_bytes = node.groups.iter().map(|owned| get_size(owned.group)).sum();
     let approved_bytes = view.state.map.nodes[&id].get_weight();

@@ -302,7 +302,8 @@ impl SlotPlanner {
         ensure_valid!(
             hostless_count == 0,
             "{hostless_count} groups cannot be placed in slot {slot}: it has {node_count} eligible \
-             nodes that are up, and a group's six slots must be on six hosts, previous owners included"
+             nodes that are up and not in maintenance, and a group's six slots must be on six hosts, \
+             previous owners included"
         );
         let Some(&group) = self.pending_groups.first() else {
             return Ok(());

@@ -4,6 +4,7 @@ use super::health::ClusterHealth;
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::machine::View;
+use crate::maintenance::list_stopping_nodes;
 use crate::tables::{LEASES, NAMES};
 use coravel_protocol::command::Refusal;
 use coravel_types::{
@@ -129,13 +130,13 @@ pub(super) fn check_groups_stay_readable(
     health: &ClusterHealth,
 ) -> RequestResult<()> {
     let map = &*view.state.map;
-    let maintenance = view.tables.read_maintenance()?;
+    let maintenance = list_stopping_nodes(map, &view.tables.read_maintenance_nodes()?);
     // Previous owners do not count, because they neither receive new segments nor repair.
     let is_slot_usable = |group: GroupId, slot: Slot| {
         map.get_owner(group, slot).is_some_and(|owner| {
             !covered_nodes.contains(&owner)
                 && !health.unavailable_nodes.contains(&owner)
-                && !maintenance.contains_key(&owner)
+                && !maintenance.contains(&owner)
                 && !map.is_revoked(Identity::Node(owner))
         })
     };

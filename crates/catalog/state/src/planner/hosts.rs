@@ -2,45 +2,74 @@
 
 use super::consequences::check_groups_stay_readable;
 use super::membership::get_node_mut;
-use super::{ClusterHealth, Draft, PlanOutcome};
-use crate::error::{RequestResult, StateError, StateResult, ensure_valid, extract_outcome};
+use super::turns::plan_turns;
+use super::{ClusterHealth, Draft, PlanOutcome, build_invalid};
+use crate::error::{RequestResult, StateError, ensure_valid, extract_outcome};
 use crate::log_command::InternalCommand;
-use crate::machine::{StateMachine, View};
+use crate::machine::StateMachine;
+use crate::maintenance::list_stopping_nodes;
 use coravel_protocol::command::Refusal;
 use coravel_protocol::head::has_catalog_lease;
 use coravel_protocol::roster::{QuorumKind, Roster};
 use coravel_protocol::scope::StatusScope;
-use coravel_types::{ClusterMap, Identity, NodeId, NodeState};
+use coravel_types::{ClusterMap, GroupId, Identity, NodeId, NodeState, READ_QUORUM, WRITE_QUORUM};
 use std::collections::{BTreeMap, BTreeSet};
 
 impl StateMachine {
-    /// Decides a validated `Command::SetMaintenance`. `None` ends the maintenance.
+    /// Decides a validated `Command::SetMaintenance`. A duration of 0 ends the maintenance.
     pub fn plan_maintenance(
         &self,
         caller: Identity,
         host: &str,
-        end_unix_ms: Option<u64>,
+        duration_seconds: u32,
+        wall_clock_ms: u64,
         health: &ClusterHealth,
     ) -> Result<PlanOutcome, StateError> {
         let view = self.get_view();
+        let map = &*view.state.map;
+        let end_unix_ms =
+            (duration_seconds > 0).then(|| wall_clock_ms + u64::from(duration_seconds) * 1000);
         let plan = || -> RequestResult<_> {
-            let scope = StatusScope::from_identity(caller);
-            let nodes = Vec::from_iter(list_host_nodes(&view.state.map, host, scope)?);
+            let nodes = list_host_nodes(map, host, StatusScope::from_identity(caller))?;
+            let turns = plan_turns(&view, caller, &nodes, end_unix_ms, wall_clock_ms)?;
             if end_unix_ms.is_some() {
                 // A machine that stops takes the nodes of every operator on it down.
-                let stopping_nodes = list_host_nodes(&view.state.map, host, StatusScope::Trust)?;
-                check_groups_stay_readable(&view, &stopping_nodes, health)?;
-                let other_nodes = &list_maintenance_nodes(&view)? - &stopping_nodes;
-                check_no_shared_group(&view.state.map, &stopping_nodes, &other_nodes)?;
-                check_lease_quorum(&view.state.map, &(&stopping_nodes | &other_nodes), health)?;
+                let host_nodes = list_host_nodes(map, host, StatusScope::Trust)?;
+                check_groups_stay_readable(&view, &host_nodes, health)?;
+                let announced_nodes = &view.tables.read_maintenance_nodes()? | &host_nodes;
+                let stopping_nodes = list_stopping_nodes(map, &announced_nodes);
+                check_later_writes(map, &host_nodes, &stopping_nodes)?;
+                check_lease_quorum(map, &stopping_nodes, health)?;
             }
-            Ok(Some(InternalCommand::SetMaintenance { nodes, end_unix_ms }))
+            Ok(Some(InternalCommand::SetMaintenance {
+                nodes: Vec::from_iter(nodes),
+                end_unix_ms,
+                turns,
+            }))
         };
         extract_outcome(plan())
     }
 }
 
 impl Draft<'_> {
+    /// No group moves to a host in maintenance, but a node can change its host, and the first
+    /// placement uses every node.
+    pub(super) fn check_stopping_owners(&self) -> Result<(), Refusal> {
+        if self.maintenance_nodes.is_empty() {
+            return Ok(());
+        }
+        let [old_groups, new_groups] = [&*self.view.state.map, &self.map].map(|map| {
+            let stopping_nodes = list_stopping_nodes(map, &self.maintenance_nodes);
+            BTreeSet::from_iter(list_endangered_groups(map, &stopping_nodes))
+        });
+        (new_groups.difference(&old_groups).next()).map_or(Ok(()), |group| {
+            Err(build_invalid(format!(
+                "placement group {group} would have several owners on hosts in maintenance; wait \
+                 until that maintenance has ended"
+            )))
+        })
+    }
+
     /// Drains the nodes together, so that no group moves to another disk of the same host.
     pub(super) fn drain_host(&mut self, host: &str, health: &ClusterHealth) -> RequestResult<()> {
         let nodes = list_host_nodes(&self.map, host, StatusScope::Trust)?;
@@ -77,35 +106,36 @@ fn list_host_nodes(
     Ok(nodes)
 }
 
-/// Returns the nodes of every operator on each host that has an unrevoked node in maintenance.
-fn list_maintenance_nodes(view: &View) -> StateResult<BTreeSet<NodeId>> {
-    let (map, maintenance) = (&view.state.map, view.tables.read_maintenance()?);
-    let hosts = BTreeSet::from_iter(map.nodes.iter().filter_map(|(&id, node)| {
-        let may_stop = maintenance.contains_key(&id) && !map.is_revoked(Identity::Node(id));
-        may_stop.then_some(&node.registration.host)
-    }));
-    let nodes = map.nodes.iter();
-    Ok(nodes
-        .filter_map(|(&id, node)| hosts.contains(&node.registration.host).then_some(id))
-        .collect())
+/// Gateways write to a host until it stops, and a write commits with five projections. Four of
+/// those remain only if at most one owner of the group stops. Returns the groups with more.
+fn list_endangered_groups<'a>(
+    map: &'a ClusterMap,
+    stopping_nodes: &'a BTreeSet<NodeId>,
+) -> impl Iterator<Item = GroupId> + 'a {
+    map.list_groups().filter_map(|(group, assignments)| {
+        let owners = assignments.iter().map(|assignment| assignment.owner);
+        let stopping_owners = owners.filter(|owner| stopping_nodes.contains(owner));
+        (stopping_owners.count() > WRITE_QUORUM - READ_QUORUM).then_some(group)
+    })
 }
 
-/// Gateways write to a host until it stops, and a write commits with five projections. Four of
-/// those remain only if at most one owner of the group stops.
-fn check_no_shared_group(
+fn check_later_writes(
     map: &ClusterMap,
+    host_nodes: &BTreeSet<NodeId>,
     stopping_nodes: &BTreeSet<NodeId>,
-    other_nodes: &BTreeSet<NodeId>,
 ) -> Result<(), Refusal> {
-    for (group, assignments) in map.list_groups() {
-        let has_owner_in =
-            |nodes: &BTreeSet<NodeId>| assignments.iter().any(|it| nodes.contains(&it.owner));
-        ensure_valid!(
-            !(has_owner_in(other_nodes) && has_owner_in(stopping_nodes)),
+    if let Some(group) = list_endangered_groups(map, host_nodes).next() {
+        return Err(build_invalid(format!(
+            "the host owns several slots of placement group {group}, so an object that is written \
+             before it stops could be unreadable; drain its nodes of all operators but one first"
+        )));
+    }
+    if let Some(group) = list_endangered_groups(map, stopping_nodes).next() {
+        return Err(build_invalid(format!(
             "the host shares placement group {group} with another host in maintenance, so an \
              object that is written before both stop could be unreadable; wait until that \
              maintenance has ended"
-        );
+        )));
     }
     Ok(())
 }

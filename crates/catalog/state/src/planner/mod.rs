@@ -12,6 +12,7 @@ pub(crate) mod membership;
 mod nodes;
 mod space;
 mod tail;
+mod turns;
 
 pub use health::ClusterHealth;
 pub(crate) use tail::{RebuildTarget, TailPlanner};
@@ -25,7 +26,8 @@ use crate::records::Header;
 use crate::validation::{require_node, validate_command};
 use coravel_protocol::command::{AdminCommand, Command, Refusal};
 use coravel_protocol::head::{PlacementMap, has_catalog_lease};
-use coravel_types::{CatalogHostId, ClusterMap, CommitIndex, Identity, SignedRevocation};
+use coravel_types::{CatalogHostId, ClusterMap, CommitIndex, Identity, NodeId, SignedRevocation};
+use std::collections::BTreeSet;
 
 /// The command to log, or `None` if the map already is as requested.
 pub type PlanOutcome = Result<Option<InternalCommand>, Refusal>;
@@ -82,7 +84,7 @@ impl StateMachine {
         if has_stored_version(&view.tables, &placement.map)? {
             return Ok(Ok(None));
         }
-        let mut draft = Draft::new(&view);
+        let mut draft = Draft::new(&view, view.tables.read_maintenance_nodes()?);
         let epoch = draft.get_placement().epoch;
         let map = adoption::merge_maps(&view.state.map, &placement.map, epoch);
         Ok(map.map(|map| {
@@ -97,8 +99,9 @@ impl StateMachine {
         edit: impl FnOnce(&mut Draft) -> RequestResult<()>,
     ) -> Result<PlanOutcome, StateError> {
         let view = self.get_view();
-        let mut draft = Draft::new(&view);
-        extract_outcome(edit(&mut draft).map(|()| draft.into_command()))
+        let mut draft = Draft::new(&view, view.tables.read_maintenance_nodes()?);
+        let result = edit(&mut draft).and_then(|()| Ok(draft.check_stopping_owners()?));
+        extract_outcome(result.map(|()| draft.into_command()))
     }
 }
 
@@ -114,14 +117,16 @@ pub(crate) struct Draft<'a> {
     view: &'a View,
     map: ClusterMap,
     header: Header,
+    maintenance_nodes: BTreeSet<NodeId>,
 }
 
 impl<'a> Draft<'a> {
-    pub fn new(view: &'a View) -> Self {
+    pub fn new(view: &'a View, maintenance_nodes: BTreeSet<NodeId>) -> Self {
         Self {
             view,
             map: ClusterMap::clone(&view.state.map),
             header: view.state.header,
+            maintenance_nodes,
         }
     }
 

@@ -3,6 +3,7 @@
 
 use super::health::ClusterHealth;
 use super::{Draft, tracks_unassigned_groups};
+use crate::maintenance::list_stopping_nodes;
 use crate::map_store::find_held_slot;
 use crate::placement::{CopyLimits, NodeCopyLimit};
 use coravel_protocol::command::Refusal;
@@ -126,6 +127,9 @@ impl Draft<'_> {
             (id, limit)
         };
         let nodes = operator.into_iter().flat_map(|id| self.list_nodes_in(id));
+        // The admission of a maintenance holds only for the groups that the host owned then.
+        let stopping_nodes = list_stopping_nodes(&self.map, &self.maintenance_nodes);
+        let nodes = nodes.filter(|(id, _)| !stopping_nodes.contains(id));
         let groups = || self.map.list_groups().map(|(group, _)| group);
         CopyLimits {
             max_fill_percent,

@@ -4,7 +4,7 @@ use crate::events::list_operator_nodes;
 use crate::fixture::*;
 use crate::harness::CALLER;
 use crate::monitor::Leader;
-use coravel_catalog_state::{ClusterHealth, validate_command};
+use coravel_catalog_state::{ClusterHealth, InternalCommand, MapChange, validate_command};
 use coravel_protocol::command::*;
 use coravel_types::*;
 
@@ -27,16 +27,37 @@ impl Leader {
             .unwrap()
     }
 
+    fn with_shared_hosts() -> Self {
+        let mut leader = Self::with_event_log();
+        let harness = &leader.harness;
+        let change = MapChange {
+            delta: (harness.machine.get_map()).compute_delta(&harness.machine.get_map()),
+            allow_shared_hosts: true,
+        };
+        let command = InternalCommand::ChangeMap(Box::new(change));
+        harness.apply_internal(command).unwrap();
+        leader.send_reports_except(&[]);
+        leader
+    }
+
+    fn with_turns() -> Self {
+        let mut leader = Self::with_event_log();
+        let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::LIFECYCLE_AND_ERASURE);
+        leader.harness.apply_internal(command).unwrap();
+        leader.send_reports_except(&[]);
+        leader
+    }
+
+    fn set_maintenance(&mut self, caller: Identity, host: &str, duration_seconds: u32) -> Outcome {
+        let (health, harness) = (self.get_health(), &self.harness);
+        let machine = &harness.machine;
+        let plan =
+            machine.plan_maintenance(caller, host, duration_seconds, harness.unix_ms, &health);
+        harness.apply_internal(plan.unwrap()?.unwrap())
+    }
+
     fn start_maintenance(&mut self, caller: Identity, host: &str) -> Outcome {
-        let (health, end_unix_ms) = (
-            self.get_health(),
-            self.harness.unix_ms + HOUR_SECONDS * 1000,
-        );
-        let plan = self
-            .harness
-            .machine
-            .plan_maintenance(caller, host, Some(end_unix_ms), &health);
-        self.harness.apply_internal(plan.unwrap()?.unwrap())
+        self.set_maintenance(caller, host, HOUR_SECONDS as u32)
     }
 
     fn run_admin_command(&mut self, command: AdminCommand) -> Outcome {
@@ -129,6 +150,108 @@ fn maintenance_of_a_shared_host_accounts_for_every_operator_on_it() {
     leader.start_maintenance(caller, "shared").unwrap();
     let outcome = leader.start_maintenance(Identity::Admin, &leader.get_owner_host(2));
     assert_refusal(outcome, "with another host in maintenance");
+}
+
+#[test]
+fn host_with_two_slots_of_a_group_is_refused() {
+    let mut leader = Leader::with_shared_hosts();
+    let owners = [0, 1].map(|slot| leader.harness.get_owner(0, slot));
+    leader.set_host(&owners, "shared");
+    for caller in [Identity::Admin, Identity::Node(owners[0])] {
+        let outcome = leader.start_maintenance(caller, "shared");
+        assert_refusal(outcome, "the host owns several slots of placement group");
+    }
+}
+
+#[test]
+fn node_cannot_bring_a_second_slot_to_a_host_in_maintenance() {
+    let mut leader = Leader::with_shared_hosts();
+    let (host, node) = (leader.get_owner_host(0), leader.harness.get_owner(0, 1));
+    leader.start_maintenance(Identity::Admin, &host).unwrap();
+    let command = Command::RegisterNode(Box::new(NodeRegistration {
+        host,
+        ..build_registration(node)
+    }));
+    let outcome = leader.harness.apply_client(Identity::Node(node), command);
+    assert_refusal(outcome, "several owners on hosts in maintenance");
+}
+
+#[test]
+fn no_group_moves_to_a_host_in_maintenance() {
+    let mut leader = Leader::with_event_log();
+    let [stopping_node, drained_node, failed_node] = list_operator_nodes(0)[..] else {
+        panic!("expected three nodes");
+    };
+    let host = build_registration(stopping_node).host;
+    leader.start_maintenance(Identity::Admin, &host).unwrap();
+    let group_count = leader.count_groups(stopping_node);
+
+    let command = AdminCommand::DrainNode { node: drained_node };
+    leader.run_admin_command(command).unwrap();
+    assert_eq!(leader.count_groups(stopping_node), group_count);
+    for _ in 0..3 {
+        leader.run_for(600, &[failed_node]);
+    }
+    let added_node = build_node_id(0, 3);
+    let registration = NodeRegistration {
+        host,
+        ..build_registration(added_node)
+    };
+    assert_eq!(leader.count_groups(stopping_node), group_count);
+    leader.harness.register_node(added_node, registration);
+    assert_eq!(leader.count_groups(added_node), 0);
+
+    for _ in 0..6 {
+        leader.run_for(600, &[failed_node]);
+    }
+    assert_eq!(leader.count_groups(failed_node), 0);
+    assert!(leader.count_groups(added_node) > 0);
+}
+
+#[test]
+fn operator_cannot_hold_its_turn_for_more_than_a_day() {
+    let mut leader = Leader::with_turns();
+    let nodes = list_operator_nodes(0);
+    let caller = Identity::Node(nodes[0]);
+    let get_host = |hour: usize| build_registration(nodes[hour % nodes.len()]).host;
+    for hour in 0..24 {
+        // Neither another host, nor an early end, nor another leader starts a new turn.
+        leader.start_maintenance(caller, &get_host(hour)).unwrap();
+        leader.run_for(HOUR_SECONDS - 1, &[]);
+        leader.set_maintenance(caller, &get_host(hour), 0).unwrap();
+        leader.start_new_term();
+        leader.run_for(1, &[]);
+    }
+    for hour in 0..24 {
+        let outcome = leader.start_maintenance(caller, &get_host(hour));
+        assert_refusal(outcome, "turn");
+        let (other, other_host) = (leader.harness.get_owner(0, 1), leader.get_owner_host(1));
+        leader
+            .start_maintenance(Identity::Node(other), &other_host)
+            .unwrap();
+        leader.run_for(HOUR_SECONDS, &[]);
+    }
+    leader.start_maintenance(caller, &get_host(0)).unwrap();
+}
+
+#[test]
+fn turn_ends_with_the_last_maintenance_and_does_not_bind_the_trust() {
+    let mut leader = Leader::with_turns();
+    let host = leader.get_owner_host(0);
+    let (caller, day_seconds) = (Identity::Node(leader.harness.get_owner(0, 0)), 24 * 3600);
+    for ending_caller in [caller, Identity::Admin] {
+        leader.set_maintenance(caller, &host, day_seconds).unwrap();
+        leader.run_for(600, &[]);
+        assert_refusal(leader.set_maintenance(caller, &host, day_seconds), "turn");
+        leader.set_maintenance(ending_caller, &host, 0).unwrap();
+        leader.run_for(599, &[]);
+        assert_refusal(leader.set_maintenance(caller, &host, day_seconds), "turn");
+        leader.run_for(1, &[]);
+    }
+    leader.set_maintenance(caller, &host, day_seconds).unwrap();
+    leader.run_for(600, &[]);
+    let outcome = leader.set_maintenance(Identity::Admin, &host, day_seconds);
+    outcome.unwrap();
 }
 
 #[test]
