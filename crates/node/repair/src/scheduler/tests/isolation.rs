@@ -258,3 +258,27 @@ fn target_restores_its_half_of_the_groups_first_beside_another_replacement() {
     model.run_for(60.0);
     assert!(model.pending.is_empty());
 }
+
+#[test]
+fn stalled_groups_keep_their_reserved_batch_at_a_batch_limit_of_two() {
+    for has_previous_owner in [false, true] {
+        let mut model = build_model(0);
+        if has_previous_owner {
+            add_previous_owner(&mut model);
+        }
+        model.send_event(RepairEvent::BatchLimitChanged(2));
+        model.is_saturated = true;
+        let stalled = model.add_segments(40, LARGE_SIZE, 1);
+        model.run_for(8.0);
+        let others = model.add_segments(3000, LARGE_SIZE, GROUP_COUNT);
+        model.run_for(0.6);
+        model.is_saturated = false;
+        model.run_for(30.0);
+        let count_pending = |ids: &[SegmentId]| {
+            let pending = ids.iter().filter(|id| model.pending.contains_key(id));
+            pending.count()
+        };
+        assert!(count_pending(&stalled) <= 35);
+        assert!((1000..2800).contains(&count_pending(&others)));
+    }
+}
