@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from cluster import MIN_PART_SIZE, expect_error, start_cluster
 from raw_client import RawClient, read_response
 from samples import check_object
@@ -16,6 +17,9 @@ def test_quota_limits_one_hospital():
         s3.put_object(Bucket=bucket, Key="k", Body=content)
         (usage,) = cluster.get_status()["usage"]
         assert len(content) <= usage["stored_bytes"] <= 1.1 * len(content)
+        with pytest.raises(AssertionError, match="no hospital"):
+            cluster.run_admin_command("hospital", "quota", usage["hospital"] ^ 0x100, "1TB")
+        assert cluster.get_status()["usage"] == [usage]
         cluster.run_admin_command("hospital", "quota", usage["hospital"], 2 * usage["stored_bytes"])
         s3.put_object(Bucket=bucket, Key="k", Body=content)
         upload_id = s3.create_multipart_upload(Bucket=bucket, Key="k")["UploadId"]

@@ -2,9 +2,10 @@
 
 use super::admin::AdminArguments;
 use crate::terminal::{format_bytes, print_line};
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use clap::Args;
+use coravel_admin::Administrator;
 use coravel_protocol::command::Command;
 use coravel_types::HospitalId;
 
@@ -25,20 +26,40 @@ pub struct QuotaArguments {
 impl QuotaArguments {
     pub async fn run_command(self) -> Result<()> {
         let administrator = self.admin.create_administrator()?;
-        let hospital = match self.name.parse() {
-            Ok(number) => HospitalId(number),
-            Err(_) => administrator.open_trust()?.find_hospital(&self.name)?,
-        };
+        let (hospital, name) = self.find_hospital(&administrator).await?;
         let quota_bytes = self.size.map(|size| size.as_u64());
         let command = Command::SetQuota {
             hospital,
             quota_bytes,
         };
         administrator.get_catalog().run_command(command).await?;
-        let (name, quota) = (&self.name, format_quota(quota_bytes));
+        let quota = format_quota(quota_bytes);
         Ok(print_line(format_args!(
             "The quota of hospital {name} is {quota}."
         ))?)
+    }
+
+    /// Returns the hospital and its label. The Trust's records may be offline, so a number is also
+    /// valid if the catalog has data of that hospital, or the quota that `--remove` refers to.
+    async fn find_hospital(&self, administrator: &Administrator) -> Result<(HospitalId, String)> {
+        let enrolled = administrator.open_trust().and_then(|trust| {
+            let hospital = trust.find_hospital(&self.name)?;
+            let name = &trust.list_hospital_names()?[&hospital];
+            Ok((hospital, format!("{name} ({})", hospital.0)))
+        });
+        let (Err(error), Ok(number)) = (&enrolled, self.name.parse()) else {
+            return Ok(enrolled?);
+        };
+        let hospital = HospitalId(number);
+        let is_known = administrator.get_status().await?.usage.iter().any(|usage| {
+            let has_data = usage.stored_bytes + usage.grace_period_bytes > 0;
+            usage.hospital == hospital && (has_data || (self.remove && usage.quota_bytes.is_some()))
+        });
+        ensure!(
+            is_known,
+            "no hospital with number {number} stores data, and the Trust's records do not confirm it: {error}"
+        );
+        Ok((hospital, number.to_string()))
     }
 }
 
