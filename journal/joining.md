@@ -40,6 +40,9 @@ ignore and which a process reads when a renewal is due.
 - The issuer refuses while it cannot read the revocations. A last third of four months makes that cheap.
 - The lowest unused index is taken from the records *and* the map. With the records deleted, a test still gets
   no registered index twice. The map has no gateways, so their tokens name the index.
+- Release 0.8.0 certified any named index, so a mistyped one gave two gateways one identity. The records alone miss a gateway
+  that is older than the issuer, so the issuer also reads that identity's process record. `--reuse-index` is stored as a reserved
+  index, because 0.8.0 refuses a new field in `machines.toml`.
 - A new disk could take a token, which is two commands on two machines. It takes an existing node's key instead. That
   key can then create identities which its own revocation does not cover, so they are bounded and listed by machine.
 - `host` defaults to the advertised name. The kernel's host name would make every operator's `store0` one machine.

@@ -40,6 +40,9 @@ enum IssuerCommand {
         /// Certify one process per token, with consecutive indexes from N. Required for gateways
         #[arg(long, value_name = "N")]
         index: Option<u32>,
+        /// Accept an index that is in use, to certify that process or its replacement again
+        #[arg(long, requires = "index")]
+        reuse_index: bool,
         /// How long an unused token is valid
         #[arg(long, value_name = "DURATION", default_value = "1day",
               value_parser = humantime::parse_duration)]
@@ -106,6 +109,7 @@ impl IssuerArguments {
             Some(IssuerCommand::Token {
                 count,
                 index,
+                reuse_index,
                 lifetime,
                 issuer,
             }) => {
@@ -113,6 +117,7 @@ impl IssuerArguments {
                 let options = TokenOptions {
                     token_count: count,
                     first_index: index,
+                    reuses_index: reuse_index,
                     lifetime,
                 };
                 let registry = MachineRegistry::new(&config.issuer.authority_dir);

@@ -358,9 +358,52 @@ fn token_admits_one_machine_and_only_to_its_own_issuer() {
     fs::remove_dir_all(workspace.get_path("first/etc/coravel/node-e")).unwrap();
     let join = deployment.build_join(&deployment.create_token("alpha"), "first", &["e"]);
     workspace.assert_failure(&join, "has another node's data");
-    let token = deployment.create_tokens("alpha", "--index 4").remove(0);
-    deployment.run_command(&deployment.build_join(&token, "first", &["e"]));
+    let token = deployment.create_tokens("alpha", "--index 3").remove(0);
+    let join = deployment.build_join(&token, "first", &["e"]);
+    workspace.assert_failure(&join, "index 3 is in use");
+    let tokens = deployment.create_tokens("alpha", "--index 4 --reuse-index");
+    deployment.run_command(&deployment.build_join(&tokens[0], "first", &["e"]));
     deployment.wait_for_up_nodes(5);
+}
+
+#[test]
+fn gateway_index_is_certified_again_only_on_request() {
+    let deployment = Deployment::start("1year");
+    let workspace = &deployment.workspace;
+    deployment.enrol_party("north", "hospital enrol north");
+    deployment.run_command("keyring create --file keyring");
+    deployment.run_command("keyring backup --file keyring --output backup --allow-local-copy");
+    let build_join = |options: &str, machine: &str| {
+        let token = deployment.create_tokens("north", options).remove(0);
+        let options = deployment.build_options(machine);
+        format!("join {token} {options} --keyring backup --plain-http")
+    };
+    let superseded_join = build_join("--index 1", "second");
+    let join = build_join("--index 1", "first");
+    workspace.assert_failure(&superseded_join, "has expired");
+    deployment.run_command(&join);
+    deployment.run_command("certificate issue gateway 5 --authority north/keys --dir manual");
+    for (options, index) in [
+        ("--index 1", 1),
+        ("--index 0 --count 2", 1),
+        ("--index 5", 5),
+    ] {
+        let command = format!("issuer token {options} --config north/etc/coravel/issuer.toml");
+        workspace.assert_failure(&command, &format!("index {index} is in use"));
+    }
+    deployment.run_command(&join);
+
+    // The records also lack a gateway that was certified before `issuer init`.
+    wait_until("the gateway's record", || {
+        let status = workspace.get_status(ADMIN_CONFIG);
+        let mut releases = status["releases"].as_array().unwrap().iter();
+        releases.any(|release| release["gateway_count"] == 1)
+    });
+    let records_path = workspace.get_path("north/keys/machines.toml");
+    fs::write(records_path, "format_version = 1").unwrap();
+    workspace.assert_failure(&build_join("--index 1", "second"), "index 1 is in use");
+    deployment.run_command(&build_join("--index 1 --reuse-index", "first"));
+    deployment.run_command(&build_join("--index 2", "second"));
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use coravel_admin::{AUTHORITY_INDEX, DeploymentError};
 use coravel_issuance::{IssuedCertificates, IssuerRequest, TokenSecret};
 use coravel_pki::{Authority, Credentials, DEFAULT_LEAF_VALIDITY, PrivateKeys};
 use coravel_pki::{SigningRequest, Subject, list_public_keys};
-use coravel_protocol::query::GetPosition;
+use coravel_protocol::query::{GetPosition, GetProcess};
 use coravel_rpc::{CatalogClient, ClusterView};
 use coravel_runtime::Executors;
 use coravel_transport::Endpoint;
@@ -44,8 +44,7 @@ impl RequestedKeys {
 impl Issuer {
     pub fn new(config: IssuerConfig, authority: &Authority) -> Result<Self, IssuerError> {
         let credentials = certify_issuer(authority, PrivateKeys::generate()?)?;
-        let endpoint = Endpoint::new(credentials, Executors::from_current_runtime())?;
-        let catalog = CatalogClient::new(endpoint, config.catalog_addresses.0.clone());
+        let catalog = connect_to_catalog(&config, credentials)?;
         let registry = MachineRegistry::new(&config.issuer.authority_dir);
         registry.list_machines()?;
         Ok(Self {
@@ -102,13 +101,38 @@ impl Issuer {
         host: &str,
         signing_requests: &[String],
     ) -> Result<Vec<String>, IssuerError> {
-        self.registry.0.read_records()?.find_token(secret)?;
+        let token_index = self.registry.0.read_records()?.find_token_index(secret)?;
         let requested = RequestedKeys::parse_requests(signing_requests)?;
-        let known = find_known_indexes(&*self.fetch_map().await?, authority.get_subject());
+        let mut known = find_known_indexes(&*self.fetch_map().await?, authority.get_subject());
+        if let Some(index) = token_index
+            && self.has_gateway_started(authority, index).await?
+        {
+            known.used.insert(index);
+        }
         self.registry.0.update_records(|records| {
             let indexes = records.join_machine(secret, host, &requested.keys, &known)?;
             self.sign_certificates(authority, &requested, &indexes)
         })
+    }
+
+    /// The map lists no gateways, and the catalog shows a process's record only to its identity.
+    async fn has_gateway_started(
+        &self,
+        authority: &Authority,
+        index: u32,
+    ) -> Result<bool, IssuerError> {
+        let Some(identity @ Identity::Gateway(_)) = authority.get_subject().get_process(index)
+        else {
+            return Ok(false);
+        };
+        self.check_not_revoked(identity, &[])?;
+        let catalog = connect_to_catalog(&self.config, authority.issue_credentials(identity)?)?;
+        let response = catalog.run_query(GetProcess::FROM_THIS_RELEASE).await;
+        let response = response.map_err(|error| IssuerError::NoProcessRecord {
+            identity,
+            reason: error.to_string(),
+        })?;
+        Ok(response.record.is_some())
     }
 
     async fn add_nodes(
@@ -207,6 +231,17 @@ impl Issuer {
             .await
             .map_err(|error| new_error(&error))
     }
+}
+
+fn connect_to_catalog(
+    config: &IssuerConfig,
+    credentials: Credentials,
+) -> Result<CatalogClient, IssuerError> {
+    let endpoint = Endpoint::new(credentials, Executors::from_current_runtime())?;
+    Ok(CatalogClient::new(
+        endpoint,
+        config.catalog_addresses.0.clone(),
+    ))
 }
 
 /// The catalog serves its map to any certified process, so the issuer acts as one of its party's.

@@ -22,6 +22,10 @@ pub enum IssuerError {
     MissingIndex { authority: Subject },
     #[error("expected an index below {}", u32::MAX)]
     InvalidIndex,
+    #[error(
+        "index {index} is in use; create a token with another --index, or add --reuse-index to certify that process or its replacement again"
+    )]
+    IndexInUse { index: u32 },
     #[error("{identity} did not join with a token, so a new disk of its machine needs one")]
     UnknownMachine { identity: Identity },
     #[error("the key is already certified for index {index}; each process needs a key of its own")]
@@ -36,6 +40,8 @@ pub enum IssuerError {
     InvalidSigningRequest(PkiError),
     #[error("cannot read the revocations from the catalog: {reason}")]
     NoRevocations { reason: String },
+    #[error("cannot ask the catalog whether {identity} is in use: {reason}")]
+    NoProcessRecord { identity: Identity, reason: String },
     #[error("issuer.listen_address = \"{address}\": {error}")]
     Listen {
         address: SocketAddr,
@@ -53,6 +59,7 @@ impl From<IssuerError> for IssuerFailure {
     fn from(error: IssuerError) -> Self {
         match error {
             IssuerError::NoRevocations { .. }
+            | IssuerError::NoProcessRecord { .. }
             | IssuerError::Pki(_)
             | IssuerError::Deployment(_) => Self::Unavailable(error.to_string()),
             _ => Self::Refused(error.to_string()),

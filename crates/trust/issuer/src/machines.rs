@@ -17,7 +17,7 @@ const MAX_NODES_PER_MACHINE: usize = 128;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct MachineRecords {
-    /// Indexes that `certificate issue` has certified.
+    /// Indexes that `certificate issue` has certified, or that `--reuse-index` has named.
     #[serde(default)]
     reserved_indexes: BTreeSet<u32>,
     #[serde(default)]
@@ -42,7 +42,7 @@ pub struct MachineRecord {
     pub indexes: BTreeMap<PublicKey, u32>,
 }
 
-/// What the cluster map says about the party's indexes. The records may be an outdated copy.
+/// What the catalog says about the party's indexes. The records may be an outdated copy.
 #[derive(Default)]
 pub(crate) struct KnownIndexes {
     pub by_key: BTreeMap<PublicKey, u32>,
@@ -53,6 +53,8 @@ pub struct TokenOptions {
     pub token_count: u32,
     /// Gives each token one process, with consecutive indexes from this one.
     pub first_index: Option<u32>,
+    /// Allows an index that a process already has.
+    pub reuses_index: bool,
     pub lifetime: Duration,
 }
 
@@ -79,6 +81,7 @@ impl MachineRegistry {
             return Ok(());
         }
         self.0.update_records(|records| {
+            records.cancel_unused_tokens(index);
             records.reserved_indexes.insert(index);
             Ok(())
         })
@@ -123,6 +126,14 @@ impl MachineRegistry {
         }
         let expiry = read_unix_seconds().saturating_add(options.lifetime.as_secs());
         self.0.update_records(|records| {
+            for index in tokens.iter().filter_map(|token| token.index) {
+                if options.reuses_index {
+                    records.reserved_indexes.insert(index);
+                } else if records.is_index_certified(index) {
+                    return Err(IssuerError::IndexInUse { index });
+                }
+                records.cancel_unused_tokens(index);
+            }
             records
                 .machines
                 .retain(|it| !it.indexes.is_empty() || !it.is_token_expired());
@@ -157,8 +168,27 @@ impl MachineRecord {
 }
 
 impl MachineRecords {
+    fn is_index_certified(&self, index: u32) -> bool {
+        let mut indexes = self
+            .machines
+            .iter()
+            .flat_map(|machine| machine.indexes.values());
+        self.reserved_indexes.contains(&index) || indexes.any(|&other| other == index)
+    }
+
+    /// Two valid tokens with one index would certify two processes under one identity.
+    fn cancel_unused_tokens(&mut self, index: u32) {
+        self.machines
+            .retain(|machine| machine.host.is_some() || machine.token_index != Some(index));
+    }
+
+    /// Returns the index that the token names. Fails unless the token is valid.
+    pub fn find_token_index(&self, secret: TokenSecret) -> Result<Option<u32>, IssuerError> {
+        Ok(self.machines[self.find_token(secret)?].token_index)
+    }
+
     /// Returns the position of the token's record.
-    pub fn find_token(&self, secret: TokenSecret) -> Result<usize, IssuerError> {
+    fn find_token(&self, secret: TokenSecret) -> Result<usize, IssuerError> {
         let digest = compute_digest(secret);
         self.machines
             .iter()
@@ -192,6 +222,10 @@ impl MachineRecords {
         check_key_count(keys, 1)?;
         match self.remove_key(keys[0], known) {
             Some(other) if other != index => return Err(IssuerError::KeyInUse { index: other }),
+            // The process was certified before `issuer init`, or the records are outdated.
+            None if known.used.contains(&index) && !self.reserved_indexes.contains(&index) => {
+                return Err(IssuerError::IndexInUse { index });
+            }
             _ => self.machines[position].indexes.insert(keys[0], index),
         };
         Ok(vec![index])

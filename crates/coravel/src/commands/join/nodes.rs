@@ -201,7 +201,7 @@ impl JoinArguments {
             );
             ensure!(
                 has_index || process.has_certificate() || !has_entries(&data_dir),
-                "--disk {label} has another node's data. Use a token with that node's --index, or \
+                "--disk {label} has another node's data. Use a token with that node's --index and --reuse-index, or \
                  an empty disk. Never give a used disk to another operator"
             );
             if data_dir != Path::new("/srv/coravel").join(&instance).join("data") {
