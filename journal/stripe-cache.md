@@ -11,6 +11,7 @@ At 1 Gbit/s a 60 MB study needs 480 ms on the hospital's link, whatever the clus
 | The policy | LRU, from the `lru` crate | `quick_cache`, which holds the manifests, resists scans by its description, and a prefetch is a scan |
 | Which stripes a file has | Unknown: a hole fails authentication | A bitmap would need its own crash consistency. The cost is that a miss in a partial file is requested without lookahead |
 | The sealed bytes | A decoded stripe is sealed again, and its tag must equal the received one | A copy before each decryption would change every decoding path, also without a cache |
+| Deleted objects | A sweep asks for the verdict of every cached segment, 500 a second. It needs no state and no new message, and covers a gateway that was stopped. Release 0.8.0 kept them until eviction | A purge by the deleting gateway misses the other caches. A feed of deletions costs less for a large cache, but needs a cursor, a retention time, and this sweep after a gap |
 | Prefetch | The command asks the running gateway on a Unix socket | A second writer of the directory would share neither its bound nor the memory. S3 GETs need an access key, and send every byte to the command |
 
 A running read could insert a segment again after its purge, so the last 262,144 purged IDs are refused.

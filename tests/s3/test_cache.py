@@ -3,10 +3,11 @@
 import contextlib
 import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
-from cluster import BINARY, expect_error, start_cluster
+from cluster import BINARY, expect_error, start_cluster, wait_until
 from samples import check_object, generate_bytes
 
 DISK_BYTES = 12 << 20
@@ -98,6 +99,35 @@ def test_damage_is_a_miss_and_is_replaced(cluster, s3, bucket, directory, damage
         assert count_cached_bytes(cluster, s3, bucket, key, content) == expected_size
     assert run_prefetch(cluster, f"s3://{bucket}").returncode == 0
     assert {path: path.read_bytes() for path in directory.iterdir()} == files
+
+
+def test_deleted_and_overwritten_objects_leave_the_directory(cluster, s3, bucket, directory):
+    contents = put_objects(s3, bucket, ["kept", "deleted", "overwritten"])
+    shutil.rmtree(directory)
+    assert run_prefetch(cluster, f"s3://{bucket}").returncode == 0
+    assert len(list(directory.iterdir())) == 3
+    other_gateway = cluster.create_client(1)
+    other_gateway.put_object(Bucket=bucket, Key="overwritten", Body=b"new")
+    wait_until(lambda: len(list(directory.iterdir())) == 2, "removal of the overwritten object")
+    with stop_gateway(cluster, bucket):
+        other_gateway.delete_object(Bucket=bucket, Key="deleted")
+        (directory / f"{'f' * len(next(directory.iterdir()).stem)}.stripes").write_bytes(b"another hospital")
+    wait_until(lambda: len(list(directory.iterdir())) == 1, "removal of the deleted object")
+    assert count_cached_bytes(cluster, s3, bucket, "kept", contents["kept"]) == SIZE
+
+
+def test_disabled_cache_clears_its_directory(cluster, s3, bucket, directory):
+    put_objects(s3, bucket, ["key"])
+    assert run_prefetch(cluster, f"s3://{bucket}").returncode == 0
+    config_file = Path(cluster.get_gateway()["config_file"])
+    config = config_file.read_text()
+    try:
+        with stop_gateway(cluster, bucket):
+            config_file.write_text(config.replace(f"disk_bytes = {DISK_BYTES}", "disk_bytes = 0"))
+        wait_until(lambda: not any(directory.iterdir()), "removal of the cache's files")
+    finally:
+        with stop_gateway(cluster, bucket):
+            config_file.write_text(config)
 
 
 def test_directory_is_bounded_and_keeps_other_files(cluster, s3, bucket, directory):

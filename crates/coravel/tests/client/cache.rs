@@ -52,3 +52,22 @@ async fn partly_cached_ranges_read_back_and_a_purge_is_final() {
         assert_eq!(std::fs::read_dir(&directory).unwrap().count(), 3);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn sweep_removes_a_replaced_version_from_memory_and_keeps_the_current_one() {
+    let fixture = Fixture::start(1, |_| {}).await;
+    let (client, content) = (&fixture.client, generate_content(SIZE, 2));
+    client.open_cache(1 << 30, None).unwrap();
+    fixture.put_object("key", &content).await.unwrap();
+    assert_eq!(count_cached_bytes(&fixture, &content).await, 0);
+    client.sweep_cache().await.unwrap();
+    assert_eq!(count_cached_bytes(&fixture, &content).await, SIZE);
+
+    let replaced = client.lookup_object(&build_name("key")).await.unwrap();
+    fixture.put_object("key", &content).await.unwrap();
+    client.sweep_cache().await.unwrap();
+    let initial_size = fixture.get_counter("cached_read_bytes");
+    let mut reader = client.read_object(&replaced, 0..SIZE as u64).unwrap();
+    while reader.read_chunk().await.unwrap().is_some() {}
+    assert_eq!(fixture.get_counter("cached_read_bytes"), initial_size);
+}

@@ -32,6 +32,7 @@ mod write;
 
 pub use admission::{Direction, RequestPermit, has_met_overload};
 pub use buckets::SettingDocument;
+pub use cache::clear_cache_directory;
 pub use client::Client;
 pub use config::{AuditConfig, ClientConfig};
 pub use coravel_admission::Reservation;

@@ -3,7 +3,7 @@
 //! A connection carries one JSON request, and then one JSON reply per line.
 
 use crate::{GatewayConfig, GatewayError};
-use coravel_client::{Client, ListRange, ObjectName};
+use coravel_client::{Client, ListRange, ObjectName, clear_cache_directory};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Permissions};
@@ -61,13 +61,22 @@ pub(crate) fn start_cache(
     client: &Client,
 ) -> Result<Option<impl Future<Output = ()> + use<>>, GatewayError> {
     let (cache, data_directory) = (&config.cache, config.get_data_directory());
-    if !cache.is_enabled() {
-        return Ok(None);
-    }
     let path = cache
         .directory
         .clone()
         .unwrap_or_else(|| data_directory.join("cache"));
+    if cache.disk_bytes == 0 {
+        let path = path.clone();
+        // No sweep would remove the deleted segments of an earlier configuration.
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = clear_cache_directory(path.clone()) {
+                tracing::warn!(directory = %path.display(), %error, "cannot clear the unused cache directory");
+            }
+        });
+    }
+    if !cache.is_enabled() {
+        return Ok(None);
+    }
     let disk = (cache.disk_bytes > 0).then(|| (path.clone(), cache.disk_bytes));
     let result = client.open_cache(cache.memory_bytes, disk);
     result.map_err(|cause| GatewayError::Cache { path, cause })?;
@@ -80,17 +89,20 @@ pub(crate) fn start_cache(
     });
     let path = data_directory.join(SOCKET_NAME);
     let listener = listener.map_err(|cause| GatewayError::Cache { path, cause })?;
-    let capacity = cache.memory_bytes.max(cache.disk_bytes);
-    Ok(Some(serve_connections(listener, client.clone(), capacity)))
+    Ok(Some(serve_connections(
+        listener,
+        client.clone(),
+        cache.memory_bytes,
+    )))
 }
 
-async fn serve_connections(listener: UnixListener, client: Client, capacity: u64) {
+async fn serve_connections(listener: UnixListener, client: Client, memory_bytes: u64) {
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
         match listener.accept().await {
             Ok((socket, _)) => {
-                drop(connections.spawn(serve_request(socket, client.clone(), capacity)))
+                drop(connections.spawn(serve_request(socket, client.clone(), memory_bytes)))
             }
             Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
         }
@@ -98,11 +110,17 @@ async fn serve_connections(listener: UnixListener, client: Client, capacity: u64
 }
 
 /// A failed reply ends the request, so an interrupted command stops after the current objects.
-async fn serve_request(mut socket: UnixStream, client: Client, capacity: u64) -> io::Result<()> {
+async fn serve_request(
+    mut socket: UnixStream,
+    client: Client,
+    memory_bytes: u64,
+) -> io::Result<()> {
     let mut request = Vec::new();
     socket.read_to_end(&mut request).await?;
     let result = prefetch_selection(&mut socket, &client, serde_json::from_slice(&request)?).await;
-    let result = result.map(|()| capacity).map_err(|error| error.to_string());
+    let result = result
+        .map(|disk_bytes| disk_bytes.max(memory_bytes))
+        .map_err(|error| error.to_string());
     send_reply(&mut socket, PrefetchReply::End(result)).await
 }
 
@@ -111,11 +129,12 @@ async fn send_reply(socket: &mut UnixStream, reply: PrefetchReply) -> io::Result
     socket.write_all(line.as_bytes()).await
 }
 
+/// Returns the capacity of the cache's directory in bytes.
 async fn prefetch_selection(
     socket: &mut UnixStream,
     client: &Client,
     request: PrefetchRequest,
-) -> io::Result<()> {
+) -> io::Result<u64> {
     let bucket = &request.bucket;
     match request.selection {
         KeySelection::Keys(keys) => prefetch_keys(socket, client, bucket, keys).await?,

@@ -1,16 +1,13 @@
-//! The cache's directory: one sparse file per segment, with each sealed stripe at a fixed offset.
-//!
-//! Writes are not synced and there is no index file, because a hole or a torn stripe fails
-//! authentication. One thread makes all changes, in the order of their requests.
+//! Asynchronous access to the cache's directory. One thread makes all changes, in the order of
+//! their requests.
 
-use super::segment_lru::SegmentLru;
+use super::directory::{CacheDirectory, FileIndex, get_file_path};
 use bytes::Bytes;
-use coravel_runtime::private_file::{create_directory, open_file};
 use coravel_runtime::{run_blocking, run_with_timeout};
 use coravel_types::{COLUMN_SIZE, Geometry, SegmentDescriptor, SegmentId};
 use parking_lot::Mutex;
-use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
+use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -18,9 +15,6 @@ use std::time::Duration;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::Instant;
 
-const FILE_SUFFIX: &str = ".stripes";
-/// A file counts with its length, rounded up to this.
-const BLOCK_SIZE: u64 = 4096;
 /// 64 MiB of default stripes.
 const QUEUE_SIZE: usize = 256;
 /// Bounds the threads that a hung disk can block.
@@ -32,21 +26,16 @@ const SUSPENSION_DURATION: Duration = Duration::from_secs(30);
 enum Change {
     Write(SegmentDescriptor, usize, Bytes),
     Remove(Vec<SegmentId>, oneshot::Sender<io::Result<()>>),
-    Flush(oneshot::Sender<io::Result<()>>),
+    List(oneshot::Sender<io::Result<Vec<SegmentId>>>),
+    Flush(oneshot::Sender<io::Result<u64>>),
 }
 
 pub(super) struct DiskTier {
-    directory: Arc<CacheDirectory>,
+    path: PathBuf,
+    index: FileIndex,
     changes: mpsc::Sender<Change>,
     read_permits: Arc<Semaphore>,
     suspended_until: Mutex<Instant>,
-}
-
-struct CacheDirectory {
-    path: PathBuf,
-    /// Holds the lock.
-    handle: File,
-    index: Mutex<SegmentLru<()>>,
 }
 
 /// Returns the offset and the size of a key stripe or a data stripe.
@@ -58,32 +47,18 @@ fn locate_stripe(geometry: Geometry, index: usize) -> (u64, usize) {
     (offset as u64, get_size(index))
 }
 
-fn parse_file_name(name: &str) -> Option<SegmentId> {
-    let bytes = hex::FromHex::from_hex(name.strip_suffix(FILE_SUFFIX)?);
-    bytes.ok().map(SegmentId::from_bytes)
-}
-
 impl DiskTier {
     /// The files of an earlier process are indexed in the background, and are misses until then.
     pub fn open(path: PathBuf, capacity: u64) -> io::Result<Self> {
-        create_directory(&path)?;
-        let handle = File::open(&path)?;
-        handle.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => io::Error::other("another process has locked it"),
-            TryLockError::Error(error) => error,
-        })?;
-        let directory = Arc::new(CacheDirectory {
-            path,
-            handle,
-            index: Mutex::new(SegmentLru::new(capacity)),
-        });
+        let directory = CacheDirectory::open(path.clone(), capacity)?;
+        let index = directory.share_index();
         let (changes, receiver) = mpsc::channel(QUEUE_SIZE);
-        let (writer, builder) = (directory.clone(), std::thread::Builder::new());
-        builder
+        std::thread::Builder::new()
             .name("cache-writer".into())
-            .spawn(move || writer.apply_changes(receiver))?;
+            .spawn(move || apply_changes(directory, receiver))?;
         Ok(Self {
-            directory,
+            path,
+            index,
             changes,
             read_permits: Arc::new(Semaphore::new(MAX_READ_COUNT)),
             suspended_until: Mutex::new(Instant::now()),
@@ -92,7 +67,7 @@ impl DiskTier {
 
     /// Returns whether `segment` has a file.
     pub fn mark_used(&self, segment: SegmentId) -> bool {
-        self.directory.index.lock().get_segment(segment).is_some()
+        self.index.lock().get_segment(segment).is_some()
     }
 
     /// The result is not authenticated.
@@ -100,7 +75,7 @@ impl DiskTier {
         if !self.mark_used(descriptor.id) || Instant::now() < *self.suspended_until.lock() {
             return None;
         }
-        let path = self.directory.get_file_path(descriptor.id);
+        let path = get_file_path(&self.path, descriptor.id);
         let (offset, size) = locate_stripe(descriptor.geometry, index);
         let permits = self.read_permits.clone();
         // A task of its own, so that the timeout does not include a wait for the read's consumer.
@@ -138,7 +113,12 @@ impl DiskTier {
         }
     }
 
-    pub async fn flush_writes(&self) -> io::Result<()> {
+    pub async fn list_segments(&self) -> io::Result<Vec<SegmentId>> {
+        self.run_change(Change::List).await
+    }
+
+    /// Returns the capacity that the file system's free space permits.
+    pub async fn flush_writes(&self) -> io::Result<u64> {
         self.run_change(Change::Flush).await
     }
 
@@ -147,10 +127,10 @@ impl DiskTier {
             .await
     }
 
-    async fn run_change(
+    async fn run_change<T>(
         &self,
-        create_change: impl FnOnce(oneshot::Sender<io::Result<()>>) -> Change,
-    ) -> io::Result<()> {
+        create_change: impl FnOnce(oneshot::Sender<io::Result<T>>) -> Change,
+    ) -> io::Result<T> {
         let (sender, receiver) = oneshot::channel();
         // A failed send drops `sender`, which fails `receiver`.
         drop(self.changes.send(create_change(sender)).await);
@@ -160,93 +140,35 @@ impl DiskTier {
     }
 }
 
-impl CacheDirectory {
-    fn get_file_path(&self, segment: SegmentId) -> PathBuf {
-        self.path
-            .join(hex::encode(segment.to_bytes()) + FILE_SUFFIX)
-    }
-
-    fn apply_changes(&self, mut changes: mpsc::Receiver<Change>) {
-        let mut last_error = None;
-        self.record_error(self.index_files(), &mut last_error);
-        while let Some(change) = changes.blocking_recv() {
-            match change {
-                Change::Write(descriptor, index, sealed) => {
-                    let result = self.write_stripe(descriptor, index, &sealed);
-                    self.record_error(result, &mut last_error);
+fn apply_changes(mut directory: CacheDirectory, mut changes: mpsc::Receiver<Change>) {
+    let mut last_error = None;
+    let mut has_failed = false;
+    let mut result = Some(directory.index_files());
+    loop {
+        if let Some(result) = result.take() {
+            let had_failed = std::mem::replace(&mut has_failed, result.is_err());
+            if let Err(error) = result {
+                if !had_failed {
+                    let directory = directory.get_path().display();
+                    tracing::warn!(%directory, %error, "cannot update the cache");
                 }
-                Change::Remove(segments, reply) => {
-                    let result = self.remove_files(&segments);
-                    drop(reply.send(result.and_then(|()| self.handle.sync_all())));
-                }
-                Change::Flush(reply) => drop(reply.send(last_error.take().map_or(Ok(()), Err))),
+                last_error = Some(error);
             }
         }
-    }
-
-    fn record_error(&self, result: io::Result<()>, last_error: &mut Option<io::Error>) {
-        if let Err(error) = result {
-            tracing::warn!(directory = %self.path.display(), %error, "cannot update the cache");
-            *last_error = Some(error);
-        }
-    }
-
-    /// The time of a file's last write stands for its last use. Other files are left alone.
-    fn index_files(&self) -> io::Result<()> {
-        let describe_file = |entry: fs::DirEntry| {
-            let segment = parse_file_name(entry.file_name().to_str()?)?;
-            let metadata = entry.metadata().ok()?;
-            Some((metadata.modified().ok()?, segment, metadata.len()))
-        };
-        let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            files.extend(describe_file(entry?));
-        }
-        files.sort_unstable();
-        let mut result = Ok(());
-        for (_, segment, size) in files {
-            result = result.and(self.reserve_space(segment, size).map(drop));
-        }
-        result
-    }
-
-    /// Evicts files until that of `segment` can have `size` bytes. Returns whether it can.
-    fn reserve_space(&self, segment: SegmentId, size: u64) -> io::Result<bool> {
-        let evicted = {
-            let mut index = self.index.lock();
-            let previous_size = index.remove_segment(segment).map_or(0, |((), size)| size);
-            let size = size.next_multiple_of(BLOCK_SIZE).max(previous_size);
-            index.insert_segment(segment, (), size)
-        };
-        self.remove_files(&evicted)?;
-        Ok(!evicted.contains(&segment))
-    }
-
-    fn write_stripe(
-        &self,
-        descriptor: SegmentDescriptor,
-        index: usize,
-        sealed: &[u8],
-    ) -> io::Result<()> {
-        let (offset, size) = locate_stripe(descriptor.geometry, index);
-        if !self.reserve_space(descriptor.id, offset + size as u64)? {
-            return Ok(());
-        }
-        let path = self.get_file_path(descriptor.id);
-        open_file(&path, File::options().write(true).create(true))?.write_all_at(sealed, offset)
-    }
-
-    /// Tries every file, and returns the last error.
-    fn remove_files(&self, segments: &[SegmentId]) -> io::Result<()> {
-        let mut result = Ok(());
-        for &segment in segments {
-            self.index.lock().remove_segment(segment);
-            if let Err(error) = fs::remove_file(self.get_file_path(segment))
-                && error.kind() != ErrorKind::NotFound
-            {
-                result = Err(error);
+        match changes.blocking_recv() {
+            Some(Change::Write(descriptor, index, sealed)) => {
+                let (offset, _) = locate_stripe(descriptor.geometry, index);
+                result = Some(directory.write_stripe(descriptor.id, offset, &sealed));
             }
+            Some(Change::List(reply)) => drop(reply.send(directory.list_segments())),
+            Some(Change::Remove(segments, reply)) => {
+                drop(reply.send(directory.remove_files_durably(&segments)));
+            }
+            Some(Change::Flush(reply)) => {
+                let error = last_error.take();
+                drop(reply.send(error.map_or_else(|| directory.get_usable_capacity(), Err)));
+            }
+            None => return,
         }
-        result
     }
 }

@@ -3,14 +3,17 @@
 //! Segments are immutable and the lookup decides which ones a read needs, so no entry becomes stale.
 //! Every hit is authenticated like a decoded stripe, so absence and damage are both a miss.
 
+mod directory;
 mod disk;
 mod segment_lru;
+mod sweep;
 
 use crate::{Client, ObjectName, Result};
 use bytes::Bytes;
 use coravel_runtime::PlaintextBuffer;
 use coravel_segment::{Keyring, SegmentDecoder};
 use coravel_types::{SegmentDescriptor, SegmentId};
+use directory::CacheDirectory;
 use disk::DiskTier;
 use futures::stream::{self, Stream, StreamExt};
 use parking_lot::Mutex;
@@ -21,6 +24,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use sweep::Sweeper;
 
 /// An estimate of the memory that indexes one stripe.
 const STRIPE_OVERHEAD: u64 = 256;
@@ -154,12 +158,16 @@ impl StripeCache {
         self.open_stripe(descriptor, index, open_data).await
     }
 
-    async fn purge_segments(&self, segments: &[SegmentId]) -> io::Result<()> {
+    fn purge_memory(&self, segments: &[SegmentId]) {
         for &segment in segments {
             let mut state = self.state.lock();
             state.purged.insert_segment(segment, (), 1);
             state.memory.remove_segment(segment);
         }
+    }
+
+    async fn purge_segments(&self, segments: &[SegmentId]) -> io::Result<()> {
+        self.purge_memory(segments);
         match &self.disk {
             Some(disk) => disk.remove_segments(segments.to_vec()).await,
             None => Ok(()),
@@ -173,7 +181,10 @@ impl Client {
     pub fn open_cache(&self, memory_bytes: u64, disk: Option<(PathBuf, u64)>) -> io::Result<()> {
         let cache = Arc::new(StripeCache::open(memory_bytes, disk)?);
         let result = self.0.cache.set(cache);
-        result.map_err(|_| io::Error::other("the client already has a cache"))
+        result.map_err(|_| io::Error::other("the client already has a cache"))?;
+        let sweeper = self.create_sweeper().expect("the cache is set");
+        self.0.monitor.spawn_task(sweeper.run_sweeps());
+        Ok(())
     }
 
     /// Reads the current version of `name` into the cache, and returns its size. It keeps to the
@@ -200,11 +211,31 @@ impl Client {
     }
 
     /// Waits for the queued writes to the cache's disk. Fails if one has failed since the last call.
-    pub async fn flush_cache(&self) -> io::Result<()> {
+    /// Returns the bytes that the directory can hold, which the file system's free space also limits.
+    pub async fn flush_cache(&self) -> io::Result<u64> {
         match self.0.cache.get().and_then(|cache| cache.disk.as_ref()) {
             Some(disk) => disk.flush_writes().await,
-            None => Ok(()),
+            None => Ok(0),
         }
+    }
+
+    /// Removes every segment that was cached and deleted before this call, from memory and durably
+    /// from the directory. It takes 2 s per 1,000 segments. The client also sweeps by itself.
+    pub async fn sweep_cache(&self) -> io::Result<()> {
+        let Some(sweeper) = self.create_sweeper() else {
+            return Ok(());
+        };
+        let (memory_result, disk_result) =
+            tokio::join!(sweeper.sweep_memory(), sweeper.sweep_disk());
+        memory_result.and(disk_result)
+    }
+
+    fn create_sweeper(&self) -> Option<Sweeper> {
+        Some(Sweeper {
+            cache: self.0.cache.get()?.clone(),
+            view: self.0.monitor.get_view().clone(),
+            hospital: self.0.hospital,
+        })
     }
 
     /// Removes `segments` from the cache's memory, and durably from its directory. Running reads
@@ -215,4 +246,14 @@ impl Client {
             None => Ok(()),
         }
     }
+}
+
+/// Removes the files of a cache that is no longer configured, if `directory` exists. Blocks.
+pub fn clear_cache_directory(directory: PathBuf) -> io::Result<()> {
+    if !directory.is_dir() {
+        return Ok(());
+    }
+    let mut directory = CacheDirectory::open(directory, 0)?;
+    let segments = directory.list_segments()?;
+    directory.remove_files_durably(&segments)
 }

@@ -18,6 +18,36 @@ impl<V> SegmentLru<V> {
         }
     }
 
+    pub fn get_capacity(&self) -> u64 {
+        self.capacity
+    }
+
+    pub fn get_total_size(&self) -> u64 {
+        self.total_size
+    }
+
+    pub fn list_segments(&self) -> Vec<SegmentId> {
+        self.entries.iter().map(|(&segment, _)| segment).collect()
+    }
+
+    pub fn clear_segments(&mut self) {
+        *self = Self::new(self.capacity);
+    }
+
+    /// Removes the least recently used segments until they have `min_size` bytes or none remains.
+    /// Returns them and their size.
+    pub fn evict_segments(&mut self, min_size: u64) -> (Vec<SegmentId>, u64) {
+        let (mut evicted, mut evicted_size) = (Vec::new(), 0);
+        while evicted_size < min_size
+            && let Some((segment, (_, size))) = self.entries.pop_lru()
+        {
+            evicted_size += size;
+            evicted.push(segment);
+        }
+        self.total_size -= evicted_size;
+        (evicted, evicted_size)
+    }
+
     pub fn contains_segment(&self, segment: SegmentId) -> bool {
         self.entries.contains(&segment)
     }
@@ -40,13 +70,8 @@ impl<V> SegmentLru<V> {
         if size > self.capacity {
             return vec![segment];
         }
-        let mut evicted = Vec::new();
-        while self.total_size > self.capacity - size
-            && let Some((oldest, (_, oldest_size))) = self.entries.pop_lru()
-        {
-            self.total_size -= oldest_size;
-            evicted.push(oldest);
-        }
+        let (evicted, _) =
+            self.evict_segments(self.total_size.saturating_sub(self.capacity - size));
         self.entries.put(segment, (value, size));
         self.total_size += size;
         evicted
