@@ -28,10 +28,11 @@ Only the last was built.
 - **The quorum is a fence quorum**, which shares two slots with the lease quorum of a settled head. So a restore at level 6 now needs four operators
   instead of three, or `accept-loss --unfenced`.
 - **A node skips its retry delay of 20 s** if it stores a head, or its map's incarnation has changed. The delay would otherwise keep gateways waiting.
+- **A backup that ends before the placement of the groups is refused.** It may list no node, so a gate would need another source of the roster, and it contains no object.
+  The check follows the replay, so such a snapshot with a later log restores.
 
 ## What remains
 
-- A backup from before the placement of the groups has no gate. It contains no object and may list no node, so the gate would need another source of the roster.
 - The quorum is one of the backup's roster, from any disk. If the nodes of several operators were replaced or wiped since, they can answer before one with a head does.
   The first fence has the same limit.
 

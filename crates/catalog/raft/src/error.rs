@@ -75,6 +75,15 @@ pub enum ReplicaError {
     },
     #[error("{path} is a backup of another cluster than that of the credentials: {reason}")]
     ForeignBackup { path: PathBuf, reason: String },
+    #[error(
+        "the backup {path} ends at commit {last_index}, before the placement of the groups, so it has no object and cannot detect later commits{}",
+        format_lines(damage)
+    )]
+    BackupBeforePlacement {
+        path: PathBuf,
+        last_index: u64,
+        damage: Vec<String>,
+    },
     #[error("catalog state machine: {0}")]
     State(#[from] StateError),
     #[error("the catalog replica stopped: {reason}")]

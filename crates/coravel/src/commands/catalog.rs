@@ -336,6 +336,7 @@ async fn restore_replica(
         paths,
         accepts_loss,
         trust_anchor: Some(credentials.get_trust_anchor().clone()),
+        requires_placement: true,
     };
     let result = restore_data_dir(
         &config.data_dir,
@@ -353,6 +354,13 @@ async fn restore_replica(
         bail!(
             "{error}\nOnly one incarnation can be restored. Name its generations with --from, or \
              pass --accept-loss to restore the first one above."
+        );
+    }
+    if let Err(error @ ReplicaError::BackupBeforePlacement { .. }) = &result {
+        bail!(
+            "{error}\nRestore a later backup, or an archive directory, whose logs continue its \
+             snapshots. If there is none, keep the nodes' disks for `coravel salvage`, and create \
+             a new cluster."
         );
     }
     let summary = result?;

@@ -30,6 +30,9 @@ pub struct RestoreOptions {
     pub accepts_loss: bool,
     /// If set, a backup whose slot grants another root key has signed is refused.
     pub trust_anchor: Option<TrustAnchor>,
+    /// Whether a state without placement groups is refused. It has no roster, so its catalog could
+    /// not ask the nodes for later commits before it answers gateways.
+    pub requires_placement: bool,
 }
 
 impl RestoreOptions {
@@ -38,6 +41,7 @@ impl RestoreOptions {
             paths: vec![path.to_owned()],
             accepts_loss: false,
             trust_anchor: None,
+            requires_placement: false,
         }
     }
 }
@@ -113,6 +117,13 @@ pub fn restore_data_dir(
             return Err(ReplicaError::OmittedCommits {
                 selection,
                 omissions,
+            });
+        }
+        if options.requires_placement && state.get_map().groups.is_empty() {
+            return Err(ReplicaError::BackupBeforePlacement {
+                path: snapshot_path,
+                last_index: restored_position.index.0,
+                damage,
             });
         }
         let last_commit_unix_ms = state.get_last_commit_unix_ms();

@@ -14,7 +14,7 @@ pub(super) const CLOSED_GATE_PROBLEM: &str = "the restored catalog refuses gatew
     them, or if they will not return run `coravel catalog accept-loss --unfenced`";
 
 /// A catalog with an epoch record has fenced the nodes, or needs a lease. One without groups has no
-/// nodes to ask.
+/// nodes to ask, so `coravel catalog restore` refuses its backup.
 pub(super) fn is_gate_closed(replica: &Replica) -> bool {
     let state = &replica.state;
     state.is_restored()

@@ -28,6 +28,7 @@ pub fn restore_paths(
         paths: paths.iter().map(PathBuf::from).collect(),
         accepts_loss,
         trust_anchor: Some(cluster.pki.get_trust_anchor().clone()),
+        requires_placement: false,
     };
     let host = CatalogHostId(0);
     restore_data_dir(directory.path(), host, &cluster.addresses, &options).inspect_err(|_| {

@@ -321,6 +321,7 @@ fn archives_without_branches_are_combined_only_if_their_logs_overlap() {
             paths: paths.iter().map(PathBuf::from).collect(),
             accepts_loss,
             trust_anchor: None,
+            requires_placement: false,
         };
         let data_dir = tempfile::tempdir().unwrap();
         coravel_catalog::restore_data_dir(data_dir.path(), CatalogHostId(0), &addresses, &options)

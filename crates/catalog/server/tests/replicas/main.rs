@@ -16,6 +16,7 @@ mod identity;
 mod leaders;
 mod limits;
 mod lost_writes;
+mod placement_restore;
 mod proxy;
 mod requests;
 mod restarts;

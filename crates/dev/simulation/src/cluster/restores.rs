@@ -50,7 +50,10 @@ impl Cluster {
     pub fn restore_backup(&mut self, host: HostId, hosts: &[HostId], backup: &Path) -> Result<()> {
         self.wipe_process(host)?;
         let (data_dir, addresses) = (self.get_data_dir(host), list_addresses(hosts.to_vec()));
-        let options = RestoreOptions::from_path(backup);
+        let options = RestoreOptions {
+            requires_placement: true,
+            ..RestoreOptions::from_path(backup)
+        };
         restore_data_dir(&data_dir, CatalogHostId(host as u32), &addresses, &options)?;
         Ok(())
     }
