@@ -25,6 +25,24 @@ be71e9e let an append key add versions to an existing key. That still replaces w
 A retained version cannot be deleted by anyone, so a stolen key could fill shared capacity for good. The cap is per key and
 defaults to zero: a default long enough for medical records (30 years) would cap nothing that matters.
 
+A legal hold has no end, and in 0.8.0 an append key could set one with a header of its upload. That now needs the write right,
+like PutObjectLegalHold. Counting a hold against the cap was rejected: 0.8.0 documents that a write key sets holds, and unlike
+a compliance retention, a hold can be released by the hospital.
+
+## Deleting a configured bucket
+
+In 0.8.0 a write key could delete an empty bucket with a default retention, and create it again without one. Later uploads
+succeeded, unprotected.
+
+| Option | Result |
+|---|---|
+| DeleteBucket always needs `configure` | Breaks every program that removes its own scratch buckets, for no gain |
+| Keep the configuration for the next bucket of that name | Differs from S3, and Object Lock could never be removed |
+| The gateway reads the configuration, then deletes | A change with an earlier ticket can commit between the two. Used below level 9 only |
+| **The catalog refuses unless every setting is on the gateway's list of ignored ones** | Atomic, and a new kind of setting is protected by default |
+
+Suspended versioning and the public access flags protect nothing, and the write right covers CORS rules, so these do not count.
+
 ## XML
 
 The former check listed the elements whose unknown children s3s skips, so each new document was unchecked by default.

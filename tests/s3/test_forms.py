@@ -35,6 +35,15 @@ def test_form_stores_its_file_and_fields(cluster, s3, raw, bucket, signature_ver
     assert (record["operation"], record["key"], record["is_authenticated"]) == ("PostObject", key, True)
 
 
+def test_form_of_an_append_key_cannot_set_a_legal_hold(cluster, s3, raw, versioned_bucket):
+    bucket, fields = versioned_bucket, {"x-amz-object-lock-legal-hold": "ON"}
+    s3.put_object_lock_configuration(Bucket=bucket, ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"})
+    signer = cluster.create_client(0, cluster.create_key("--append", bucket), signature_version="s3v4")
+    form = signer.generate_presigned_post(bucket, "k", dict(fields), [fields])["fields"]
+    assert post_form(raw, bucket, form).outcome == (403, "AccessDenied")
+    assert list_keys(s3, bucket) == []
+
+
 def test_form_outside_its_policy_stores_nothing(cluster, s3, raw, bucket):
     signer, other_bucket = cluster.create_client(signature_version="s3v4"), cluster.create_bucket()
     conditions = [["content-length-range", 1, 200]]

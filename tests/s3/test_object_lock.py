@@ -162,6 +162,24 @@ def test_key_without_max_retention_cannot_replace_the_default_retention(cluster,
     assert list_versions(s3, bucket) == [("k", version_id)]
 
 
+def test_append_key_cannot_set_a_legal_hold(cluster, s3, bucket):
+    key = cluster.create_key("--read", bucket, "--append", bucket, "--max-retention", "1d")
+    client = cluster.create_client(0, key)
+    version_id = put_version(client, bucket, "source", ObjectLockLegalHoldStatus="OFF")
+    request = {"Bucket": bucket, "Key": "k", "ObjectLockLegalHoldStatus": "ON"}
+    for send_request in [
+        lambda: client.put_object(**request),
+        lambda: client.copy_object(**request, CopySource=f"{bucket}/source"),
+        lambda: client.create_multipart_upload(**request),
+    ]:
+        with expect_error("AccessDenied"):
+            send_request()
+    assert list_versions(s3, bucket) == [("source", version_id)]
+    put_version(
+        cluster.create_client(0, cluster.create_key("--write", bucket)), bucket, "k", ObjectLockLegalHoldStatus="ON"
+    )
+
+
 def format_configuration(children):
     return (
         f"<ObjectLockConfiguration><ObjectLockEnabled>Enabled</ObjectLockEnabled>{children}</ObjectLockConfiguration>"

@@ -4,7 +4,7 @@
 
 use crate::process::ProcessHealth;
 use crate::ticket::TicketOrder;
-use crate::versions::{VersionLock, VersionOperation};
+use crate::versions::{BucketChange, VersionLock, VersionOperation};
 use bytes::Bytes;
 use coravel_types::tagged;
 use coravel_types::{
@@ -104,6 +104,9 @@ impl Command {
     /// Returns the lowest level at which the command may be sent and logged.
     pub fn get_feature_level(&self) -> FeatureLevel {
         match self {
+            Self::Mutate(mutation) if mutation.operation.is_unconfigured_bucket_deletion() => {
+                FeatureLevel::LIFECYCLE_AND_ERASURE
+            }
             Self::Mutate(mutation) if mutation.operation.needs_versions() => {
                 FeatureLevel::VERSIONS_AND_NODE_MAPS
             }
@@ -409,6 +412,16 @@ pub enum Operation {
 }
 
 impl Operation {
+    pub fn is_unconfigured_bucket_deletion(&self) -> bool {
+        matches!(
+            self,
+            Self::Versions(VersionOperation::ChangeBucket {
+                change: BucketChange::DeleteUnconfigured { .. },
+                ..
+            })
+        )
+    }
+
     pub fn needs_versions(&self) -> bool {
         matches!(
             self,
@@ -643,6 +656,10 @@ pub enum Refusal {
         #[n(2)]
         grace_period_bytes: u64,
     },
+    /// From feature level 9.
+    #[error("the bucket has versioning, Object Lock or another configuration")]
+    #[n(320)]
+    BucketConfigured,
 }
 
 impl Refusal {

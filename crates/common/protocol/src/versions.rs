@@ -207,6 +207,13 @@ pub enum BucketChange {
     /// unless versioning is enabled.
     #[n(2)]
     SetObjectLock(#[cbor(n(0), decode_with = "tagged::decode_strictly")] Option<DefaultRetention>),
+    /// From feature level 9. `DeleteBucket`, refused with `BucketConfigured` if versioning is
+    /// enabled, or if the bucket has a setting whose name is not in `ignored_settings`.
+    #[n(320)]
+    DeleteUnconfigured {
+        #[n(0)]
+        ignored_settings: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

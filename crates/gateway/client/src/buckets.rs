@@ -1,13 +1,16 @@
 //! Buckets, and the sealed settings that a hospital's gateways share.
 
-use crate::{Client, Result};
-use coravel_protocol::command::{Operation, SettingName};
+use crate::{Client, ClientError, Result};
+use coravel_protocol::command::{Operation, Refusal, SettingName};
 use coravel_protocol::query::{BucketEntry, GetBucket, GetSetting, ListBuckets};
 use coravel_protocol::ticket::TicketScope;
+use coravel_protocol::versions::BucketChange;
 use coravel_segment::{Keyring, open_document, seal_document};
-use coravel_types::CommitIndex;
+use coravel_types::{CommitIndex, FeatureLevel};
 
 const SETTING_LABEL: &str = "setting";
+/// Every setting that a bucket can have below feature level 9, where the catalog cannot list them.
+const LEVEL_8_BUCKET_SETTINGS: [&str; 3] = ["cors", "public-access-block", "tags"];
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct SettingDocument {
@@ -32,6 +35,40 @@ impl Client {
             bucket: bucket.into(),
         })
         .await
+    }
+
+    /// Like `delete_bucket`, but refused with `BucketConfigured` if versioning is enabled, or if the
+    /// bucket has a setting other than `ignored_settings`.
+    pub async fn delete_unconfigured_bucket(
+        &self,
+        bucket: &str,
+        ignored_settings: &[&str],
+    ) -> Result<()> {
+        let level = self.refresh_map().await?.membership.feature_level;
+        if level >= FeatureLevel::LIFECYCLE_AND_ERASURE {
+            let ignored_settings = Vec::from_iter(ignored_settings.iter().map(|&name| name.into()));
+            let change = BucketChange::DeleteUnconfigured { ignored_settings };
+            return self.change_bucket(bucket, change).await;
+        }
+        // The ticket makes a change that arrives after this request wait for the deletion.
+        let deletion = async {
+            let (entry, ()) = tokio::join!(self.get_bucket(bucket), self.sample_position());
+            let mut is_configured = entry?.versioning.is_some_and(|state| state.is_enabled);
+            for name in LEVEL_8_BUCKET_SETTINGS {
+                let setting = SettingName {
+                    bucket: Some(bucket.into()),
+                    name: name.into(),
+                };
+                is_configured |= !ignored_settings.contains(&name)
+                    && self.try_open_setting(&setting).await?.is_some();
+            }
+            if is_configured {
+                return Err(ClientError::Refused(Refusal::BucketConfigured));
+            }
+            self.delete_bucket(bucket).await
+        };
+        self.run_with_ticket(TicketScope::Bucket(bucket.into()), Box::pin(deletion))
+            .await
     }
 
     pub async fn get_bucket(&self, bucket: &str) -> Result<BucketEntry> {

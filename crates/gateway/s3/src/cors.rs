@@ -130,10 +130,12 @@ fn match_patterns(patterns: &[String], text: &str) -> bool {
     )
 }
 
+pub(crate) const SETTING_NAME: &str = "cors";
+
 pub(crate) fn get_setting_name(bucket: &str) -> SettingName {
     SettingName {
         bucket: Some(bucket.to_owned()),
-        name: "cors".to_owned(),
+        name: SETTING_NAME.to_owned(),
     }
 }
 

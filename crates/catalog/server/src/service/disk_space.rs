@@ -234,6 +234,7 @@ fn classify_operation(operation: &Operation) -> (SpaceClass, usize) {
             (SpaceClass::Deletion, deletions.len().max(1))
         }
         Operation::CompleteUpload { parts, .. } => (SpaceClass::Deletion, parts.len().max(1)),
+        _ if operation.is_unconfigured_bucket_deletion() => (SpaceClass::Deletion, 1),
         Operation::DeleteBucket { .. }
         | Operation::AbortUpload { .. }
         | Operation::SetSetting { sealed: None, .. } => (SpaceClass::Deletion, 1),

@@ -159,6 +159,30 @@ impl Batch<'_> {
         Ok(self.insert_marker(&marker_key, &marker)?)
     }
 
+    pub(super) fn delete_unconfigured_bucket(
+        &mut self,
+        request: &Request,
+        bucket: &str,
+        ignored_settings: &[String],
+    ) -> RequestResult<()> {
+        let record = self.require_bucket(request, bucket)?;
+        let key = Key::for_bucket(request.hospital, bucket);
+        let ignored_keys = Vec::from_iter(
+            ignored_settings
+                .iter()
+                .map(|name| key.clone().add_text(name)),
+        );
+        let settings = self
+            .tables
+            .list_rows(SETTINGS, &key, ignored_keys.len() + 1)?;
+        if record.versioning.is_some_and(|state| state.is_enabled)
+            || settings.iter().any(|(key, _)| !ignored_keys.contains(key))
+        {
+            return Err(Refusal::BucketConfigured.into());
+        }
+        self.delete_bucket(request, bucket)
+    }
+
     /// Records a mutation that leaves no row, unless the marker at `key` has a later one.
     fn advance_marker(&mut self, request: &Request, key: &Key) -> StateResult<()> {
         let marker = self.tables.get(MARKERS, key)?;

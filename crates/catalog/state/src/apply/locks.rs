@@ -45,6 +45,9 @@ impl Batch<'_> {
                     state.default_retention = default_retention;
                 })
             }
+            BucketChange::DeleteUnconfigured {
+                ref ignored_settings,
+            } => self.delete_unconfigured_bucket(request, bucket, ignored_settings),
         }
     }
 

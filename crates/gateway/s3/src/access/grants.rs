@@ -13,8 +13,8 @@ pub enum Right {
     Read,
     /// Create objects under keys that have none.
     Append,
-    /// Includes `Append`. Overwrite and delete objects, delete the bucket and set its CORS rules.
-    /// Does not imply `Read`.
+    /// Includes `Append`. Overwrite and delete objects, set legal holds and CORS rules, and delete
+    /// a bucket that has no configuration. Does not imply `Read`.
     Write,
     /// Change the bucket's configuration, such as versioning and Object Lock.
     Configure,

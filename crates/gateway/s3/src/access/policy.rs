@@ -361,11 +361,15 @@ fn list_header_rights(headers: &HeaderMap) -> impl Iterator<Item = Right> {
         let value = headers.get(name).map(|value| value.as_bytes());
         value.is_some_and(|value| !value.is_empty() && !value.eq_ignore_ascii_case(b"false"))
     };
+    let legal_holds = headers.get_all("x-amz-object-lock-legal-hold");
+    let has_legal_hold = legal_holds.iter().any(|value| value == "ON");
     let has_if_match = headers.contains_key("if-match");
     [
         // The response tells whether a guess of the content's MD5 is right.
         (has_if_match, Right::Read),
         (has_if_match, Right::Write),
+        // As for PutObjectLegalHold. A hold has no end, so `--max-retention` cannot limit it.
+        (has_legal_hold, Right::Write),
         (
             is_enabled("x-amz-bucket-object-lock-enabled"),
             Right::Configure,

@@ -2,8 +2,8 @@
 
 use super::attributes::{convert_time, create_owner};
 use super::object_lock::create_locked_bucket;
-use super::{Operations, Reply};
-use crate::access::Caller;
+use super::{Operations, Reply, public_access};
+use crate::access::{Caller, Resource, Right};
 use crate::config::DEFAULT_REGION;
 use crate::cors::{self, CorsRule};
 use crate::error::IntoS3Result;
@@ -48,11 +48,25 @@ pub(super) async fn delete_bucket(
     operations: &Operations,
     request: S3Request<DeleteBucketInput>,
 ) -> Reply<DeleteBucketOutput> {
-    operations
-        .client
-        .delete_bucket(&request.input.bucket)
-        .await
-        .into_s3()?;
+    let (client, bucket) = (&operations.client, &request.input.bucket);
+    // The deletion removes the configuration, and any append key can create the bucket again.
+    let result =
+        if Caller::from_request(&request)?.has_right(Right::Configure, bucket, Resource::Bucket) {
+            client.delete_bucket(bucket).await
+        } else {
+            // The write right covers the first, and the second has no effect.
+            let ignored_settings = [cors::SETTING_NAME, public_access::SETTING_NAME];
+            client
+                .delete_unconfigured_bucket(bucket, &ignored_settings)
+                .await
+        };
+    if let Err(error @ ClientError::Refused(Refusal::BucketConfigured)) = result {
+        return Err(s3_error!(
+            AccessDenied,
+            "the access key has no configure right on bucket {bucket}, which its deletion needs: {error}"
+        ));
+    }
+    result.into_s3()?;
     Ok(S3Response::new(DeleteBucketOutput::default()))
 }
 

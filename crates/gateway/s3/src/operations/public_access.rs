@@ -11,6 +11,8 @@ use s3s::dto::*;
 use s3s::{S3Request, S3Response};
 use serde::{Deserialize, Serialize};
 
+pub(super) const SETTING_NAME: &str = "public-access-block";
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct PublicAccessBlock {
     blocks_acls: bool,
@@ -22,7 +24,7 @@ struct PublicAccessBlock {
 fn get_setting_name(bucket: &str) -> SettingName {
     SettingName {
         bucket: Some(bucket.to_owned()),
-        name: "public-access-block".to_owned(),
+        name: SETTING_NAME.to_owned(),
     }
 }
 

@@ -1,0 +1,61 @@
+"""A key without the configure right cannot remove a configuration by deleting its bucket."""
+
+import signal
+
+import pytest
+
+from cluster import BINARY, PREVIOUS_BINARY, expect_error, start_cluster
+from samples import set_versioning
+
+
+@pytest.fixture(scope="module")
+def level_8_cluster():
+    with start_cluster("--gateways", 1, binary=PREVIOUS_BINARY) as cluster:
+        gateway = cluster.get_gateway()
+        cluster.stop_process(gateway, signal.SIGTERM)
+        cluster.start_process(gateway | {"command": [BINARY, *gateway["command"][1:]]})
+        yield cluster
+
+
+@pytest.fixture(params=["cluster", "level_8_cluster"])
+def each_level_cluster(request):
+    return request.getfixturevalue(request.param)
+
+
+def enable_object_lock(s3, bucket):
+    set_versioning(s3, bucket)
+    configuration = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 1}}}
+    s3.put_object_lock_configuration(Bucket=bucket, ObjectLockConfiguration=configuration)
+
+
+def set_tags(s3, bucket):
+    s3.put_bucket_tagging(Bucket=bucket, Tagging={"TagSet": [{"Key": "a", "Value": "b"}]})
+
+
+@pytest.mark.parametrize("configure_bucket", [enable_object_lock, set_versioning, set_tags])
+def test_deletion_of_a_configured_bucket_needs_both_rights(each_level_cluster, configure_bucket):
+    cluster = each_level_cluster
+    s3, bucket = cluster.create_client(), cluster.create_bucket()
+    configure_bucket(s3, bucket)
+    for right in ["--write", "--configure"]:
+        with expect_error("AccessDenied"):
+            cluster.create_client(0, cluster.create_key(right, bucket)).delete_bucket(Bucket=bucket)
+    s3.head_bucket(Bucket=bucket)
+    cluster.create_client(0, cluster.create_key("--write", bucket, "--configure", bucket)).delete_bucket(Bucket=bucket)
+
+
+def test_write_key_deletes_a_bucket_whose_settings_protect_nothing(each_level_cluster):
+    cluster = each_level_cluster
+    s3, bucket = cluster.create_client(), cluster.create_bucket()
+    writer = cluster.create_client(0, cluster.create_key("--write", bucket))
+    set_versioning(s3, bucket, "Suspended")
+    s3.put_public_access_block(Bucket=bucket, PublicAccessBlockConfiguration={"BlockPublicAcls": True})
+    rules = [{"AllowedMethods": ["GET"], "AllowedOrigins": ["*"]}]
+    writer.put_bucket_cors(Bucket=bucket, CORSConfiguration={"CORSRules": rules})
+    writer.put_object(Bucket=bucket, Key="k")
+    with expect_error("BucketNotEmpty"):
+        writer.delete_bucket(Bucket=bucket)
+    writer.delete_object(Bucket=bucket, Key="k", VersionId="null")
+    writer.delete_bucket(Bucket=bucket)
+    with expect_error("NoSuchBucket"):
+        writer.delete_bucket(Bucket=bucket)
