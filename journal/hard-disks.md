@@ -47,6 +47,11 @@ So there are two parts, which were measured only together: the gateway's placeme
 The first row is overloaded, and grows with the run. A run is as large as one full segment, so groups stay as balanced as with large objects once they hold many. Runs
 grow with the gateway's history, so that a few hundred uploads still spread. Studies that arrive at one gateway at the same time interleave, and lose that share of their locality.
 
+**The history alone was the wrong bound.** 680 uploads made runs of up to 21, which left groups empty and overfilled nodes of 30 MiB. Three cases in `tests/bugs` failed, and were at first
+changed to restart the gateway. The imbalance depends on what the cluster holds, which only the leader knows, so its hints now carry a limit: a quarter of the median group, and a 128th of the
+least free space. With runs of a `k`th of a group, the sizes of groups deviate by `1/sqrt(2k)`: 35% for a group, and under 4% for a node with the default 96 groups or more (calculated).
+Runs reach their full size at 16 MiB per group and slot. The three cases have their original workloads again.
+
 A window may have been read before a record was appended. Each record from a window is therefore verified, and read by itself if that fails, so stale bytes never count as damage.
 
 **The rebuild misses 100 MB/s under the design's bytes in instances**: 71 MB/s with the study reads, and 42 with their uploads too. By estimate, each of five disks reads all

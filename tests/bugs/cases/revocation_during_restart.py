@@ -8,14 +8,14 @@ import time
 from pathlib import Path
 
 from harness import MIB, log_message, run_case
-from known_support import IS_CONTROL, create_cluster, put_objects_without_runs, require_ready, require_redundancy
+from known_support import IS_CONTROL, create_cluster, put_objects, require_ready, require_redundancy
 
 OPERATORS = ["op0", "op1"]
 SETTINGS = {"node.capacity_bytes": 30 * MIB, "catalog.monitor.mark_in_delay": "3s"}
 
 
 def count_acknowledged_writes(cluster, prefix, object_count):
-    return len(put_objects_without_runs(cluster, [f"{prefix}{index}" for index in range(object_count)], MIB // 4, 4))
+    return len(put_objects(cluster, [f"{prefix}{index}" for index in range(object_count)], MIB // 4, 4))
 
 
 def find_bug():

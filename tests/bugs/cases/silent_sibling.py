@@ -6,7 +6,7 @@ In the control the node is killed, and so refuses connections.
 import signal
 
 from harness import MIB, log_message, run_case, wait_until
-from known_support import IS_CONTROL, create_cluster, put_objects_without_runs, require_condition, require_redundancy
+from known_support import IS_CONTROL, create_cluster, put_objects, require_condition, require_redundancy
 
 
 def find_bug():
@@ -24,7 +24,7 @@ def find_bug():
         for _ in range(2):
             cluster.run_command("dev", "add-node", "--dir", cluster.directory, "--operator", "op0")
         cluster.read_description()
-        put_objects_without_runs(cluster, [f"study{index}" for index in range(680)], MIB // 4, 4)
+        put_objects(cluster, [f"study{index}" for index in range(680)], MIB // 4, 4)
         require_redundancy(cluster)
         initial_group_count = list_nodes()[2]["group_count"]
         cluster.kill_process("op0-node0")

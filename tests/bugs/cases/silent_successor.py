@@ -9,14 +9,7 @@ import time
 from pathlib import Path
 
 from harness import MIB, log_message, run_case, wait_until
-from known_support import (
-    IS_CONTROL,
-    create_cluster,
-    put_objects_without_runs,
-    require_condition,
-    require_ready,
-    require_redundancy,
-)
+from known_support import IS_CONTROL, create_cluster, put_objects, require_condition, require_ready, require_redundancy
 
 NODES = [f"op0-node{index}" for index in range(3)]
 
@@ -39,7 +32,7 @@ def find_bug():
             cluster.run_command("dev", "add-node", "--dir", cluster.directory, "--operator", "op0")
         cluster.run_command("dev", "add-operator", "--dir", cluster.directory, "--name", "omega", "--nodes", 3)
         cluster.read_description()
-        put_objects_without_runs(cluster, [f"study{index}" for index in range(680)], MIB // 4, 4)
+        put_objects(cluster, [f"study{index}" for index in range(680)], MIB // 4, 4)
         require_redundancy(cluster)
         for name in NODES:
             cluster.kill_process(name)

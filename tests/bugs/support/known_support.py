@@ -288,20 +288,6 @@ def put_objects(cluster, keys, size, thread_count=8):
     return [key for key, status in statuses.items() if status == 200]
 
 
-def put_objects_without_runs(cluster, keys, size, thread_count=8):
-    """Like put_objects, but each object is in a random group, so that the nodes fill evenly.
-
-    A gateway starts placement runs after 64 small segments, so it is restarted before that.
-    """
-    batch_size, acknowledged_keys = 60, []
-    for start in range(0, len(keys), batch_size):
-        acknowledged_keys += put_objects(cluster, keys[start : start + batch_size], size, thread_count)
-        stop_process(cluster, "gateway0")
-        cluster.start_process("gateway0")
-        require_ready(cluster, ["gateway0"])
-    return acknowledged_keys
-
-
 def require_success(client, method, path, *arguments, **options):
     """Return the response of a set-up request. Retries 503, which a busy machine can cause."""
     for _ in range(10):

@@ -164,6 +164,9 @@ pub struct ClusterHints {
     /// Nodes that are behind, and may lack what they acknowledged through this index.
     #[cbor(n(5), default)]
     pub refilling_nodes: BTreeMap<NodeId, CommitIndex>,
+    /// The most bytes per projection of consecutive small segments that may share a group.
+    #[cbor(n(6), default)]
+    pub max_run_size: u64,
 }
 
 impl ClusterHints {

@@ -14,6 +14,7 @@ mod node_state;
 mod placement;
 mod reachability;
 mod rebuild_tail;
+mod run_limit;
 mod standbys;
 mod status;
 mod stored_findings;

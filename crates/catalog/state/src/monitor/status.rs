@@ -2,6 +2,7 @@
 
 use super::Monitor;
 use super::node_state::{NodeObservation, OwnedGroup};
+use super::run_limit::compute_max_run_size;
 use crate::error::StateError;
 use crate::machine::{StateMachine, View};
 use crate::map_store::find_held_slot;
@@ -63,7 +64,10 @@ fn summarize_watermarks<'a>(
 impl Monitor {
     pub fn compute_hints(&mut self, machine: &StateMachine, now: Instant) -> ClusterHints {
         let view = self.refresh_observations(machine, now);
-        let mut hints = ClusterHints::default();
+        let mut hints = ClusterHints {
+            max_run_size: compute_max_run_size(self.nodes.values()),
+            ..ClusterHints::default()
+        };
         for (&id, node) in &self.nodes {
             if node.is_disconnected || node.get_silence(now) >= self.config.report_timeout {
                 hints.down_nodes.insert(id);

@@ -510,6 +510,33 @@ fn leases_expire_and_cleanup_ends() {
 }
 
 #[test]
+fn run_size_is_bounded_by_the_median_group_and_the_least_free_space() {
+    let mut leader = Leader::new();
+    let nodes = Vec::from_iter(leader.harness.machine.get_map().nodes.keys().copied());
+    for (group_size, expected_size) in [(0, 0), (400_000, 64 << 10), (1 << 30, 256 << 20)] {
+        for &node in &nodes {
+            let used_bytes = group_size * leader.count_groups(node) as u64;
+            leader.send_report(node, |report| {
+                (report.used_bytes, report.free_bytes) = (used_bytes, 1 << 40);
+            });
+        }
+        assert_eq!(leader.get_hints().max_run_size, expected_size);
+    }
+    let owner = leader.harness.get_owner(0, 0);
+    for (free_bytes, disk_health, expected_size) in [
+        (1 << 40, DiskHealth::Healthy, 256 << 20),
+        (16 << 20, DiskHealth::Healthy, 128 << 10),
+        (0, DiskHealth::Full, 256 << 20),
+    ] {
+        leader.send_report(owner, |report| {
+            (report.used_bytes, report.free_bytes) = (0, free_bytes);
+            report.disk_health = disk_health;
+        });
+        assert_eq!(leader.get_hints().max_run_size, expected_size);
+    }
+}
+
+#[test]
 fn hints_tell_a_failed_disk_from_a_full_one() {
     let mut leader = Leader::new();
     let [failed, full] = [0, 1].map(|slot| leader.harness.get_owner(0, slot));

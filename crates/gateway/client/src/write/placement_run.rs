@@ -1,14 +1,15 @@
 //! Keeps consecutive small segments in one group. No I/O.
 //!
 //! The instances of a study then lie together on their disks, which read them with few seeks. A run
-//! is no larger than one full segment, so it loads its owners no more than a large upload does
+//! is no larger than one full segment, so it loads its owners no more than a large upload does. The
+//! leader's hint shortens it while the groups are small or a disk has little free space
 //! (journal/hard-disks.md).
 
 use coravel_types::GroupId;
 
 /// A node reads a larger projection without its neighbours.
 const MAX_SMALL_SEGMENT_SIZE: usize = 512 << 10;
-const MAX_RUN_SIZE: usize = 4 << 20;
+const MAX_RUN_SIZE: u64 = 4 << 20;
 const MAX_RUN_COUNT: usize = 64;
 /// A run has at most this share of the small segments so far, so that a few uploads spread too.
 const HISTORY_DIVISOR: usize = 32;
@@ -22,15 +23,22 @@ pub(crate) struct PlacementRun {
     segment_count: usize,
     /// The small segments of all runs.
     total_count: usize,
+    /// The leader's limit. No run continues while it is 0.
+    max_size: usize,
 }
 
 impl PlacementRun {
+    /// Applies `ClusterHints::max_run_size`.
+    pub fn set_max_size(&mut self, max_size: u64) {
+        self.max_size = max_size.min(MAX_RUN_SIZE) as usize;
+    }
+
     /// Returns the group that a segment of `size` bytes should have, if it continues the run.
     pub fn get_preferred_group(&self, size: usize) -> Option<GroupId> {
         let max_count = MAX_RUN_COUNT.min(self.total_count / HISTORY_DIVISOR);
         self.group.filter(|_| {
             size <= MAX_SMALL_SEGMENT_SIZE
-                && self.size + size <= MAX_RUN_SIZE
+                && self.size + size <= self.max_size
                 && self.segment_count < max_count
         })
     }
@@ -73,6 +81,7 @@ mod tests {
     #[test]
     fn runs_grow_with_the_history_up_to_the_size_of_a_segment() {
         let mut run = PlacementRun::default();
+        run.set_max_size(u64::MAX);
         assert_eq!(list_run_lengths(&mut run, 76_000, 64), [1; 64]);
         list_run_lengths(&mut run, 76_000, 2000);
         assert_eq!(list_run_lengths(&mut run, 76_000, 200), [55, 55, 55, 35]);
@@ -81,8 +90,17 @@ mod tests {
     }
 
     #[test]
+    fn hinted_size_bounds_a_run() {
+        let mut run = PlacementRun::default();
+        assert_eq!(list_run_lengths(&mut run, 76_000, 2000), [1; 2000]);
+        run.set_max_size(256 << 10);
+        assert_eq!(list_run_lengths(&mut run, 76_000, 7), [3, 3, 1]);
+    }
+
+    #[test]
     fn large_segment_leaves_the_run_and_a_failure_ends_it() {
         let mut run = PlacementRun::default();
+        run.set_max_size(u64::MAX);
         list_run_lengths(&mut run, 1000, 2000);
         run.record_segment(GroupId(5000), 1000);
         run.record_segment(GroupId(5001), 4 << 20);

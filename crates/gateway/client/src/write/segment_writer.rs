@@ -270,7 +270,12 @@ impl Attempt {
         geometry: Geometry,
     ) -> Result<Self> {
         let size = geometry.get_projection_size(Slot::ALL[0]);
-        let preferred = client.0.placement_run.lock().get_preferred_group(size);
+        let max_run_size = client.0.monitor.get_view().get_hints().max_run_size;
+        let preferred = {
+            let mut run = client.0.placement_run.lock();
+            run.set_max_size(max_run_size);
+            run.get_preferred_group(size)
+        };
         let choice = find_writable_group(&client.0.monitor, preferred).await?;
         (client.0.placement_run.lock()).record_segment(choice.group, size);
         let segment = lease.allocate_segment_id(choice.group);
