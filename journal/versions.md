@@ -45,6 +45,16 @@ catalog extend a retention.
 be71e9e inferred the history from the remaining versions on two clocks, and hid a key whose old version had been removed. Each version now
 stores the periods in which it was the latest, and the date of its key's first version. A time in no period is reported, unless it precedes that date.
 
+That left two wrong answers. A key whose last version was removed had no row, so a restore omitted it, or hid its successor as a new key, and
+exited with 0. And 16 pairs of a delete marker and its removal pushed a period out of its version's row.
+
+| Option | Verdict |
+|---|---|
+| Require another right than write to remove a version | Breaks every program that follows the manual of 0.8.0, and S3's tools that empty a bucket. Lifecycle rules and administrators would still remove versions |
+| One date per bucket: the last removal of a key | Names nothing, and one expiry would fail every later restore to an earlier time |
+| A row per removed key, for ever | Names are patient data, and the table would never shrink |
+| **A row for 30 days, and then the bucket's date** | Chosen. The periods that overflow a version's row go to the same table |
+
 ## Checks
 
 `coravel-simulation seed N --versions` adds four clients that write, lock, remove and promote versions during the faults. It is a separate

@@ -147,3 +147,12 @@ def test_list_of_keys_is_read_despite_an_absent_one(cluster, s3, bucket, tmp_pat
     assert result.returncode == 1 and 'cannot read "p/absent"' in result.stderr
     assert [count_cached_bytes(cluster, s3, bucket, *item) for item in contents.items()] == [SIZE, 0]
     assert "bucket" in run_prefetch(cluster, "s3://absent-bucket").stderr
+
+
+def test_prefetch_is_audited(cluster, s3, bucket):
+    for key in ["study/1", "study/2", "other"]:
+        s3.put_object(Bucket=bucket, Key=key, Body=b"scan")
+    assert run_prefetch(cluster, f"s3://{bucket}/study/").returncode == 0
+    records = [record for record in cluster.read_audit_records() if record["bucket"] == bucket]
+    record = next(record for record in records if record["operation"] == "PrefetchObjects")
+    assert (record["method"], record["prefix"], record["keys"]) == ("COMMAND", "study/", ["study/1", "study/2"])

@@ -1,5 +1,6 @@
 """`coravel object restore`."""
 
+import os
 import time
 from datetime import UTC, datetime
 
@@ -94,3 +95,67 @@ def test_unversioned_bucket_is_refused(cluster, s3, bucket):
     with pytest.raises(AssertionError, match="needs the bucket's versioning to be enabled"):
         restore_location(cluster, bucket, to)
     assert list_keys(s3, bucket) == ["k"]
+
+
+@pytest.mark.parametrize("is_written_again", [False, True])
+def test_key_that_lost_all_versions_is_reported(cluster, s3, versioned_bucket, is_written_again):
+    bucket = versioned_bucket
+    removed = [put_version(s3, bucket, "p/k", body) for body in [b"outdated", b"intact"]]
+    put_version(s3, bucket, "q/other", b"intact")
+    intact_time = read_time()
+    for version_id in removed:
+        s3.delete_object(Bucket=bucket, Key="p/k", VersionId=version_id)
+    absent_time = read_time()
+    if is_written_again:
+        put_version(s3, bucket, "p/k", b"later")
+    expected = read_bucket(s3, bucket)
+    with pytest.raises(AssertionError, match='skip "p/k": its version of that time has been removed'):
+        restore_location(cluster, bucket, intact_time)
+    assert read_bucket(s3, bucket) == expected
+    assert restore_location(cluster, f"{bucket}/q/", intact_time).endswith("1 unchanged, 0 skipped.")
+    restore_location(cluster, bucket, absent_time)
+    assert list_keys(s3, bucket) == ["q/other"]
+
+
+def test_time_before_versioning_is_reported_as_incomplete(cluster, s3, bucket):
+    for key in ["deleted", "kept"]:
+        put_version(s3, bucket, key, b"intact")
+    intact_time = read_time()
+    s3.delete_object(Bucket=bucket, Key="deleted")
+    set_versioning(s3, bucket)
+    put_version(s3, bucket, "kept", b"damaged")
+    with pytest.raises(AssertionError, match="the result may be incomplete"):
+        restore_location(cluster, bucket, intact_time)
+    assert read_bucket(s3, bucket) == {"kept": b"intact"}
+
+
+def test_version_is_restored_after_many_delete_markers(cluster, s3, versioned_bucket):
+    name = {"Bucket": versioned_bucket, "Key": "k"}
+
+    def add_and_remove_marker():
+        s3.delete_object(**name, VersionId=s3.delete_object(**name)["VersionId"])
+
+    put_version(s3, versioned_bucket, "k", b"intact")
+    add_and_remove_marker()
+    intact_time = read_time()
+    for _ in range(40):
+        add_and_remove_marker()
+    put_version(s3, versioned_bucket, "k", b"damaged")
+    restore_location(cluster, versioned_bucket, intact_time)
+    assert read_bucket(s3, versioned_bucket) == {"k": b"intact"}
+
+
+def test_changes_are_audited_before_and_after_they_are_made(cluster, s3, versioned_bucket):
+    bucket = versioned_bucket
+    version_id = put_version(s3, bucket, "old", b"intact")
+    put_version(s3, bucket, "untouched")
+    intact_time = read_time()
+    for key in ["new", "old"]:
+        put_version(s3, bucket, key, b"damaged")
+    restore_location(cluster, bucket, intact_time, "--dry-run")
+    restore_location(cluster, bucket, intact_time)
+    records = [record for record in cluster.read_audit_records() if record["bucket"] == bucket]
+    fields = ["operation", "user_id", "keys", "version_ids", "status"]
+    assert [[record[field] for field in fields] for record in records if record["method"] == "COMMAND"] == [
+        ["RestoreObjects", os.geteuid(), ["new", "old"], [None, version_id], status] for status in [None, 200]
+    ]

@@ -102,6 +102,12 @@ impl Key {
             .add_bytes(&version.0)
     }
 
+    /// Has a hash, so that no key of `KEY_PERIOD_QUEUE` contains a name.
+    pub fn for_key_periods(bucket: BucketNumber, key: &str) -> Self {
+        let hash = blake3::hash(key.as_bytes());
+        Self::from_integer(bucket.0).add_text_prefix(&hash.to_hex()[..32])
+    }
+
     pub fn for_upload(bucket: BucketNumber, key: &str, upload: UploadId) -> Self {
         Self::for_object(bucket, key).add_bytes(&upload.0)
     }

@@ -160,6 +160,12 @@ pub enum InternalCommand {
         #[n(1)]
         event: Box<Event>,
     },
+    /// From `FeatureLevel::LIFECYCLE_AND_ERASURE`.
+    #[n(300)]
+    TrimKeyPeriods {
+        #[n(0)]
+        through_unix_ms: u64,
+    },
     /// From `FeatureLevel::VERSIONS_AND_NODE_MAPS`.
     #[n(267)]
     SetMaintenance {

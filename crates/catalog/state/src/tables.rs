@@ -12,6 +12,7 @@ use coravel_protocol::process::ProcessRecord;
 use coravel_protocol::query::Setting;
 use coravel_protocol::ticket::TicketTime;
 use coravel_protocol::usage::HospitalUsage;
+use coravel_protocol::versions::KeyPeriod;
 use coravel_types::tagged::{self, DecodeError};
 use coravel_types::{CommitIndex, HospitalId, MapDelta};
 use minicbor::{Decode, Decoder, Encode};
@@ -151,6 +152,10 @@ define_tables! {
     25 EVENTS: (CommitIndex, Event);
     /// Hospital. Empty below feature level 8.
     26 USAGE: HospitalUsage;
+    /// Bucket number, hash of the key, commit index. Empty below feature level 9.
+    27 KEY_PERIODS: KeyPeriod;
+    /// Time, key in `KEY_PERIODS`.
+    28 KEY_PERIOD_QUEUE: ();
 }
 
 pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {

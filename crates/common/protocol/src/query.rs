@@ -5,7 +5,7 @@ use crate::events::EventPage;
 use crate::process::ProcessResponse;
 use crate::ticket::TicketTime;
 use crate::usage::HospitalUsage;
-use crate::versions::{BucketVersioning, VersionEntry, VersionName, VersionState};
+use crate::versions::{BucketVersioning, KeyPeriodPage, VersionEntry, VersionName, VersionState};
 use bytes::Bytes;
 use coravel_types::tagged::{self, DecodeError, Tagged};
 use coravel_types::{
@@ -119,6 +119,12 @@ define_queries! {
         /// Also lists the versions of the key `range.start_after` that are older than this one.
         #[cbor(n(2), default, decode_with = "tagged::decode_strictly")] after_version: Option<VersionName>,
     } -> ListPage<VersionEntry>;
+    /// Gateways; from feature level 9. The bucket's periods that contain a date, in no useful order.
+    300: ListKeyPeriods {
+        #[n(0)] bucket: String,
+        #[n(1)] date_unix_ms: u64,
+        #[n(2)] cursor: Option<ByteVec>,
+    } -> KeyPeriodPage;
     /// Gateways; from feature level 8.
     230: GetUsage {} -> HospitalUsage;
 }

@@ -7,6 +7,7 @@ use crate::command::{ObjectName, Precondition};
 use crate::ticket::{TicketScope, TicketTime};
 use bytes::Bytes;
 use coravel_types::{ManifestSummary, VersionId, tagged};
+use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use std::{fmt, str::FromStr};
 
@@ -300,13 +301,40 @@ impl VersionOperation {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
 pub struct VersionHistory {
     /// The start and end of each period that has ended, oldest first. Of very many periods, the
-    /// first and the most recent ones are kept.
+    /// first and the most recent ones are kept, and each of the others becomes a `KeyPeriod`.
     #[n(0)]
     pub ended_periods: Vec<(u64, u64)>,
     /// The date of the oldest version that this one descends from, which may have been removed.
     /// 0 if that was written without versioning, and so may have replaced another.
     #[n(1)]
     pub key_created_unix_ms: u64,
+}
+
+/// A part of a key's history that no `VersionHistory` holds, on the date clock.
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct KeyPeriod {
+    #[n(0)]
+    pub key: String,
+    #[n(1)]
+    pub start_unix_ms: u64,
+    /// Exclusive.
+    #[n(2)]
+    pub end_unix_ms: u64,
+    /// The version that was the latest. `None` if all versions of the period have been removed.
+    #[cbor(n(3), decode_with = "tagged::decode_strictly")]
+    pub version: Option<VersionName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
+pub struct KeyPeriodPage {
+    #[n(0)]
+    pub periods: Vec<KeyPeriod>,
+    /// `None` on the last page.
+    #[n(1)]
+    pub cursor: Option<ByteVec>,
+    /// Before this date, the bucket may have had keys that neither a version nor a period names.
+    #[n(2)]
+    pub history_start_unix_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

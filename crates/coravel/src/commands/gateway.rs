@@ -6,7 +6,7 @@ use clap::Args;
 use coravel_admin::{ConfigFile, Role};
 use coravel_client::Client;
 use coravel_runtime::Executors;
-use coravel_s3::GatewayConfig;
+use coravel_s3::{CommandAudit, GatewayConfig};
 use coravel_service::ServiceContext;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -30,6 +30,11 @@ impl GatewayArguments {
         let (service, config) = ConfigFile::read(&self.config)?.parse_process(Role::Gateway)?;
         let context = service.create_context(Role::Gateway, Executors::from_current_runtime())?;
         Ok((context, config))
+    }
+
+    pub fn open_audit_log(&self) -> Result<CommandAudit> {
+        let (_, config) = ConfigFile::read(&self.config)?.parse_process(Role::Gateway)?;
+        Ok(CommandAudit::open(&config)?)
     }
 
     /// Returns a client with the gateway's identity and keyring. Call `Client::shut_down` after

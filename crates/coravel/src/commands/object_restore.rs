@@ -4,8 +4,9 @@ use super::gateway::GatewayArguments;
 use crate::terminal::print_line;
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use coravel_client::{RestoreOutcome, RestoreRequest};
-use std::time::{SystemTime, UNIX_EPOCH};
+use coravel_client::{Client, Restore, RestoreOutcome, RestoreRequest};
+use coravel_s3::{AuditedAction, CommandAudit};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 #[derive(Args)]
 pub struct RestoreArguments {
@@ -66,6 +67,75 @@ impl Summary {
     }
 }
 
+/// Returns the entry of an audit record, if `outcome` changes `key`.
+fn describe_change(key: &str, outcome: RestoreOutcome) -> Option<(String, Option<String>)> {
+    match outcome {
+        RestoreOutcome::Restored(version) => Some((key.into(), Some(version.to_string()))),
+        RestoreOutcome::Deleted => Some((key.into(), None)),
+        _ => None,
+    }
+}
+
+/// Returns `Restore::get_history_start`. Without `audit` it is a dry run.
+async fn restore_keys(
+    client: &Client,
+    request: &RestoreRequest,
+    audit: Option<&CommandAudit>,
+    summary: &mut Summary,
+) -> Result<Option<u64>> {
+    let mut restore = Restore::start(client, request).await?;
+    // A closed output must not interrupt the restore. The summary reports it.
+    let mut print_outcome =
+        |key: &str, outcome| drop(summary.record_outcome(key, outcome).map(print_line));
+    while let Some(plans) = restore.plan_page().await? {
+        let changes = plans
+            .iter()
+            .filter_map(|plan| describe_change(&plan.key, plan.outcome));
+        let action = AuditedAction {
+            operation: "RestoreObjects",
+            bucket: request.bucket.clone(),
+            prefix: Some(request.prefix.clone()),
+            keys: changes.collect(),
+            user_id: None,
+        };
+        let Some(audit) = audit.filter(|_| !action.keys.is_empty()) else {
+            plans
+                .iter()
+                .for_each(|plan| print_outcome(&plan.key, plan.outcome));
+            continue;
+        };
+        let run = audit.run_action(action, |mut action| async {
+            let report_outcome = |key: &str, outcome| {
+                if outcome == RestoreOutcome::ChangedConcurrently {
+                    action.keys.retain(|(planned_key, _)| planned_key != key);
+                }
+                print_outcome(key, outcome);
+            };
+            let result = restore.apply_plans(&plans, report_outcome).await;
+            (action, result)
+        });
+        run.await??;
+    }
+    Ok(restore.get_history_start())
+}
+
+fn check_history_start(start_unix_ms: Option<u64>, time_unix_ms: u64) -> Result<()> {
+    let Some(start_unix_ms) = start_unix_ms else {
+        bail!(
+            "the result may be incomplete: until `coravel upgrade finalize`, the catalog does not \
+             record the keys whose versions have all been removed"
+        );
+    };
+    let start = UNIX_EPOCH + Duration::from_millis(start_unix_ms);
+    ensure!(
+        start_unix_ms <= time_unix_ms,
+        "the result may be incomplete: the catalog cannot name the keys that were deleted without \
+         versioning, or lost all of their versions, before {}",
+        humantime::format_rfc3339_millis(start)
+    );
+    Ok(())
+}
+
 impl RestoreArguments {
     pub async fn run_command(self) -> Result<()> {
         ensure!(self.to <= SystemTime::now(), "--to is in the future");
@@ -75,16 +145,18 @@ impl RestoreArguments {
             prefix,
             time_unix_ms: self.to.duration_since(UNIX_EPOCH)?.as_millis() as u64,
             keeps_new_keys: self.keep_new_keys,
-            is_dry_run: self.dry_run,
         };
-        let mut summary = Summary::default();
-        let print_outcome = |key: &str, outcome| {
-            // A closed output must not interrupt the restore. The summary reports it.
-            drop(summary.record_outcome(key, outcome).map(print_line));
-        };
+        let audit = (!self.dry_run)
+            .then(|| self.gateway.open_audit_log())
+            .transpose()?;
         let client = self.gateway.start_client().await?;
-        let result = client.restore_prefix(&request, print_outcome).await;
+        let mut summary = Summary::default();
+        let result = restore_keys(&client, &request, audit.as_ref(), &mut summary).await;
         client.shut_down().await;
+        let audit_result = match audit {
+            Some(audit) => audit.close_log().await,
+            None => Ok(()),
+        };
         let Summary {
             restored_count,
             deleted_count,
@@ -103,8 +175,14 @@ impl RestoreArguments {
             "{label}: {restored_count} restored, {deleted_count} deleted, {unchanged_count} \
              unchanged, {failed_count} skipped."
         ))?;
-        result?;
-        ensure!(failed_count == 0, "{failed_count} keys were skipped");
-        Ok(())
+        let completeness = check_history_start(result?, request.time_unix_ms);
+        audit_result?;
+        match completeness {
+            Err(error) if failed_count > 0 => {
+                bail!("{failed_count} keys were skipped, and {error}")
+            }
+            Ok(()) if failed_count > 0 => bail!("{failed_count} keys were skipped"),
+            completeness => completeness,
+        }
     }
 }

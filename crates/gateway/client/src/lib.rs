@@ -54,6 +54,6 @@ pub use multipart::{PartList, StoredPart, UploadInfo};
 pub use objects::{DateStrength, ListedObject, ObjectInfo, StoredObject, Tags};
 pub use read::{ObjectReader, OpenObject};
 pub use requester::{Requester, SignedHeader, run_for_requester, run_with_signed_header};
-pub use restore::{RestoreOutcome, RestoreRequest};
+pub use restore::{KeyPlan, Restore, RestoreOutcome, RestoreRequest};
 pub use versions::ListedVersion;
 pub use write::{CommitOptions, ObjectWriter, PartWriter};

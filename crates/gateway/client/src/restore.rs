@@ -3,9 +3,11 @@
 
 use crate::{Client, ClientError, ListedVersion, Result};
 use coravel_protocol::command::{ObjectName, Precondition, Refusal};
-use coravel_protocol::query::ListRange;
+use coravel_protocol::query::{ListKeyPeriods, ListRange};
 use coravel_protocol::versions::{VersionChange, VersionName};
+use coravel_types::FeatureLevel;
 use futures::{StreamExt, stream};
+use std::collections::{BTreeMap, BTreeSet};
 
 const CONCURRENCY: usize = 32;
 const PAGE_SIZE: u16 = 1000;
@@ -18,7 +20,6 @@ pub struct RestoreRequest {
     pub time_unix_ms: u64,
     /// Leaves the keys that were absent at that time unchanged.
     pub keeps_new_keys: bool,
-    pub is_dry_run: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,11 +37,42 @@ pub enum RestoreOutcome {
     ChangedConcurrently,
 }
 
+/// What a restore will do with one key.
+#[derive(Clone, Debug)]
+pub struct KeyPlan {
+    pub key: String,
+    pub outcome: RestoreOutcome,
+    /// `None` if the key has no version left.
+    latest: Option<ListedVersion>,
+}
+
 /// The versions of one key that decide its restore.
 struct KeyHistory {
     latest: ListedVersion,
     /// The latest version at the requested time.
     target: Option<ListedVersion>,
+}
+
+/// A restore in progress. Call `plan_page` until it returns `None`, and `apply_plans` for each page.
+pub struct Restore<'a> {
+    client: &'a Client,
+    request: &'a RestoreRequest,
+    /// The `KeyPeriod::version` of each key under the prefix whose period contains the time.
+    periods: BTreeMap<String, Option<VersionName>>,
+    /// The keys of `periods` that a page has included.
+    planned_keys: BTreeSet<String>,
+    history_start_unix_ms: Option<u64>,
+    stage: Stage,
+    /// The last listed key, which may continue on the next page.
+    unfinished: Option<KeyHistory>,
+}
+
+enum Stage {
+    Versions {
+        cursor: Option<(String, VersionName)>,
+    },
+    RemovedKeys,
+    Finished,
 }
 
 fn was_latest_at(version: &ListedVersion, time_unix_ms: u64) -> bool {
@@ -50,8 +82,8 @@ fn was_latest_at(version: &ListedVersion, time_unix_ms: u64) -> bool {
 }
 
 impl KeyHistory {
-    fn plan_outcome(&self, request: &RestoreRequest) -> RestoreOutcome {
-        let existed = self.latest.history.key_created_unix_ms <= request.time_unix_ms;
+    fn plan_outcome(&self, request: &RestoreRequest, has_period: bool) -> RestoreOutcome {
+        let existed = has_period || self.latest.history.key_created_unix_ms <= request.time_unix_ms;
         match &self.target {
             None if existed => RestoreOutcome::VersionMissing,
             Some(target) if !target.is_delete_marker && target.is_latest => {
@@ -67,81 +99,174 @@ impl KeyHistory {
     }
 }
 
-impl Client {
-    /// Calls `report_outcome` for each key under the prefix, in order. An error ends the restore.
-    pub async fn restore_prefix(
-        &self,
-        request: &RestoreRequest,
-        mut report_outcome: impl FnMut(&str, RestoreOutcome),
-    ) -> Result<()> {
-        self.require_versions().await?;
-        let versioning = self.get_bucket(&request.bucket).await?.versioning;
+impl<'a> Restore<'a> {
+    pub async fn start(client: &'a Client, request: &'a RestoreRequest) -> Result<Self> {
+        client.require_versions().await?;
+        let versioning = client.get_bucket(&request.bucket).await?.versioning;
         if !versioning.is_some_and(|versioning| versioning.is_enabled) {
             let reason = "a restore needs the bucket's versioning to be enabled".into();
             return Err(Refusal::InvalidRequest { reason }.into());
         }
-        let (mut cursor, mut histories) = (None::<(String, VersionName)>, Vec::<KeyHistory>::new());
+        let mut restore = Self {
+            client,
+            request,
+            periods: BTreeMap::new(),
+            planned_keys: BTreeSet::new(),
+            history_start_unix_ms: None,
+            stage: Stage::Versions { cursor: None },
+            unfinished: None,
+        };
+        if client.refresh_map().await?.membership.feature_level
+            >= FeatureLevel::LIFECYCLE_AND_ERASURE
+        {
+            restore.load_periods().await?;
+        }
+        Ok(restore)
+    }
+
+    /// Returns the date before which the bucket may have had keys that no plan names, or `None` if
+    /// the cluster's feature level records no removed key.
+    pub fn get_history_start(&self) -> Option<u64> {
+        self.history_start_unix_ms
+    }
+
+    async fn load_periods(&mut self) -> Result<()> {
+        let (request, mut cursor) = (self.request, None);
         loop {
-            let (start_after, after_version) = cursor.unzip();
-            let range = ListRange {
-                prefix: request.prefix.clone(),
-                delimiter: None,
-                start_after,
-                max_count: PAGE_SIZE,
+            let query = ListKeyPeriods {
+                bucket: request.bucket.clone(),
+                date_unix_ms: request.time_unix_ms,
+                cursor,
             };
-            let page = self
-                .list_versions(&request.bucket, range, after_version)
-                .await?;
-            let last = page.entries.last().filter(|_| page.is_truncated);
-            cursor = last.map(|last| (last.object.key.clone(), last.build_cursor()));
-            for version in page.entries {
-                let target = was_latest_at(&version, request.time_unix_ms).then(|| version.clone());
-                match histories.last_mut() {
-                    Some(history) if history.latest.object.key == version.object.key => {
-                        history.target = history.target.take().or(target);
-                    }
-                    _ => histories.push(KeyHistory {
-                        latest: version,
-                        target,
-                    }),
-                }
+            let page = self.client.run_query(query).await?;
+            let periods = page.periods.into_iter();
+            for period in periods.filter(|period| period.key.starts_with(&request.prefix)) {
+                let version = self.periods.entry(period.key).or_default();
+                *version = version.or(period.version);
             }
-            // The last key may continue on the next page.
-            let complete_count = histories.len() - usize::from(cursor.is_some());
-            let mut results = stream::iter(histories.drain(..complete_count))
-                .map(|history| async move { (self.restore_key(request, &history).await, history) })
-                .buffered(CONCURRENCY);
-            while let Some((result, history)) = results.next().await {
-                report_outcome(&history.latest.object.key, result?);
-            }
+            self.history_start_unix_ms = Some(page.history_start_unix_ms);
+            cursor = page.cursor;
             if cursor.is_none() {
                 return Ok(());
             }
         }
     }
 
-    async fn restore_key(
-        &self,
-        request: &RestoreRequest,
-        history: &KeyHistory,
-    ) -> Result<RestoreOutcome> {
-        let (outcome, latest) = (history.plan_outcome(request), &history.latest);
-        let name = ObjectName {
-            bucket: request.bucket.clone(),
-            key: latest.object.key.clone(),
+    /// Returns the keys that have versions in order, and then those that have lost all of them.
+    pub async fn plan_page(&mut self) -> Result<Option<Vec<KeyPlan>>> {
+        match std::mem::replace(&mut self.stage, Stage::Finished) {
+            Stage::Versions { cursor } => self.plan_versions(cursor).await.map(Some),
+            Stage::RemovedKeys => self.plan_removed_keys().await.map(Some),
+            Stage::Finished => Ok(None),
+        }
+    }
+
+    async fn plan_versions(
+        &mut self,
+        cursor: Option<(String, VersionName)>,
+    ) -> Result<Vec<KeyPlan>> {
+        let request = self.request;
+        let (start_after, after_version) = cursor.unzip();
+        let range = ListRange {
+            prefix: request.prefix.clone(),
+            delimiter: None,
+            start_after,
+            max_count: PAGE_SIZE,
         };
-        let result = match outcome {
-            _ if request.is_dry_run => Ok(()),
-            RestoreOutcome::Deleted => {
-                let precondition = Precondition::Version(latest.object.info.version);
-                self.delete_objects(&name.bucket, vec![name.key], precondition)
-                    .await
+        let listing = self
+            .client
+            .list_versions(&request.bucket, range, after_version);
+        let page = listing.await?;
+        let last = page.entries.last().filter(|_| page.is_truncated);
+        let cursor = last.map(|last| (last.object.key.clone(), last.build_cursor()));
+        let mut histories = Vec::from_iter(self.unfinished.take());
+        for version in page.entries {
+            let is_target = was_latest_at(&version, request.time_unix_ms)
+                || self.periods.get(&version.object.key) == Some(&Some(version.name));
+            let target = is_target.then(|| version.clone());
+            match histories.last_mut() {
+                Some(history) if history.latest.object.key == version.object.key => {
+                    history.target = history.target.take().or(target);
+                }
+                _ => histories.push(KeyHistory {
+                    latest: version,
+                    target,
+                }),
             }
-            RestoreOutcome::Restored(version) => {
+        }
+        self.unfinished = histories.pop_if(|_| cursor.is_some());
+        self.stage = match cursor {
+            Some(_) => Stage::Versions { cursor },
+            None => Stage::RemovedKeys,
+        };
+        let plans = histories.into_iter().map(|history| {
+            let key = history.latest.object.key.clone();
+            let has_period = self.periods.contains_key(&key);
+            if has_period {
+                self.planned_keys.insert(key.clone());
+            }
+            KeyPlan {
+                key,
+                outcome: history.plan_outcome(request, has_period),
+                latest: Some(history.latest),
+            }
+        });
+        Ok(plans.collect())
+    }
+
+    async fn plan_removed_keys(&mut self) -> Result<Vec<KeyPlan>> {
+        // A key may have lost its versions before the listing reached it.
+        if self.history_start_unix_ms.is_some() {
+            self.load_periods().await?;
+        }
+        let plans = std::mem::take(&mut self.periods)
+            .into_iter()
+            .filter(|(key, _)| !self.planned_keys.contains(key))
+            .map(|(key, version)| KeyPlan {
+                key,
+                outcome: version.map_or(RestoreOutcome::VersionMissing, |_| {
+                    RestoreOutcome::ChangedConcurrently
+                }),
+                latest: None,
+            });
+        Ok(plans.collect())
+    }
+
+    /// Carries out `plans`, and calls `report_outcome` for each, in order. An error ends the page.
+    pub async fn apply_plans(
+        &self,
+        plans: &[KeyPlan],
+        mut report_outcome: impl FnMut(&str, RestoreOutcome),
+    ) -> Result<()> {
+        let mut results = stream::iter(plans)
+            .map(|plan| async move { (self.apply_plan(plan).await, plan) })
+            .buffered(CONCURRENCY);
+        while let Some((result, plan)) = results.next().await {
+            report_outcome(&plan.key, result?);
+        }
+        Ok(())
+    }
+
+    async fn apply_plan(&self, plan: &KeyPlan) -> Result<RestoreOutcome> {
+        let name = ObjectName {
+            bucket: self.request.bucket.clone(),
+            key: plan.key.clone(),
+        };
+        let result = match (plan.outcome, &plan.latest) {
+            (RestoreOutcome::Deleted, Some(latest)) => {
+                let precondition = Precondition::Version(latest.object.info.version);
+                let deletion =
+                    self.client
+                        .delete_objects(&name.bucket, vec![name.key], precondition);
+                deletion.await
+            }
+            (RestoreOutcome::Restored(version), Some(latest)) => {
                 let change = VersionChange::Promote {
                     expected_position: latest.position,
                 };
-                self.change_version(&name, Some(version), change).await
+                self.client
+                    .change_version(&name, Some(version), change)
+                    .await
             }
             _ => Ok(()),
         };
@@ -150,7 +275,7 @@ impl Client {
                 ClientError::OrderUnknown
                 | ClientError::Refused(Refusal::PreconditionFailed | Refusal::NoSuchVersion),
             ) => Ok(RestoreOutcome::ChangedConcurrently),
-            result => result.map(|()| outcome),
+            result => result.map(|()| plan.outcome),
         }
     }
 }

@@ -39,7 +39,11 @@ pub(crate) struct AuditRecord {
     #[serde(with = "time::serde::rfc3339")]
     time: OffsetDateTime,
     pub request_id: String,
-    client_address: SocketAddr,
+    /// `None` for an `AuditedAction`.
+    client_address: Option<SocketAddr>,
+    /// The user who ran a command.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub user_id: Option<u32>,
     /// As claimed by the request; see `is_authenticated`.
     pub access_key: Option<String>,
     pub is_authenticated: bool,
@@ -51,7 +55,10 @@ pub(crate) struct AuditRecord {
     pub operation: Option<Cow<'static, str>>,
     pub bucket: Option<String>,
     pub key: Option<String>,
-    /// The keys of DeleteObjects.
+    /// The keys that a command has selected.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub prefix: Option<String>,
+    /// The keys of DeleteObjects or of an `AuditedAction`.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub keys: Vec<String>,
     /// One for each of `keys`, if any of them names a version.
@@ -77,12 +84,13 @@ pub(crate) struct AuditRecord {
 }
 
 impl AuditRecord {
-    pub fn new(time: OffsetDateTime, client_address: SocketAddr, method: String) -> Self {
+    pub fn new(time: OffsetDateTime, client_address: Option<SocketAddr>, method: String) -> Self {
         Self {
             format_version: FORMAT_VERSION,
             time,
             request_id: format!("{:016X}", rand::random::<u64>()),
             client_address,
+            user_id: None,
             access_key: None,
             is_authenticated: false,
             access_key_description: String::new(),
@@ -90,6 +98,7 @@ impl AuditRecord {
             operation: None,
             bucket: None,
             key: None,
+            prefix: None,
             keys: Vec::new(),
             version_ids: Vec::new(),
             locked_indexes: Vec::new(),
@@ -177,9 +186,8 @@ impl AuditEntry {
             sent_bytes: 0,
         };
         let (response, confirmation) = WaitingResponse::new(failure, health.clone());
-        let address = SocketAddr::from(([127, 0, 0, 1], 1));
         let entry = Self {
-            record: AuditRecord::new(OffsetDateTime::UNIX_EPOCH, address, "GET".to_owned()),
+            record: AuditRecord::new(OffsetDateTime::UNIX_EPOCH, None, "GET".to_owned()),
             waiting_response: Some(response),
             _capacity: Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap(),
         };

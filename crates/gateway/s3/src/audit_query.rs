@@ -131,9 +131,8 @@ impl AuditQuery {
 #[test]
 fn corrected_record_is_replaced_and_damaged_line_is_reported() {
     use crate::audit::AuditRecord;
-    let address = "127.0.0.1:1".parse().unwrap();
     let [kept, corrected] = [0, 1].map(|_| {
-        let mut record = AuditRecord::new(OffsetDateTime::UNIX_EPOCH, address, "GET".into());
+        let mut record = AuditRecord::new(OffsetDateTime::UNIX_EPOCH, None, "GET".into());
         (record.bucket, record.key) = (Some("scans".into()), Some("k".into()));
         (record.is_authenticated, record.status) = (true, Some(200));
         serde_json::to_value(record).unwrap()

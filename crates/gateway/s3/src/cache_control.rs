@@ -2,7 +2,8 @@
 //!
 //! A connection carries one JSON request, and then one JSON reply per line.
 
-use crate::{GatewayConfig, GatewayError};
+use crate::audit::AuditLog;
+use crate::{AuditedAction, GatewayConfig, GatewayError};
 use coravel_client::{Client, ListRange, ObjectName, clear_cache_directory};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,8 @@ use tokio::task::JoinSet;
 const SOCKET_NAME: &str = "cache.socket";
 /// The objects that one request reads at once.
 const CONCURRENT_OBJECT_COUNT: usize = 4;
-const LISTING_PAGE_SIZE: u16 = 1000;
+/// The keys of one listing, and of one audit record.
+const PAGE_SIZE: u16 = 1000;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +61,7 @@ fn access_socket<T>(
 pub(crate) fn start_cache(
     config: &GatewayConfig,
     client: &Client,
+    audit_log: &AuditLog,
 ) -> Result<Option<impl Future<Output = ()> + use<>>, GatewayError> {
     let (cache, data_directory) = (&config.cache, config.get_data_directory());
     let path = cache
@@ -89,39 +92,19 @@ pub(crate) fn start_cache(
     });
     let path = data_directory.join(SOCKET_NAME);
     let listener = listener.map_err(|cause| GatewayError::Cache { path, cause })?;
-    Ok(Some(serve_connections(
-        listener,
-        client.clone(),
-        cache.memory_bytes,
-    )))
+    let server = PrefetchServer {
+        client: client.clone(),
+        audit_log: audit_log.clone(),
+        memory_bytes: cache.memory_bytes,
+    };
+    Ok(Some(server.serve_connections(listener)))
 }
 
-async fn serve_connections(listener: UnixListener, client: Client, memory_bytes: u64) {
-    let mut connections = JoinSet::new();
-    loop {
-        while connections.try_join_next().is_some() {}
-        match listener.accept().await {
-            Ok((socket, _)) => {
-                drop(connections.spawn(serve_request(socket, client.clone(), memory_bytes)))
-            }
-            Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
-        }
-    }
-}
-
-/// A failed reply ends the request, so an interrupted command stops after the current objects.
-async fn serve_request(
-    mut socket: UnixStream,
+#[derive(Clone)]
+struct PrefetchServer {
     client: Client,
+    audit_log: AuditLog,
     memory_bytes: u64,
-) -> io::Result<()> {
-    let mut request = Vec::new();
-    socket.read_to_end(&mut request).await?;
-    let result = prefetch_selection(&mut socket, &client, serde_json::from_slice(&request)?).await;
-    let result = result
-        .map(|disk_bytes| disk_bytes.max(memory_bytes))
-        .map_err(|error| error.to_string());
-    send_reply(&mut socket, PrefetchReply::End(result)).await
 }
 
 async fn send_reply(socket: &mut UnixStream, reply: PrefetchReply) -> io::Result<()> {
@@ -129,38 +112,92 @@ async fn send_reply(socket: &mut UnixStream, reply: PrefetchReply) -> io::Result
     socket.write_all(line.as_bytes()).await
 }
 
-/// Returns the capacity of the cache's directory in bytes.
-async fn prefetch_selection(
-    socket: &mut UnixStream,
-    client: &Client,
-    request: PrefetchRequest,
-) -> io::Result<u64> {
-    let bucket = &request.bucket;
-    match request.selection {
-        KeySelection::Keys(keys) => prefetch_keys(socket, client, bucket, keys).await?,
-        KeySelection::Prefix(prefix) => {
-            let mut range = ListRange {
-                prefix,
-                max_count: LISTING_PAGE_SIZE,
-                ..ListRange::default()
-            };
-            loop {
-                let page = client
-                    .list_objects(bucket, range.clone())
-                    .await
-                    .map_err(io::Error::other)?;
-                let keys = Vec::from_iter(page.entries.into_iter().map(|entry| entry.key));
-                range.start_after = keys.last().cloned();
-                prefetch_keys(socket, client, bucket, keys).await?;
-                if !page.is_truncated {
-                    break;
-                }
+impl PrefetchServer {
+    async fn serve_connections(self, listener: UnixListener) {
+        let mut connections = JoinSet::new();
+        loop {
+            while connections.try_join_next().is_some() {}
+            match listener.accept().await {
+                Ok((socket, _)) => drop(connections.spawn(self.clone().serve_request(socket))),
+                Err(_) => tokio::time::sleep(ACCEPT_RETRY_DELAY).await,
             }
         }
     }
-    let describe_error =
-        |error| io::Error::other(format!("cannot update the cache directory: {error}"));
-    client.flush_cache().await.map_err(describe_error)
+
+    /// A failed reply ends the request, so an interrupted command stops after the current objects.
+    async fn serve_request(self, mut socket: UnixStream) -> io::Result<()> {
+        let mut request = Vec::new();
+        socket.read_to_end(&mut request).await?;
+        let request = serde_json::from_slice(&request)?;
+        let result = self.prefetch_selection(&mut socket, request).await;
+        let result = result
+            .map(|disk_bytes| disk_bytes.max(self.memory_bytes))
+            .map_err(|error| error.to_string());
+        send_reply(&mut socket, PrefetchReply::End(result)).await
+    }
+
+    /// Returns the capacity of the cache's directory in bytes.
+    async fn prefetch_selection(
+        &self,
+        socket: &mut UnixStream,
+        request: PrefetchRequest,
+    ) -> io::Result<u64> {
+        let bucket = &request.bucket;
+        match request.selection {
+            KeySelection::Keys(keys) => {
+                for page in keys.chunks(PAGE_SIZE.into()) {
+                    self.prefetch_page(socket, bucket, None, page).await?;
+                }
+            }
+            KeySelection::Prefix(prefix) => {
+                let mut range = ListRange {
+                    prefix,
+                    max_count: PAGE_SIZE,
+                    ..ListRange::default()
+                };
+                loop {
+                    let page = self.client.list_objects(bucket, range.clone()).await;
+                    let page = page.map_err(io::Error::other)?;
+                    let keys = Vec::from_iter(page.entries.into_iter().map(|entry| entry.key));
+                    range.start_after = keys.last().cloned();
+                    let prefix = Some(range.prefix.clone());
+                    self.prefetch_page(socket, bucket, prefix, &keys).await?;
+                    if !page.is_truncated {
+                        break;
+                    }
+                }
+            }
+        }
+        let describe_error =
+            |error| io::Error::other(format!("cannot update the cache directory: {error}"));
+        self.client.flush_cache().await.map_err(describe_error)
+    }
+
+    /// Reads `keys` under one audit record.
+    async fn prefetch_page(
+        &self,
+        socket: &mut UnixStream,
+        bucket: &str,
+        prefix: Option<String>,
+        keys: &[String],
+    ) -> io::Result<()> {
+        let action = AuditedAction {
+            operation: "PrefetchObjects",
+            bucket: bucket.into(),
+            prefix,
+            keys: keys.iter().map(|key| (key.clone(), None)).collect(),
+            user_id: Some(socket.peer_cred()?.uid()),
+        };
+        let keys = keys.to_vec();
+        let run = |action| async {
+            (
+                action,
+                prefetch_keys(socket, &self.client, bucket, keys).await,
+            )
+        };
+        let result = self.audit_log.run_action(action, run).await;
+        result.map_err(io::Error::other)?
+    }
 }
 
 async fn prefetch_keys(

@@ -31,6 +31,8 @@ pub enum GatewayError {
     },
     #[error("cannot open audit_log_file {}: {cause}", path.display())]
     AuditOpen { path: PathBuf, cause: io::Error },
+    #[error("audit_log_file cannot be written, so the action was not started")]
+    AuditUnavailable,
     #[error("the last records could not be written to audit_log_file {}", path.display())]
     AuditIncomplete { path: PathBuf },
     #[error("cannot update {}, the record of revocations in gateway.data_dir: {cause}", path.display())]

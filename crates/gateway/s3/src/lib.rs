@@ -7,6 +7,7 @@
 mod access;
 mod allocator;
 mod audit;
+mod audit_action;
 mod audit_query;
 mod audit_writer;
 mod cache_control;
@@ -28,6 +29,7 @@ pub use access::{
     ALL_BUCKETS, AccessKey, Grants, Right, accept_key_loss, create_access_key, list_access_keys,
     reset_access_keys, revoke_access_key,
 };
+pub use audit_action::{AuditedAction, CommandAudit};
 pub use audit_query::{AuditFilter, AuditQuery, ObjectSelector};
 pub use cache_control::{KeySelection, PrefetchCall, PrefetchReply, PrefetchRequest};
 pub use config::{CacheConfig, GatewayConfig, LimitsConfig, TlsConfig};

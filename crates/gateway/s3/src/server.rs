@@ -69,7 +69,7 @@ pub async fn run_gateway(
     let record = SafetyRecord::open(&config, &context.endpoint).await?;
     let client = Client::start(&context, config.client.clone(), keyring)?;
     record.record_acknowledgements(&client).await;
-    if let Some(cache_server) = start_cache(&config, &client)? {
+    if let Some(cache_server) = start_cache(&config, &client, &audit_log)? {
         let executors = context.endpoint.get_executors();
         background_tasks.spawn_on(cache_server, executors.get_handle(CpuClass::Upload));
     }

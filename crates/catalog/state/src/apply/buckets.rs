@@ -97,6 +97,9 @@ impl Batch<'_> {
             versioning,
             versioning_ticket: None,
         };
+        if versioning.is_some() {
+            self.set_history_start(record.number, created_unix_ms)?;
+        }
         Arc::make_mut(&mut self.state.bucket_counts).insert(hospital, bucket_count + 1);
         self.advance_signed_date(request, &key)?;
         Ok(self.tables.insert(BUCKETS, &key, &record)?)
@@ -138,6 +141,7 @@ impl Batch<'_> {
             self.discard_upload(request.hospital, &key, &upload)?;
         }
         self.tables.remove(BUCKETS, &key)?;
+        self.remove_history_start(number)?;
         self.advance_signed_date(request, &key)?;
         let bucket_counts = Arc::make_mut(&mut self.state.bucket_counts);
         bucket_counts

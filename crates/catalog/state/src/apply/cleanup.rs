@@ -13,8 +13,8 @@ pub(super) const PART_SUFFIX: &[u8] = &[1];
 
 /// A row of a queue, whose key is a time followed by the key of a row in another table.
 pub(crate) struct QueueEntry<V> {
-    queue_key: Key,
-    target_key: Key,
+    pub queue_key: Key,
+    pub target_key: Key,
     value: V,
 }
 

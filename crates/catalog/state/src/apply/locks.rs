@@ -61,11 +61,15 @@ impl Batch<'_> {
         let key = Key::for_bucket(request.hospital, bucket);
         request.check_follows_date(self.find_signed_date(request, &key)?)?;
         request.check_late_request(record.get_last_stamp())?;
+        let had_versioning = record.versioning.is_some();
         let versioning = record.versioning.get_or_insert_default();
         edit(versioning);
         // While versioning is suspended, a write would replace a locked null version.
         if versioning.is_lock_enabled && !versioning.is_enabled {
             return Err(Refusal::InvalidBucketState.into());
+        }
+        if !had_versioning {
+            self.set_history_start(record.number, request.proposed_unix_ms)?;
         }
         record.versioning_ticket = request.get_ticket_time();
         self.advance_signed_date(request, &key)?;

@@ -10,6 +10,7 @@ mod deletions;
 mod epoch;
 mod events;
 mod index_order;
+mod key_periods;
 mod leases;
 mod locks;
 mod map_change;
@@ -25,6 +26,7 @@ mod usage;
 mod version_dates;
 mod versions;
 
+pub(crate) use key_periods::KEY_PERIOD_RETENTION;
 pub use version_dates::MAX_CLOCK_SKEW_MS;
 
 use crate::error::{RequestResult, StateResult, extract_outcome};
@@ -337,6 +339,9 @@ impl<'a> Batch<'a> {
                 Ok(self.end_grace_periods(*through_unix_ms, unconfirmed_hospitals)?)
             }
             InternalCommand::Trim { through_unix_ms } => Ok(self.trim_tables(*through_unix_ms)?),
+            InternalCommand::TrimKeyPeriods { through_unix_ms } => {
+                self.trim_key_periods(*through_unix_ms)
+            }
             InternalCommand::AbortUploads { through_unix_ms } => {
                 Ok(self.abort_abandoned_uploads(*through_unix_ms)?)
             }

@@ -321,6 +321,9 @@ impl Batch<'_> {
         {
             self.discard_version(request, &bucket, key, &null)?;
         }
+        if bucket.versioning.is_some() && next.is_none() {
+            self.record_removed_key(change, &latest, request.proposed_unix_ms)?;
+        }
         match next {
             Some(next) if !change.discards_latest && next.get_name() != latest.get_name() => {
                 self.demote_version(request, change, latest, next.summary.get_date_unix_ms())

@@ -108,10 +108,14 @@ impl Batch<'_> {
             let now = TicketTime::from_unix_ms(self.unix_ms);
             self.state.header.first_ticket.get_or_insert(now);
         }
+        let had_key_periods = self.get_rules().records_key_periods;
         self.update_map(|map| {
             map.membership.feature_level = level;
             Ok(())
         })?;
+        if !had_key_periods {
+            self.start_recording_key_periods()?;
+        }
         if level >= FeatureLevel::VERSIONS_AND_NODE_MAPS {
             self.continue_usage_scan()?;
         }

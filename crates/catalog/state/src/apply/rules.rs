@@ -46,6 +46,9 @@ pub(super) struct ApplyRules {
 
     /// A mutation without a ticket is refused.
     pub requires_tickets: bool,
+
+    /// The periods that no version's row holds are stored in `KEY_PERIODS`.
+    pub records_key_periods: bool,
 }
 
 impl ApplyRules {
@@ -81,6 +84,8 @@ impl ApplyRules {
             stores_wall_clock_offset: has_level_6,
 
             requires_tickets: uses_tickets(level),
+
+            records_key_periods: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
         }
     }
 }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use coravel_protocol::command::{ObjectName, Precondition, Refusal};
 use coravel_protocol::ticket::TicketTime;
 use coravel_protocol::versions::{
-    VersionChange, VersionHistory, VersionName, VersionOperation, VersionOutcome,
+    KeyPeriod, VersionChange, VersionHistory, VersionName, VersionOperation, VersionOutcome,
 };
 use coravel_types::{CommitIndex, ManifestSummary, VersionId};
 
@@ -234,7 +234,14 @@ impl Batch<'_> {
         fields.is_latest = false;
         let periods = &mut fields.history.ended_periods;
         if periods.len() == MAX_PERIOD_COUNT {
-            periods.remove(1);
+            let (start_unix_ms, end_unix_ms) = periods.remove(1);
+            let displaced = KeyPeriod {
+                key: change.key.to_owned(),
+                start_unix_ms,
+                end_unix_ms,
+                version: Some(fields.name),
+            };
+            self.add_key_period(change.bucket.number, &displaced)?;
         }
         periods.push(period);
         if !record.is_delete_marker() {

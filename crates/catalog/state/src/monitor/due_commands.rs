@@ -8,7 +8,8 @@ use crate::log_command::{InternalCommand, Release};
 use crate::machine::{StateMachine, View};
 use crate::query::processes::build_process_key;
 use crate::tables::{
-    DEAD_QUEUE, GRACE_QUEUE, MARKER_QUEUE, OPEN_LEASES, PROCESSES, SUPERSEDE_QUEUE, UPLOAD_QUEUE,
+    DEAD_QUEUE, GRACE_QUEUE, KEY_PERIOD_QUEUE, MARKER_QUEUE, OPEN_LEASES, PROCESSES,
+    SUPERSEDE_QUEUE, UPLOAD_QUEUE,
 };
 use coravel_types::{FeatureLevel, FeatureRange, GatewayId, Identity};
 use std::collections::{BTreeMap, BTreeSet};
@@ -279,6 +280,13 @@ impl Monitor {
             let entries = tables.list_due_entries(UPLOAD_QUEUE, through_unix_ms, 1)?;
             add_commands(
                 InternalCommand::AbortUploads { through_unix_ms },
+                entries.len(),
+            );
+        }
+        if let Some(through_unix_ms) = subtract_age(crate::apply::KEY_PERIOD_RETENTION) {
+            let entries = tables.list_due_entries(KEY_PERIOD_QUEUE, through_unix_ms, max_count)?;
+            add_commands(
+                InternalCommand::TrimKeyPeriods { through_unix_ms },
                 entries.len(),
             );
         }

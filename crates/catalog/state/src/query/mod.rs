@@ -59,6 +59,9 @@ impl View {
             Query::ListVersions(query) => {
                 encode_response(query, self.list_versions(get_hospital()?, query)?)
             }
+            Query::ListKeyPeriods(query) => {
+                encode_response(query, self.list_key_periods(get_hospital()?, query)?)
+            }
             Query::ListUploads(query) => {
                 encode_response(query, self.list_uploads(get_hospital()?, query)?)
             }

@@ -5,13 +5,17 @@ use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::machine::View;
 use crate::records::{BucketNumber, BucketRecord, NameRecord, ObjectRecord};
-use crate::tables::{OBJECTS, RawTable, Tables, VERSION_POSITIONS, VERSIONS};
+use crate::tables::{KEY_PERIODS, OBJECTS, RawTable, Tables, VERSION_POSITIONS, VERSIONS};
 use coravel_protocol::command::Refusal;
-use coravel_protocol::query::{ListPage, ListVersions};
+use coravel_protocol::query::{ListKeyPeriods, ListPage, ListVersions};
 use coravel_protocol::ticket::TicketTime;
-use coravel_protocol::versions::{VersionEntry, VersionLock, VersionName, VersionState};
+use coravel_protocol::versions::{
+    KeyPeriodPage, VersionEntry, VersionLock, VersionName, VersionState,
+};
 use coravel_types::HospitalId;
 use itertools::Itertools;
+
+const MAX_SCANNED_PERIOD_COUNT: usize = 2000;
 
 impl<T: RawTable> Tables<T> {
     /// Returns the version or delete marker `selector`, or the latest one for `None`.
@@ -164,6 +168,35 @@ impl View {
             )
         };
         Ok(self.list_keys(VERSIONS, scan_rows, bucket, &query.range, start)?)
+    }
+
+    pub(super) fn list_key_periods(
+        &self,
+        hospital: HospitalId,
+        query: &ListKeyPeriods,
+    ) -> RequestResult<KeyPeriodPage> {
+        let bucket = self.tables.require_bucket(hospital, &query.bucket)?.number;
+        let prefix = Key::from_integer(bucket.0);
+        let cursor = query.cursor.as_ref().map_or(&[][..], |cursor| cursor);
+        let start = prefix.clone().add_bytes(cursor).add_bytes(&[0]);
+        let rows = self
+            .tables
+            .scan_range(KEY_PERIODS, &start, &prefix.to_prefix_end())?;
+        let mut page = KeyPeriodPage {
+            periods: Vec::new(),
+            cursor: None,
+            history_start_unix_ms: self.tables.get_history_start(bucket)?,
+        };
+        for (row_count, row) in (1..=MAX_SCANNED_PERIOD_COUNT).zip(rows) {
+            let (key, period) = row?;
+            if (period.start_unix_ms..period.end_unix_ms).contains(&query.date_unix_ms) {
+                page.periods.push(period);
+            }
+            if row_count == MAX_SCANNED_PERIOD_COUNT {
+                page.cursor = Some(key.as_bytes()[prefix.as_bytes().len()..].to_vec().into());
+            }
+        }
+        Ok(page)
     }
 
     /// Returns a bound behind the version `name`. The position of a removed null version is

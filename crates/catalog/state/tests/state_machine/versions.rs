@@ -4,8 +4,9 @@ use crate::fixture::*;
 use crate::harness::*;
 use crate::version_harness::*;
 use bytes::Bytes;
+use coravel_catalog_state::InternalCommand;
 use coravel_protocol::command::{Operation, Precondition, Refusal};
-use coravel_protocol::query::{ListRange, ListVersions, SampleSegments};
+use coravel_protocol::query::{ListKeyPeriods, ListRange, ListVersions, SampleSegments};
 use coravel_protocol::versions::*;
 use coravel_types::{FeatureLevel, UploadId};
 
@@ -220,4 +221,54 @@ fn removal_of_an_old_version_does_not_refuse_a_slow_write() {
     catalog.remove_version(old, false).unwrap();
     catalog.next_fence = Some(fence);
     catalog.put_locked("a", None).unwrap();
+}
+
+#[test]
+fn removed_key_is_named_until_its_period_is_trimmed() {
+    let mut catalog = VersionHarness::with_versioning();
+    let unrecorded = catalog.put_version("a");
+    catalog.remove_version(unrecorded, false).unwrap();
+    let upgrade_unix_ms = catalog.date_unix_ms;
+    let command = InternalCommand::RaiseFeatureLevel(FeatureLevel::LIFECYCLE_AND_ERASURE);
+    catalog.harness.apply_internal(command).unwrap();
+    let keys = Vec::from_iter((0..2500).map(|index| format!("{index:04}")));
+    let deletions = keys
+        .iter()
+        .map(|key| build_deletion(key, Some(catalog.put_version(key))));
+    let deletions = Vec::from_iter(deletions);
+    let date_unix_ms = catalog.date_unix_ms;
+    for chunk in deletions.chunks(1000) {
+        catalog.delete_versions(chunk.to_vec()).unwrap();
+    }
+    let list_periods = |catalog: &VersionHarness, date_unix_ms| {
+        let (mut keys, mut cursor) = (Vec::new(), None);
+        loop {
+            let query = ListKeyPeriods {
+                bucket: BUCKET.into(),
+                date_unix_ms,
+                cursor,
+            };
+            let page = catalog.harness.run_query(CALLER, query).unwrap();
+            keys.extend(page.periods.into_iter().map(|period| period.key));
+            cursor = page.cursor;
+            if cursor.is_none() {
+                keys.sort();
+                return (keys, page.history_start_unix_ms);
+            }
+        }
+    };
+    assert_eq!(
+        list_periods(&catalog, date_unix_ms),
+        (keys, upgrade_unix_ms)
+    );
+    assert!(list_periods(&catalog, catalog.date_unix_ms).0.is_empty());
+    let through_unix_ms = catalog.harness.unix_ms;
+    for _ in &deletions {
+        let command = InternalCommand::TrimKeyPeriods { through_unix_ms };
+        catalog.harness.apply_internal(command).unwrap();
+    }
+    assert_eq!(
+        list_periods(&catalog, date_unix_ms),
+        (vec![], catalog.date_unix_ms)
+    );
 }

@@ -168,7 +168,7 @@ impl RequestHandler {
     ) -> (Arc<RequestState>, S3Result) {
         let now = OffsetDateTime::now_utc();
         let method = truncate_text(parts.method.as_str(), MAX_CLAIM_SIZE);
-        let mut record = AuditRecord::new(now, client_address, method);
+        let mut record = AuditRecord::new(now, Some(client_address), method);
         if let Some(target) = self.host_parser.parse_target(parts) {
             record.bucket = target.get_bucket_name().map(str::to_owned);
             record.key = target.get_object_key().map(str::to_owned);
