@@ -61,6 +61,21 @@ The catalog's hints and the client's own failures can both be out of date. Hints
 client's own failure excludes a node, but before a write is refused the excluded owners are probed, so the
 first write after a restart succeeds.
 
+## A second silent owner
+
+While one operator is lost, each segment needs all five other owners. A pause of one then delayed uploads by 6.1 s in `coravel-simulation recovery paused-node`: 3 s until the transfer's
+`silence_timeout`, and 3 s more for the same node to confirm the upload's earlier segments. Both waits ignored that the operator's other node was available.
+
+| Option | Consequence |
+|---|---|
+| A shorter `silence_timeout` | A retransmission or a short stall then fails sixth transfers and reads, and refuses writes in a cluster that has no other group |
+| Count the paused node's acknowledgement | It may have been restarted from an older disk, so four copies would be acknowledged |
+| Write a second copy after a fixed delay | Doubles the load of slow disks and full links, where nothing has failed |
+| **Probe the owners that the quorum waits for, and leave if they are silent and a healthy group exists** | Chosen: at most 0.6 s in that script |
+
+The probe uses the connection and threads of reads, so a node that is short of CPU time or has a slow disk answers it. The write leaves only while four owners keep up, which excludes the gateway's
+own link as the cause, and only on a segment's first attempt.
+
 ## The order of overlapping writes
 
 Version 0.1.0 ordered writes by their start, the catalog position read when the request arrived. A slow PUT got

@@ -88,6 +88,18 @@ fn rollback_cannot_lose_the_registration_of_a_first_run() {
     run_recovery_script("rollback");
 }
 
+#[test]
+fn second_fault_during_a_rebuild_delays_no_upload_by_two_seconds() {
+    for script in [
+        "paused-node",
+        "killed-node",
+        "paused-follower",
+        "killed-follower",
+    ] {
+        run_recovery_script(script);
+    }
+}
+
 /// Asserts that one of the first seeds fails with `bug`, with one of `expected_messages`.
 fn assert_bug_is_detected(bug: &str, expected_messages: &[&str]) {
     let is_detected = (1..=12).any(|seed| {

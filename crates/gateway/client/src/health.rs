@@ -19,6 +19,9 @@ use tokio_util::sync::CancellationToken;
 
 const FIRST_MAP_TIMEOUT: Duration = Duration::from_secs(3);
 const PROBE_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// `check_silence` waits this long, and for the round trips of a new connection.
+const SILENCE_CHECK_TIMEOUT: Duration = Duration::from_millis(400);
+const SILENCE_CHECK_ROUND_TRIP_COUNT: u32 = 4;
 /// On a full link, a probe waits behind the data of a connection that is not silent.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -268,6 +271,28 @@ impl NodeMonitor {
             }
         }
         result
+    }
+
+    /// Returns whether `target` is known not to answer, or leaves a probe unanswered for a moment.
+    pub async fn check_silence(&self, target: SlotNode) -> bool {
+        let is_silent = || {
+            !self
+                .0
+                .table
+                .lock()
+                .is_responsive(target.node, Instant::now())
+        };
+        if !is_silent() {
+            let round_trip = self.0.table.lock().get_min_round_trip(target.node.operator);
+            let limit = SILENCE_CHECK_TIMEOUT
+                + round_trip.unwrap_or_default() * SILENCE_CHECK_ROUND_TRIP_COUNT;
+            let probe =
+                self.call_node::<DiskIncarnation>(target, &NodeRequest::Probe, PROBE_TIMEOUT);
+            if run_with_timeout(limit, Box::pin(probe)).await.is_none() {
+                self.record_observation(target, Observation::Silent);
+            }
+        }
+        is_silent()
     }
 
     /// Returns whether the map has placement groups, after a bounded wait for the first map.

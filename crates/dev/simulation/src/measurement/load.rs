@@ -56,7 +56,7 @@ impl DataSet {
         puts.buffer_unordered(concurrency).try_collect().await
     }
 
-    async fn put_object(&self, client: &Client, prefix: &str, index: usize) -> Result<()> {
+    pub async fn put_object(&self, client: &Client, prefix: &str, index: usize) -> Result<()> {
         let (name, content) = (
             build_object_name(&format!("{prefix}{index}")),
             self.get_content(index),

@@ -2,6 +2,7 @@
 //! and the timing of each.
 
 mod probe;
+mod second_fault;
 
 use crate::cluster::{Cluster, accept_lost_heads};
 use crate::engine::{HostId, get_elapsed_time, with_world};
@@ -14,6 +15,7 @@ use coravel_protocol::command::AdminCommand;
 use coravel_types::Slot;
 use probe::Probe;
 use rand::{Rng, SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use second_fault::SecondFault;
 use std::time::Duration;
 use tokio::time::Instant;
 
@@ -43,6 +45,14 @@ pub enum Script {
     AbandonedRestore,
     /// Every replica's disk is rolled back just after a new gateway's first write.
     Rollback,
+    /// Requests stay fast when a node pauses around the replacement of a lost operator.
+    PausedNode,
+    /// The same when a node is killed.
+    KilledNode,
+    /// The same when a catalog follower pauses.
+    PausedFollower,
+    /// The same when a catalog follower is killed.
+    KilledFollower,
 }
 
 struct Run {
@@ -56,6 +66,12 @@ pub fn run_script(options: &RecoveryOptions) -> Result<String> {
     let mut random = SmallRng::seed_from_u64(options.seed);
     let mut cluster_options = choose_cluster_options(&mut random);
     cluster_options.records_acknowledgements = true;
+    if matches!(
+        options.script,
+        Script::PausedNode | Script::KilledNode | Script::PausedFollower | Script::KilledFollower
+    ) {
+        second_fault::configure_cluster(&mut cluster_options);
+    }
     let mut run = Run {
         cluster: Cluster::start(cluster_options)?,
         random,
@@ -69,6 +85,10 @@ pub fn run_script(options: &RecoveryOptions) -> Result<String> {
         Script::OldQuorum => run.restore_beside_old_quorum(),
         Script::AbandonedRestore => run.start_abandoned_restore(),
         Script::Rollback => run.roll_back_first_write(),
+        Script::PausedNode => run.inject_second_fault(SecondFault::PausedNode),
+        Script::KilledNode => run.inject_second_fault(SecondFault::KilledNode),
+        Script::PausedFollower => run.inject_second_fault(SecondFault::PausedFollower),
+        Script::KilledFollower => run.inject_second_fault(SecondFault::KilledFollower),
     }?;
     run.cluster.check_processes()?;
     Ok(with_world(|world| world.get_trace_hash()))

@@ -2,6 +2,7 @@
 
 use super::list_owners;
 use super::segment_writer::StoredSegment;
+use super::silent_owners::wait_for_silent_owners;
 use super::uncommitted_version::ConfirmedSegment;
 use crate::health::SlotNode;
 use crate::{Client, ClientError, Result};
@@ -9,11 +10,13 @@ use coravel_protocol::command::Acknowledgement;
 use coravel_protocol::node::{NodeRequest, StoredProjections};
 use coravel_types::{ManifestSegment, SegmentId, SlotSet, WRITE_QUORUM};
 use futures::stream::{self, FuturesUnordered, Stream, StreamExt};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// Well below the fastest restart of a node from an older copy of its disk, about 70 ms.
 const MAX_ACKNOWLEDGEMENT_AGE: Duration = Duration::from_millis(20);
+/// Storing more segments again would take longer than waiting for a silent node.
+const MAX_EARLY_REWRITE_COUNT: usize = 8;
 /// Segments per `StatProjections` request.
 const STAT_BATCH_SIZE: usize = 1000;
 /// A sixth transfer or a repair may supply a missing projection between rounds.
@@ -71,9 +74,22 @@ impl Client {
             }
         }
         let mut replies = self.stat_projections(&requests);
-        while !missing_counts.is_empty()
-            && let Some(reply) = replies.next().await
-        {
+        while !missing_counts.is_empty() {
+            let may_end_early = missing_counts.len() <= MAX_EARLY_REWRITE_COUNT;
+            let silence = async {
+                let targets = (missing_counts.keys())
+                    .flat_map(|&index| &segments[index].progress.unconfirmed_targets);
+                let targets = Vec::from_iter(BTreeSet::from_iter(targets.copied()));
+                // No reply is left to wait for once all of them are silent.
+                let tolerated_count = targets.len().saturating_sub(1);
+                wait_for_silent_owners(&self.0.monitor, &targets, tolerated_count).await;
+            };
+            let reply = tokio::select! {
+                biased;
+                reply = replies.next() => reply,
+                () = silence, if may_end_early => None,
+            };
+            let Some(reply) = reply else { break };
             let (index, target) = (reply.segment_index, reply.target);
             let progress = &mut segments[index].progress;
             progress

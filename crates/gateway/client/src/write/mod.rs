@@ -5,6 +5,7 @@ mod inline_task;
 mod placement;
 mod placement_run;
 mod segment_writer;
+mod silent_owners;
 mod transfer;
 mod uncommitted_version;
 mod version_order;

@@ -1,6 +1,6 @@
 //! The choice of a placement group for a new segment. No I/O.
 
-use crate::health::SlotNode;
+use crate::health::{NodeMonitor, SlotNode};
 use coravel_peers::{PeerTable, Reachability};
 use coravel_protocol::status::ClusterHints;
 use coravel_types::{ClusterMap, GroupId, NodeId, SLOT_COUNT, Slot, WRITE_QUORUM};
@@ -26,7 +26,26 @@ pub(crate) struct PlacementInput<'a> {
     pub now: Instant,
 }
 
+/// Calls `decide` with the current map, hints and observations.
+pub(super) fn run_placement<T>(
+    monitor: &NodeMonitor,
+    decide: impl FnOnce(PlacementInput) -> T,
+) -> T {
+    let (map, hints) = (monitor.get_view().get_map(), monitor.get_view().get_hints());
+    let table = monitor.get_table().lock();
+    decide(PlacementInput {
+        map: &map,
+        hints: &hints,
+        table: &table,
+        now: Instant::now(),
+    })
+}
+
 impl PlacementInput<'_> {
+    pub fn has_healthy_group(&self) -> bool {
+        (0..self.map.groups.len()).any(|index| self.score_group(index).1 >= WRITE_QUORUM)
+    }
+
     /// Returns `preferred` if no sampled group is better, or `None` if the map has no groups.
     ///
     /// Hints and suspicions only order the groups. An owner is left out of `targets` only if this

@@ -1,6 +1,6 @@
 //! Encodes one segment as its bytes arrive, and repeats it under a new ID if it loses its quorum.
 
-use super::placement::{GroupChoice, PlacementInput, list_owners};
+use super::placement::{GroupChoice, list_owners, run_placement};
 use super::transfer::{TransferProgress, TransferSet};
 use crate::admission::get_current_tenant;
 use crate::health::{NodeMonitor, SlotNode};
@@ -17,7 +17,6 @@ use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use std::ops::Range;
 use std::sync::Arc;
-use tokio::time::Instant;
 
 /// The most bytes in one data message, unless a single block is larger. With the default stripe
 /// size it holds four data blocks, the key block and a record block (journal/writes.md).
@@ -84,7 +83,8 @@ impl SegmentWriter {
             (client.0.config.stripe_data_size, record.data_size as usize);
         let geometry =
             Geometry::from_sizes(stripe_data_size, data_size, record.compute_max_size())?;
-        let attempt = Attempt::start(&client, &tenant, &lease, geometry).await?;
+        let mut attempt = Attempt::start(&client, &tenant, &lease, geometry).await?;
+        attempt.transfers.allow_early_timeout();
         let stripes = Vec::with_capacity(geometry.get_stripe_count());
         Ok(Self {
             client,
@@ -352,15 +352,9 @@ async fn find_writable_group(
     preferred: Option<GroupId>,
 ) -> Result<GroupChoice> {
     let choose_group = |preferred| {
-        let (map, hints) = (monitor.get_view().get_map(), monitor.get_view().get_hints());
-        let table = monitor.get_table().lock();
-        let input = PlacementInput {
-            map: &map,
-            hints: &hints,
-            table: &table,
-            now: Instant::now(),
-        };
-        input.choose_group(preferred, &mut rand::rng())
+        run_placement(monitor, |input| {
+            input.choose_group(preferred, &mut rand::rng())
+        })
     };
     let no_groups = || ClientError::TooFewOperators {
         count: 0,

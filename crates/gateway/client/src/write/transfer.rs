@@ -4,6 +4,7 @@
 //! transfers that have to wait.
 
 use super::inline_task::InlineTask;
+use super::silent_owners::wait_for_silent_owners;
 use crate::admission::{Admission, OpenUpload};
 use crate::health::{NodeMonitor, Observation, SlotNode, TransferError, limit_transfer};
 use crate::{Client, ClientError, Result};
@@ -161,6 +162,7 @@ pub(super) struct TransferSet {
     /// `WRITE_QUORUM` until that is lost, and then `min_quorum`.
     quorum: usize,
     min_quorum: usize,
+    allows_early_timeout: bool,
 }
 
 impl TransferSet {
@@ -218,7 +220,14 @@ impl TransferSet {
             batch_count: 0,
             quorum: WRITE_QUORUM,
             min_quorum: WRITE_QUORUM,
+            allows_early_timeout: false,
         }
+    }
+
+    /// Lets the set lose its quorum before `silence_timeout`, if another group has one. Only a
+    /// segment's first attempt does, so that a lossy link cannot exhaust the attempts.
+    pub fn allow_early_timeout(&mut self) {
+        self.allows_early_timeout = true;
     }
 
     /// Lets the set continue on four nodes if it loses its quorum. The segment can then be read
@@ -283,7 +292,6 @@ impl TransferSet {
     }
 
     async fn wait_for_quorum(&mut self, min_sent_count: usize) -> Result<()> {
-        let stall_timeout = self.client.0.config.stall_timeout;
         loop {
             let receiver = &mut self.progress.states;
             let decision =
@@ -296,9 +304,8 @@ impl TransferSet {
                 Some(true) => return Ok(()),
                 Some(false) if self.quorum > self.min_quorum => self.quorum = self.min_quorum,
                 Some(false) => break,
-                None if matches!(timeout(stall_timeout, receiver.changed()).await, Ok(Ok(()))) => {}
+                None if self.wait_for_progress(min_sent_count).await => {}
                 None => {
-                    self.record_stalled_targets(min_sent_count);
                     self.quorum = self.min_quorum;
                     let states = self.progress.states.borrow();
                     if decide_quorum(&states, min_sent_count, self.quorum) != Some(true) {
@@ -313,17 +320,41 @@ impl TransferSet {
         })
     }
 
-    /// Makes the next attempt avoid the nodes that stay connected but accept or sync nothing.
-    fn record_stalled_targets(&self, min_sent_count: usize) {
-        for (state, transfer) in self.progress.states.borrow().iter().zip(&self.transfers) {
-            if matches!(state, TransferState::Sending { sent_count } if *sent_count < min_sent_count)
-            {
-                self.client
-                    .0
-                    .monitor
-                    .record_observation(transfer.target, Observation::RefusedWrite);
+    /// Returns false if the quorum is to be given up before a transfer has changed its state.
+    async fn wait_for_progress(&mut self, min_sent_count: usize) -> bool {
+        let (lagging_targets, state) = (self.list_lagging_targets(min_sent_count), &self.client.0);
+        let live_count = (self.progress.states.borrow().iter())
+            .filter(|state| !matches!(state, TransferState::Failed { .. }))
+            .count();
+        // If fewer nodes keep up, the cause is more likely this process's own link.
+        let may_end_early = self.allows_early_timeout
+            && live_count.saturating_sub(lagging_targets.len()) >= ROW_COUNT;
+        let tolerated_count = live_count.saturating_sub(self.quorum);
+        let silence = wait_for_silent_owners(&state.monitor, &lagging_targets, tolerated_count);
+        tokio::select! {
+            biased;
+            result = timeout(state.config.stall_timeout, self.progress.states.changed()) => {
+                if matches!(result, Ok(Ok(()))) {
+                    return true;
+                }
             }
+            () = silence, if may_end_early => return false,
         }
+        // The next attempt avoids the nodes that stay connected but accept or sync nothing.
+        for target in lagging_targets {
+            state
+                .monitor
+                .record_observation(target, Observation::RefusedWrite);
+        }
+        false
+    }
+
+    fn list_lagging_targets(&self, min_sent_count: usize) -> Vec<SlotNode> {
+        let states = self.progress.states.borrow();
+        let transfers = states.iter().zip(&self.transfers).filter(|(state, _)| {
+            matches!(state, TransferState::Sending { sent_count } if *sent_count < min_sent_count)
+        });
+        transfers.map(|(_, transfer)| transfer.target).collect()
     }
 
     fn describe_failures(&self) -> String {
