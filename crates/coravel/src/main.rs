@@ -148,6 +148,8 @@ fn run_in_runtime(command: Command) -> Result<()> {
 
 /// `EX_IOERR`. The catalog's unit does not restart a replica that exits with it.
 const IO_ERROR_STATUS: u8 = 74;
+/// `EX_TEMPFAIL`.
+const TEMPORARY_FAILURE_STATUS: u8 = 75;
 
 fn main() -> ExitCode {
     coravel_service::install_panic_hook();
@@ -157,6 +159,9 @@ fn main() -> ExitCode {
     let io_error = error.downcast_ref::<io::Error>();
     if io_error.is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         terminal::print_diagnostic(format_args!("error: {error:#}"));
+    }
+    if error.is::<commands::erasure::ErasurePending>() {
+        return ExitCode::from(TEMPORARY_FAILURE_STATUS);
     }
     match error.downcast_ref() {
         Some(ReplicaError::NeedsReboot { .. } | ReplicaError::SyncFailed { .. }) => {

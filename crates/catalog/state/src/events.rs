@@ -8,6 +8,7 @@ use crate::keys::Key;
 use crate::machine::View;
 use crate::tables::{EVENTS, META, RawTable, Table, Tables, WriteTables};
 use coravel_protocol::command::{AdminCommand, Command};
+use coravel_protocol::erasure::ErasureCommand;
 use coravel_protocol::events::{Action, Event, EventKind, EventPage, Loss};
 use coravel_protocol::query::ListEvents;
 use coravel_protocol::scope::StatusScope;
@@ -38,6 +39,12 @@ fn select_partition(event: &Event) -> Partition {
         // A disk that keeps returning empty must not displace its operator's actions.
         (EventKind::Action(Action::ReplaceDisk { node }), _) => (4, node.operator.0),
         (EventKind::Action(_), Identity::Node(node)) => (1, node.operator.0),
+        (
+            EventKind::Action(
+                Action::StartErasure { hospital, .. } | Action::RequestErasure { hospital, .. },
+            ),
+            _,
+        ) => (6, hospital.0.into()),
         (EventKind::Action(_), _) => (0, 0),
         (EventKind::LossStarted(loss) | EventKind::LossEnded(loss), _) => match loss {
             Loss::Operator { operator } => (2, operator.0),
@@ -138,6 +145,9 @@ pub fn describe_action(map: &ClusterMap, caller: Identity, command: &Command) ->
             hospital,
             quota_bytes,
         }),
+        (&Command::Erasure(ErasureCommand::Approve { hospital, erasure }), _) => {
+            Some(Action::ApproveErasure { hospital, erasure })
+        }
         (&Command::AcceptLoss(incarnation), _) => Some(Action::AcceptLoss { incarnation }),
         _ => None,
     }

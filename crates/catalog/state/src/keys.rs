@@ -5,7 +5,7 @@ use coravel_protocol::command::SettingName;
 use coravel_protocol::ticket::TicketTime;
 use coravel_protocol::versions::VersionName;
 use coravel_types::{
-    CommitIndex, GroupId, HospitalId, NodeId, OperatorId, SegmentId, UploadId, VersionId,
+    CommitIndex, ErasureId, GroupId, HospitalId, NodeId, OperatorId, SegmentId, UploadId, VersionId,
 };
 
 /// Greater than the first byte of every field but raw bytes.
@@ -123,6 +123,15 @@ impl Key {
     /// No bucket has an empty name, so that name stands for the whole hospital.
     pub fn for_setting(hospital: HospitalId, name: &SettingName) -> Self {
         Self::for_bucket(hospital, name.bucket.as_deref().unwrap_or("")).add_text(&name.name)
+    }
+
+    /// Continues with the number of each deleted bucket of this name. No bucket has the number 0.
+    pub fn for_deleted_buckets(hospital: HospitalId, bucket: &str) -> Self {
+        Self::from_integer(0u8).add_bytes(Self::for_bucket(hospital, bucket).as_bytes())
+    }
+
+    pub fn for_erasure(hospital: HospitalId, erasure: ErasureId) -> Self {
+        Self::from_integer(hospital.0).add_text(&erasure.to_string())
     }
 
     pub fn for_outcome(lease: LeaseNumber, sequence: u64) -> Self {

@@ -178,6 +178,19 @@ pub enum InternalCommand {
         #[n(2)]
         turns: Option<MaintenanceTurns>,
     },
+    /// From `ERASURE_LEVEL`. Removes some of the removals that were recorded by this time.
+    #[n(320)]
+    TrimRemovals {
+        #[n(0)]
+        through_unix_ms: u64,
+    },
+    /// From `ERASURE_LEVEL`. One step of an approved request, or of the removal of one that was
+    /// created by this time.
+    #[n(321)]
+    ContinueErasures {
+        #[n(0)]
+        through_unix_ms: u64,
+    },
 }
 
 /// Apply gives the new version, and each changed assignment and slot holder, the command's index.

@@ -5,13 +5,14 @@ use crate::limits::Limits;
 use crate::tables::{OBJECTS, Table, VERSIONS};
 use bytes::Bytes;
 use coravel_protocol::command::{CatalogPosition, SignatureDate};
+use coravel_protocol::erasure::ErasureRequest;
 use coravel_protocol::ticket::TicketTime;
 use coravel_protocol::versions::{
     BucketVersioning, Retention, VersionHistory, VersionName, VersionOutcome,
 };
 use coravel_types::tagged;
 use coravel_types::{
-    CatalogIncarnation, CommitIndex, Digest, GatewayId, Geometry, GroupId, LeaseId,
+    CatalogIncarnation, CommitIndex, Digest, ErasureId, GatewayId, Geometry, GroupId, LeaseId,
     ManifestSummary, OperatorId, SLOT_COUNT, SlotSet,
 };
 use minicbor::{Decode, Encode};
@@ -421,6 +422,26 @@ pub(crate) struct NameRecord {
     pub version: Option<VersionName>,
 }
 
+/// Segments that `key` has lost. Both fields are empty in the row of a deleted bucket.
+#[derive(Clone, Debug, Default, Encode, Decode)]
+pub(crate) struct RemovalRecord {
+    #[n(0)]
+    pub key: String,
+    #[n(1)]
+    pub segments: Vec<SegmentKey>,
+}
+
+#[derive(Clone, Copy, Debug, Encode, Decode)]
+pub(crate) struct ErasureRecord {
+    #[n(0)]
+    pub request: ErasureRequest,
+    #[n(1)]
+    pub chunk_count: u32,
+    /// The result of `hash_erasure_chunk` for the last chunk.
+    #[n(2)]
+    pub hash: Option<ErasureId>,
+}
+
 /// Live segments of a deleted or overwritten object, or of an aborted upload.
 #[derive(Clone, Debug, Encode, Decode)]
 pub(crate) struct UnnamedSegments {
@@ -431,6 +452,9 @@ pub(crate) struct UnnamedSegments {
     /// Set if the abort has found that these segments of its upload must be kept for salvage.
     #[cbor(n(2), default)]
     pub is_kept: bool,
+    /// Whether `REMOVALS` has the segments. False is stored as `None`.
+    #[n(3)]
+    pub is_listed: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -447,6 +471,12 @@ pub(crate) enum SegmentRecord {
     /// `Retained`, with the bytes that it adds to its hospital's usage. From feature level 8.
     #[n(230)]
     Charged(#[n(0)] u64),
+}
+
+impl SegmentRecord {
+    pub fn is_retained(&self) -> bool {
+        matches!(self, Self::Retained | Self::Charged(_))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]

@@ -156,6 +156,17 @@ define_tables! {
     27 KEY_PERIODS: KeyPeriod;
     /// Time, key in `KEY_PERIODS`.
     28 KEY_PERIOD_QUEUE: ();
+    /// Bucket number, commit index, sequence. Or 0, hospital, name and number of a deleted bucket.
+    /// Empty below feature level 9, like the next four tables.
+    29 REMOVALS: RemovalRecord;
+    /// Time, key in `REMOVALS`.
+    30 REMOVAL_QUEUE: ();
+    /// Hospital, erasure ID.
+    31 ERASURES: ErasureRecord;
+    /// Hospital, erasure ID, chunk index.
+    32 ERASURE_SEGMENTS: Vec<SegmentKey>;
+    /// Time, or 0 once it is approved, and key in `ERASURES`.
+    33 ERASURE_QUEUE: ();
 }
 
 pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {

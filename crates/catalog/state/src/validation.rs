@@ -7,6 +7,7 @@ use coravel_protocol::command::{
     AdminCommand, Command, MAX_ABANDONED_SEGMENT_COUNT, MAX_MAINTENANCE_SECONDS, ObjectName,
     Operation, Refusal, SettingName, StoredManifest,
 };
+use coravel_protocol::erasure::{ErasureCommand, MAX_CHUNK_SEGMENT_COUNT};
 use coravel_protocol::process::{MAX_PROBLEM_COUNT, MAX_PROBLEM_SIZE};
 use coravel_protocol::versions::{VersionChange, VersionOperation};
 use coravel_types::{
@@ -52,7 +53,13 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
         {
             Ok(())
         }
-        Command::RenewLease { .. } | Command::CloseLease { .. } => {
+        Command::Erasure(ErasureCommand::AddSegments { segments, .. }) => {
+            require_gateway(caller)?;
+            check_range("segment count", segments.len(), 1..=MAX_CHUNK_SEGMENT_COUNT)
+        }
+        Command::RenewLease { .. }
+        | Command::CloseLease { .. }
+        | Command::Erasure(ErasureCommand::Announce { .. } | ErasureCommand::Submit { .. }) => {
             require_gateway(caller).map(drop)
         }
         Command::AbandonSegments { segments, .. } => {
@@ -73,6 +80,7 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
             validate_registration(registration)
         }
         Command::Revoke(_) => Ok(()),
+        Command::Erasure(ErasureCommand::Approve { .. }) if caller == Identity::Admin => Ok(()),
         Command::SetMaintenance {
             host,
             duration_seconds,
@@ -88,6 +96,7 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
             validate_admin_command(command)
         }
         Command::Administer(_)
+        | Command::Erasure(ErasureCommand::Approve { .. })
         | Command::FinalizeUpgrade { .. }
         | Command::AcceptLoss(_)
         | Command::SetQuota { .. } => {
@@ -148,7 +157,7 @@ fn validate_name(field: &str, name: &str) -> Validation {
     check_range(field, name.len(), 1..=MAX_NAME_SIZE)
 }
 
-fn validate_bucket(bucket: &str) -> Validation {
+pub(crate) fn validate_bucket(bucket: &str) -> Validation {
     validate_name("bucket name size", bucket)
 }
 

@@ -2,6 +2,7 @@
 //!
 //! Buckets and settings belong to the caller's hospital, which comes from its certificate.
 
+use crate::erasure::{ERASURE_LEVEL, ErasureCommand};
 use crate::process::ProcessHealth;
 use crate::ticket::TicketOrder;
 use crate::versions::{BucketChange, VersionLock, VersionOperation};
@@ -98,6 +99,8 @@ pub enum Command {
         #[n(1)]
         quota_bytes: Option<u64>,
     },
+    #[n(320)]
+    Erasure(#[n(0)] ErasureCommand),
 }
 
 impl Command {
@@ -130,6 +133,7 @@ impl Command {
             Self::ReportHealth(_) => FeatureLevel::HEALTH_REPORTS,
             Self::AbandonSegments { .. } => FeatureLevel::STRICT_RECOVERY,
             Self::SetQuota { .. } => FeatureLevel::VERSIONS_AND_NODE_MAPS,
+            Self::Erasure(_) => ERASURE_LEVEL,
             Self::AcceptLoss(_) => FeatureLevel::BATCHED_REPAIR,
         }
     }

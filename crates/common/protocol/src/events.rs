@@ -1,8 +1,8 @@
 //! The event log: administrative actions and losses. No event has a bucket name or an object key.
 
 use coravel_types::{
-    CatalogHostId, CatalogIncarnation, CommitIndex, FeatureLevel, HospitalId, Identity, NodeId,
-    OperatorId, PublicKey, Revocation, Slot,
+    CatalogHostId, CatalogIncarnation, CommitIndex, ErasureId, FeatureLevel, HospitalId, Identity,
+    NodeId, OperatorId, PublicKey, Revocation, Slot,
 };
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -65,6 +65,25 @@ pub enum Action {
     /// The catalog serves although too few nodes have answered.
     #[n(15)] ServeUnfenced,
     #[n(230)] SetQuota { #[n(0)] hospital: HospitalId, #[n(1)] quota_bytes: Option<u64> },
+    /// The counts are the gateway's claim.
+    #[n(320)] StartErasure { #[n(0)] hospital: HospitalId, #[n(1)] version_count: u64, #[n(2)] upload_count: u64 },
+    #[n(321)] RequestErasure {
+        #[n(0)] hospital: HospitalId,
+        #[n(1)] #[serde(serialize_with = "serialize_as_text")] erasure: ErasureId,
+        #[n(2)] segment_count: u64,
+        #[n(3)] size_bytes: u64,
+    },
+    #[n(322)] ApproveErasure {
+        #[n(0)] hospital: HospitalId,
+        #[n(1)] #[serde(serialize_with = "serialize_as_text")] erasure: ErasureId,
+    },
+}
+
+fn serialize_as_text<S: serde::Serializer>(
+    id: &ErasureId,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(id)
 }
 
 #[derive(

@@ -5,6 +5,7 @@
 
 pub mod catalog;
 pub mod command;
+pub mod erasure;
 pub mod events;
 pub mod gaps;
 pub mod head;

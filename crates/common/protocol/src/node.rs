@@ -123,6 +123,17 @@ pub enum NodeRequest {
         #[n(0)]
         segment: SegmentId,
     },
+    /// The segments' hospital; from feature level 9. The node deletes only on the catalog's verdict
+    /// "dead". Reply, once its disk has none of them and no write in progress can add one: `()`.
+    #[n(320)]
+    EraseProjections {
+        #[n(0)]
+        segments: Vec<SegmentId>,
+    },
+    /// Gateways; from feature level 9. Fails unless the node has swept the dead segments that no
+    /// removal lists. Reply: `u64`, the hospital's projections with the verdict "unknown".
+    #[n(321)]
+    ConfirmSweep,
 }
 
 impl NodeRequest {

@@ -1,6 +1,7 @@
 //! Linearizable reads of the catalog.
 
 use crate::command::{CatalogPosition, ObjectName, SettingName};
+use crate::erasure::{ErasureRequest, RemovalCoverage, RemovalPage};
 use crate::events::EventPage;
 use crate::process::ProcessResponse;
 use crate::ticket::TicketTime;
@@ -127,6 +128,17 @@ define_queries! {
     } -> KeyPeriodPage;
     /// Gateways; from feature level 8.
     230: GetUsage {} -> HospitalUsage;
+    /// Gateways; from feature level 9. The removals of `bucket` and of deleted buckets of that name.
+    320: ListRemovals {
+        #[n(0)] bucket: String,
+        /// The page may omit the removals of keys without this prefix.
+        #[n(1)] prefix: String,
+        #[n(2)] cursor: Option<ByteVec>,
+    } -> RemovalPage;
+    /// Every role; from feature level 9.
+    321: GetRemovalCoverage {} -> RemovalCoverage;
+    /// Administrators, and gateways for their own hospital; from feature level 9.
+    322: ListErasureRequests {} -> Vec<ErasureRequest>;
 }
 
 impl GetProcess {

@@ -63,7 +63,10 @@ impl StatusScope {
             Action::DrainHost { .. } | Action::SetMaintenance { .. } => {
                 Self::from_identity(event.actor) == self
             }
-            Action::SetQuota { hospital, .. } => self == Self::Hospital(hospital),
+            Action::SetQuota { hospital, .. }
+            | Action::StartErasure { hospital, .. }
+            | Action::RequestErasure { hospital, .. }
+            | Action::ApproveErasure { hospital, .. } => self == Self::Hospital(hospital),
             Action::Revoke { revocation } => match revocation {
                 Revocation::Identity(identity) => self.includes_process(identity),
                 Revocation::Operator(_) => true,

@@ -96,6 +96,10 @@ define_byte_id!(
     UploadId(16)
 );
 define_byte_id!(
+    /// A request for an immediate erasure: a hash of its segments.
+    ErasureId(16)
+);
+define_byte_id!(
     /// A BLAKE3 hash.
     Digest(32)
 );

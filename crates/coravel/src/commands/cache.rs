@@ -1,13 +1,14 @@
 //! `coravel cache`.
 
 use super::gateway::GatewayArguments;
+use super::key_file::read_key_file;
 use crate::terminal::{print_diagnostic, print_line};
 use anyhow::{Context, Error, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use coravel_admin::{ConfigFile, Role};
 use coravel_s3::{GatewayConfig, KeySelection, PrefetchCall, PrefetchReply, PrefetchRequest};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 #[derive(Subcommand)]
 pub enum CacheCommand {
@@ -27,20 +28,12 @@ pub struct PrefetchArguments {
     gateway: GatewayArguments,
 }
 
-fn parse_prefix_url(url: &str) -> Result<(String, String), &'static str> {
+pub(super) fn parse_prefix_url(url: &str) -> Result<(String, String), &'static str> {
     url.strip_prefix("s3://")
         .map(|path| path.split_once('/').unwrap_or((path, "")))
         .filter(|(bucket, _)| !bucket.is_empty())
         .map(|(bucket, prefix)| (bucket.into(), prefix.into()))
         .ok_or("expected s3://BUCKET or s3://BUCKET/PREFIX")
-}
-
-fn read_keys(path: &Path, prefix: &str) -> Result<Vec<String>> {
-    let text = std::fs::read_to_string(path);
-    let text = text.with_context(|| format!("cannot read {}", path.display()))?;
-    let lines = text.strip_prefix('\u{feff}').unwrap_or(&text).lines();
-    let keys = lines.filter(|line| !line.is_empty());
-    Ok(keys.map(|key| format!("{prefix}{key}")).collect())
 }
 
 impl CacheCommand {
@@ -58,7 +51,7 @@ impl CacheCommand {
             gateway.config.display()
         );
         let selection = match keys {
-            Some(path) => KeySelection::Keys(read_keys(&path, &prefix)?),
+            Some(path) => KeySelection::Keys(read_key_file(&path, &prefix)?),
             None => KeySelection::Prefix(prefix),
         };
         let call = PrefetchCall::start(&config, &PrefetchRequest { bucket, selection }).await;

@@ -2,6 +2,7 @@
 
 use super::admin::AdminArguments;
 use super::certificate::read_request;
+use super::erasure::ApprovalCommand;
 use super::quota::QuotaArguments;
 use crate::terminal::print_line;
 use anyhow::Result;
@@ -39,6 +40,9 @@ pub enum HospitalCommand {
     Enrol(EnrolArguments),
     /// Limit the bytes that a hospital stores
     Quota(QuotaArguments),
+    /// List or approve the hospitals' requests to erase data before its grace period ends
+    #[command(subcommand)]
+    Erasure(ApprovalCommand),
 }
 
 #[derive(Args)]
@@ -114,6 +118,7 @@ impl HospitalCommand {
         let arguments = match self {
             Self::Enrol(arguments) => arguments,
             Self::Quota(arguments) => return arguments.run_command().await,
+            Self::Erasure(command) => return command.run_command().await,
         };
         let request = arguments.read_request()?;
         let trust = arguments.admin.create_administrator()?.open_trust()?;

@@ -170,6 +170,26 @@ fn describe_action(names: &PartyNames, action: &Action) -> String {
             let (name, quota) = (names.format_hospital(hospital), format_quota(quota_bytes));
             format!("set the quota of hospital {name} to {quota}")
         }
+        Action::StartErasure {
+            version_count,
+            upload_count,
+            ..
+        } => {
+            format!("started to erase {version_count} versions and {upload_count} uploads")
+        }
+        Action::RequestErasure {
+            erasure,
+            segment_count,
+            size_bytes,
+            ..
+        } => {
+            let size = format_bytes(size_bytes);
+            format!("requested immediate erasure {erasure} of {segment_count} segments ({size})")
+        }
+        Action::ApproveErasure { hospital, erasure } => {
+            let name = names.format_hospital(hospital);
+            format!("approved immediate erasure {erasure} of hospital {name}")
+        }
         Action::ServeUnfenced => "let the catalog serve without a fence".to_owned(),
     }
 }

@@ -1,5 +1,6 @@
 //! `coravel object`.
 
+use super::erasure::EraseArguments;
 use super::gateway::GatewayArguments;
 use super::object_restore::RestoreArguments;
 use crate::terminal::print_line;
@@ -15,6 +16,8 @@ pub enum ObjectCommand {
     Verify(ObjectArguments),
     /// Return the keys of a bucket with versioning to their versions of an earlier time
     Restore(RestoreArguments),
+    /// Erase every version and upload of some keys, and collect the nodes' receipt
+    Erase(EraseArguments),
 }
 
 #[derive(Args)]
@@ -48,6 +51,7 @@ impl ObjectCommand {
             Self::Inspect(arguments) => (arguments, false),
             Self::Verify(arguments) => (arguments, true),
             Self::Restore(arguments) => return arguments.run_command().await,
+            Self::Erase(arguments) => return arguments.run_command().await,
         };
         let (context, config) = arguments.gateway.create_context()?;
         let client = coravel_s3::start_client(&context, &config).await?;

@@ -10,6 +10,7 @@ mod buckets;
 mod cache;
 mod client;
 mod config;
+mod erasure;
 mod error;
 mod health;
 mod inspection;
@@ -47,6 +48,9 @@ pub use coravel_protocol::versions::{
 };
 pub use coravel_segment::{
     Checksum, ChecksumAlgorithm, ETag, Keyring, ObjectAttributes, ObjectMetadata,
+};
+pub use erasure::{
+    ErasureReceipt, ErasureSelection, Inventory, KeyContents, KeyFilter, LockedVersion, Outstanding,
 };
 pub use error::{ClientError, ErrorKind, Result};
 pub use inspection::{ObjectReport, ProjectionReport, ProjectionState, SegmentReport};

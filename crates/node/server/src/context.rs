@@ -2,6 +2,7 @@
 
 use crate::NodeConfig;
 use crate::checkpoint::Checkpointer;
+use crate::erasure_sweeps::ErasureSweeps;
 use crate::error::MaintenanceError;
 use crate::metrics::NodeMetrics;
 use crate::planner::Planner;
@@ -43,6 +44,7 @@ pub struct NodeContext {
     pub metrics: NodeMetrics,
     pub uploads: ActiveUploads,
     pub uncommitted: UncommittedSegments,
+    pub erasure_sweeps: Mutex<ErasureSweeps>,
     pub checkpointer: Checkpointer,
     pub safety_record: SafetyRecord,
     pub restore_checks: RestoreChecks,

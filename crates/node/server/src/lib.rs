@@ -10,6 +10,7 @@ mod collector;
 mod config;
 mod context;
 mod disk_monitor;
+mod erasure_sweeps;
 mod error;
 mod heads;
 mod metrics;

@@ -7,6 +7,7 @@
 use crate::checkpoint::{SweepMark, wait_until_due};
 use crate::collector::{DELETION_BATCH_SIZE, delete_confirmed_dead, select_dead};
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
+use crate::erasure_sweeps::UnknownCounts;
 use crate::error::MaintenanceError;
 use crate::restore_checks::wait_for_confirmed_incarnation;
 use coravel_protocol::query::Verdict;
@@ -42,6 +43,8 @@ struct Sweep<'a> {
     /// By group, the first record that was not live, or else the end of the listing.
     next_starts: BTreeMap<GroupId, LogPosition>,
     deleted_count: u64,
+    /// `None` once a group could not be listed, or a dead projection could not be deleted.
+    unknown_counts: Option<UnknownCounts>,
 }
 
 pub async fn sweep_periodically(context: &NodeContext, readiness: &Readiness) -> Infallible {
@@ -90,7 +93,9 @@ pub async fn sweep_orphans(
         dead: Vec::new(),
         next_starts: BTreeMap::new(),
         deleted_count: 0,
+        unknown_counts: Some(UnknownCounts::new()),
     };
+    let erasure_cause = context.erasure_sweeps.lock().get_requested_cause();
     let mut last_whole_group = state.lock().get_sweep_progress().last_whole_group;
     let mut groups = Vec::from_iter(context.maintenance_store.list_groups());
     let first_index = groups.partition_point(|group| *group <= last_whole_group);
@@ -111,6 +116,12 @@ pub async fn sweep_orphans(
     }
     sweep.check_batch().await?;
     sweep.delete_dead().await?;
+    if let Some(cause) = erasure_cause.filter(|_| scope == SweepScope::AllRecords) {
+        context
+            .erasure_sweeps
+            .lock()
+            .record_sweep(cause, sweep.unknown_counts);
+    }
     let mut state = state.lock();
     let progress = state.get_sweep_progress();
     progress.last_whole_group = last_whole_group;
@@ -159,6 +170,7 @@ impl Sweep<'_> {
             Ok(listing) => listing,
             Err(error) => {
                 tracing::error!(%group, %error, "the orphan sweep failed to list a group, and skips it");
+                self.unknown_counts = None;
                 return Ok(0);
             }
         };
@@ -182,6 +194,9 @@ impl Sweep<'_> {
         (self.context.metrics.swept_projections).inc_by(segments.len() as u64);
         self.dead.extend(select_dead(&verdicts));
         for ((segment, verdict), position) in verdicts.into_iter().zip(positions) {
+            if let (Verdict::Unknown, Some(counts)) = (verdict, &mut self.unknown_counts) {
+                *counts.entry(segment.hospital).or_default() += 1;
+            }
             // That includes a dead one, whose deletion may fail or be refused.
             if !matches!(verdict, Verdict::Live(_)) {
                 let start = self.next_starts.entry(segment.group).or_default();
@@ -193,7 +208,11 @@ impl Sweep<'_> {
 
     async fn delete_dead(&mut self) -> Result<(), MaintenanceError> {
         let dead = std::mem::take(&mut self.dead);
-        self.deleted_count += delete_confirmed_dead(self.context, &dead, "orphan").await?;
+        let deleted_count = delete_confirmed_dead(self.context, &dead, "orphan").await?;
+        self.deleted_count += deleted_count;
+        if deleted_count < dead.len() as u64 {
+            self.unknown_counts = None;
+        }
         Ok(())
     }
 }

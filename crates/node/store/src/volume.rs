@@ -2,6 +2,7 @@
 
 use crate::damage::DamageQueue;
 use crate::data_directory::{DataDirectory, PROJECTIONS_DIRECTORY};
+use crate::erased_segments::ErasedSegments;
 use crate::file_cache::FileCache;
 use crate::{StoreConfig, StoreError, StoreLimits};
 use coravel_disk::{BLOCK_SIZE, Disk};
@@ -45,6 +46,7 @@ pub struct Volume {
     pub damage: DamageQueue,
     /// Segments that a reader did not find, which is normal unless a watermark covers them.
     pub absences: DamageQueue,
+    pub erased_segments: ErasedSegments,
     /// Notified when a record becomes dead.
     pub reclaim_wakeup: Notify,
     pub used_bytes: AtomicI64,
@@ -79,6 +81,7 @@ impl Volume {
             extent_files: FileCache::default(),
             damage: DamageQueue::default(),
             absences: DamageQueue::default(),
+            erased_segments: ErasedSegments::default(),
             reclaim_wakeup: Notify::new(),
             used_bytes: AtomicI64::new(0),
             unindexed_bytes: AtomicU64::new(0),

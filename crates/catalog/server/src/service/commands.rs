@@ -12,6 +12,7 @@ use coravel_catalog_state::{
 use coravel_pki::{find_operator_keys, list_public_keys};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
 use coravel_protocol::command::{AdminCommand, Command, MutationOrder, Refusal};
+use coravel_protocol::erasure::ErasureCommand;
 use coravel_protocol::events::Action;
 use coravel_types::{CertificateChain, Identity, OperatorId};
 
@@ -40,7 +41,10 @@ pub async fn run_command(
     }
     if matches!(
         command,
-        Command::FinalizeUpgrade { .. } | Command::AcceptLoss(_) | Command::SetQuota { .. }
+        Command::FinalizeUpgrade { .. }
+            | Command::AcceptLoss(_)
+            | Command::SetQuota { .. }
+            | Command::Erasure(ErasureCommand::Approve { .. })
     ) {
         return Box::pin(commit_logged_command(replica, clock, sender, command)).await;
     }

@@ -193,6 +193,7 @@ impl DiskSpace {
             Command::AbandonSegments { segments, .. } if !segments.is_empty() => {
                 (SpaceClass::Deletion, segments.len())
             }
+            Command::Erasure(_) => (SpaceClass::Deletion, 1),
             _ => (SpaceClass::Control, 1),
         };
         let charge = Charge::estimate(encode_value(command).len(), key_count);
@@ -210,6 +211,8 @@ impl DiskSpace {
                 | EndConfirmedGracePeriods { .. }
                 | Trim { .. }
                 | AbortUploads { .. }
+                | InternalCommand::TrimRemovals { .. }
+                | InternalCommand::ContinueErasures { .. }
                 | SupersedeQueuedSegments
         ) {
             return Ok(());

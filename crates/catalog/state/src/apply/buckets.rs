@@ -140,6 +140,7 @@ impl Batch<'_> {
         for (key, upload) in uploads {
             self.discard_upload(request.hospital, &key, &upload)?;
         }
+        self.record_deleted_bucket(request.hospital, bucket, number)?;
         self.tables.remove(BUCKETS, &key)?;
         self.remove_history_start(number)?;
         self.advance_signed_date(request, &key)?;

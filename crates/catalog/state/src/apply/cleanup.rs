@@ -16,6 +16,7 @@ pub(crate) struct QueueEntry<V> {
     pub queue_key: Key,
     pub target_key: Key,
     value: V,
+    pub unix_ms: u64,
 }
 
 impl<T: RawTable> Tables<T> {
@@ -30,13 +31,14 @@ impl<T: RawTable> Tables<T> {
         let rows = self.scan_range(queue, &Key::default(), &end)?;
         let entries = rows.take(max_count).map(|row| {
             let (queue_key, value) = row?;
-            let target_key = queue.decode_key(&queue_key, |key| {
-                key.read_integer::<u64>().map(|_| Key::from_bytes(key.0))
+            let (unix_ms, target_key) = queue.decode_key(&queue_key, |key| {
+                Some((key.read_integer()?, Key::from_bytes(key.0)))
             })?;
             Ok(QueueEntry {
                 queue_key,
                 target_key,
                 value,
+                unix_ms,
             })
         });
         entries.collect()
@@ -95,6 +97,13 @@ impl Batch<'_> {
             self.tables.remove(GRACE_QUEUE, &entry.queue_key)?;
             let (segment, is_part) = GRACE_QUEUE
                 .decode_key(key, |key| Some((key.read_segment()?, key.0 == PART_SUFFIX)))?;
+            if self.get_rules().records_removals {
+                let row = self.tables.get(SEGMENTS, &Key::for_segment(segment))?;
+                // An immediate erasure leaves the entry, whose time it does not know.
+                if !row.is_some_and(|row| row.is_retained()) {
+                    continue;
+                }
+            }
             let awaits_report = || -> StateResult<bool> {
                 let lease =
                     (self.tables).get_required(LEASES, &Key::from_integer(segment.lease.0))?;
@@ -110,6 +119,9 @@ impl Batch<'_> {
             } else if is_part && awaits_report()? {
                 let queue_key = Key::from_integer(self.unix_ms).add_bytes(key.as_bytes());
                 self.tables.insert(GRACE_QUEUE, &queue_key, &())?;
+                if self.tables.find_last_unlisted_time()? >= Some(entry.unix_ms) {
+                    self.mark_unlisted_grace_period()?;
+                }
             } else {
                 self.count_released_segment(segment)?;
                 self.add_dead_segment(segment)?;

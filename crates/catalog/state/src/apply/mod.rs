@@ -8,6 +8,7 @@ mod cleanup;
 mod cluster;
 mod deletions;
 mod epoch;
+mod erasure;
 mod events;
 mod index_order;
 mod key_periods;
@@ -17,6 +18,7 @@ mod map_change;
 mod objects;
 mod order;
 mod processes;
+mod removals;
 mod rules;
 mod segments;
 mod signed_dates;
@@ -57,6 +59,8 @@ pub(crate) struct Batch<'a> {
     unix_ms: u64,
     /// The segments of objects and aborted uploads that the current command has superseded.
     superseded_count: usize,
+    /// The rows that the current command has added to `REMOVALS`.
+    removal_count: u32,
     /// What `finish_command` must add to the hospitals' usage.
     usage_changes: usage::UsageChanges,
 }
@@ -82,6 +86,7 @@ impl<'a> Batch<'a> {
             changed_groups: BTreeSet::new(),
             unix_ms: 0,
             superseded_count: 0,
+            removal_count: 0,
             usage_changes: Default::default(),
         }
     }
@@ -126,6 +131,7 @@ impl<'a> Batch<'a> {
         self.unix_ms = self.state.unix_ms.unwrap_or(0).max(unix_ms);
         self.state.unix_ms = Some(self.unix_ms);
         self.superseded_count = 0;
+        self.removal_count = 0;
     }
 
     /// Writes the rows that mirror `state`, and returns the state hash after the command.
@@ -176,6 +182,7 @@ impl<'a> Batch<'a> {
                 hospital,
                 quota_bytes,
             } => Ok(self.set_quota(*hospital, *quota_bytes)?),
+            Command::Erasure(command) => self.apply_erasure_command(caller, command),
             Command::AcceptLoss(incarnation) => self.accept_loss(*incarnation),
             Command::ReportHealth(health) => self.report_health(caller, health),
             Command::CloseLease { lease } => self.close_lease(require_gateway(caller)?, *lease),
@@ -344,6 +351,12 @@ impl<'a> Batch<'a> {
             }
             InternalCommand::AbortUploads { through_unix_ms } => {
                 Ok(self.abort_abandoned_uploads(*through_unix_ms)?)
+            }
+            InternalCommand::TrimRemovals { through_unix_ms } => {
+                self.trim_removals(*through_unix_ms)
+            }
+            InternalCommand::ContinueErasures { through_unix_ms } => {
+                self.continue_erasures(*through_unix_ms)
             }
             InternalCommand::ChangeMap(change) => self.change_map(change),
             InternalCommand::AdoptMap(change) => self.adopt_map(change),

@@ -269,7 +269,9 @@ impl Batch<'_> {
         version: Option<ObjectRecord>,
     ) -> StateResult<()> {
         if change.is_overtaken {
-            return version.map_or(Ok(()), |record| self.supersede_object(request, &record));
+            return version.map_or(Ok(()), |record| {
+                self.supersede_object(request, &change.bucket, change.key, &record)
+            });
         }
         let (bucket, key) = (change.bucket, change.key);
         let object_key = Key::for_object(bucket.number, key);
@@ -328,7 +330,7 @@ impl Batch<'_> {
             Some(next) if !change.discards_latest && next.get_name() != latest.get_name() => {
                 self.demote_version(request, change, latest, next.summary.get_date_unix_ms())
             }
-            _ => self.supersede_object(request, &latest),
+            _ => self.supersede_object(request, &bucket, key, &latest),
         }
     }
 
@@ -359,6 +361,8 @@ impl Batch<'_> {
     pub(super) fn supersede_object(
         &mut self,
         request: &Request,
+        bucket: &BucketRecord,
+        key: &str,
         record: &ObjectRecord,
     ) -> StateResult<()> {
         if record.is_delete_marker() {
@@ -366,7 +370,9 @@ impl Batch<'_> {
         }
         let name_key = Key::for_name(request.hospital, record.named_at);
         self.tables.remove(NAMES, &name_key)?;
+        self.record_removal(bucket.number, key, &record.segments)?;
         let unnamed = UnnamedSegments {
+            is_listed: self.get_rules().records_removals.then_some(true),
             segments: record.segments.clone(),
             is_upload: false,
             is_kept: false,

@@ -109,12 +109,16 @@ impl Batch<'_> {
             self.state.header.first_ticket.get_or_insert(now);
         }
         let had_key_periods = self.get_rules().records_key_periods;
+        let had_removals = self.get_rules().records_removals;
         self.update_map(|map| {
             map.membership.feature_level = level;
             Ok(())
         })?;
         if !had_key_periods {
             self.start_recording_key_periods()?;
+        }
+        if !had_removals {
+            self.start_recording_removals()?;
         }
         if level >= FeatureLevel::VERSIONS_AND_NODE_MAPS {
             self.continue_usage_scan()?;

@@ -49,6 +49,8 @@ pub(super) struct ApplyRules {
 
     /// The periods that no version's row holds are stored in `KEY_PERIODS`.
     pub records_key_periods: bool,
+    /// The segments that a key loses are listed in `REMOVALS`, and an erasure can end a grace period.
+    pub records_removals: bool,
 }
 
 impl ApplyRules {
@@ -86,6 +88,7 @@ impl ApplyRules {
             requires_tickets: uses_tickets(level),
 
             records_key_periods: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
+            records_removals: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
         }
     }
 }

@@ -205,6 +205,9 @@ impl Batch<'_> {
         {
             self.tables.remove(SUPERSEDE_QUEUE, &key)?;
             self.supersede_unnamed_segments(&row)?;
+            if self.get_rules().records_removals && row.is_listed.is_none() {
+                self.mark_unlisted_grace_period()?;
+            }
         }
         Ok(())
     }

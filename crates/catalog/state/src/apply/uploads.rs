@@ -6,7 +6,8 @@ use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::records::{
-    MutationRecord, ObjectRecord, PartRecord, SegmentKey, UnnamedSegments, UploadRecord,
+    BucketNumber, MutationRecord, ObjectRecord, PartRecord, SegmentKey, UnnamedSegments,
+    UploadRecord,
 };
 use crate::tables::{NAMES, OBJECTS, PARTS, UPLOAD_QUEUE, UPLOADS};
 use crate::validation::check_range;
@@ -89,6 +90,7 @@ impl Batch<'_> {
             self.supersede_segments(&segments)?;
             return Ok(date_unix_ms);
         }
+        self.record_part_removal(&upload_key, &replaced_segments)?;
         self.discard_part_segments(&replaced_segments)?;
         upload.segment_count = segment_count as u32;
         self.tables.insert(UPLOADS, &upload_key, &upload)?;
@@ -227,6 +229,7 @@ impl Batch<'_> {
             segments: Vec::new(),
             is_upload: true,
             is_kept,
+            is_listed: self.get_rules().records_removals.then_some(true),
         });
         for run in segments.chunk_by(|left, right| left.lease == right.lease) {
             let is_kept = self.may_have_lost_completion(run[0].lease)?;
@@ -244,7 +247,19 @@ impl Batch<'_> {
         }
         (self.tables).remove(UPLOAD_QUEUE, &build_queue_key(key, upload))?;
         self.tables.remove(UPLOADS, key)?;
+        self.record_part_removal(key, &segments)?;
         Ok(segments)
+    }
+
+    fn record_part_removal(
+        &mut self,
+        upload_key: &Key,
+        segments: &[SegmentKey],
+    ) -> StateResult<()> {
+        let (bucket, key) = UPLOADS.decode_key(upload_key, |key| {
+            Some((key.read_integer()?, key.read_text()?))
+        })?;
+        self.record_removal(BucketNumber(bucket), &key, segments)
     }
 
     fn require_upload(

@@ -265,7 +265,7 @@ impl Batch<'_> {
         record: &ObjectRecord,
     ) -> StateResult<()> {
         self.remove_version_row(bucket, key, record)?;
-        self.supersede_object(request, record)
+        self.supersede_object(request, bucket, key, record)
     }
 
     pub(super) fn insert_version_row(

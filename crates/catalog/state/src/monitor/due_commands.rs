@@ -8,9 +8,10 @@ use crate::log_command::{InternalCommand, Release};
 use crate::machine::{StateMachine, View};
 use crate::query::processes::build_process_key;
 use crate::tables::{
-    DEAD_QUEUE, GRACE_QUEUE, KEY_PERIOD_QUEUE, MARKER_QUEUE, OPEN_LEASES, PROCESSES,
-    SUPERSEDE_QUEUE, UPLOAD_QUEUE,
+    DEAD_QUEUE, ERASURE_QUEUE, GRACE_QUEUE, KEY_PERIOD_QUEUE, MARKER_QUEUE, OPEN_LEASES, PROCESSES,
+    REMOVAL_QUEUE, SUPERSEDE_QUEUE, UPLOAD_QUEUE,
 };
+use coravel_protocol::erasure::REMOVAL_RETENTION;
 use coravel_types::{FeatureLevel, FeatureRange, GatewayId, Identity};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -275,6 +276,25 @@ impl Monitor {
                 let command = self.build_grace_command(view, through_unix_ms)?;
                 add_commands(command, entries.len());
             }
+        }
+        let removal_expiry =
+            subtract_age(self.config.grace_period.saturating_add(REMOVAL_RETENTION));
+        if let Some(through_unix_ms) = removal_expiry {
+            let entries = tables.list_due_entries(REMOVAL_QUEUE, through_unix_ms, max_count)?;
+            let unlisted_time = tables.find_last_unlisted_time()?;
+            let is_mark_due = unlisted_time.is_some_and(|time| time <= through_unix_ms);
+            let row_count = entries.len().max(is_mark_due.into());
+            add_commands(InternalCommand::TrimRemovals { through_unix_ms }, row_count);
+        }
+        let through_unix_ms = removal_expiry.unwrap_or(0);
+        if !tables
+            .list_due_entries(ERASURE_QUEUE, through_unix_ms, 1)?
+            .is_empty()
+        {
+            add_commands(
+                InternalCommand::ContinueErasures { through_unix_ms },
+                max_count,
+            );
         }
         if let Some(through_unix_ms) = subtract_age(self.config.upload_timeout) {
             let entries = tables.list_due_entries(UPLOAD_QUEUE, through_unix_ms, 1)?;

@@ -1,5 +1,6 @@
 //! Answers queries from one view.
 
+mod erasure;
 mod group_index;
 mod listing;
 mod live_segments;
@@ -81,6 +82,15 @@ impl View {
             Query::ListEvents(query) => encode_response(query, self.list_events(caller, query)?),
             Query::GetUsage(query) => {
                 encode_response(query, self.tables.get_usage(get_hospital()?)?)
+            }
+            Query::ListRemovals(query) => {
+                encode_response(query, self.list_removals(get_hospital()?, query)?)
+            }
+            Query::GetRemovalCoverage(query) => {
+                encode_response(query, self.get_removal_coverage()?)
+            }
+            Query::ListErasureRequests(query) => {
+                encode_response(query, self.list_erasure_requests(caller)?)
             }
             Query::GetProcess(query) => encode_response(query, self.get_process(caller)?),
             Query::GetVerdicts(query) => {

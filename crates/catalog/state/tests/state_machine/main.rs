@@ -4,6 +4,7 @@ mod access;
 mod adoption;
 mod affected_objects;
 mod dates;
+mod erasure;
 mod events;
 mod fixture;
 mod format1;

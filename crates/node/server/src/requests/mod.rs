@@ -2,6 +2,7 @@
 
 mod admission;
 mod authorization;
+mod erasure;
 mod presence;
 mod revocation_age;
 mod transfer;
@@ -30,6 +31,7 @@ use tokio_util::task::TaskTracker;
 const IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_CONCURRENT_CHECKS: usize = 32;
+const MAX_CONCURRENT_ERASURES: usize = 16;
 const MAX_CONCURRENT_SCRUBS: usize = 2;
 const MAX_CONCURRENT_RELAYS: usize = 32;
 /// Covers a projection of the default segment size, so that an upload does not wait for credit.
@@ -72,6 +74,7 @@ pub struct RequestServer {
     uploads: TransferQueue,
     large_windows: FairQuota,
     checks: FairQuota,
+    erasures: FairQuota,
     scrubs: FairQuota,
     relays: FairQuota,
     /// Tracks the transfers that a shutdown waits for, and is closed by it.
@@ -87,6 +90,7 @@ impl RequestServer {
             uploads: TransferQueue::new(memory_bytes),
             large_windows: FairQuota::new(MAX_LARGE_WINDOW_UPLOADS),
             checks: FairQuota::new(MAX_CONCURRENT_CHECKS),
+            erasures: FairQuota::new(MAX_CONCURRENT_ERASURES),
             scrubs: FairQuota::new(MAX_CONCURRENT_SCRUBS),
             relays: FairQuota::new(MAX_CONCURRENT_RELAYS),
             transfers: TaskTracker::new(),
@@ -202,6 +206,19 @@ impl RequestServer {
                 Box::pin(scrub::check_stored_projection(context, segment)).await?;
                 send_reply(stream, ()).await
             }
+            NodeRequest::EraseProjections { segments } => {
+                let _permit = acquire_permit(&self.erasures, caller)?;
+                Box::pin(erasure::erase_projections(context, segments)).await?;
+                send_reply(stream, ()).await
+            }
+            NodeRequest::ConfirmSweep => {
+                let Identity::Gateway(gateway) = caller else {
+                    unreachable!("only a gateway is authorized");
+                };
+                let _permit = acquire_permit(&self.erasures, caller)?;
+                let count = Box::pin(erasure::confirm_sweep(context, gateway.hospital)).await?;
+                send_reply(stream, count).await
+            }
             NodeRequest::Scrub => self.serve_scrub(stream).await,
             NodeRequest::Revoke(signed) => {
                 Box::pin(apply_revocations(context, [*signed].into())).await?;
@@ -267,6 +284,8 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::RepairBatch(_) => "repair_batch",
         NodeRequest::ConfirmProjections { .. } => "confirm_projections",
         NodeRequest::FindProjections { .. } => "find_projections",
+        NodeRequest::EraseProjections { .. } => "erase_projections",
+        NodeRequest::ConfirmSweep => "confirm_sweep",
         NodeRequest::Scrub => "scrub",
         NodeRequest::Revoke(_) => "revoke",
         NodeRequest::RelayRevocations => "relay_revocations",

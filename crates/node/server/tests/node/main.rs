@@ -2,6 +2,7 @@
 
 mod cluster;
 mod collection;
+mod erasure;
 mod heads;
 mod limits;
 mod media_errors;

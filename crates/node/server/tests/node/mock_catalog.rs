@@ -2,6 +2,7 @@
 
 use coravel_protocol::catalog::*;
 use coravel_protocol::command::{CatalogPosition, Command};
+use coravel_protocol::erasure::{RemovalCoverage, SweepCause};
 use coravel_protocol::gaps::{GapRange, MAX_RANGE_COUNT, apply_edits};
 use coravel_protocol::history::{CommitHistory, TermStarts};
 use coravel_protocol::query::*;
@@ -22,6 +23,7 @@ pub struct CatalogState {
     pub term_starts: TermStarts,
     /// A segment without an entry is `Retained`.
     pub verdicts: BTreeMap<SegmentId, Verdict>,
+    pub sweep_cause: Option<SweepCause>,
     pub is_unavailable: bool,
     pub are_maps_refused: bool,
     /// Queries of verdicts wait while this is set.
@@ -172,6 +174,10 @@ impl CatalogState {
                     .collect();
                 ListGroupChanges::encode_response(&GroupChanges { position, pages })
             }
+            Query::GetRemovalCoverage(_) => GetRemovalCoverage::encode_response(&RemovalCoverage {
+                has_unlisted_grace_periods: false,
+                sweep_cause: self.sweep_cause,
+            }),
             query => panic!("a node sent {query:?}"),
         })
     }

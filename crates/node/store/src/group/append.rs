@@ -47,7 +47,8 @@ pub(super) struct OpenExtent {
 }
 
 impl Group {
-    /// Makes `records` durable, then visible. Returns false if an existing copy was kept.
+    /// Makes `records` durable, then visible. Returns false if an existing copy was kept, or a
+    /// segment has been erased.
     pub async fn append_records(
         self: &Arc<Self>,
         records: Vec<Record>,
@@ -112,7 +113,11 @@ impl GroupWriter {
             let mut is_appended = true;
             for record in std::mem::take(&mut request.records) {
                 let segment = record.prefix.segment;
-                if request.existing == ExistingCopy::Keep
+                if self.group.volume.erased_segments.contains_segment(segment) {
+                    // The node repairs it later if a restore of the catalog has made it live again.
+                    self.group.volume.absences.try_push_segment(segment);
+                    is_appended = false;
+                } else if request.existing == ExistingCopy::Keep
                     && (records.iter().any(|other| other.prefix.segment == segment)
                         || self.group.has_copy(self.class, segment).await?)
                 {

@@ -1,14 +1,14 @@
 //! Overwrites dead records, and returns their space to the file system.
 
 use super::{Group, GroupWriter};
-use crate::StoreError;
 use crate::data_directory::allow_absence;
 use crate::error::is_media_error;
 use crate::index_format::Entry;
 use crate::location::Span;
 use crate::record::{SECRET_SIZE, list_zero_parts};
+use crate::{ErasureObstacle, StoreError};
 use coravel_disk::{BLOCK_SIZE, DiskFile};
-use coravel_types::WorkClass;
+use coravel_types::{SegmentId, WorkClass};
 use std::io::{self, ErrorKind};
 use std::ops::Bound::{self, Excluded, Unbounded};
 use std::ops::Range;
@@ -33,6 +33,24 @@ struct ErasureStep {
 }
 
 impl Group {
+    /// Holds the writer, so that it follows every commit that has started.
+    pub async fn find_erasure_obstacle(
+        self: &Arc<Self>,
+        class: WorkClass,
+        segments: Vec<SegmentId>,
+    ) -> Result<Option<ErasureObstacle>, StoreError> {
+        let find_obstacle = async move |writer: GroupWriter| {
+            for segment in segments {
+                if writer.group.has_copy(class, segment).await? {
+                    return Ok(Some(ErasureObstacle::Stored(segment)));
+                }
+            }
+            let has_quarantine = !writer.log.quarantined.is_empty();
+            Ok(has_quarantine.then_some(ErasureObstacle::Quarantine(writer.group.id)))
+        };
+        self.run_exclusively(class, find_obstacle).await
+    }
+
     /// Erases every dead span durably. Appends can run between the steps.
     pub async fn erase_dead_spans(self: &Arc<Self>, class: WorkClass) -> Result<(), StoreError> {
         let media_error = self.erase_writable_spans(class).await?;

@@ -1,0 +1,104 @@
+//! The removals of a bucket, what they do not cover, and the requests for an immediate erasure.
+
+use super::lookup::LeaseCache;
+use crate::error::{RequestResult, StateResult};
+use crate::keys::Key;
+use crate::machine::View;
+use crate::tables::{BUCKETS, ERASURES, GRACE_QUEUE, REMOVALS, SUPERSEDE_QUEUE};
+use crate::validation::{check_feature_level, require_gateway, validate_bucket};
+use coravel_protocol::erasure::{
+    ERASURE_LEVEL, ErasureRequest, Removal, RemovalCoverage, RemovalPage, SweepCause,
+};
+use coravel_protocol::query::ListRemovals;
+use coravel_types::{HospitalId, Identity};
+
+/// A page ends after the row with which its rows have this many segments, returned or not.
+const MAX_PAGE_SEGMENT_COUNT: usize = 4096;
+
+impl View {
+    pub(super) fn list_removals(
+        &self,
+        hospital: HospitalId,
+        query: &ListRemovals,
+    ) -> RequestResult<RemovalPage> {
+        check_feature_level(&self.state.map, ERASURE_LEVEL)?;
+        validate_bucket(&query.bucket)?;
+        let cursor = query.cursor.as_ref().map(|cursor| Key::from_bytes(cursor));
+        let cursor = cursor.unwrap_or_default();
+        let (mut page, mut segment_count) = (RemovalPage::default(), 0);
+        let mut cache = LeaseCache::default();
+        for bucket_key in self.list_bucket_prefixes(hospital, &query.bucket)? {
+            let (start, end) = ((&cursor).max(&bucket_key), bucket_key.to_prefix_end());
+            for row in self.tables.scan_range(REMOVALS, start, &end)? {
+                let (row_key, record) = row?;
+                if segment_count >= MAX_PAGE_SEGMENT_COUNT {
+                    page.next_cursor = Some(row_key.as_bytes().to_vec().into());
+                    return Ok(page);
+                }
+                segment_count += record.segments.len();
+                if record.key.starts_with(&query.prefix) {
+                    let keys = record.segments.iter();
+                    let segments = keys.map(|&key| self.tables.get_segment_id(key, &mut cache));
+                    page.removals.push(Removal {
+                        segments: segments.collect::<StateResult<_>>()?,
+                        key: record.key,
+                    });
+                }
+            }
+        }
+        Ok(page)
+    }
+
+    /// Returns, in ascending order, the prefix in `REMOVALS` of each bucket that has had this name.
+    fn list_bucket_prefixes(&self, hospital: HospitalId, bucket: &str) -> StateResult<Vec<Key>> {
+        let name_key = Key::for_deleted_buckets(hospital, bucket);
+        let deleted = self.tables.list_rows(REMOVALS, &name_key, usize::MAX)?;
+        let remove_name = |key: &Key| Key::from_bytes(&key.as_bytes()[name_key.as_bytes().len()..]);
+        let current = self
+            .tables
+            .get(BUCKETS, &Key::for_bucket(hospital, bucket))?;
+        let current = current.map(|record| Key::from_integer(record.number.0));
+        Ok(deleted
+            .iter()
+            .map(|(key, _)| remove_name(key))
+            .chain(current)
+            .collect())
+    }
+
+    pub(super) fn get_removal_coverage(&self) -> RequestResult<RemovalCoverage> {
+        check_feature_level(&self.state.map, ERASURE_LEVEL)?;
+        let (tables, header) = (&self.tables, &self.state.header);
+        let unlisted_time = tables.find_last_unlisted_time()?;
+        let has_unlisted_grace_periods = match unlisted_time {
+            Some(time) => {
+                let queued = tables.list_rows(SUPERSEDE_QUEUE, &Key::default(), 1)?;
+                queued.iter().any(|(_, row)| row.is_listed.is_none())
+                    || !tables.list_due_entries(GRACE_QUEUE, time, 1)?.is_empty()
+            }
+            None => false,
+        };
+        let cause = SweepCause {
+            restored_incarnation: header.is_restored().then_some(header.incarnation),
+            rollback_index: tables.read_rollback_reports()?.into_values().max(),
+            // An earlier sweep would miss the segments whose grace periods have not ended.
+            unlisted_through_unix_ms: unlisted_time.filter(|_| !has_unlisted_grace_periods),
+        };
+        Ok(RemovalCoverage {
+            has_unlisted_grace_periods,
+            sweep_cause: (cause != SweepCause::default()).then_some(cause),
+        })
+    }
+
+    pub(super) fn list_erasure_requests(
+        &self,
+        caller: Identity,
+    ) -> RequestResult<Vec<ErasureRequest>> {
+        check_feature_level(&self.state.map, ERASURE_LEVEL)?;
+        let prefix = match caller {
+            Identity::Admin => Key::default(),
+            _ => Key::from_integer(require_gateway(caller)?.hospital.0),
+        };
+        let rows = self.tables.list_rows(ERASURES, &prefix, usize::MAX)?;
+        Ok(rows.into_iter().map(|(_, record)| record.request).collect())
+    }
+}

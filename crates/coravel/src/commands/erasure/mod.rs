@@ -1,0 +1,291 @@
+//! `coravel object erase` (docs/erasure.md).
+
+mod approval;
+mod deletion;
+mod report;
+
+pub use approval::ApprovalCommand;
+
+use super::cache::parse_prefix_url;
+use super::gateway::GatewayArguments;
+use super::key_file::read_key_file;
+use crate::terminal::{print_diagnostic, print_line};
+use crate::timestamp::format_unix_seconds;
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use coravel_client::{Client, ErasureReceipt, ErasureSelection, Inventory, KeyFilter, Outstanding};
+use coravel_runtime::{Backoff, read_wall_clock_ms};
+use coravel_s3::{AuditedAction, CommandAudit};
+use coravel_types::MAX_OBJECT_KEY_SIZE;
+use deletion::{Deleter, DeletionCounts};
+use report::{NOT_COVERED, PlanReport, ReceiptReport, list_unmatched};
+use serde::Serialize;
+use std::fmt::{self, Display};
+use std::path::PathBuf;
+use std::time::Duration;
+use tokio::time::{Instant, timeout};
+
+const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(60));
+
+#[derive(Args)]
+pub struct EraseArguments {
+    /// One key, or the start of the keys for --prefix and --keys-from
+    #[arg(value_name = "s3://BUCKET/KEY", value_parser = parse_prefix_url)]
+    location: (String, String),
+    /// Erase every key that starts with KEY, which must end with '/'
+    #[arg(long, conflicts_with = "keys_from")]
+    prefix: bool,
+    /// Accept a prefix that does not end with '/'. An empty one selects the whole bucket
+    #[arg(long, requires = "prefix")]
+    force: bool,
+    /// Erase the keys in this file: one per line, each appended to KEY
+    #[arg(long, value_name = "FILE")]
+    keys_from: Option<PathBuf>,
+    /// List what would be erased, and change nothing
+    #[arg(long, conflicts_with_all = ["receipt_only", "wait"])]
+    dry_run: bool,
+    /// Delete no version or upload, and only collect the receipt of an earlier run
+    #[arg(long)]
+    receipt_only: bool,
+    /// Ask the Trust to end the grace period
+    #[arg(long)]
+    immediate: bool,
+    /// Wait this long for a complete receipt, such as 25h
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    wait: Option<Duration>,
+    /// Print one JSON document
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    gateway: GatewayArguments,
+}
+
+/// Everything is deleted, and only time, the Trust or a node's return is missing.
+#[derive(Debug)]
+pub struct ErasurePending;
+
+impl Display for ErasurePending {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(
+            "the erasure is not complete yet; repeat the command later with --receipt-only",
+        )
+    }
+}
+
+impl std::error::Error for ErasurePending {}
+
+fn build_action(operation: &'static str, selection: &ErasureSelection) -> AuditedAction {
+    let mut action = AuditedAction {
+        operation,
+        bucket: selection.bucket.clone(),
+        ..AuditedAction::default()
+    };
+    match &selection.filter {
+        KeyFilter::Prefix(prefix) => action.prefix = Some(prefix.clone()),
+        KeyFilter::Keys(keys) => action
+            .keys
+            .extend(keys.iter().map(|key| (key.clone(), None))),
+    }
+    action
+}
+
+impl EraseArguments {
+    pub async fn run_command(self) -> Result<()> {
+        let selection = self.build_selection()?;
+        let client = self.gateway.start_client().await?;
+        let result = if self.dry_run {
+            self.print_plan(&client, &selection).await
+        } else {
+            self.run_audited_erasure(&client, &selection).await
+        };
+        client.shut_down().await;
+        result
+    }
+
+    fn build_selection(&self) -> Result<ErasureSelection> {
+        let (bucket, key) = self.location.clone();
+        ensure!(
+            key.len() <= MAX_OBJECT_KEY_SIZE,
+            "KEY has {} bytes, and the limit is {MAX_OBJECT_KEY_SIZE}",
+            key.len()
+        );
+        let filter = if let Some(path) = &self.keys_from {
+            KeyFilter::Keys(read_key_file(path, &key)?.into_iter().collect())
+        } else if self.prefix {
+            ensure!(
+                self.force || key.ends_with('/'),
+                "the prefix {key:?} does not end with '/', so it also selects keys such as {:?}; \
+                 add --force if that is intended",
+                format!("{key}0/scan")
+            );
+            KeyFilter::Prefix(key)
+        } else {
+            ensure!(
+                !key.is_empty(),
+                "expected s3://BUCKET/KEY, --prefix or --keys-from"
+            );
+            KeyFilter::Keys([key].into())
+        };
+        Ok(ErasureSelection { bucket, filter })
+    }
+
+    fn print_report(&self, report: &(impl Display + Serialize)) -> Result<()> {
+        if self.json {
+            return Ok(print_line(serde_json::to_string_pretty(report)?)?);
+        }
+        Ok(print_line(report)?)
+    }
+
+    /// A typing error must not pass for an erasure. A later receipt finds no record either.
+    fn check_selection(&self, selection: &ErasureSelection, inventory: &Inventory) -> Result<()> {
+        let bucket = &selection.bucket;
+        ensure!(
+            inventory.has_bucket || !inventory.keys.is_empty(),
+            "bucket {bucket:?} does not exist, and no deleted bucket of that name has a record of these keys"
+        );
+        let unmatched_count = list_unmatched(&selection.filter, inventory).len();
+        ensure!(
+            self.receipt_only || unmatched_count == 0,
+            "{unmatched_count} of the selected names match nothing: correct them, add --prefix for the keys \
+             under a name, or use --receipt-only if their data was deleted earlier"
+        );
+        let locked_count = inventory
+            .keys
+            .values()
+            .filter(|contents| !contents.locks.is_empty())
+            .count();
+        ensure!(
+            locked_count == 0,
+            "{locked_count} keys have a retention or a legal hold, and are not erased"
+        );
+        Ok(())
+    }
+
+    async fn print_plan(&self, client: &Client, selection: &ErasureSelection) -> Result<()> {
+        let inventory = client.list_inventory(selection).await?;
+        self.print_report(&PlanReport::new(selection, &inventory))?;
+        self.check_selection(selection, &inventory)
+    }
+
+    async fn run_audited_erasure(
+        &self,
+        client: &Client,
+        selection: &ErasureSelection,
+    ) -> Result<()> {
+        let audit = self.gateway.open_audit_log()?;
+        let operation = match (self.immediate, self.receipt_only) {
+            (true, _) => "EraseImmediately",
+            (false, true) => "CollectErasureReceipt",
+            (false, false) => "Erase",
+        };
+        let erase = |action| async { (action, self.run_erasure(client, &audit, selection).await) };
+        let result = audit
+            .run_action(build_action(operation, selection), erase)
+            .await;
+        audit.close_log().await?;
+        result?
+    }
+
+    async fn run_erasure(
+        &self,
+        client: &Client,
+        audit: &CommandAudit,
+        selection: &ErasureSelection,
+    ) -> Result<()> {
+        let inventory = client.list_inventory(selection).await?;
+        let mut deleted = DeletionCounts::default();
+        if !self.receipt_only {
+            let bucket = &selection.bucket;
+            let deletion = Deleter {
+                client,
+                audit,
+                bucket,
+            }
+            .delete_inventory(&inventory)
+            .await;
+            deleted = deletion.context("the erasure was interrupted; repeat the command")?;
+        }
+        let mut immediate_request = None;
+        if self.immediate {
+            let inventory = client.list_inventory(selection).await?;
+            immediate_request = client.request_immediate_erasure(&inventory).await?;
+        }
+        if let Some(request) = immediate_request.filter(|_| self.wait.is_some()) {
+            print_diagnostic(format_args!(
+                "waiting for the Trust's approval of erasure {}",
+                request.id
+            ));
+        }
+        let (start_unix_ms, receipt) = self.wait_for_receipt(client, selection).await?;
+        let (is_complete, is_pending) = (
+            receipt.outstanding.is_empty(),
+            receipt
+                .outstanding
+                .iter()
+                .all(|item| self.is_temporary(item)),
+        );
+        self.print_report(&ReceiptReport {
+            selection,
+            time: format_unix_seconds(start_unix_ms / 1000),
+            is_complete,
+            deleted,
+            unmatched: list_unmatched(&selection.filter, &inventory),
+            immediate_request: immediate_request.filter(|_| !is_complete).map(Into::into),
+            receipt,
+            not_covered: NOT_COVERED,
+        })?;
+        self.check_selection(selection, &inventory)?;
+        ensure!(
+            is_pending,
+            "the erasure is not complete, and waiting will not complete it"
+        );
+        ensure!(is_complete, ErasurePending);
+        Ok(())
+    }
+
+    /// Returns whether `item` can end without a further command of the hospital.
+    fn is_temporary(&self, item: &Outstanding) -> bool {
+        match item {
+            Outstanding::GracePeriod { .. }
+            | Outstanding::DeletedBeforeUpgrade
+            | Outstanding::UnconfirmedNode { .. } => true,
+            Outstanding::KeptForSalvage { .. } => self.immediate,
+            Outstanding::Locked { .. }
+            | Outstanding::Present { .. }
+            | Outstanding::LostCommits { .. } => false,
+        }
+    }
+
+    /// Returns the last receipt, with the wall clock at its start. An outage of the catalog is an
+    /// error only at the end of `--wait`.
+    async fn wait_for_receipt(
+        &self,
+        client: &Client,
+        selection: &ErasureSelection,
+    ) -> Result<(u64, ErasureReceipt)> {
+        let (started_at, mut retry_index) = (Instant::now(), 0);
+        loop {
+            let start_unix_ms = read_wall_clock_ms();
+            let collection = async {
+                client
+                    .collect_erasure_receipt(&client.list_inventory(selection).await?)
+                    .await
+            };
+            let result = collection.await;
+            let can_change = result.as_ref().map_or(true, |receipt| {
+                receipt
+                    .outstanding
+                    .iter()
+                    .any(|item| self.is_temporary(item))
+            });
+            let remaining = self
+                .wait
+                .unwrap_or_default()
+                .saturating_sub(started_at.elapsed());
+            if !can_change || remaining.is_zero() {
+                return Ok((start_unix_ms, result?));
+            }
+            drop(timeout(remaining, POLL_BACKOFF.wait_before_retry(&mut retry_index)).await);
+        }
+    }
+}

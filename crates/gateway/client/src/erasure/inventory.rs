@@ -1,0 +1,259 @@
+//! Lists everything that the catalog has of the selected keys.
+
+use crate::{Client, ClientError, Result};
+use coravel_protocol::command::{ObjectName, Refusal};
+use coravel_protocol::erasure::{ERASURE_LEVEL, RemovalCoverage};
+use coravel_protocol::query::{GetRemovalCoverage, ListRange, ListRemovals, LookupObject};
+use coravel_protocol::versions::{RetentionMode, VersionName};
+use coravel_runtime::read_wall_clock_ms;
+use coravel_types::{SegmentId, UploadId};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::Serialize;
+use std::collections::{BTreeMap, BTreeSet};
+
+const PREFIX_PAGE_SIZE: u16 = 1000;
+/// The listing of one key also returns the keys that continue it.
+const KEY_PAGE_SIZE: u16 = 32;
+const MAX_CONCURRENT_QUERIES: usize = 16;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ErasureSelection {
+    pub bucket: String,
+    #[serde(flatten)]
+    pub filter: KeyFilter,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum KeyFilter {
+    Prefix(String),
+    Keys(BTreeSet<String>),
+}
+
+#[derive(Clone, Debug)]
+pub struct Inventory {
+    /// Only keys that have something.
+    pub keys: BTreeMap<String, KeyContents>,
+    pub has_bucket: bool,
+    pub(super) coverage: RemovalCoverage,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct KeyContents {
+    /// Versions and delete markers, oldest first.
+    pub versions: Vec<VersionName>,
+    pub size_bytes: u64,
+    pub uploads: Vec<UploadId>,
+    pub locks: Vec<LockedVersion>,
+    /// Of the versions and parts that have been deleted, overwritten or aborted.
+    pub removed_segments: Vec<SegmentId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct LockedVersion {
+    pub version_id: String,
+    pub has_legal_hold: bool,
+    /// `COMPLIANCE` or `GOVERNANCE`, with the end in Unix milliseconds, while a retention is in force.
+    pub retention: Option<(&'static str, u64)>,
+}
+
+type KeyMap = BTreeMap<String, KeyContents>;
+
+impl KeyFilter {
+    pub fn matches_key(&self, key: &str) -> bool {
+        match self {
+            Self::Prefix(prefix) => key.starts_with(prefix),
+            Self::Keys(keys) => keys.contains(key),
+        }
+    }
+
+    fn find_common_prefix(&self) -> &str {
+        match self {
+            Self::Prefix(prefix) => prefix,
+            Self::Keys(keys) => keys.first().zip(keys.last()).map_or("", |(first, last)| {
+                let size = first
+                    .bytes()
+                    .zip(last.bytes())
+                    .take_while(|(left, right)| left == right)
+                    .count();
+                &first[..first.floor_char_boundary(size)]
+            }),
+        }
+    }
+}
+
+impl Client {
+    /// Fails below the feature level of erasure. It lists uploads, versions and removals in the order
+    /// in which data passes through them, so it misses nothing that existed at its start.
+    pub async fn list_inventory(&self, selection: &ErasureSelection) -> Result<Inventory> {
+        let coverage = self.get_removal_coverage().await?;
+        let bucket = &selection.bucket;
+        let entry = match self.get_bucket(bucket).await {
+            Err(ClientError::Refused(Refusal::NoSuchBucket)) => None,
+            result => Some(result?),
+        };
+        let mut keys = match (&entry, &selection.filter) {
+            (None, _) => KeyMap::new(),
+            (Some(_), KeyFilter::Prefix(prefix)) => {
+                self.list_contents(bucket, prefix, false).await?
+            }
+            (Some(_), KeyFilter::Keys(keys)) => {
+                let listings = stream::iter(keys).map(|key| self.list_contents(bucket, key, true));
+                listings
+                    .buffer_unordered(MAX_CONCURRENT_QUERIES)
+                    .try_concat()
+                    .await?
+            }
+        };
+        let versioning = entry.as_ref().and_then(|entry| entry.versioning);
+        if versioning.is_some_and(|state| state.is_lock_enabled) {
+            let lookups = stream::iter(&mut keys)
+                .map(|(key, contents)| self.add_locks(bucket, key, contents));
+            lookups
+                .buffer_unordered(MAX_CONCURRENT_QUERIES)
+                .try_collect::<()>()
+                .await?;
+        }
+        self.add_removals(selection, &mut keys).await?;
+        Ok(Inventory {
+            keys,
+            has_bucket: entry.is_some(),
+            coverage,
+        })
+    }
+
+    async fn get_removal_coverage(&self) -> Result<RemovalCoverage> {
+        // A replica of an older release cannot decode the query.
+        let level = self.refresh_map().await?.membership.feature_level;
+        if level < ERASURE_LEVEL {
+            let reason = format!(
+                "erasure needs feature level {ERASURE_LEVEL}, and the cluster is at level {level} \
+                 until `coravel upgrade finalize`"
+            );
+            return Err(ClientError::Refused(Refusal::InvalidRequest { reason }));
+        }
+        self.run_query(GetRemovalCoverage {}).await
+    }
+
+    /// Lists the uploads and versions under `prefix`, or of exactly that key if `is_exact`.
+    async fn list_contents(&self, bucket: &str, prefix: &str, is_exact: bool) -> Result<KeyMap> {
+        let is_selected = |key: &str| !is_exact || key == prefix;
+        let build_range = |start_after| ListRange {
+            prefix: prefix.to_owned(),
+            delimiter: None,
+            start_after,
+            max_count: if is_exact {
+                KEY_PAGE_SIZE
+            } else {
+                PREFIX_PAGE_SIZE
+            },
+        };
+        let mut keys = KeyMap::new();
+        let mut cursor = None;
+        loop {
+            let (key, upload) = cursor.unzip();
+            let page = self.list_uploads(bucket, build_range(key), upload).await?;
+            let last = page.entries.last().filter(|entry| is_selected(&entry.key));
+            cursor = last.map(|entry| (entry.key.clone(), entry.upload));
+            for entry in page
+                .entries
+                .into_iter()
+                .filter(|entry| is_selected(&entry.key))
+            {
+                keys.entry(entry.key)
+                    .or_default()
+                    .uploads
+                    .push(entry.upload);
+            }
+            if !page.is_truncated || cursor.is_none() {
+                break;
+            }
+        }
+        let mut cursor = None;
+        loop {
+            let (key, version) = cursor.unzip();
+            let page = self
+                .list_versions(bucket, build_range(key), version)
+                .await?;
+            let last = page
+                .entries
+                .last()
+                .filter(|entry| is_selected(&entry.object.key));
+            cursor = last.map(|entry| (entry.object.key.clone(), entry.build_cursor()));
+            for entry in page
+                .entries
+                .into_iter()
+                .filter(|entry| is_selected(&entry.object.key))
+            {
+                let contents = keys.entry(entry.object.key).or_default();
+                contents.versions.push(entry.name);
+                contents.size_bytes += entry.object.info.size;
+            }
+            if !page.is_truncated || cursor.is_none() {
+                break;
+            }
+        }
+        keys.values_mut()
+            .for_each(|contents| contents.versions.reverse());
+        Ok(keys)
+    }
+
+    async fn add_locks(&self, bucket: &str, key: &str, contents: &mut KeyContents) -> Result<()> {
+        for &version in &contents.versions {
+            // No manifest is needed, so a version under a lost key can be erased too.
+            let query = LookupObject {
+                name: ObjectName {
+                    bucket: bucket.into(),
+                    key: key.into(),
+                },
+                cached_version: None,
+                max_segment_count: Some(0),
+                version: Some(version),
+            };
+            let lock = match self.run_query(query).await {
+                Err(ClientError::Refused(
+                    Refusal::DeleteMarker { .. } | Refusal::NoSuchVersion,
+                )) => continue,
+                result => result?.state.map(|state| state.lock).unwrap_or_default(),
+            };
+            let retention = lock
+                .retention
+                .filter(|retention| retention.until_unix_ms > read_wall_clock_ms());
+            let has_legal_hold = lock.legal_hold == Some(true);
+            if has_legal_hold || retention.is_some() {
+                contents.locks.push(LockedVersion {
+                    version_id: version.to_string(),
+                    has_legal_hold,
+                    retention: retention.map(|retention| match retention.mode {
+                        RetentionMode::Compliance => ("COMPLIANCE", retention.until_unix_ms),
+                        RetentionMode::Governance => ("GOVERNANCE", retention.until_unix_ms),
+                    }),
+                });
+            }
+        }
+        Ok(())
+    }
+
+    async fn add_removals(&self, selection: &ErasureSelection, keys: &mut KeyMap) -> Result<()> {
+        let mut query = ListRemovals {
+            bucket: selection.bucket.clone(),
+            prefix: selection.filter.find_common_prefix().to_owned(),
+            cursor: None,
+        };
+        loop {
+            let page = self.run_query(query.clone()).await?;
+            for removal in page.removals {
+                if selection.filter.matches_key(&removal.key) {
+                    keys.entry(removal.key)
+                        .or_default()
+                        .removed_segments
+                        .extend(removal.segments);
+                }
+            }
+            query.cursor = page.next_cursor;
+            if query.cursor.is_none() {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The receipt of an erasure: what the catalog and every node have confirmed, and what is outstanding.
+
+use super::{Inventory, LockedVersion};
+use crate::health::{SlotNode, TransferError};
+use crate::{Client, ClientError, Result};
+use coravel_protocol::erasure::MAX_ERASED_SEGMENT_COUNT;
+use coravel_protocol::node::NodeRequest;
+use coravel_protocol::query::{GetPosition, Verdict};
+use coravel_rpc::NodeError;
+use coravel_types::{ClusterMap, Identity, NodeId, SegmentId};
+use futures::{StreamExt, stream};
+use serde::Serialize;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// A node overwrites and syncs at the priority of maintenance.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_mins(5);
+const MAX_CONCURRENT_NODES: usize = 64;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ErasureReceipt {
+    /// The segments that the catalog lists for the selected keys, outside of their remaining versions.
+    pub segment_count: u64,
+    /// Those of them that every node but `revoked_nodes` has confirmed to be erased.
+    pub erased_segment_count: u64,
+    pub confirmed_nodes: Vec<String>,
+    /// No process can connect to these, so nothing is known about their disks.
+    pub revoked_nodes: Vec<String>,
+    /// The erasure is complete if and only if this is empty.
+    pub outstanding: Vec<Outstanding>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Outstanding {
+    /// The erasure leaves every version and upload of this key.
+    Locked {
+        key: String,
+        versions: Vec<LockedVersion>,
+    },
+    /// The key has been written again, a restore has returned it, or its erasure has not run.
+    Present {
+        key: String,
+        version_count: usize,
+        upload_count: usize,
+    },
+    GracePeriod {
+        segment_count: u64,
+    },
+    /// Discarded parts from before a restore or a rollback of the catalog.
+    KeptForSalvage {
+        segment_count: u64,
+    },
+    /// Data of any key that was deleted before the upgrade is still in its grace period.
+    DeletedBeforeUpgrade,
+    UnconfirmedNode {
+        node: String,
+        reason: String,
+    },
+    /// The node has projections of the hospital that the catalog cannot attribute to a key.
+    LostCommits {
+        node: String,
+        projection_count: u64,
+    },
+}
+
+fn format_node_name(map: &ClusterMap, node: NodeId) -> String {
+    match map.membership.operators.get(&node.operator) {
+        Some(operator) => format!("{}.{}", operator.name, node.index),
+        None => node.to_string(),
+    }
+}
+
+fn list_remaining_keys(inventory: &Inventory) -> impl Iterator<Item = Outstanding> {
+    inventory.keys.iter().filter_map(|(key, contents)| {
+        let (version_count, upload_count) = (contents.versions.len(), contents.uploads.len());
+        if !contents.locks.is_empty() {
+            let versions = contents.locks.clone();
+            return Some(Outstanding::Locked {
+                key: key.clone(),
+                versions,
+            });
+        }
+        (version_count + upload_count > 0).then(|| Outstanding::Present {
+            key: key.clone(),
+            version_count,
+            upload_count,
+        })
+    })
+}
+
+impl Client {
+    /// Asks the nodes to erase the dead segments of `inventory`. It deletes nothing else.
+    pub async fn collect_erasure_receipt(&self, inventory: &Inventory) -> Result<ErasureReceipt> {
+        let removed = inventory
+            .keys
+            .values()
+            .flat_map(|contents| &contents.removed_segments);
+        let segments = Vec::from_iter(removed.copied());
+        let (mut dead, mut retained_count, mut unknown_count) = (Vec::new(), 0, 0);
+        for (&segment, verdict) in segments.iter().zip(self.fetch_verdicts(&segments).await?) {
+            match verdict {
+                Verdict::Dead => dead.push(segment),
+                Verdict::Live(_) | Verdict::Retained => retained_count += 1,
+                Verdict::Unknown => unknown_count += 1,
+            }
+        }
+        let mut outstanding = Vec::from_iter(list_remaining_keys(inventory));
+        if retained_count > 0 {
+            outstanding.push(Outstanding::GracePeriod {
+                segment_count: retained_count,
+            });
+        }
+        if unknown_count > 0 {
+            outstanding.push(Outstanding::KeptForSalvage {
+                segment_count: unknown_count,
+            });
+        }
+        if inventory.coverage.has_unlisted_grace_periods {
+            outstanding.push(Outstanding::DeletedBeforeUpgrade);
+        }
+        let mut receipt = ErasureReceipt {
+            segment_count: segments.len() as u64,
+            outstanding,
+            ..ErasureReceipt::default()
+        };
+        if receipt.outstanding.is_empty() || !dead.is_empty() {
+            dead.sort_unstable();
+            self.add_node_confirmations(&dead, &mut receipt).await?;
+        }
+        Ok(receipt)
+    }
+
+    /// Asks every node that has had a slot. The map does not show who stores a segment: a released
+    /// owner keeps those in their grace period, and the others until it runs again.
+    async fn add_node_confirmations(
+        &self,
+        dead: &[SegmentId],
+        receipt: &mut ErasureReceipt,
+    ) -> Result<()> {
+        let map = self.fetch_current_map().await?;
+        let nodes = map
+            .nodes
+            .keys()
+            .filter(|node| map.get_grant(node.operator).is_some());
+        let (revoked, nodes): (Vec<NodeId>, Vec<_>) =
+            nodes.partition(|&&node| map.is_revoked(Identity::Node(node)));
+        receipt.revoked_nodes =
+            Vec::from_iter(revoked.into_iter().map(|node| format_node_name(&map, node)));
+        let requests = stream::iter(&nodes).map(|&node| self.request_confirmation(node, dead));
+        let replies: Vec<_> = requests.buffered(MAX_CONCURRENT_NODES).collect().await;
+        if replies.iter().all(std::result::Result::is_ok) {
+            receipt.erased_segment_count = dead.len() as u64;
+        }
+        for (node, reply) in nodes.into_iter().zip(replies) {
+            let node = format_node_name(&map, node);
+            match reply {
+                Ok(0) => receipt.confirmed_nodes.push(node),
+                Ok(projection_count) => receipt.outstanding.push(Outstanding::LostCommits {
+                    node,
+                    projection_count,
+                }),
+                Err(error) => {
+                    let reason = error.to_string();
+                    receipt
+                        .outstanding
+                        .push(Outstanding::UnconfirmedNode { node, reason });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Unlike `refresh_map`, it fails instead of returning a map that may lack a node.
+    async fn fetch_current_map(&self) -> Result<Arc<ClusterMap>> {
+        let version = self.run_query(GetPosition {}).await?.map_version;
+        let map = self.0.monitor.get_view().wait_for_version(version).await;
+        map.map_err(|_| ClientError::CatalogUnavailable {
+            reason: "it has not sent the current cluster map".into(),
+        })
+    }
+
+    /// Returns the reply to `ConfirmSweep`, once `node` has erased `dead`.
+    async fn request_confirmation(
+        &self,
+        node: NodeId,
+        dead: &[SegmentId],
+    ) -> Result<u64, TransferError> {
+        let monitor = &self.0.monitor;
+        let slot = monitor.get_view().get_certified_slot(node.operator);
+        let target = SlotNode {
+            slot: slot.map_err(NodeError::from)?,
+            node,
+        };
+        for batch in dead.chunks(MAX_ERASED_SEGMENT_COUNT) {
+            let segments = batch.to_vec();
+            let request = NodeRequest::EraseProjections { segments };
+            monitor
+                .call_node::<()>(target, &request, CONFIRMATION_TIMEOUT)
+                .await?;
+        }
+        monitor
+            .call_node(target, &NodeRequest::ConfirmSweep, CONFIRMATION_TIMEOUT)
+            .await
+    }
+}

@@ -1,0 +1,89 @@
+//! Gives a hospital the node's part of an erasure receipt.
+
+use super::authorization::deny_request;
+use super::{RequestError, report_unavailable};
+use crate::collector::delete_confirmed_dead;
+use crate::context::NodeContext;
+use crate::error::MaintenanceError;
+use crate::sweep::DEFERRED_SWEEP_TIME;
+use coravel_protocol::erasure::{MAX_ERASED_SEGMENT_COUNT, MAX_SWEEP_AGE, SweepCause};
+use coravel_protocol::node::NodeFailure;
+use coravel_protocol::query::{GetRemovalCoverage, Verdict};
+use coravel_types::{HospitalId, SegmentId};
+
+/// The request is no evidence (I13), so this deletes only what the collector would.
+pub async fn erase_projections(
+    context: &NodeContext,
+    mut segments: Vec<SegmentId>,
+) -> Result<(), RequestError> {
+    let count = segments.len();
+    if count > MAX_ERASED_SEGMENT_COUNT {
+        let reason =
+            format!("segment count must be at most {MAX_ERASED_SEGMENT_COUNT}, got {count}");
+        return Err(NodeFailure::InvalidRequest { reason }.into());
+    }
+    context.wait_for_current_map().await?;
+    retain_storable_segments(context, &mut segments);
+    for (segment, verdict) in context.fetch_verdicts(&segments).await? {
+        if verdict != Verdict::Dead {
+            return Err(deny_request(format!("segment {segment} is not dead")).into());
+        }
+    }
+    let store = &context.maintenance_store;
+    store.refuse_segments(&segments);
+    // The usual case after a grace period needs no settled verdict.
+    if store.confirm_erasure(&segments).await?.is_none() {
+        return Ok(());
+    }
+    delete_confirmed_dead(context, &segments, "dead").await?;
+    match store.confirm_erasure(&segments).await? {
+        None => Ok(()),
+        Some(obstacle) => Err(report_unavailable(obstacle).into()),
+    }
+}
+
+/// Keeps the segments of the groups that the disk has, or that a write in progress can create.
+fn retain_storable_segments(context: &NodeContext, segments: &mut Vec<SegmentId>) {
+    let (map, stored_groups) = (context.view.get_map(), context.store.list_groups());
+    let slot = context.view.get_certified_slot(context.id.operator).ok();
+    segments.retain(|segment| {
+        let is_source = |slot| {
+            map.list_sources(segment.group, slot)
+                .any(|node| node == context.id)
+        };
+        stored_groups.contains(&segment.group) || slot.is_some_and(is_source)
+    });
+}
+
+/// Returns the number of projections of `hospital` that the node keeps for salvage.
+pub async fn confirm_sweep(
+    context: &NodeContext,
+    hospital: HospitalId,
+) -> Result<u64, RequestError> {
+    let query = context.view.get_catalog().run_query(GetRemovalCoverage {});
+    let cause = query.await.map_err(MaintenanceError::from)?.sweep_cause;
+    let Some(unknown_count) = find_sweep_result(context, cause, hospital) else {
+        let reason = "it is checking its whole disk for data that was deleted earlier";
+        return Err(report_unavailable(reason).into());
+    };
+    if cause.is_some() {
+        context.maintenance_store.erase_dead_records().await?;
+    }
+    Ok(unknown_count)
+}
+
+/// Returns `None`, and starts a sweep, unless the last one is recent and follows `cause`.
+fn find_sweep_result(
+    context: &NodeContext,
+    cause: Option<SweepCause>,
+    hospital: HospitalId,
+) -> Option<u64> {
+    let last_end = context.checkpointer.state.lock().last_sweep_end;
+    let is_overdue = last_end.elapsed().is_ok_and(|age| age > MAX_SWEEP_AGE);
+    let mut sweeps = context.erasure_sweeps.lock();
+    if sweeps.request_sweep(cause) || (is_overdue && last_end != DEFERRED_SWEEP_TIME) {
+        context.wakeups.sweep.notify_one();
+    }
+    let unknown_count = cause.map_or(Some(0), |cause| sweeps.find_unknown_count(cause, hospital));
+    unknown_count.filter(|_| !is_overdue)
+}

@@ -1,0 +1,56 @@
+# Erasure
+
+Retention law obliges a hospital to erase a patient's data, and to show that it has. A deletion gave neither: nodes delete a day
+later, whenever they run, and nothing connected a deleted segment to its key.
+
+be71e9e had an erasure, and a review reproduced three faults in it. It destroyed data at once on one gateway's word, without a
+record. Its receipt was complete without asking a node once the grace period had ended. And it was complete after a restore,
+while salvage still decoded a lost version.
+
+## Finding what was deleted earlier
+
+| Option | Result |
+|---|---|
+| Cover only what the command deletes | An application usually deletes first, and the receipt would omit exactly that data |
+| The key in each entry of the grace queue (be71e9e) | Gone at the end of the grace period, when the receipt is due. Missed queued segments and parts |
+| A hash of the key | No prefixes |
+| Rows ordered by key | The expiry queue needs a second copy of the key, so a deletion would grow a full catalog |
+| **Rows ordered by bucket and commit, written where a key loses segments** | One copy of the key instead of the object's two. A receipt scans three days of one bucket's deletions |
+
+The price is two inserts per overwrite or deletion, and that a deleted key's name stays for three days.
+
+## No state
+
+An erasure record with a cursor would need its own rules for crashes, restores and concurrent writes. Instead each run takes an
+inventory, and the receipt is a function of that. A restored key then simply shows as present.
+
+Versions go oldest first. Newest first, a crash would make an older scan current. For the same reason a key with any lock stays whole.
+
+## Who must confirm
+
+The map does not show who has a segment: a released owner keeps the segments in their grace period, and all of them while it is
+down. So every node is asked, and filters by its own groups. At 1,000 nodes that is 2,000 small requests.
+
+| Data that no row lists | Answer |
+|---|---|
+| Dead for over 2 days | A node confirms only if its last sweep ended within 36 h |
+| Deleted before level 9 | Outstanding until the last such grace period ends; then one sweep of all records |
+| Lost by a restore or a rollback | One sweep of all records counts the hospital's "unknown" verdicts |
+
+A sweep of all records for every receipt would be simpler, and takes two hours on a node with 40 million projections (calculated from its pacing).
+The sweep's cause is compared for equality. A time or a commit index would not do, because both go back in a rollback.
+
+A repair can hold a verified projection in memory while every disk is erased. Waiting for all repairs would stall behind a rebuild.
+So the store discards appends of confirmed segments for an hour, at the one place that all appends pass.
+
+## Immediate erasure
+
+| Option | Result |
+|---|---|
+| The gateway decides (be71e9e) | Ransomware with a gateway's credentials destroys the originals |
+| The Trust approves a hospital for a time | It can attach any data meanwhile |
+| The Trust approves keys | The Trust learns which patient asked |
+| **The Trust approves the hash of a list of deleted segments** | Exact, and nameless |
+
+An approval only makes segments dead, 512 per command. Nodes delete through `delete_confirmed_dead`, as for any dead segment. The grace
+queue is ordered by time, so its entries stay, and are skipped when they are due.
