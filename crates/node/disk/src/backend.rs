@@ -63,6 +63,17 @@ pub(crate) trait FileHandle: Send + Sync {
     fn find_data(&self, offset: u64) -> io::Result<Option<Range<u64>>>;
     fn sync_data(&self) -> io::Result<()>;
     fn get_metadata(&self) -> io::Result<Metadata>;
+    fn get_page_cache(&self) -> Option<&(dyn PageCache + 'static)>;
+}
+
+/// The cached bytes of one file. Ranges are not empty, and need no alignment.
+pub(crate) trait PageCache: Send + Sync {
+    /// Does not block.
+    fn contains_range(&self, range: Range<u64>) -> bool;
+    /// Follows `contains_range`, and returns whether it has filled `buffer`. Does not block.
+    fn copy_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool;
+    fn load_range(&self, range: Range<u64>) -> io::Result<()>;
+    fn evict_range(&self, range: Range<u64>) -> io::Result<()>;
 }
 
 /// What an operation asks of the device.

@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 pub struct Disk {
     pub(crate) file_system: Arc<dyn FileSystem>,
     dispatcher: Arc<dyn Dispatcher>,
-    counters: Arc<RequestCounters>,
+    pub(crate) counters: Arc<RequestCounters>,
 }
 
 impl Disk {

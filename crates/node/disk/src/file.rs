@@ -20,8 +20,8 @@ const MAX_FRAGMENT_SIZE: usize = 512 << 10;
 /// An open file. It is closed when the last clone is dropped.
 #[derive(Clone)]
 pub struct DiskFile {
-    disk: Disk,
-    handle: Arc<dyn FileHandle>,
+    pub(crate) disk: Disk,
+    pub(crate) handle: Arc<dyn FileHandle>,
 }
 
 impl DiskFile {
@@ -29,8 +29,8 @@ impl DiskFile {
         Self { disk, handle }
     }
 
-    /// Returns the bytes of `range` that precede the end of the file. The range needs no alignment.
-    /// Memory for the whole range is allocated first.
+    /// Reads from the medium the bytes of `range` that precede the end of the file. The range needs
+    /// no alignment. Memory for the whole range is allocated first.
     pub async fn read_range(&self, class: WorkClass, range: Range<u64>) -> io::Result<Buffer> {
         check_range(&range, 1)?;
         if range.is_empty() {
@@ -212,7 +212,7 @@ impl DiskFile {
         .await
     }
 
-    async fn run_on_handle<T: Send + 'static>(
+    pub(crate) async fn run_on_handle<T: Send + 'static>(
         &self,
         class: WorkClass,
         request: Request,

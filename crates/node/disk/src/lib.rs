@@ -8,6 +8,7 @@
 //! effect, at any later time.
 
 mod backend;
+mod cached_reads;
 mod disk;
 mod file;
 mod metrics;

@@ -17,9 +17,14 @@ const OPERATION_NAMES: [&str; 4] = ["read", "write", "flush", "metadata"];
 pub(crate) struct RequestCounters {
     request_counts: [[AtomicU64; 4]; 4],
     transferred_bytes: [[AtomicU64; 4]; 4],
+    cached_bytes: [AtomicU64; 4],
 }
 
 impl RequestCounters {
+    pub fn record_cached_read(&self, class: WorkClass, size: u64) {
+        self.cached_bytes[class as usize].fetch_add(size, Relaxed);
+    }
+
     pub fn record_request(&self, class: WorkClass, request: Request) {
         let (index, size) = match request {
             Request::Read(transfer) => (0, transfer.size),
@@ -44,6 +49,7 @@ impl Collector for DiskMetrics {
         let RequestCounters {
             request_counts,
             transferred_bytes,
+            cached_bytes,
         } = &*self.counters;
         for (name, help, values, operations) in [
             (
@@ -68,6 +74,16 @@ impl Collector for DiskMetrics {
                         .encode_counter::<NoLabelSet, _, u64>(&value.load(Relaxed), None)?;
                 }
             }
+        }
+        let (name, help) = (
+            "coravel_disk_cached_bytes",
+            "Bytes read from the page cache.",
+        );
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+        for (class, value) in WorkClass::ALL.into_iter().zip(cached_bytes) {
+            family
+                .encode_family(&[("class", class.get_name())])?
+                .encode_counter::<NoLabelSet, _, u64>(&value.load(Relaxed), None)?;
         }
         let status = self
             .dispatcher

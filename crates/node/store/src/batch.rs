@@ -82,6 +82,7 @@ impl ProjectionStore {
             let header = self.get_slot().map(|slot| item.segment.to_header(slot));
             let mut plan = (header.map(|it| ReadPlan::new(it, [stripes]))).unwrap_or_default();
             plan.reserved_size = Some(read_ahead_size as u64);
+            plan.allows_cache = allows_cache(class);
             PlannedItem {
                 segment: item.segment.id,
                 plan,
@@ -203,7 +204,13 @@ impl BatchReader {
     }
 }
 
-/// Reads in the order of the disk, with one transfer for each run of neighbouring records.
+/// A scrub exists to read the medium.
+fn allows_cache(class: WorkClass) -> bool {
+    class != WorkClass::Maintenance
+}
+
+/// Reads in the order of the disk, with one transfer for each run of neighbouring records. It
+/// omits the runs that their readers find in the page cache.
 async fn prefetch_records(
     group: &Group,
     class: WorkClass,
@@ -240,6 +247,10 @@ async fn prefetch_records(
         let Ok((_, file)) = group.open_extent(class, sequence).await else {
             continue;
         };
+        let mut ranges = members.iter().map(|(_, range, _)| range.clone());
+        if allows_cache(class) && ranges.all(|range| file.is_cached(range)) {
+            continue;
+        }
         let Ok(buffer) = file.read_range(class, run.clone()).await else {
             continue;
         };

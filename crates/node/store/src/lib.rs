@@ -5,6 +5,7 @@
 //! safe against crashes.
 
 mod batch;
+mod cache_admission;
 mod checksum;
 mod config;
 mod damage;
@@ -38,7 +39,7 @@ pub use erasure::ErasureObstacle;
 pub use error::{Corruption, StoreError};
 pub use location::Position as LogPosition;
 pub use offline::{OfflineLocation, OfflineProjection};
-pub use reader::ProjectionReader;
+pub use reader::{Blocks, ProjectionReader};
 pub use record_buffer::{RecordBuffer, VerifiedRecord};
 pub use store::{Presence, ProjectionStore, SegmentListing};
 pub use volume::DiskStatus;

@@ -1,13 +1,15 @@
 //! A directory of the operating system.
 
+mod page_cache;
 mod threads;
 
 pub(crate) use threads::ThreadPool;
 
-use crate::backend::{FileHandle, FileSystem};
+use crate::backend::{FileHandle, FileSystem, PageCache};
 use crate::file::copy_to_blocks;
 use crate::{BLOCK_SIZE, DirectoryEntry, Metadata, Space};
 use bytes::Bytes;
+use page_cache::BufferedFile;
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, fcntl_setfl, fstatvfs, seek};
 use rustix::io::{Errno, pread, pwritev, retry_on_intr};
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -75,6 +77,7 @@ impl RealFileSystem {
             Err(error) => return Err(error.into()),
         }
         Ok(Arc::new(RealFile {
+            buffered_file: BufferedFile::reopen_file(&file).ok(),
             file,
             inode: metadata.ino(),
             _lock: self.root.clone(),
@@ -167,6 +170,8 @@ impl FileSystem for RealFileSystem {
 
 struct RealFile {
     file: File,
+    /// Without it, every read goes to the medium.
+    buffered_file: Option<BufferedFile>,
     inode: u64,
     /// No other process may open the disk while a write to this file can still take effect.
     _lock: Arc<File>,
@@ -263,6 +268,10 @@ impl FileHandle for RealFile {
 
     fn get_metadata(&self) -> io::Result<Metadata> {
         self.file.metadata().map(convert_metadata)
+    }
+
+    fn get_page_cache(&self) -> Option<&(dyn PageCache + 'static)> {
+        Some(self.buffered_file.as_ref()?)
     }
 }
 

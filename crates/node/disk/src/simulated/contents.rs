@@ -183,6 +183,8 @@ pub(super) struct LiveFile {
     pub inode: u64,
     pub stored: Arc<Mutex<StoredFile>>,
     contents: Mutex<Contents>,
+    /// The page cache, by block index. A fault of the medium does not change it.
+    pub cached_blocks: Mutex<BTreeMap<u64, Vec<u8>>>,
     /// Of the whole disk.
     used_block_count: Arc<AtomicU64>,
 }
@@ -208,6 +210,7 @@ impl LiveFile {
             inode,
             stored,
             contents: Mutex::new(contents),
+            cached_blocks: Mutex::default(),
             used_block_count,
         })
     }
@@ -249,6 +252,14 @@ impl LiveFile {
             .unreadable_blocks
             .retain(|index| !replaced.contains(index));
         stored.unsynced.push(change);
+        self.evict_blocks(replaced);
+    }
+
+    pub fn evict_blocks(&self, indexes: Range<u64>) {
+        let mut cached_blocks = self.cached_blocks.lock();
+        cached_blocks
+            .extract_if(indexes, |_, _| true)
+            .for_each(drop);
     }
 
     pub fn apply_torn_change(&self, change: Change, random: &mut StdRng) {

@@ -3,7 +3,7 @@
 use super::Fault;
 use super::contents::{Change, LiveFile, convert_to_blocks, sample_survival_probability};
 use super::namespace::Namespace;
-use crate::backend::{FileHandle, FileSystem};
+use crate::backend::{FileHandle, FileSystem, PageCache};
 use crate::{BLOCK_SIZE, DirectoryEntry, Metadata, Space};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
@@ -26,6 +26,7 @@ pub(super) struct State {
     pub fails_next_sync: bool,
     pub ignores_syncs: bool,
     pub is_copy_on_write: bool,
+    pub has_page_cache: bool,
     pub random: StdRng,
     crash_count: u64,
 }
@@ -41,6 +42,7 @@ impl State {
             fails_next_sync: false,
             ignores_syncs: false,
             is_copy_on_write: false,
+            has_page_cache: false,
             crash_count: 0,
             random,
         }
@@ -304,5 +306,47 @@ impl FileHandle for SimulatedFile {
     fn get_metadata(&self) -> io::Result<Metadata> {
         let _state = self.file_system.lock_state()?;
         Ok(self.file.get_metadata())
+    }
+
+    fn get_page_cache(&self) -> Option<&(dyn PageCache + 'static)> {
+        let state = self.file_system.lock_state().ok()?;
+        state.has_page_cache.then_some(self)
+    }
+}
+
+impl PageCache for SimulatedFile {
+    fn contains_range(&self, range: Range<u64>) -> bool {
+        let cached_blocks = self.file.cached_blocks.lock();
+        convert_to_blocks(range).all(|index| cached_blocks.contains_key(&index))
+    }
+
+    fn copy_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let range = offset..offset + buffer.len() as u64;
+        let (cached_blocks, mut bytes) = (self.file.cached_blocks.lock(), Vec::new());
+        for (_, block) in cached_blocks.range(convert_to_blocks(range.clone())) {
+            bytes.extend_from_slice(block);
+        }
+        let cached = bytes.get((offset % BLOCK_SIZE) as usize..);
+        let cached = cached.and_then(|cached| cached.get(..buffer.len()));
+        range.end <= self.file.get_metadata().size
+            && cached
+                .map(|cached| buffer.copy_from_slice(cached))
+                .is_some()
+    }
+
+    fn load_range(&self, range: Range<u64>) -> io::Result<()> {
+        for index in convert_to_blocks(range) {
+            let mut block = vec![0; BLOCK_SIZE as usize];
+            if self.read_blocks(index * BLOCK_SIZE, &mut block)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.file.cached_blocks.lock().entry(index).or_insert(block);
+        }
+        Ok(())
+    }
+
+    fn evict_range(&self, range: Range<u64>) -> io::Result<()> {
+        self.file.evict_blocks(convert_to_blocks(range));
+        Ok(())
     }
 }

@@ -7,7 +7,7 @@ mod namespace;
 
 pub use device::{DeviceCounters, DeviceTiming};
 
-use crate::Disk;
+use crate::{BLOCK_SIZE, Disk};
 use contents::convert_to_blocks;
 use coravel_types::WorkClass;
 use device::Device;
@@ -154,6 +154,21 @@ impl SimulatedDisk {
     pub fn corrupt_byte(&self, path: impl AsRef<Path>, offset: u64) -> io::Result<()> {
         let file = self.state.lock().namespace.find_file(path.as_ref())?;
         file.corrupt_byte(offset)
+    }
+
+    /// Inverts one byte in the page cache, and not on the medium. Fails unless it is cached.
+    pub fn corrupt_cached_byte(&self, path: impl AsRef<Path>, offset: u64) -> io::Result<()> {
+        let file = self.state.lock().namespace.find_file(path.as_ref())?;
+        let mut cached_blocks = file.cached_blocks.lock();
+        let block = cached_blocks.get_mut(&(offset / BLOCK_SIZE));
+        block.ok_or(io::ErrorKind::NotFound)?[(offset % BLOCK_SIZE) as usize] ^= 0xff;
+        Ok(())
+    }
+
+    /// Gives the disk a page cache of unlimited size. It has none by default, because a
+    /// simulation's few data would all fit, unlike those of a real disk.
+    pub fn enable_page_cache(&self) {
+        self.state.lock().has_page_cache = true;
     }
 
     /// Sets `Metadata::mode` of a file, durably.

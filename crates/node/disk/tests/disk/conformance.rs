@@ -14,7 +14,9 @@ macro_rules! define_tests {
 
             #[tokio::test]
             async fn simulated() {
-                $name(create_device(0).open_disk()).await;
+                let device = create_device(0);
+                device.enable_page_cache();
+                $name(device.open_disk()).await;
             }
 
             #[tokio::test]
@@ -36,7 +38,57 @@ define_tests!(
     removed_file_stays_readable_while_open,
     replace_file_overwrites_a_stale_temporary_file,
     invalid_arguments_are_refused,
+    cache_returns_loaded_bytes_and_follows_later_changes,
 );
+
+async fn cache_returns_loaded_bytes_and_follows_later_changes(disk: Disk) {
+    let (file, size) = (
+        disk.create_file(CLASS, "file").await.unwrap(),
+        1024 * BLOCK_SIZE,
+    );
+    for value in [1, 2] {
+        (file
+            .write_blocks(CLASS, 0, create_blocks(value, 1024))
+            .await)
+            .unwrap();
+        let is_current = |bytes: Buffer| bytes.iter().all(|&byte| byte == value);
+        assert!(
+            file.read_cached(CLASS, 100..size - 1)
+                .is_none_or(is_current)
+        );
+        file.load_into_cache(100..size - 1).await.unwrap();
+        let bytes = file.read_cached(CLASS, 100..size - 1).unwrap();
+        assert!(bytes.len() as u64 == size - 101 && is_current(bytes));
+    }
+    assert!(file.read_cached(CLASS, size - 1..size + 1).is_none());
+    file.set_size(CLASS, size - 10).await.unwrap();
+    assert!(file.read_cached(CLASS, size - 20..size).is_none());
+    file.punch_hole(CLASS, 0..BLOCK_SIZE).await.unwrap();
+    let bytes = file.read_cached(CLASS, 0..100);
+    assert!(bytes.is_none_or(|bytes| bytes[..] == [0; 100]));
+}
+
+/// The build's file system is on a device, so nothing is cached unless it has been loaded.
+#[tokio::test]
+async fn real_cache_holds_only_the_loaded_range() {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let disk = Disk::open(directory.path()).unwrap();
+    let file = disk.create_file(CLASS, "file").await.unwrap();
+    (file.write_blocks(CLASS, 0, create_blocks(1, 2048)).await).unwrap();
+    let list_cached_blocks = || {
+        let is_cached = |index: &u64| file.is_cached(index * BLOCK_SIZE..(index + 1) * BLOCK_SIZE);
+        Vec::from_iter((0..2048).filter(is_cached))
+    };
+    file.read_range(CLASS, 0..8 << 20).await.unwrap();
+    assert!(file.read_cached(CLASS, 0..1 << 20).is_none());
+    (file
+        .load_into_cache(300 * BLOCK_SIZE..1400 * BLOCK_SIZE)
+        .await)
+        .unwrap();
+    assert_eq!(list_cached_blocks(), Vec::from_iter(300..1400));
+    file.evict_from_cache(CLASS, 0..8 << 20).await.unwrap();
+    assert_eq!(list_cached_blocks(), []);
+}
 
 async fn contents_match_a_byte_vector(disk: Disk) {
     let mut random = StdRng::seed_from_u64(1);

@@ -8,6 +8,7 @@ use crate::context::NodeContext;
 use crate::settlement::wait_for_settled_assignment;
 use coravel_chain::convert_store_error;
 use coravel_protocol::node::{MAX_DATA_MESSAGE_SIZE, NodeFailure};
+use coravel_store::Blocks;
 use coravel_transport::{Stream, TransportError};
 use coravel_types::{Identity, ProjectionHeader};
 use std::ops::Range;
@@ -73,9 +74,12 @@ pub async fn send_projection(
                 .acquire_helper_bytes(blocks.len() as u64)
                 .await;
         }
-        timeout(IDLE_TIMEOUT, stream.send_bytes(&blocks)).await??;
-        context.metrics.sent_bytes.inc_by(blocks.len() as u64);
-        drop(blocks);
+        let size = blocks.len() as u64;
+        match blocks {
+            Blocks::Owned(buffer) => timeout(IDLE_TIMEOUT, stream.send_buffer(buffer)).await??,
+            Blocks::Shared(bytes) => timeout(IDLE_TIMEOUT, stream.send_bytes(&bytes)).await??,
+        }
+        context.metrics.sent_bytes.inc_by(size);
         if let Some(stripes) = batches.next() {
             let result = reader.read_blocks(stripes).await;
             next_blocks = Some(

@@ -37,9 +37,41 @@ impl Source {
         class: WorkClass,
         range: Range<u64>,
     ) -> Result<Buffer, StoreError> {
+        Ok(self
+            .file
+            .read_range(class, self.locate_range(range))
+            .await?)
+    }
+
+    pub fn is_cacheable(&self) -> bool {
+        self.file.is_cacheable()
+    }
+
+    pub fn is_cached(&self, range: Range<u64>) -> bool {
+        self.file.is_cached(self.locate_range(range))
+    }
+
+    /// Like `read_range`, if the page cache has those bytes. They are no evidence of damage.
+    pub fn read_cached(&self, class: WorkClass, range: Range<u64>) -> Option<Buffer> {
+        self.file.read_cached(class, self.locate_range(range))
+    }
+
+    /// Returns whether `range` has been loaded. Any failure is left to `read_range`.
+    pub async fn load_into_cache(&self, range: Range<u64>) -> bool {
+        let result = self.file.load_into_cache(self.locate_range(range)).await;
+        result.is_ok()
+    }
+
+    /// After a failure, each reader again finds the cached bytes wrong, and reads the medium.
+    pub async fn evict_from_cache(&self, class: WorkClass) {
+        let range = self.locate_range(0..self.size);
+        drop(self.file.evict_from_cache(class, range).await);
+    }
+
+    /// Returns the file's offsets of the part of `range` that precedes the end of the record.
+    fn locate_range(&self, range: Range<u64>) -> Range<u64> {
         let offset = self.get_span().map_or(0, |span| span.get_range().start);
-        let [start, end] = [range.start, range.end].map(|it| offset + it.min(self.size));
-        Ok(self.file.read_range(class, start..end).await?)
+        offset + range.start.min(self.size)..offset + range.end.min(self.size)
     }
 
     /// Verifies the prefix in `first_bytes`, and returns the size of the payload.

@@ -9,5 +9,6 @@ mod format_fixture;
 mod migration;
 mod model;
 mod neighbors;
+mod page_cache;
 mod projections;
 mod read_errors;

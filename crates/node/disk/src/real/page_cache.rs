@@ -1,0 +1,159 @@
+//! A file's pages in the kernel's page cache.
+//!
+//! `RWF_NOWAIT` alone cannot probe the cache: on a miss it starts a read that the scheduler does
+//! not see, and not every file system accepts it (journal/page-cache.md).
+
+use crate::backend::PageCache;
+use crate::{BACKGROUND_REQUEST_SIZE, BLOCK_SIZE};
+use coravel_runtime::Buffer;
+use memmap2::MmapOptions;
+use rustix::fs::{Advice, OFlags, fadvise};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use std::fs::File;
+use std::io::{self, IoSliceMut};
+use std::num::NonZeroU64;
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+/// Linux 6.5 has this number on every architecture except Alpha and MIPS.
+const SYS_CACHESTAT: libc::c_long = 451;
+
+static PAGE_SIZE: LazyLock<u64> = LazyLock::new(|| rustix::param::page_size() as u64);
+
+/// A second, read-only description of a file, without direct I/O.
+pub(super) struct BufferedFile {
+    file: File,
+    /// Cleared when the file system has refused `RWF_NOWAIT`.
+    may_support_nowait: AtomicBool,
+    /// Cleared when the kernel or a system call filter has refused `cachestat`.
+    may_support_cachestat: AtomicBool,
+}
+
+impl BufferedFile {
+    /// Fails unless the process owns the file, which the kernel also requires for true answers
+    /// about its pages. An update of the access time could wait for the file system's journal.
+    pub fn reopen_file(file: &File) -> io::Result<Self> {
+        let mut options = File::options();
+        options
+            .read(true)
+            .custom_flags(OFlags::NOATIME.bits() as i32);
+        let file = options.open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+        // The kernel then reads only what `load_range` requests.
+        fadvise(&file, 0, None, Advice::Random)?;
+        Ok(Self {
+            file,
+            may_support_nowait: AtomicBool::new(true),
+            may_support_cachestat: AtomicBool::new(true),
+        })
+    }
+
+    #[allow(unsafe_code)]
+    fn count_pages_with_cachestat(&self, pages: &Range<u64>) -> io::Result<u64> {
+        let range = [pages.start, pages.end - pages.start].map(|count| count * *PAGE_SIZE);
+        let mut counts = [0_u64; 5];
+        let descriptor = self.file.as_raw_fd();
+        // SAFETY: the arrays have the layouts of `struct cachestat_range` and `struct cachestat`.
+        match unsafe { libc::syscall(SYS_CACHESTAT, descriptor, &range, &mut counts, 0) } {
+            0 => Ok(counts[0]),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    #[allow(unsafe_code)]
+    fn count_pages_with_mincore(&self, pages: &Range<u64>) -> io::Result<u64> {
+        let mut states = vec![0_u8; (pages.end - pages.start) as usize];
+        let mapping = MmapOptions::new()
+            .offset(pages.start * *PAGE_SIZE)
+            .len(states.len() * *PAGE_SIZE as usize)
+            .map_raw_read_only(&self.file)?;
+        let address = mapping.as_mut_ptr().cast();
+        // SAFETY: `states` has one byte for each page of the mapping, which is never accessed.
+        match unsafe { libc::mincore(address, mapping.len(), states.as_mut_ptr()) } {
+            0 => Ok(states.iter().filter(|&state| state & 1 == 1).count() as u64),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    fn advise_range(&self, range: &Range<u64>, advice: Advice) -> io::Result<()> {
+        let size = NonZeroU64::new(range.end - range.start);
+        Ok(fadvise(&self.file, range.start, size, advice)?)
+    }
+}
+
+impl PageCache for BufferedFile {
+    fn contains_range(&self, range: Range<u64>) -> bool {
+        let pages = range.start / *PAGE_SIZE..range.end.div_ceil(*PAGE_SIZE);
+        let is_complete = |page_count| page_count == pages.end - pages.start;
+        if self.may_support_cachestat.load(Relaxed) {
+            match self.count_pages_with_cachestat(&pages) {
+                Ok(page_count) => return is_complete(page_count),
+                Err(_) => self.may_support_cachestat.store(false, Relaxed),
+            }
+        }
+        self.count_pages_with_mincore(&pages).is_ok_and(is_complete)
+    }
+
+    fn copy_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        // A page may have been evicted since `contains_range`, or may still be loading.
+        if self.may_support_nowait.load(Relaxed) {
+            let (size, slices) = (buffer.len(), &mut [IoSliceMut::new(buffer)]);
+            match preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) {
+                Err(Errno::OPNOTSUPP | Errno::NOSYS) => {
+                    self.may_support_nowait.store(false, Relaxed)
+                }
+                result => return result == Ok(size),
+            }
+        }
+        self.file.read_exact_at(buffer, offset).is_ok()
+    }
+
+    fn load_range(&self, range: Range<u64>) -> io::Result<()> {
+        // The kernel limits each advice to one request. The device gets them all at once, in order.
+        let steps = (range.start..range.end).step_by(BACKGROUND_REQUEST_SIZE as usize);
+        let parts = steps.map(|start| start..range.end.min(start + BACKGROUND_REQUEST_SIZE));
+        // Without `RWF_NOWAIT`, another thread's `copy_bytes` would wait for the pages that load.
+        let mut block = [0; BLOCK_SIZE as usize];
+        let slices = &mut [IoSliceMut::new(&mut block)];
+        match preadv2(&self.file, slices, range.start, ReadWriteFlags::NOWAIT) {
+            Ok(_) | Err(Errno::AGAIN) => {}
+            Err(error) => return Err(error.into()),
+        }
+        for part in parts.clone() {
+            self.advise_range(&part, Advice::WillNeed)?;
+        }
+        let mut buffer =
+            Buffer::allocate(BACKGROUND_REQUEST_SIZE.min(range.end - range.start) as usize);
+        for part in parts {
+            let size = (part.end - part.start) as usize;
+            self.file.read_exact_at(&mut buffer[..size], part.start)?;
+        }
+        Ok(())
+    }
+
+    fn evict_range(&self, range: Range<u64>) -> io::Result<()> {
+        let pages = range.start - range.start % *PAGE_SIZE..range.end.next_multiple_of(*PAGE_SIZE);
+        self.advise_range(&pages, Advice::DontNeed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mincore_reports_the_loaded_pages_where_cachestat_is_refused() {
+        let file = tempfile::tempfile().unwrap();
+        file.set_len(8 << 20).unwrap();
+        file.write_all_at(&[1; 100_000], 0).unwrap();
+        let buffered_file = BufferedFile::reopen_file(&file).unwrap();
+        for may_support_cachestat in [true, false] {
+            (buffered_file.may_support_cachestat).store(may_support_cachestat, Relaxed);
+            assert!(buffered_file.contains_range(5000..100_000));
+            assert!(!buffered_file.contains_range(5000..8 << 20));
+            assert!(!buffered_file.contains_range(9 << 20..10 << 20));
+        }
+    }
+}
