@@ -47,6 +47,8 @@ half as large again. That combination was not measured by itself. Larger message
 
 ## Batches in flight
 
+Release 0.9.0 [replaced this limit](idle-repair.md).
+
 25 reads and 4.5 uploads a second, with one schedule. Each row is one run with about 115 reads, so its p99 is the second slowest.
 
 | Repair | GB/s | Read p50; p90; p99, ms | Upload p99, ms | Queue time per wakeup of a node's read threads, µs | Queue time per CPU time of repair threads |

@@ -246,6 +246,9 @@ pub struct BatchRequest {
     /// The largest useful receive window of every link, in bytes.
     #[n(3)]
     pub window_size: u32,
+    /// `Some(true)` if the batch needs only spare CPU time. Releases before 0.9.0 omit it.
+    #[n(4)]
+    pub yields_cpu: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -220,6 +220,7 @@ fn start_trimmer() {
 }
 
 fn run_trimmer() {
+    crate::CpuClass::Read.lower_current_thread();
     while FREE_BYTES.load(Ordering::SeqCst) > 0 {
         thread::sleep(TRIM_INTERVAL);
         for free_list in POOLS.iter().flatten().flat_map(|shard| &shard.0) {

@@ -1,8 +1,8 @@
 //! The threads of each CPU class.
 
 use crate::CpuClass;
+use crate::idle_policy::{CpuDemand, CpuDemandGuard, IdlePolicy};
 use crate::simulator::BoxFuture;
-use crate::thread_times::{ThreadSet, ThreadTimes};
 use coravel_types::WorkClass;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
@@ -48,7 +48,8 @@ struct Executor {
     runtime: Option<Runtime>,
     handle: Handle,
     thread_count: usize,
-    threads: Option<Arc<ThreadSet>>,
+    /// Only that of `CpuClass::Background` ever has a demand.
+    idle_policy: Option<Arc<IdlePolicy>>,
 }
 
 impl Executors {
@@ -67,7 +68,7 @@ impl Executors {
             runtime: None,
             handle: Handle::current(),
             thread_count: 1,
-            threads: None,
+            idle_policy: None,
         })))
     }
 
@@ -113,9 +114,13 @@ impl Executors {
         self.0[class.into() as usize].thread_count
     }
 
-    /// Returns `None` if the runtime is the caller's, or the kernel has no scheduler statistics.
-    pub fn read_thread_times(&self, class: impl Into<CpuClass>) -> Option<ThreadTimes> {
-        self.0[class.into() as usize].threads.as_ref()?.read_times()
+    /// The background threads run under `SCHED_IDLE` while all demands are for `SpareTime`, and
+    /// there is one. A change takes up to 200 ms. Does nothing if the runtime is the caller's.
+    pub fn add_background_demand(&self, demand: CpuDemand) -> CpuDemandGuard {
+        match &self.0[CpuClass::Background as usize].idle_policy {
+            Some(policy) => policy.add_demand(demand, self.get_handle(CpuClass::Read)),
+            None => CpuDemandGuard::NONE,
+        }
     }
 
     /// Returns false if every class runs on the caller's runtime.
@@ -172,14 +177,14 @@ impl Executor {
             let message = format!("the {name} thread count must be at least 1, got 0");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let threads = Arc::new(ThreadSet::default());
-        let (started, stopped) = (threads.clone(), threads.clone());
+        let idle_policy = Arc::new(IdlePolicy::new(thread_count));
+        let (started, stopped) = (idle_policy.clone(), idle_policy.clone());
         let runtime = Builder::new_multi_thread()
             .worker_threads(thread_count)
             .thread_name(name)
             .on_thread_start(move || {
-                started.add_current_thread();
                 class.lower_current_thread();
+                started.add_current_thread();
             })
             .on_thread_stop(move || stopped.remove_current_thread())
             .enable_all()
@@ -188,7 +193,7 @@ impl Executor {
             handle: runtime.handle().clone(),
             runtime: Some(runtime),
             thread_count,
-            threads: Some(threads),
+            idle_policy: Some(idle_policy),
         })
     }
 }

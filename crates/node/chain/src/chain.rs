@@ -11,6 +11,7 @@ use crate::rate_limiter::RateLimiter;
 use crate::target::{Attempt, commit_ranges, read_stored_stripe};
 use coravel_protocol::node::BatchRequest;
 use coravel_rpc::NodeClient;
+use coravel_runtime::{CpuDemand, CpuDemandGuard, Executors, Priority};
 use coravel_service::MetricsRegistry;
 use coravel_store::{ProjectionStore, StoreError};
 use coravel_transport::Stream;
@@ -42,6 +43,24 @@ impl ChainContext {
     pub fn derive_masks(&self, plan: &CertifiedPlan, position: usize) -> Result<Masks, PlanError> {
         let credentials = self.nodes.get_view().get_endpoint().get_credentials();
         self.mask_keys.derive_masks(&credentials, plan, position)
+    }
+
+    pub fn get_executors(&self) -> &Executors {
+        self.nodes.get_view().get_endpoint().get_executors()
+    }
+
+    /// Returns `None` for a `class` that does not run on the background threads.
+    pub fn add_cpu_demand(
+        &self,
+        class: WorkClass,
+        request: &BatchRequest,
+    ) -> Option<CpuDemandGuard> {
+        let demand = match request.yields_cpu {
+            Some(true) => CpuDemand::SpareTime,
+            Some(false) | None => CpuDemand::MinimumShare,
+        };
+        (Priority::from(class) == Priority::Background)
+            .then(|| self.get_executors().add_background_demand(demand))
     }
 
     pub async fn acquire_helper_bytes(&self, size: u64) {
@@ -108,12 +127,14 @@ impl Chain {
         source: Source,
         items: Vec<BatchItem>,
         class: WorkClass,
+        cpu_demand: CpuDemand,
         on_receive: ReceiveCallback,
     ) -> impl futures::Stream<Item = BatchEvent> + Send + use<> {
         let attempt = Attempt {
             context: self.0.clone(),
             source,
             class,
+            cpu_demand,
             on_receive,
         };
         stream::once(attempt.restore_items(items)).flat_map(stream::iter)

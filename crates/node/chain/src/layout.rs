@@ -220,6 +220,7 @@ mod tests {
             },
             map_version: Default::default(),
             window_size: u32::MAX,
+            yields_cpu: Some(true),
         }));
         let size = tagged::encode_value(&request).len();
         assert!(

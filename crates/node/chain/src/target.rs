@@ -9,15 +9,19 @@ use crate::layout::Fragment;
 use crate::mask::Masks;
 use crate::plan::{CertifiedPlan, PlanError, TARGET_POSITION, check_items};
 use coravel_protocol::node::{BatchRequest, HelperFault, RepairMethod, RepairPlan};
-use coravel_runtime::Buffer;
+use coravel_runtime::{Buffer, CpuClass, CpuDemand};
 use coravel_store::{RecordBuffer, StoreError, VerifiedRecord};
-use coravel_types::{BatchItem, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass};
+use coravel_types::{
+    BatchItem, GroupId, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass,
+};
 use std::sync::Arc;
+use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) struct Attempt {
     pub context: Arc<ChainContext>,
     pub source: Source,
     pub class: WorkClass,
+    pub cpu_demand: CpuDemand,
     pub on_receive: ReceiveCallback,
 }
 
@@ -51,12 +55,7 @@ impl Attempt {
         let mut error = self.receive_items(items, &mut results).await.err();
         let (indexes, records): (Vec<_>, Vec<_>) = results.records.drain(..).unzip();
         if let Some(group) = records.first().map(|it| it.get_header().segment.group) {
-            match self
-                .context
-                .store
-                .append_batch(group, records, self.class)
-                .await
-            {
+            match append_records(&self.context, group, records, self.class).await {
                 Ok(()) => indexes
                     .into_iter()
                     .for_each(|index| results.add_outcome(index, ItemOutcome::Stored)),
@@ -111,6 +110,7 @@ impl Attempt {
             method,
             map_version: map.version,
             window_size: self.context.config.window_size,
+            yields_cpu: Some(self.cpu_demand == CpuDemand::SpareTime),
         };
         Ok((request, plan))
     }
@@ -122,6 +122,7 @@ impl Attempt {
     ) -> Result<(), BatchError> {
         let (request, plan) = self.build_request(items)?;
         let (context, plan) = (&*self.context, plan.as_ref());
+        let _cpu_demand = context.add_cpu_demand(self.class, &request);
         let slot = context.get_own_slot()?;
         let sender = match plan {
             Some(plan) => Sender::from_plan(plan, TARGET_POSITION),
@@ -181,6 +182,19 @@ impl Attempt {
         }
         Ok(())
     }
+}
+
+/// A commit holds the group's lock, which uploads wait for, so it never runs in the background class.
+async fn append_records(
+    context: &ChainContext,
+    group: GroupId,
+    records: Vec<VerifiedRecord>,
+    class: WorkClass,
+) -> Result<(), StoreError> {
+    let (store, cpu_class) = (context.store.clone(), CpuClass::Upload.min(class.into()));
+    let append = async move { store.append_batch(group, records, class).await };
+    let task = AbortOnDropHandle::new(context.get_executors().spawn(cpu_class, append));
+    task.await.map_err(std::io::Error::other)?
 }
 
 enum Destination {
@@ -337,9 +351,6 @@ pub(crate) async fn commit_ranges(
     let Some(record) = verify_record(record, &segment, digests)? else {
         return Ok(ItemOutcome::DigestMismatch);
     };
-    context
-        .store
-        .append_batch(segment.id.group, vec![record], class)
-        .await?;
+    append_records(context, segment.id.group, vec![record], class).await?;
     Ok(ItemOutcome::Stored)
 }

@@ -8,6 +8,7 @@ use crate::stripe_search::restore_by_search;
 use coravel_chain::{BatchError, BatchEvent, GaugeGuard, ItemOutcome, ReceiveCallback, Source};
 use coravel_protocol::node::HelperFault;
 use coravel_protocol::query::LiveSegment;
+use coravel_runtime::CpuDemand;
 use coravel_types::{BatchItem, SegmentId};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -53,6 +54,7 @@ struct BatchGauges {
 struct BatchTask {
     context: Arc<RepairContext>,
     plan: BatchPlan,
+    cpu_demand: CpuDemand,
     control: Arc<BatchControl>,
     gauges: Mutex<BatchGauges>,
 }
@@ -61,6 +63,7 @@ pub(crate) async fn run_batch_task(
     context: Arc<RepairContext>,
     host: Arc<impl RepairHost>,
     plan: BatchPlan,
+    cpu_demand: CpuDemand,
     control: Arc<BatchControl>,
 ) {
     let (metrics, batch, count) = (&context.metrics, plan.id, plan.segments.len());
@@ -74,6 +77,7 @@ pub(crate) async fn run_batch_task(
     let task = Arc::new(BatchTask {
         context: context.clone(),
         plan,
+        cpu_demand,
         control,
         gauges,
     });
@@ -143,8 +147,13 @@ impl BatchTask {
                     .iter()
                     .map(|it| BatchItem::from_segment(it.descriptor));
                 let chain = &self.context.chain;
-                let mut events =
-                    pin!(chain.run_batch(*source, items.collect(), *class, self.build_callback()));
+                let mut events = pin!(chain.run_batch(
+                    *source,
+                    items.collect(),
+                    *class,
+                    self.cpu_demand,
+                    self.build_callback()
+                ));
                 while let Some(event) = events.next().await {
                     match event {
                         BatchEvent::ItemFinished { index, outcome } => {

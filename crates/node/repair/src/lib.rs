@@ -2,10 +2,10 @@
 //!
 //! [`scheduler`] makes every decision, without I/O. [`Repairer`] carries them out.
 
-mod batch_limit;
 mod batch_task;
 mod config;
 mod metrics;
+mod min_rate;
 mod repairer;
 pub mod scheduler;
 mod stripe_io;

@@ -6,12 +6,12 @@ use prometheus_client::metrics::{counter::Counter, family::Family, gauge::Gauge}
 #[derive(Default)]
 pub(crate) struct RepairMetrics {
     pub in_flight: Gauge,
-    pub batch_limit: Gauge,
     pub receiving: Gauge,
     pub uncommitted_bytes: Gauge,
     pub restored_bytes: Counter,
     pub received_bytes: Counter,
     pub batches: Counter,
+    pub late_batches: Counter,
     attempts: Family<[(&'static str, &'static str); 1], Counter>,
 }
 
@@ -21,7 +21,6 @@ impl RepairMetrics {
         let metrics = Self::default();
         for (name, help, gauge) in [
             ("repair_attempts_in_flight", "Attempts with this node as the target", &metrics.in_flight),
-            ("repair_batch_limit", "Batches that the CPU time left by other work permits at once", &metrics.batch_limit),
             ("repair_receiving_attempts", "Attempts whose batch has received its first block", &metrics.receiving),
             ("repair_uncommitted_bytes", "Bytes that the attempts in flight have received", &metrics.uncommitted_bytes),
         ] {
@@ -31,6 +30,7 @@ impl RepairMetrics {
             ("repair_restored_bytes", "Verified and committed bytes", &metrics.restored_bytes),
             ("repair_received_bytes", "Bytes received as the target", &metrics.received_bytes),
             ("repair_batches", "Batches started as the target", &metrics.batches),
+            ("repair_late_batches", "Batches started while the node was behind its minimum rate", &metrics.late_batches),
         ] {
             registry.register(name, help, counter.clone());
         }

@@ -1,9 +1,9 @@
 //! Carries out the scheduler's actions, and tells it what happens.
 
-use crate::batch_limit::{BatchLimit, LoadSample};
 use crate::batch_task::{BatchControl, run_batch_task};
 use crate::config::RepairConfig;
 use crate::metrics::RepairMetrics;
+use crate::min_rate::MinRateTracker;
 use crate::scheduler::{
     BatchId, ClusterState, PROGRESS_INTERVAL, RepairAction, RepairEvent, RepairOutcome, Scheduler,
 };
@@ -13,7 +13,7 @@ use coravel_peers::Reachability;
 use coravel_protocol::node::NodeRequest;
 use coravel_protocol::query::LiveSegment;
 use coravel_rpc::{NodeClient, NodeError};
-use coravel_runtime::Priority;
+use coravel_runtime::{CpuDemand, Priority};
 use coravel_service::MetricsRegistry;
 use coravel_store::StoreError;
 use coravel_transport::StreamOptions;
@@ -186,7 +186,7 @@ impl Repairer {
             context,
             host,
             batches: BTreeMap::new(),
-            batch_limit: None,
+            min_rate: None,
             probes: BTreeMap::new(),
             next_tick: Instant::now(),
         };
@@ -226,8 +226,8 @@ struct Driver<Host> {
     host: Arc<Host>,
     scheduler: Scheduler,
     batches: BTreeMap<BatchId, (Arc<BatchControl>, AbortOnDropHandle<()>)>,
-    /// `None` while the scheduler is idle, or if the threads' times are unknown.
-    batch_limit: Option<BatchLimit>,
+    /// `None` while the scheduler is idle.
+    min_rate: Option<MinRateTracker>,
     probes: BTreeMap<NodeId, AbortOnDropHandle<()>>,
     next_tick: Instant,
 }
@@ -236,12 +236,7 @@ impl<Host: RepairHost> Driver<Host> {
     fn get_next_wakeup(&self) -> Option<Instant> {
         let is_idle = self.scheduler.is_idle() && self.probes.is_empty();
         let tick = (!is_idle).then_some(self.next_tick);
-        let limit = self
-            .batch_limit
-            .as_ref()
-            .filter(|_| !self.batches.is_empty());
         tick.into_iter()
-            .chain(limit.map(BatchLimit::get_next_update))
             .chain(self.scheduler.get_next_wakeup())
             .min()
     }
@@ -262,48 +257,25 @@ impl<Host: RepairHost> Driver<Host> {
                 self.scheduler
                     .handle_event(control.build_progress_event(batch), now);
             }
+            self.update_min_rate(now);
             let peers = self.scheduler.get_peers();
             self.probes
                 .retain(|&node, _| peers.get_reachability(node, now) == Reachability::Unreachable);
         }
-        self.update_batch_limit(now);
+        if self.scheduler.is_idle() {
+            self.min_rate = None;
+        }
         while let Some(action) = self.scheduler.poll_action(now) {
             self.run_action(action);
         }
     }
 
-    fn update_batch_limit(&mut self, now: Instant) {
-        if self.scheduler.is_idle() {
-            self.batch_limit = None;
-            return;
+    fn update_min_rate(&mut self, now: Instant) {
+        let received_bytes = self.context.metrics.received_bytes.get();
+        match &mut self.min_rate {
+            Some(tracker) => tracker.update_lag(received_bytes, self.host.get_backlog_bytes(), now),
+            None => self.min_rate = Some(MinRateTracker::new(received_bytes, now)),
         }
-        if self
-            .batch_limit
-            .as_ref()
-            .is_some_and(|limit| now < limit.get_next_update())
-        {
-            return;
-        }
-        let (context, max_in_flight) = (&self.context, self.context.config.max_in_flight.get());
-        let executors = context.nodes.get_view().get_endpoint().get_executors();
-        let sample = executors
-            .read_thread_times(Priority::Background)
-            .map(|thread_times| LoadSample {
-                time: now,
-                thread_times,
-                received_bytes: context.metrics.received_bytes.get(),
-            });
-        match (&mut self.batch_limit, sample) {
-            (Some(limit), Some(sample)) => {
-                limit.update_limit(sample, self.host.get_backlog_bytes())
-            }
-            (limit, sample) => *limit = sample.map(|sample| BatchLimit::new(max_in_flight, sample)),
-        }
-        let limit = self.batch_limit.as_ref();
-        let batch_count = limit.map_or(max_in_flight as usize, BatchLimit::get_batch_count);
-        context.metrics.batch_limit.set(batch_count as i64);
-        self.scheduler
-            .handle_event(RepairEvent::BatchLimitChanged(batch_count), now);
     }
 
     fn refresh_cluster(&mut self, now: Instant) {
@@ -333,8 +305,23 @@ impl<Host: RepairHost> Driver<Host> {
                 );
                 let (id, priority, control) =
                     (plan.id, plan.class.into(), Arc::<BatchControl>::default());
-                let task =
-                    run_batch_task(context.clone(), self.host.clone(), plan, control.clone());
+                let is_behind = self
+                    .min_rate
+                    .as_ref()
+                    .is_some_and(MinRateTracker::is_behind);
+                let cpu_demand = if is_behind {
+                    context.metrics.late_batches.inc();
+                    CpuDemand::MinimumShare
+                } else {
+                    CpuDemand::SpareTime
+                };
+                let task = run_batch_task(
+                    context.clone(),
+                    self.host.clone(),
+                    plan,
+                    cpu_demand,
+                    control.clone(),
+                );
                 self.batches
                     .insert(id, (control, context.spawn_task(priority, task)));
                 context.metrics.batches.inc();

@@ -5,7 +5,7 @@ use coravel_chain::{
     AttributedFault, BatchError, BatchEvent, ItemOutcome, ReceiveCallback, ReceivedRange, Source,
 };
 use coravel_protocol::node::HelperFault;
-use coravel_runtime::Priority;
+use coravel_runtime::{CpuDemand, Priority};
 use coravel_types::{
     BatchItem, Digest, ProjectionHasher, SegmentDescriptor, Slot, SlotSet, WorkClass,
 };
@@ -99,7 +99,13 @@ impl StripeIo for ChainIo<'_> {
         };
         let RepairContext { chain, config, .. } = self.context;
         let (started_at, callback) = (Instant::now(), (self.build_callback)());
-        let mut events = pin!(chain.run_batch(source, items.collect(), self.class, callback));
+        let mut events = pin!(chain.run_batch(
+            source,
+            items.collect(),
+            self.class,
+            CpuDemand::MinimumShare,
+            callback
+        ));
         while let Some(event) = events.next().await {
             match event {
                 BatchEvent::ItemFinished {

@@ -83,6 +83,7 @@ impl Scenario {
             method,
             map_version: self.fixture.fetch_map_version().await?,
             window_size,
+            yields_cpu: Some(true),
         })))
     }
 

@@ -48,6 +48,7 @@ impl Scenario {
             method: RepairMethod::Chain { parties, nonce },
             map_version: self.fixture.fetch_map_version().await?,
             window_size: 1 << 20,
+            yields_cpu: None,
         })))
     }
 

@@ -56,8 +56,6 @@ pub enum RepairEvent {
         batch: BatchId,
         failure: Option<AttemptFailure>,
     },
-    /// Replaces `max_in_flight` as the limit on batches of class Repair. Running batches continue.
-    BatchLimitChanged(usize),
     NodeAnswered(NodeId),
     ProbeFailed(NodeId),
 }

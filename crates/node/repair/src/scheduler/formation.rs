@@ -39,8 +39,7 @@ impl Scheduler {
         };
         let is_retry = queue.demotion == Some(Demotion::SegmentFailed);
         let may_run_as_read = is_urgent && (is_reserved || !is_retry);
-        let Some((class, max_size)) = self.find_capacity(first.size, may_run_as_read, is_reserved)
-        else {
+        let Some((class, max_size)) = self.find_capacity(first.size, may_run_as_read) else {
             return;
         };
         let first_id = first.segment.descriptor.id;
@@ -60,10 +59,7 @@ impl Scheduler {
         };
         // Copies leave capacity for one chain, which shows whether the previous owner is slow.
         let is_copy = matches!(source, Some(Source::PreviousOwner(_)));
-        if is_copy
-            && class == WorkClass::Repair
-            && !self.has_capacity(2, max_size.max(size), is_reserved)
-        {
+        if is_copy && class == WorkClass::Repair && !self.has_capacity(2, max_size.max(size)) {
             return;
         }
         if source.is_none() {
@@ -166,12 +162,7 @@ impl Scheduler {
     }
 
     /// Returns the class and the size limit of a batch whose first projection has `first_size`.
-    fn find_capacity(
-        &self,
-        first_size: u64,
-        may_run_as_read: bool,
-        is_reserved: bool,
-    ) -> Option<(WorkClass, u64)> {
+    fn find_capacity(&self, first_size: u64, may_run_as_read: bool) -> Option<(WorkClass, u64)> {
         let divisor = 2 * u64::from(self.config.max_in_flight.get());
         // Batches shrink with the remaining work, so that all of them end at about the same time.
         let mut max_size = MAX_SCHEDULED_SIZE.min(self.queue.get_active_bytes() / divisor);
@@ -188,21 +179,15 @@ impl Scheduler {
         }
         let max_size = max_size.min(self.config.max_buffer_bytes);
         // A batch waits for its full size. Filling each remainder would fragment the budget.
-        self.has_capacity(1, max_size.max(first_size), is_reserved)
+        self.has_capacity(1, max_size.max(first_size))
             .then_some((WorkClass::Repair, max_size))
     }
 
     /// Returns whether `count` more batches of `size` bytes fit. The first always does.
-    fn has_capacity(&self, count: usize, size: u64, is_reserved: bool) -> bool {
+    fn has_capacity(&self, count: usize, size: u64) -> bool {
         let usage = self.batches.get_usage(WorkClass::Repair);
-        // The reserved batch is in addition to a `batch_limit` of 2, all of which a copy requires.
-        let batch_limit = if is_reserved || usage.reserved_count > 0 {
-            self.batch_limit.max(3)
-        } else {
-            self.batch_limit
-        };
         usage.batch_count == 0
-            || (usage.batch_count + count <= batch_limit
+            || (usage.batch_count + count <= self.config.max_in_flight.get() as usize
                 && usage.size + count as u64 * size <= self.config.max_buffer_bytes)
     }
 

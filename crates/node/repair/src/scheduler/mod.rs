@@ -40,8 +40,6 @@ pub struct Scheduler {
     peers: PeerTable,
     queue: SegmentQueue,
     batches: BatchTable,
-    /// On batches of class Repair. At most `max_in_flight`.
-    batch_limit: usize,
     /// Batches that a busy helper refused. They keep their capacity until they are due, which
     /// slows the target down in place of sending the whole queue to that helper.
     delayed_batches: BTreeSet<(Instant, BatchId)>,
@@ -83,7 +81,6 @@ impl Scheduler {
     /// Equal arguments and events give equal actions.
     pub fn new(config: RepairConfig, cluster: ClusterState, seed: u64) -> Self {
         Self {
-            batch_limit: config.max_in_flight.get() as usize,
             config,
             cluster,
             peers: PeerTable::default(),
@@ -173,7 +170,6 @@ impl Scheduler {
                 result,
             } => self.finish_item(batch, segment, result, now),
             RepairEvent::BatchFinished { batch, failure } => self.finish_batch(batch, failure, now),
-            RepairEvent::BatchLimitChanged(limit) => self.batch_limit = limit,
             RepairEvent::ProbeFailed(node) => {
                 self.is_urgency_stale |= self.unprobed_nodes.remove(&node)
             }

@@ -260,13 +260,16 @@ fn target_restores_its_half_of_the_groups_first_beside_another_replacement() {
 }
 
 #[test]
-fn stalled_groups_keep_their_reserved_batch_at_a_batch_limit_of_two() {
+fn stalled_groups_keep_their_reserved_batch_beside_two_other_batches() {
     for has_previous_owner in [false, true] {
-        let mut model = build_model(0);
+        let config = RepairConfig {
+            max_in_flight: 3.try_into().unwrap(),
+            ..RepairConfig::default()
+        };
+        let mut model = Model::new(config, 0);
         if has_previous_owner {
             add_previous_owner(&mut model);
         }
-        model.send_event(RepairEvent::BatchLimitChanged(2));
         model.is_saturated = true;
         let stalled = model.add_segments(40, LARGE_SIZE, 1);
         model.run_for(8.0);
