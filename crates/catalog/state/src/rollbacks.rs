@@ -33,6 +33,17 @@ impl<T: RawTable> Tables<T> {
         Ok(reports.keys().any(|it| it.hospital == owner.hospital))
     }
 
+    /// Returns whether a gateway of `hospital` has not renewed an open lease since the last election.
+    pub(crate) fn may_report_rollback(&self, hospital: HospitalId) -> StateResult<bool> {
+        let (branches, leases) = (self.read_branches()?, self.list_all_rows(OPEN_LEASES)?);
+        Ok(leases.iter().any(|(_, open)| {
+            open.lease.gateway.hospital == hospital
+                && branches
+                    .find_last_start(open.renewed_at..CommitIndex(u64::MAX))
+                    .is_some()
+        }))
+    }
+
     /// Returns each expired lease whose segments are retained, with the indexes from its opening to
     /// its marker.
     pub(crate) fn list_expired_leases(

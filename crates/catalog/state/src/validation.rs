@@ -257,6 +257,15 @@ fn validate_version_operation(operation: &VersionOperation) -> Validation {
                 .iter()
                 .try_for_each(|entry| validate_key(&entry.key))
         }
+        VersionOperation::Expire {
+            bucket, expiries, ..
+        } => {
+            validate_bucket(bucket)?;
+            check_range("key count", expiries.len(), 0..=MAX_DELETED_KEY_COUNT)?;
+            expiries
+                .iter()
+                .try_for_each(|entry| validate_key(&entry.key))
+        }
         VersionOperation::ChangeVersion { name, change, .. } => {
             if let VersionChange::SetTags { sealed_tags, .. } = change {
                 validate_tags(sealed_tags)?;

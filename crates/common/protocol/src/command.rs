@@ -107,7 +107,10 @@ impl Command {
     /// Returns the lowest level at which the command may be sent and logged.
     pub fn get_feature_level(&self) -> FeatureLevel {
         match self {
-            Self::Mutate(mutation) if mutation.operation.is_unconfigured_bucket_deletion() => {
+            Self::Mutate(mutation)
+                if mutation.operation.is_unconfigured_bucket_deletion()
+                    || mutation.operation.is_expiry() =>
+            {
                 FeatureLevel::LIFECYCLE_AND_ERASURE
             }
             Self::Mutate(mutation) if mutation.operation.needs_versions() => {
@@ -424,6 +427,10 @@ impl Operation {
                 ..
             })
         )
+    }
+
+    pub fn is_expiry(&self) -> bool {
+        matches!(self, Self::Versions(VersionOperation::Expire { .. }))
     }
 
     pub fn needs_versions(&self) -> bool {

@@ -10,6 +10,7 @@ pub mod events;
 pub mod gaps;
 pub mod head;
 pub mod history;
+pub mod lifecycle;
 pub mod node;
 pub mod placement_parts;
 pub mod process;

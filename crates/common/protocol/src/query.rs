@@ -3,6 +3,7 @@
 use crate::command::{CatalogPosition, ObjectName, SettingName};
 use crate::erasure::{ErasureRequest, RemovalCoverage, RemovalPage};
 use crate::events::EventPage;
+use crate::lifecycle::LifecycleEntry;
 use crate::process::ProcessResponse;
 use crate::ticket::TicketTime;
 use crate::usage::HospitalUsage;
@@ -126,6 +127,8 @@ define_queries! {
         #[n(1)] date_unix_ms: u64,
         #[n(2)] cursor: Option<ByteVec>,
     } -> KeyPeriodPage;
+    /// Gateways; from feature level 9.
+    301: ListLifecycles {} -> Vec<LifecycleEntry>;
     /// Gateways; from feature level 8.
     230: GetUsage {} -> HospitalUsage;
     /// Gateways; from feature level 9. The removals of `bucket` and of deleted buckets of that name.

@@ -88,6 +88,26 @@ impl TicketScope {
         }
     }
 
+    /// Returns whether `other` is this scope, or has some of its keys in the same order.
+    pub fn includes_scope(&self, other: &Self) -> bool {
+        match (self, other) {
+            (
+                Self::Keys { bucket, keys },
+                Self::Keys {
+                    bucket: other_bucket,
+                    keys: other_keys,
+                },
+            ) => {
+                let mut keys = keys.iter();
+                bucket == other_bucket
+                    && other_keys
+                        .iter()
+                        .all(|other_key| keys.any(|key| key == other_key))
+            }
+            _ => self == other,
+        }
+    }
+
     pub fn for_operation(operation: &Operation) -> Self {
         match operation {
             Operation::CreateBucket { bucket, .. } | Operation::DeleteBucket { bucket } => {

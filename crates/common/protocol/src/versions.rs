@@ -4,9 +4,10 @@
 //! while versioning was not enabled is the key's **null version**, which the next such write replaces.
 
 use crate::command::{ObjectName, Precondition};
+use crate::lifecycle::Expiry;
 use crate::ticket::{TicketScope, TicketTime};
 use bytes::Bytes;
-use coravel_types::{ManifestSummary, VersionId, tagged};
+use coravel_types::{CommitIndex, ManifestSummary, VersionId, tagged};
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
 use std::{fmt, str::FromStr};
@@ -187,7 +188,7 @@ pub struct VersionOutcome {
     /// without `BucketVersioning`.
     #[cbor(n(0), decode_with = "tagged::decode_strictly")]
     pub name: Option<VersionName>,
-    /// One for each deletion of `DeleteVersions`.
+    /// One for each entry of `DeleteVersions` or `Expire`.
     #[n(1)]
     pub deletions: Vec<DeletionOutcome>,
 }
@@ -282,6 +283,19 @@ pub enum VersionOperation {
         #[n(2)]
         change: VersionChange,
     },
+    /// From `FeatureLevel::LIFECYCLE_AND_ERASURE`. Skips each entry whose conditions do not hold.
+    /// Refused with `PreconditionFailed` unless the bucket's rules have `rules_revision` and are not
+    /// paused, and while a gateway of the hospital may have a rollback to report.
+    #[n(300)]
+    Expire {
+        #[n(0)]
+        bucket: String,
+        #[n(1)]
+        rules_revision: CommitIndex,
+        /// Those of one key are adjacent.
+        #[n(2)]
+        expiries: Vec<Expiry>,
+    },
 }
 
 impl VersionOperation {
@@ -291,6 +305,12 @@ impl VersionOperation {
             Self::DeleteVersions { bucket, deletions } => TicketScope::Keys {
                 bucket: bucket.clone(),
                 keys: deletions.iter().map(|entry| entry.key.clone()).collect(),
+            },
+            Self::Expire {
+                bucket, expiries, ..
+            } => TicketScope::Keys {
+                bucket: bucket.clone(),
+                keys: expiries.iter().map(|entry| entry.key.clone()).collect(),
             },
             Self::ChangeVersion { name, .. } => TicketScope::for_key(name),
         }
@@ -308,6 +328,13 @@ pub struct VersionHistory {
     /// 0 if that was written without versioning, and so may have replaced another.
     #[n(1)]
     pub key_created_unix_ms: u64,
+}
+
+impl VersionHistory {
+    /// Returns since when a noncurrent version has been noncurrent.
+    pub fn get_last_end(&self) -> Option<u64> {
+        self.ended_periods.last().map(|&(_, end)| end)
+    }
 }
 
 /// A part of a key's history that no `VersionHistory` holds, on the date clock.
@@ -355,6 +382,13 @@ pub struct VersionEntry {
     pub position: TicketTime,
     #[n(6)]
     pub history: VersionHistory,
+    /// As in `LookupResponse`. Release 0.8.0 sends neither this nor the following fields.
+    #[cbor(n(7), with = "tagged::optional_bytes", has_nil)]
+    pub sealed_tags: Option<Bytes>,
+    #[cbor(n(8), default)]
+    pub tags_revision: CommitIndex,
+    #[cbor(n(9), default)]
+    pub lock: VersionLock,
 }
 
 #[test]

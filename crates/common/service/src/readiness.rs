@@ -27,6 +27,8 @@ pub enum ProblemKind {
     UnreachableNodes,
     /// Too few nodes confirm a gateway's catalog, or other nodes report a node's as superseded.
     UnconfirmedCatalog,
+    /// A gateway does not apply the lifecycle rules of a bucket.
+    Lifecycle,
 }
 
 impl ProblemKind {
@@ -34,7 +36,11 @@ impl ProblemKind {
     fn allows_readiness(self) -> bool {
         matches!(
             self,
-            Self::Renewal | Self::FullDisk | Self::HeadStore | Self::UnreachableNodes
+            Self::Lifecycle
+                | Self::Renewal
+                | Self::FullDisk
+                | Self::HeadStore
+                | Self::UnreachableNodes
         )
     }
 }

@@ -34,10 +34,12 @@ pub enum ClientError {
         value: String,
     },
     #[error(
-        "versions and Object Lock need feature level {required_level}, and the cluster is at level \
+        "{feature} need feature level {required_level}, and the cluster is at level \
          {level} until `coravel upgrade finalize`"
     )]
-    VersionsUnavailable {
+    FeatureUnavailable {
+        /// A plural noun.
+        feature: &'static str,
         level: FeatureLevel,
         required_level: FeatureLevel,
     },
@@ -84,7 +86,7 @@ impl ClientError {
         match self {
             Self::Refused(_) => ErrorKind::Refused,
             Self::InvalidConfig { .. }
-            | Self::VersionsUnavailable { .. }
+            | Self::FeatureUnavailable { .. }
             | Self::WrongBodySize { .. }
             | Self::InvalidRange { .. }
             | Self::TooManySegments { .. }

@@ -16,6 +16,7 @@ mod health;
 mod inspection;
 mod lease;
 mod level6;
+mod lifecycle;
 mod lookup_limiter;
 mod metrics;
 mod multipart;
@@ -39,6 +40,9 @@ pub use config::{AuditConfig, ClientConfig};
 pub use coravel_admission::Reservation;
 pub use coravel_protocol::command::{
     ObjectName, Precondition, Refusal, SettingName, SignatureDate,
+};
+pub use coravel_protocol::lifecycle::{
+    ExpiredVersion, Expiry, ExpiryTarget, MAX_RETAINED_VERSION_COUNT, build_rules_setting_name,
 };
 pub use coravel_protocol::query::{BucketEntry, ListPage, ListRange};
 pub use coravel_protocol::ticket::{FENCE_TOLERANCE, TicketScope};

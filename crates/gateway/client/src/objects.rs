@@ -213,10 +213,9 @@ impl Client {
         {
             return Err(Refusal::NoSuchVersion.into());
         }
-        let context = (self.0.hospital, name, manifest.info.version);
         let tags = response
             .sealed_tags
-            .map(|sealed| self.open_value(TAGS_LABEL, &context, &sealed));
+            .map(|sealed| self.open_tags(name, manifest.info.version, &sealed));
         self.wait_for_map(response.map_version).await;
         Ok(StoredObject {
             manifest,
@@ -391,6 +390,15 @@ impl Client {
             sealed_tags,
         })
         .await
+    }
+
+    pub(crate) fn open_tags(
+        &self,
+        name: &ObjectName,
+        version: VersionId,
+        sealed: &[u8],
+    ) -> Result<Tags> {
+        self.open_value(TAGS_LABEL, &(self.0.hospital, name, version), sealed)
     }
 
     pub(crate) fn seal_tags(

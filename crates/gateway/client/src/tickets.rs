@@ -121,7 +121,7 @@ impl TicketRequest {
     /// Must be called on the requester's task, after the last byte of the request has been read.
     pub fn start(client: &Client, scope: TicketScope) -> Arc<Self> {
         match RESERVED_REQUEST.try_get() {
-            Ok(Some(request)) if request.scope == scope => request,
+            Ok(Some(request)) if request.scope.includes_scope(&scope) => request,
             _ => Self::new(client, scope, false),
         }
     }

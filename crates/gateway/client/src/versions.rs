@@ -2,6 +2,7 @@
 
 use crate::objects::convert_page;
 use crate::{Client, ClientError, ListedObject, Result, Tags};
+use bytes::Bytes;
 use coravel_protocol::command::{ObjectName, Operation, Precondition};
 use coravel_protocol::query::{ListPage, ListRange, ListVersions};
 use coravel_protocol::ticket::{TicketScope, TicketTime};
@@ -9,7 +10,7 @@ use coravel_protocol::versions::{
     BucketChange, Deletion, DeletionOutcome, VersionChange, VersionEntry, VersionHistory,
     VersionName, VersionOperation, VersionOutcome,
 };
-use coravel_types::{ClusterMap, FeatureLevel, VersionId};
+use coravel_types::{ClusterMap, CommitIndex, FeatureLevel, VersionId};
 
 const REQUIRED_LEVEL: FeatureLevel = FeatureLevel::VERSIONS_AND_NODE_MAPS;
 
@@ -23,6 +24,10 @@ pub struct ListedVersion {
     /// As in `VersionEntry`.
     pub position: TicketTime,
     pub history: VersionHistory,
+    pub tags_revision: CommitIndex,
+    /// The end of its retention, `u64::MAX` under a legal hold, or 0.
+    pub locked_until_unix_ms: u64,
+    sealed_tags: Option<Bytes>,
 }
 
 impl ListedVersion {
@@ -39,10 +44,20 @@ impl ListedVersion {
 impl Client {
     /// Fails until the cluster has the feature level of versions.
     pub async fn require_versions(&self) -> Result<()> {
+        self.require_feature_level("versions and Object Lock", REQUIRED_LEVEL)
+            .await
+    }
+
+    pub(crate) async fn require_feature_level(
+        &self,
+        feature: &'static str,
+        required_level: FeatureLevel,
+    ) -> Result<()> {
         let check_level = |map: &ClusterMap| match map.membership.feature_level {
-            level if level < REQUIRED_LEVEL => Err(ClientError::VersionsUnavailable {
+            level if level < required_level => Err(ClientError::FeatureUnavailable {
                 level,
-                required_level: REQUIRED_LEVEL,
+                feature,
+                required_level,
             }),
             _ => Ok(()),
         };
@@ -120,14 +135,7 @@ impl Client {
             let bucket = bucket.into();
             let expected_count = deletions.len();
             let operation = VersionOperation::DeleteVersions { bucket, deletions };
-            let outcome = self.run_version_operation(operation).await?;
-            if outcome.deletions.len() != expected_count {
-                let reason =
-                    "the deletions have committed, and the catalog no longer has their outcomes"
-                        .into();
-                return Err(ClientError::OutcomeUnknown { reason });
-            }
-            return Ok(outcome);
+            return self.run_deletions(operation, expected_count).await;
         }
         let outcomes = vec![DeletionOutcome::Deleted; deletions.len()];
         let keys = deletions.into_iter().map(|entry| entry.key).collect();
@@ -143,9 +151,36 @@ impl Client {
         })
     }
 
+    /// Runs an operation whose outcome has `expected_count` deletions.
+    pub(crate) async fn run_deletions(
+        &self,
+        operation: VersionOperation,
+        expected_count: usize,
+    ) -> Result<VersionOutcome> {
+        let outcome = self.run_version_operation(operation).await?;
+        if outcome.deletions.len() != expected_count {
+            let reason =
+                "the deletions have committed, and the catalog no longer has their outcomes".into();
+            return Err(ClientError::OutcomeUnknown { reason });
+        }
+        Ok(outcome)
+    }
+
+    /// Returns the tags that `version` had when it was listed.
+    pub fn open_listed_tags(&self, bucket: &str, version: &ListedVersion) -> Result<Tags> {
+        let Some(sealed) = &version.sealed_tags else {
+            return Ok(Tags::new());
+        };
+        let name = ObjectName {
+            bucket: bucket.into(),
+            key: version.object.key.clone(),
+        };
+        self.open_tags(&name, version.object.info.version, sealed)
+    }
+
     async fn has_versions(&self) -> Result<bool> {
         match self.require_versions().await {
-            Err(ClientError::VersionsUnavailable { .. }) => Ok(false),
+            Err(ClientError::FeatureUnavailable { .. }) => Ok(false),
             result => result.map(|()| true),
         }
     }
@@ -180,6 +215,12 @@ impl Client {
                 is_latest: entry.is_latest,
                 position: entry.position,
                 history: entry.history,
+                tags_revision: entry.tags_revision,
+                locked_until_unix_ms: match (entry.lock.legal_hold, entry.lock.retention) {
+                    (Some(true), _) => u64::MAX,
+                    (_, retention) => retention.map_or(0, |retention| retention.until_unix_ms),
+                },
+                sealed_tags: entry.sealed_tags,
             }
         }))
     }

@@ -43,6 +43,27 @@ pub struct GatewayConfig {
     /// Omitted by default, so that an earlier release still reads the file.
     #[serde(default, skip_serializing_if = "CacheConfig::is_default")]
     pub cache: CacheConfig,
+    /// Likewise.
+    #[serde(default, skip_serializing_if = "LifecycleConfig::is_default")]
+    pub lifecycle: LifecycleConfig,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LifecycleConfig {
+    /// Between the starts of two scans of a bucket. The default is one day of the rules.
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub interval: Option<Duration>,
+    /// Replaces the 24 hours of a rule's day, so that rules can be tried out in seconds. It applies
+    /// to every bucket, so set it only on a test cluster (journal/lifecycle.md).
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub test_day_duration: Option<Duration>,
+}
+
+impl LifecycleConfig {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 /// The cache of sealed stripes. A hit needs no node. It is off by default, because it keeps data
@@ -140,6 +161,7 @@ impl GatewayConfig {
             limits: LimitsConfig::default(),
             client: ClientConfig::default(),
             cache: CacheConfig::default(),
+            lifecycle: LifecycleConfig::default(),
         }
     }
 

@@ -92,7 +92,7 @@ pub(crate) fn convert_client_error(error: ClientError) -> S3Error {
         ) => {
             return create_delete_marker_error(S3ErrorCode::NoSuchKey, version_id, *date_unix_ms);
         }
-        (ClientError::VersionsUnavailable { .. }, _) => S3ErrorCode::NotImplemented,
+        (ClientError::FeatureUnavailable { .. }, _) => S3ErrorCode::NotImplemented,
         (ClientError::Refused(refusal), _) => get_refusal_code(refusal),
         (ClientError::Overloaded(_), _) => S3ErrorCode::SlowDown,
         (_, ErrorKind::Refused | ErrorKind::InvalidInput) => S3ErrorCode::InvalidRequest,

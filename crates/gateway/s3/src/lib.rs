@@ -16,6 +16,7 @@ mod config;
 mod cors;
 mod error;
 mod http;
+mod lifecycle;
 mod md5_pool;
 mod metrics;
 mod operations;
@@ -32,6 +33,6 @@ pub use access::{
 pub use audit_action::{AuditedAction, CommandAudit};
 pub use audit_query::{AuditFilter, AuditQuery, ObjectSelector};
 pub use cache_control::{KeySelection, PrefetchCall, PrefetchReply, PrefetchRequest};
-pub use config::{CacheConfig, GatewayConfig, LimitsConfig, TlsConfig};
+pub use config::{CacheConfig, GatewayConfig, LifecycleConfig, LimitsConfig, TlsConfig};
 pub use error::GatewayError;
 pub use server::{record_revoked_access_key, run_gateway, start_client};

@@ -22,17 +22,18 @@ pub(crate) struct GatewayMetrics {
     pub active_requests: Gauge,
 }
 
+pub(crate) fn register_default<M: prometheus_client::registry::Metric + Default + Clone>(
+    registry: &MetricsRegistry,
+    name: &str,
+    help: &str,
+) -> M {
+    let metric = M::default();
+    registry.register(name, help, metric.clone());
+    metric
+}
+
 impl GatewayMetrics {
     pub fn new(registry: &MetricsRegistry) -> Self {
-        fn register_default<M: prometheus_client::registry::Metric + Default + Clone>(
-            registry: &MetricsRegistry,
-            name: &str,
-            help: &str,
-        ) -> M {
-            let metric = M::default();
-            registry.register(name, help, metric.clone());
-            metric
-        }
         let create_histogram: fn() -> Histogram =
             || Histogram::new(exponential_buckets(0.000_781_25, 2.0, 17));
         let durations = Family::new_with_constructor(create_histogram);

@@ -8,6 +8,7 @@ use crate::http::{
     ConnectionLimit, ConnectionShares, HostParser, HttpServer, RequestHandler, StallMonitor,
     bind_listener,
 };
+use crate::lifecycle::{RuleCache, Scheduler};
 use crate::md5_pool::Md5Pool;
 use crate::metrics::{GatewayMetrics, KeyringMetrics};
 use crate::operations::Operations;
@@ -77,7 +78,20 @@ pub async fn run_gateway(
         AccessKeyCache::new(client.clone(), record.clone(), config.keyring_file.clone());
     background_tasks
         .spawn((record.clone()).maintain_record(client.clone(), context.metrics.clone()));
-    let s3_service = build_s3_service(&config, &client, &access_keys)?;
+    let lifecycle_rules = Arc::<RuleCache>::default();
+    let scheduler = Scheduler::new(
+        &context,
+        &config.lifecycle,
+        client.clone(),
+        audit_log.clone(),
+        lifecycle_rules.clone(),
+    );
+    let upload_executor = context
+        .endpoint
+        .get_executors()
+        .get_handle(CpuClass::Upload);
+    background_tasks.spawn_on(scheduler.run_tasks(), upload_executor);
+    let s3_service = build_s3_service(&config, &client, &access_keys, lifecycle_rules)?;
 
     let keyring_metrics = KeyringMetrics::register_metrics(&context.metrics);
     background_tasks.spawn(watch_keyring(
@@ -131,12 +145,14 @@ fn build_s3_service(
     config: &GatewayConfig,
     client: &Client,
     access_keys: &AccessKeyCache,
+    lifecycle_rules: Arc<RuleCache>,
 ) -> Result<S3Service, GatewayError> {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let mut builder = S3ServiceBuilder::new(Operations {
         client: client.clone(),
         md5_pool: Md5Pool::start(core_count.min(16)).map_err(GatewayError::Thread)?,
         region: config.region.clone(),
+        lifecycle_rules,
     });
     builder.set_auth(access_keys.clone());
     builder.set_access(AccessPolicy {

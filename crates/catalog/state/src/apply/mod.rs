@@ -13,6 +13,7 @@ mod events;
 mod index_order;
 mod key_periods;
 mod leases;
+mod lifecycle;
 mod locks;
 mod map_change;
 mod objects;

@@ -125,6 +125,15 @@ impl Batch<'_> {
             VersionOperation::DeleteVersions { bucket, deletions } => {
                 return self.delete_versions(request, bucket, deletions).map(Some);
             }
+            VersionOperation::Expire {
+                bucket,
+                rules_revision,
+                expiries,
+            } => {
+                return self
+                    .expire_entries(request, bucket, *rules_revision, expiries)
+                    .map(Some);
+            }
             VersionOperation::ChangeVersion {
                 name,
                 version,

@@ -2,6 +2,7 @@
 
 mod erasure;
 mod group_index;
+mod lifecycle;
 mod listing;
 mod live_segments;
 mod lookup;
@@ -62,6 +63,9 @@ impl View {
             }
             Query::ListKeyPeriods(query) => {
                 encode_response(query, self.list_key_periods(get_hospital()?, query)?)
+            }
+            Query::ListLifecycles(query) => {
+                encode_response(query, self.list_lifecycles(get_hospital()?)?)
             }
             Query::ListUploads(query) => {
                 encode_response(query, self.list_uploads(get_hospital()?, query)?)

@@ -129,6 +129,7 @@ impl ListedRecord for ObjectRecord {
 
     fn get_sealed_size(&self) -> usize {
         self.summary.sealed_attributes.len()
+            + self.sealed_tags.as_ref().map_or(0, |tags| tags.len())
     }
 
     fn into_entry(self, key: String, _suffix: &[u8]) -> Option<VersionEntry> {
@@ -140,6 +141,9 @@ impl ListedRecord for ObjectRecord {
             is_latest: fields.is_latest,
             position: fields.position,
             history: fields.history,
+            lock: self.build_state().lock,
+            tags_revision: self.tags_start,
+            sealed_tags: self.sealed_tags,
             summary: self.summary,
         })
     }

@@ -17,6 +17,7 @@ mod hosts;
 mod integrity;
 mod known_issues;
 mod large_deletions;
+mod lifecycle;
 mod locks;
 mod lost_hosts;
 mod map_changes;

@@ -76,6 +76,7 @@ const CREATE_HEADERS: &[&str] = &[
     "x-amz-storage-class",
     "x-amz-tagging",
     // `s3cmd modify` sends the response headers of HeadObject back. These request nothing.
+    "x-amz-expiration",
     "x-amz-tagging-count",
     "x-amz-version-id",
 ];
@@ -96,6 +97,11 @@ const CONDITION_HEADERS: &[&str] = &[
     "x-amz-if-*",
 ];
 const BYPASS_HEADERS: &[&str] = &["x-amz-bypass-governance-retention"];
+const DELETE_CONDITIONS: &[&str] = &[
+    "if-match",
+    "x-amz-if-match-last-modified-time",
+    "x-amz-if-match-size",
+];
 const WRITE_CONDITIONS: &[&str] = &["if-match", "if-none-match"];
 /// With the directive, mc asks MinIO for the tags in the response. S3 ignores it.
 const READ_HEADERS: &[&str] = &["if-*", "x-amz-checksum-mode", "x-amz-tagging-directive"];
@@ -149,7 +155,7 @@ const RULES: &[OperationRule] = &[
         &[CREATE_HEADERS, COPY_HEADERS, WRITE_CONDITIONS,
           &["x-amz-checksum-algorithm", "x-amz-tagging-directive",
             "x-amz-object-annotation-directive"]]),
-    define_rule("DeleteObject", WRITE, &["versionId"], &[BYPASS_HEADERS, &["if-match"]]),
+    define_rule("DeleteObject", WRITE, &["versionId"], &[BYPASS_HEADERS, DELETE_CONDITIONS]),
     define_rule("DeleteObjects", WRITE, &["delete"], &[CHECKSUM_HEADERS, BYPASS_HEADERS])
         .with_target(AnyPart),
     // `metadata` asks MinIO for more fields. Its clients also work with S3, which ignores it.
@@ -202,6 +208,11 @@ const RULES: &[OperationRule] = &[
     define_rule("GetBucketEncryption", ANY, &["encryption"], &[]).with_target(AnyPart),
     define_rule("PutBucketEncryption", CONFIGURE, &["encryption"], &[CHECKSUM_HEADERS]),
     define_rule("DeleteBucketEncryption", CONFIGURE, &["encryption"], &[]),
+    // `withUpdatedAt` asks MinIO for one more header. mc also works without it.
+    define_rule("GetBucketLifecycleConfiguration", READ_OR_CONFIGURE, &["lifecycle", "withUpdatedAt"], &[]),
+    define_rule("PutBucketLifecycleConfiguration", CONFIGURE, &["lifecycle"],
+        &[CHECKSUM_HEADERS, &["x-amz-transition-default-minimum-object-size"]]),
+    define_rule("DeleteBucketLifecycle", CONFIGURE, &["lifecycle"], &[]),
     define_rule("GetBucketTagging", READ_OR_CONFIGURE, &["tagging"], &[]),
     define_rule("PutBucketTagging", CONFIGURE, &["tagging"], &[CHECKSUM_HEADERS]),
     define_rule("DeleteBucketTagging", CONFIGURE, &["tagging"], &[]),
@@ -363,7 +374,9 @@ fn list_header_rights(headers: &HeaderMap) -> impl Iterator<Item = Right> {
     };
     let legal_holds = headers.get_all("x-amz-object-lock-legal-hold");
     let has_legal_hold = legal_holds.iter().any(|value| value == "ON");
-    let has_if_match = headers.contains_key("if-match");
+    let has_if_match = DELETE_CONDITIONS
+        .iter()
+        .any(|name| headers.contains_key(*name));
     [
         // The response tells whether a guess of the content's MD5 is right.
         (has_if_match, Right::Read),
@@ -459,7 +472,11 @@ impl S3Access for AccessPolicy {
         let state = RequestState::from_extensions(&request.extensions)?;
         let rights = Vec::from_iter(list_header_rights(&state.head.headers).chain([Right::Write]));
         for object in &input.delete.objects {
-            for &right in &rights {
+            // The outcome of a condition describes the object.
+            let is_conditional = object.e_tag.is_some()
+                || object.size.is_some()
+                || object.last_modified_time.is_some();
+            for &right in rights.iter().chain(is_conditional.then_some(&Right::Read)) {
                 caller
                     .check_right(right, &input.bucket, Resource::Key(&object.key))
                     .inspect_err(|_| {

@@ -22,7 +22,8 @@ enum Content {
     Elements(&'static [(&'static str, Content)]),
 }
 
-const TAGS: Content = Elements(&[("Tag", Elements(&[("Key", Text), ("Value", Text)]))]);
+const TAG: Content = Elements(&[("Key", Text), ("Value", Text)]);
+const TAGS: Content = Elements(&[("Tag", TAG)]);
 
 #[rustfmt::skip]
 const DOCUMENTS: Content = Elements(&[
@@ -57,6 +58,30 @@ const DOCUMENTS: Content = Elements(&[
         ("Quiet", Text),
     ])),
     ("LegalHold", Elements(&[("Status", Text)])),
+    ("LifecycleConfiguration", Elements(&[("Rule", Elements(&[
+        ("AbortIncompleteMultipartUpload", Elements(&[("DaysAfterInitiation", Integer)])),
+        ("Expiration", Elements(&[
+            ("Date", Text), ("Days", Integer), ("ExpiredObjectDeleteMarker", Text),
+        ])),
+        ("Filter", Elements(&[
+            ("And", Elements(&[
+                ("ObjectSizeGreaterThan", Integer), ("ObjectSizeLessThan", Integer),
+                ("Prefix", Text), ("Tag", TAG),
+            ])),
+            ("ObjectSizeGreaterThan", Integer), ("ObjectSizeLessThan", Integer), ("Prefix", Text),
+            ("Tag", TAG),
+        ])),
+        ("ID", Text),
+        ("NoncurrentVersionExpiration", Elements(&[
+            ("NewerNoncurrentVersions", Integer), ("NoncurrentDays", Integer),
+        ])),
+        ("NoncurrentVersionTransition", Elements(&[
+            ("NewerNoncurrentVersions", Integer), ("NoncurrentDays", Integer), ("StorageClass", Text),
+        ])),
+        ("Prefix", Text),
+        ("Status", Text),
+        ("Transition", Elements(&[("Date", Text), ("Days", Integer), ("StorageClass", Text)])),
+    ]))])),
     ("ObjectLockConfiguration", Elements(&[
         ("ObjectLockEnabled", Text),
         ("Rule", Elements(&[("DefaultRetention", Elements(&[

@@ -67,6 +67,7 @@ pub(super) async fn delete_bucket(
         ));
     }
     result.into_s3()?;
+    operations.lifecycle_rules.remove_bucket(bucket);
     Ok(S3Response::new(DeleteBucketOutput::default()))
 }
 

@@ -7,6 +7,7 @@ use super::attributes::{
 use super::conditions::{
     check_read_conditions, convert_commit_result, require_version, resolve_precondition,
 };
+use super::lifecycle::describe_expiration;
 use super::multipart::{parse_part_number, parse_upload_id, store_part};
 use super::object_lock::resolve_lock;
 use super::tagging::parse_tag_header;
@@ -186,6 +187,7 @@ async fn store_object_copy(
         copy_object_result: Some(result),
         copy_source_version_id: get_version_id(source_info),
         version_id: get_new_version_id(&info),
+        expiration: describe_expiration(operations, &name, &info, tags),
         ..Default::default()
     }))
 }

@@ -2,6 +2,7 @@
 
 use super::attributes::{create_name, filter_xml_key};
 use super::conditions::{convert_commit_result, require_version};
+use super::delete_conditions::DeleteConditions;
 use super::versioning::{convert_version_error, parse_version_id};
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, convert_client_error, create_conflict_error};
@@ -10,11 +11,14 @@ use coravel_client::{
     ClientError, Deletion, DeletionOutcome, Precondition, Refusal, TicketScope, VersionName,
 };
 use coravel_types::{MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE};
+use futures::{StreamExt, TryStreamExt, stream};
 use s3s::dto::{
     DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject,
     Error as KeyError, ObjectIdentifier,
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
+
+const CONCURRENT_LOOKUP_COUNT: usize = 32;
 
 /// Returns the entry of a response, without its key. `marker` names the commit's delete markers.
 fn describe_deletion(
@@ -44,16 +48,33 @@ pub(super) async fn delete_object(
     let (client, input) = (&operations.client, &request.input);
     let name = create_name(&input.bucket, &input.key);
     let version = parse_version_id(input.version_id.as_deref())?;
-    let is_conditional = request.headers.contains_key("if-match");
+    let conditions = DeleteConditions {
+        etag: None,
+        size: input.if_match_size,
+        modified_time: input.if_match_last_modified_time.clone(),
+    };
+    let has_if_match = request.headers.contains_key("if-match");
+    let is_conditional = has_if_match || !conditions.is_empty();
     let deletion = async {
         let mut precondition = Precondition::None;
-        if is_conditional {
+        if has_if_match {
             match client.lookup_version_for_write(&name, version).await {
-                Ok(object) => precondition = require_version(&request.headers, object.get_info())?,
+                Ok(object) => {
+                    conditions.check_object(&object, version)?;
+                    precondition = require_version(&request.headers, object.get_info())?;
+                }
                 // A repeated request succeeds. Unlike `null`, its ID is never used again.
                 Err(ClientError::Refused(Refusal::NoSuchVersion))
                     if version != Some(VersionName::Null) => {}
                 Err(error) => return Err(convert_version_error(error, version)),
+            }
+        } else {
+            match conditions
+                .resolve_precondition(client, &name, version)
+                .await??
+            {
+                Some(resolved) => precondition = resolved,
+                None => return Ok(DeletedObject::default()),
             }
         }
         let deletions = vec![Deletion {
@@ -63,17 +84,17 @@ pub(super) async fn delete_object(
             bypasses_governance: input.bypass_governance_retention == Some(true),
         }];
         let result = client.delete_versions(&name.bucket, deletions).await;
-        convert_commit_result(result, precondition)
+        let outcome = convert_commit_result(result, precondition)?;
+        describe_deletion(version, outcome.deletions[0], outcome.name)
     };
     // The ticket of a conditional deletion does not wait for its lookup.
-    let outcome = if is_conditional {
+    let deleted = if is_conditional {
         client
             .run_with_ticket(TicketScope::for_key(&name), deletion)
             .await?
     } else {
         deletion.await?
     };
-    let deleted = describe_deletion(version, outcome.deletions[0], outcome.name)?;
     Ok(S3Response::new(DeleteObjectOutput {
         delete_marker: deleted.delete_marker,
         version_id: deleted.version_id.or(deleted.delete_marker_version_id),
@@ -82,12 +103,6 @@ pub(super) async fn delete_object(
 }
 
 fn check_identifier(object: &ObjectIdentifier) -> S3Result {
-    if object.e_tag.is_some() || object.size.is_some() || object.last_modified_time.is_some() {
-        return Err(s3_error!(
-            NotImplemented,
-            "DeleteObjects does not support conditions"
-        ));
-    }
     if !(1..=MAX_OBJECT_KEY_SIZE).contains(&object.key.len()) {
         return Err(s3_error!(
             InvalidArgument,
@@ -97,9 +112,60 @@ fn check_identifier(object: &ObjectIdentifier) -> S3Result {
     Ok(())
 }
 
-/// Reports each entry that is locked or has an invalid version ID, and deletes the others in one
-/// commit.
+fn build_conditions(object: &ObjectIdentifier) -> DeleteConditions {
+    DeleteConditions {
+        etag: object.e_tag.clone(),
+        size: object.size,
+        modified_time: object.last_modified_time.clone(),
+    }
+}
+
 pub(super) async fn delete_objects(
+    operations: &Operations,
+    request: S3Request<DeleteObjectsInput>,
+) -> Reply<DeleteObjectsOutput> {
+    let objects = &request.input.delete.objects;
+    if !(1..=MAX_DELETED_KEY_COUNT).contains(&objects.len()) {
+        return Err(s3_error!(
+            MalformedXML,
+            "DeleteObjects takes 1 to {MAX_DELETED_KEY_COUNT} keys"
+        ));
+    }
+    objects.iter().try_for_each(check_identifier)?;
+    if objects
+        .iter()
+        .all(|object| build_conditions(object).is_empty())
+    {
+        return delete_entries(operations, request).await;
+    }
+    let scope = TicketScope::Keys {
+        bucket: request.input.bucket.clone(),
+        keys: objects.iter().map(|object| object.key.clone()).collect(),
+    };
+    let deletion = Box::pin(delete_entries(operations, request));
+    operations.client.run_with_ticket(scope, deletion).await
+}
+
+/// Returns the version and `DeleteConditions::resolve_precondition` of `object`.
+async fn resolve_entry(
+    operations: &Operations,
+    bucket: &str,
+    object: &ObjectIdentifier,
+) -> S3Result<S3Result<(Option<VersionName>, Option<Precondition>)>> {
+    let version = match parse_version_id(object.version_id.as_deref().filter(|id| !id.is_empty())) {
+        Ok(version) => version,
+        Err(error) => return Ok(Err(error)),
+    };
+    let (name, conditions) = (create_name(bucket, &object.key), build_conditions(object));
+    let result = conditions
+        .resolve_precondition(&operations.client, &name, version)
+        .await?;
+    Ok(result.map(|precondition| (version, precondition)))
+}
+
+/// Reports each entry that is locked, has an invalid version ID or fails its conditions, and deletes
+/// the others in one commit.
+async fn delete_entries(
     operations: &Operations,
     request: S3Request<DeleteObjectsInput>,
 ) -> Reply<DeleteObjectsOutput> {
@@ -109,21 +175,29 @@ pub(super) async fn delete_objects(
         bypass_governance_retention,
         ..
     } = request.input;
-    if !(1..=MAX_DELETED_KEY_COUNT).contains(&delete.objects.len()) {
-        return Err(s3_error!(
-            MalformedXML,
-            "DeleteObjects takes 1 to {MAX_DELETED_KEY_COUNT} keys"
-        ));
-    }
-    delete.objects.iter().try_for_each(check_identifier)?;
-    let (mut deletions, mut failures) = (Vec::new(), Vec::new());
-    for object in delete.objects {
-        match parse_version_id(object.version_id.as_deref().filter(|id| !id.is_empty())) {
-            Ok(version) => deletions.push(Deletion {
+    let lookups = Vec::from_iter(
+        delete
+            .objects
+            .iter()
+            .map(|object| resolve_entry(operations, &bucket, object)),
+    );
+    let results: Vec<_> = stream::iter(lookups)
+        .buffered(CONCURRENT_LOOKUP_COUNT)
+        .try_collect()
+        .await?;
+    let (mut deletions, mut deleted, mut failures) = (Vec::new(), Vec::new(), Vec::new());
+    for (object, result) in delete.objects.into_iter().zip(results) {
+        match result {
+            Ok((version, Some(precondition))) => deletions.push(Deletion {
                 key: object.key,
                 version,
-                precondition: Precondition::None,
+                precondition,
                 bypasses_governance: bypass_governance_retention == Some(true),
+            }),
+            Ok((version, None)) => deleted.push(DeletedObject {
+                key: filter_xml_key(object.key),
+                version_id: version.map(|name| name.to_string()),
+                ..DeletedObject::default()
             }),
             Err(error) => failures.push((object.key, object.version_id, error)),
         }
@@ -143,7 +217,7 @@ pub(super) async fn delete_objects(
         .client
         .delete_versions(&bucket, deletions.clone());
     let outcome = commit.await.into_s3()?;
-    let (mut deleted, mut locked_indexes) = (Vec::new(), Vec::new());
+    let mut locked_indexes = Vec::new();
     for (index, deletion) in deletions.into_iter().enumerate() {
         match describe_deletion(deletion.version, outcome.deletions[index], outcome.name) {
             Ok(entry) => deleted.push(DeletedObject {

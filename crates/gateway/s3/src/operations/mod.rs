@@ -8,7 +8,10 @@ mod bucket_tagging;
 mod conditions;
 mod copy;
 mod delete;
+mod delete_conditions;
 mod encryption;
+mod lifecycle;
+mod lifecycle_xml;
 mod list;
 mod multipart;
 mod object_attributes;
@@ -25,15 +28,18 @@ pub(crate) use attributes::{STORED_HEADERS, format_http_date};
 
 use crate::access::AppendCondition;
 use crate::http::RequestState;
+use crate::lifecycle::RuleCache;
 use crate::md5_pool::Md5Pool;
 use coravel_client::Client;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result};
+use std::sync::Arc;
 
 pub(crate) struct Operations {
     pub client: Client,
     pub md5_pool: Md5Pool,
     pub region: String,
+    pub lifecycle_rules: Arc<RuleCache>,
 }
 
 type Reply<T> = S3Result<S3Response<T>>;
@@ -71,6 +77,11 @@ dispatch_operations! {
     versioning::list_object_versions(ListObjectVersionsInput) -> ListObjectVersionsOutput;
     object_lock::get_object_lock_configuration(GetObjectLockConfigurationInput)
         -> GetObjectLockConfigurationOutput;
+    lifecycle::get_bucket_lifecycle_configuration(GetBucketLifecycleConfigurationInput)
+        -> GetBucketLifecycleConfigurationOutput;
+    lifecycle::put_bucket_lifecycle_configuration(PutBucketLifecycleConfigurationInput)
+        -> PutBucketLifecycleConfigurationOutput;
+    lifecycle::delete_bucket_lifecycle(DeleteBucketLifecycleInput) -> DeleteBucketLifecycleOutput;
     bucket_tagging::get_bucket_tagging(GetBucketTaggingInput) -> GetBucketTaggingOutput;
     bucket_tagging::put_bucket_tagging(PutBucketTaggingInput) -> PutBucketTaggingOutput;
     bucket_tagging::delete_bucket_tagging(DeleteBucketTaggingInput) -> DeleteBucketTaggingOutput;

@@ -5,13 +5,14 @@ use super::attributes::{
     format_http_date, insert_header,
 };
 use super::conditions::{allow_range, check_read_conditions};
+use super::lifecycle::describe_expiration;
 use super::object_lock::format_lock;
 use super::part_checksums::create_part_checksum_headers;
 use super::versioning::{convert_version_error, get_version_id, lookup_version, parse_version_id};
 use super::{Operations, Reply};
 use crate::error::{IntoS3Result, create_custom_error};
 use crate::http::{RequestState, get_header_text};
-use coravel_client::{DateStrength, ObjectInfo, StoredObject};
+use coravel_client::{DateStrength, ObjectInfo, ObjectName, StoredObject};
 use futures::{StreamExt, stream};
 use hyper::header::{HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
@@ -47,6 +48,12 @@ pub(super) async fn get_object(
         .map_err(|error| convert_version_error(error, version))?;
     let (range, mut headers) = plan_response(&request, opened.get_object(), input.part_number)?;
     let metadata = split_user_metadata(opened.get_object().get_info(), &mut headers);
+    let expiration = find_expiration(
+        operations,
+        &name,
+        input.version_id.as_deref(),
+        opened.get_object(),
+    );
     let mut reader = opened.into_reader(range).into_s3()?;
     // An unreadable object gets an error status instead of a truncated body.
     let first_chunk = reader.read_chunk().await.into_s3()?;
@@ -54,6 +61,7 @@ pub(super) async fn get_object(
     let output = GetObjectOutput {
         body: Some(StreamingBlob::wrap(SyncStream::new(chunks))),
         metadata,
+        expiration,
         ..Default::default()
     };
     Ok(S3Response::with_headers(output, headers))
@@ -69,9 +77,21 @@ pub(super) async fn head_object(
     let (_, mut headers) = plan_response(&request, &object, input.part_number)?;
     let output = HeadObjectOutput {
         metadata: split_user_metadata(object.get_info(), &mut headers),
+        expiration: find_expiration(operations, &name, input.version_id.as_deref(), &object),
         ..Default::default()
     };
     Ok(S3Response::with_headers(output, headers))
+}
+
+/// A version that is selected by its ID may be noncurrent, so it gets no `x-amz-expiration`.
+fn find_expiration(
+    operations: &Operations,
+    name: &ObjectName,
+    version_id: Option<&str>,
+    object: &StoredObject,
+) -> Option<String> {
+    let tags = object.get_tags().ok().filter(|_| version_id.is_none())?;
+    describe_expiration(operations, name, object.get_info(), tags)
 }
 
 /// Returns the entries for s3s to write. It would encode an ASCII value that contains a tab, so

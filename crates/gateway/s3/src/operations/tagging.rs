@@ -11,7 +11,7 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-const MAX_TAG_COUNT: usize = 10;
+pub(super) const MAX_TAG_COUNT: usize = 10;
 const MAX_KEY_LENGTH: usize = 128;
 const MAX_VALUE_LENGTH: usize = 256;
 const MAX_ATTEMPT_COUNT: usize = 4;

@@ -4,6 +4,7 @@ use super::attributes::{
     convert_checksum_type, create_name, create_with_checksums, filter_xml_key, find_checksum,
 };
 use super::conditions::{convert_commit_result, resolve_precondition};
+use super::lifecycle::describe_expiration;
 use super::multipart::parse_upload_id;
 use super::object_lock::take_stored_lock;
 use super::part_checksums::create_checksum_entry;
@@ -13,7 +14,7 @@ use crate::checksum::{combine_checksums, find_checksum_header, get_header_name};
 use crate::error::IntoS3Result;
 use coravel_client::{
     Client, ClientError, CommitOptions, ObjectAttributes, ObjectInfo, ObjectName, Refusal,
-    StoredPart, TicketScope,
+    StoredPart, Tags, TicketScope,
 };
 use coravel_segment::{ChecksumAlgorithm, ETag};
 use coravel_types::UploadId;
@@ -60,18 +61,18 @@ pub(super) async fn complete_multipart_upload(
     let upload = parse_upload_id(&input.upload_id)?;
     let scope = TicketScope::Completion(name.clone(), upload);
     let completion = Box::pin(commit_upload(client, &name, upload, &requested, &request));
-    let info = match client.run_with_ticket(scope, completion).await {
+    let (info, tags) = match client.run_with_ticket(scope, completion).await {
         Err(error)
             if matches!(
                 error.code(),
                 S3ErrorCode::NoSuchUpload | S3ErrorCode::PreconditionFailed
             ) =>
         {
-            let info = find_completed_object(client, &name, upload, &requested)
+            let (info, tags) = find_completed_object(client, &name, upload, &requested)
                 .await?
                 .ok_or(error)?;
             check_declared_values(&info.attributes, input, &request.headers)?;
-            info
+            (info, tags)
         }
         result => result?,
     };
@@ -80,6 +81,7 @@ pub(super) async fn complete_multipart_upload(
         CompleteMultipartUploadOutput {
             location: Some(request.uri.path().to_owned()),
             version_id: get_new_version_id(&info),
+            expiration: describe_expiration(operations, &name, &info, &tags),
             bucket: Some(name.bucket),
             key: filter_xml_key(name.key),
             checksum_type: convert_checksum_type(&info.attributes),
@@ -95,7 +97,7 @@ async fn commit_upload(
     upload: UploadId,
     requested: &[CompletedPart],
     request: &S3Request<CompleteMultipartUploadInput>,
-) -> S3Result<ObjectInfo> {
+) -> S3Result<(ObjectInfo, Tags)> {
     for _ in 0..MAX_ATTEMPT_COUNT {
         let (listing, ()) = tokio::join!(
             client.list_all_parts(name, upload),
@@ -127,7 +129,10 @@ async fn commit_upload(
             result,
             Err(ClientError::Refused(Refusal::InvalidPart { .. }))
         ) {
-            return convert_commit_result(result, precondition);
+            return Ok((
+                convert_commit_result(result, precondition)?,
+                listing.upload.tags,
+            ));
         }
     }
     Err(s3_error!(
@@ -142,7 +147,7 @@ async fn find_completed_object(
     name: &ObjectName,
     upload: UploadId,
     requested: &[CompletedPart],
-) -> S3Result<Option<ObjectInfo>> {
+) -> S3Result<Option<(ObjectInfo, Tags)>> {
     let object = match client.lookup_object(name).await.into_s3() {
         Err(error) if *error.code() == S3ErrorCode::NoSuchKey => return Ok(None),
         result => result?,
@@ -158,7 +163,7 @@ async fn find_completed_object(
             .iter()
             .all(|entry| entry.0 != parts_marker.0 || *entry == parts_marker)
         && digests.is_some_and(|digests| compute_etag(&digests) == info.attributes.etag);
-    Ok(is_match.then(|| info.clone()))
+    Ok(is_match.then(|| (info.clone(), object.get_tags().cloned().unwrap_or_default())))
 }
 
 fn parse_part_md5(part: &CompletedPart) -> Option<[u8; 16]> {

@@ -2,6 +2,7 @@
 
 use super::attributes::{convert_etag, create_checksum_headers, create_name, parse_metadata};
 use super::conditions::{convert_commit_result, resolve_precondition};
+use super::lifecycle::describe_expiration;
 use super::object_lock::resolve_lock;
 use super::tagging::parse_tag_header;
 use super::versioning::get_new_version_id;
@@ -201,6 +202,7 @@ pub(super) async fn put_object(
     let output = PutObjectOutput {
         e_tag: Some(convert_etag(&info.attributes)),
         version_id: get_new_version_id(&info),
+        expiration: describe_expiration(operations, &name, &info, &tags),
         ..Default::default()
     };
     Ok(S3Response::with_headers(

@@ -1,0 +1,49 @@
+//! The catalog's part of lifecycle rules. The gateway stores and evaluates the rules.
+
+use crate::{Client, Result};
+use coravel_protocol::lifecycle::{Expiry, LifecycleEntry};
+use coravel_protocol::query::ListLifecycles;
+use coravel_protocol::versions::{DeletionOutcome, VersionOperation};
+use coravel_types::{CommitIndex, FeatureLevel};
+
+const REQUIRED_LEVEL: FeatureLevel = FeatureLevel::LIFECYCLE_AND_ERASURE;
+
+impl Client {
+    /// Fails until the cluster has the feature level of lifecycle rules.
+    pub async fn require_lifecycle(&self) -> Result<()> {
+        self.require_feature_level("lifecycle rules", REQUIRED_LEVEL)
+            .await
+    }
+
+    /// Returns the buckets that have rules, and the catalog's date if it has sent one.
+    pub async fn list_lifecycles(&self) -> Result<(Vec<LifecycleEntry>, Option<u64>)> {
+        let view = self.0.monitor.get_view();
+        if view.get_map().membership.feature_level < REQUIRED_LEVEL {
+            return Ok((Vec::new(), None));
+        }
+        Ok(view
+            .get_catalog()
+            .run_dated_query(ListLifecycles {})
+            .await?)
+    }
+
+    /// Performs those of `expiries` whose conditions still hold, and returns an outcome for each.
+    /// Refused with `PreconditionFailed` unless the rules of `rules_revision` may be applied.
+    pub async fn expire_entries(
+        &self,
+        bucket: &str,
+        rules_revision: CommitIndex,
+        expiries: Vec<Expiry>,
+    ) -> Result<Vec<DeletionOutcome>> {
+        let expected_count = expiries.len();
+        let operation = VersionOperation::Expire {
+            bucket: bucket.into(),
+            rules_revision,
+            expiries,
+        };
+        Ok(self
+            .run_deletions(operation, expected_count)
+            .await?
+            .deletions)
+    }
+}

@@ -1,0 +1,65 @@
+# Lifecycle rules
+
+A rule deletes data without a request, so a wrong decision has no client to notice it. An earlier implementation (be71e9e) had these faults, the
+first three reproduced:
+
+| Fault | Now |
+|---|---|
+| A rollback of the catalog revived a deleted rule, which expired an object | Rules from before a known loss are paused |
+| A delayed PUT installed a rule that its client had deleted | Settings are ordered by tickets and signed dates |
+| `<Filter>tmp/</Filter>` matched the whole bucket | The XML allowlist covers the document |
+| The gateway read the rules' revision, and then sent an unconditional command | The command carries the revision |
+| `NewerNoncurrentVersions` was not checked at the commit | The catalog counts them |
+| A restored version kept its age | It gets a new date. A passed `Date` leaves it one day |
+| Every gateway scanned every bucket from its start | One scans, with a stored cursor |
+
+## Who evaluates the rules
+
+| Option | Verdict |
+|---|---|
+| The catalog, from an index by date | No scan, but it would need the prefixes and tags in clear, and cannot match a prefix of sealed names. It could also delete a hospital's data by a rule that nobody has sealed |
+| A gateway, with ordinary conditional deletions | A precondition covers one version, not the rules, the newer versions or the clock |
+| **A gateway, with a command that carries each fact of its decision** | Chosen |
+
+`Expire` has the rules' revision, and per entry the version, its role, the date from which the rule counted, the due date, the tags' revision if the
+rule has tags, and the number of newer versions. The catalog skips an entry whose facts have changed, and gives the others to `delete_versions`,
+so locks, ordering, usage and the grace period have no second path. The listing of versions carries the sealed tags and the lock, because one
+lookup per old object would cost a thousand times the queries.
+
+## Clocks
+
+An entry is due when both the gateway's clock and the catalog's date clock say so. The catalog's monotonic time, which locks also use, was
+rejected: a version does not store it, and outages would delay every expiry for good. Leases and the daily schedule use only the catalog's date.
+
+## Pause
+
+| Option | Verdict |
+|---|---|
+| Seven days after a restore (be71e9e) | A rule that was deleted in the lost interval resumes unnoticed |
+| A flag and a command that confirms it | A second way to change rules, with its own ordering and right |
+| **Rules are paused if their revision precedes the last loss** | Chosen. Putting them again confirms them, with any S3 client, and nothing is written per bucket at a restore |
+
+A loss is a restore, or a rollback report of one of the hospital's gateways. A longer rollback stops the catalog until a restore. A report can arrive after the first scan, so the
+catalog also refuses `Expire` while an open lease of the hospital has not been renewed since the last election. Waiting for expired leases too, as
+the grace period does, was rejected: one crashed gateway would stop all expiry for at least a day without a visible cause.
+
+## One scanner
+
+The lease and the cursors are one sealed setting of the hospital, replaced by compare-and-set. A setting per bucket would make the bucket's deletion
+conflict with checkpoints. The cursor is the last finished key, so a successor counts a key's newer versions from its start. The lease only saves
+work: two scanners send the same conditional entries.
+
+## `x-amz-expiration`
+
+be71e9e let one request in five seconds read the rules, for up to 50 ms. Now a background query every 10 s keeps a copy of all the hospital's rules,
+and a request costs one map lookup.
+
+## The length of a day
+
+Tests need days of seconds. `faketime` would have to move five replicas and the gateways together, past the 15 minutes that a signature allows.
+`test_day_duration` changes one constant, as Ceph's `rgw_lc_debug_interval` does, and ceph/s3-tests needs it too.
+
+## Conditional deletions
+
+DeleteObjects takes one ticket for all keys before its lookups. The first version then committed the remaining keys under another scope, and waited
+30 s for its own ticket. A reserved ticket now also serves a subset of its keys.

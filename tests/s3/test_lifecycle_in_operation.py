@@ -1,0 +1,194 @@
+"""Lifecycle rules with wrong clocks, dead gateways and a restored catalog, in a rebuild, and across an upgrade."""
+
+import json
+import os
+import shutil
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from cluster import BINARY, PREVIOUS_BINARY, expect_error, run_command, start_cluster, wait_until
+from lifecycle_rules import AFTER_ONE_DAY, DAY_S, SHORT_DAYS, list_expired_keys, put_rules, sum_metric, wait_for_absence
+from samples import check_object, generate_bytes, list_keys, list_versions, put_version, set_versioning
+from test_clock_skew import add_faketime
+from test_mixed_releases import install_binary
+from test_status_after_restore import restore_catalog
+from test_tools import create_environment
+
+SHORT_LEASE = ("--set", "catalog.replication.lease_duration=6s")
+
+
+def wait_for_scans(cluster, scan_count):
+    expected = sum_metric(cluster, "completed_scans_total") + scan_count
+    wait_until(lambda: sum_metric(cluster, "completed_scans_total") >= expected, f"scan_count={scan_count}")
+
+
+@pytest.mark.skipif(not shutil.which("faketime"), reason="needs faketime")
+def test_fast_gateway_expires_nothing_early():
+    with start_cluster("--gateways", 1, *SHORT_DAYS) as cluster:
+        s3, bucket, gateway = cluster.create_client(), cluster.create_bucket(), cluster.get_gateway()
+        for key in ["due", "kept"]:
+            s3.put_object(Bucket=bucket, Key=key)
+        cluster.stop_process(gateway, signal.SIGTERM)
+        cluster.start_process(add_faketime(gateway, f"FAKETIME=+{400 * DAY_S}"))
+        put_rules(s3, bucket, {"Expiration": {"Days": 200}}, {"Filter": {"Prefix": "due"}} | AFTER_ONE_DAY)
+        wait_for_absence(s3, bucket, "due")
+        wait_for_scans(cluster, 2)
+        assert list_keys(s3, bucket) == ["kept"]
+
+
+def test_one_gateway_scans_once_per_interval_and_another_finishes_its_scan():
+    object_count = 4000
+    settings = ["--set", f"gateway.lifecycle.test_day_duration={DAY_S}s", "--set", "gateway.lifecycle.interval=2s"]
+    with start_cluster("--gateways", 2, *settings) as cluster:
+        s3, bucket = cluster.create_client(), cluster.create_bucket()
+        set_versioning(s3, bucket)
+        for start in range(0, object_count, 1000):
+            objects = [{"Key": f"{index:05}"} for index in range(start, start + 1000)]
+            s3.delete_objects(Bucket=bucket, Delete={"Objects": objects})
+        put_rules(s3, bucket, {"Expiration": {"Days": 1000}})
+        started_at = time.monotonic()
+        wait_for_scans(cluster, 3)
+        scan_count = sum_metric(cluster, "scanned_entries_total") / object_count
+        assert scan_count <= (time.monotonic() - started_at) / 2 + 1
+
+        def read_counts():
+            return [cluster.get_metric("coravel_lifecycle_scanned_entries_total", index) for index in range(2)]
+
+        # A count between two multiples of `object_count` belongs to a scan in progress.
+        def stop_scanning_gateway():
+            for index, count in enumerate(read_counts()):
+                if count % object_count:
+                    cluster.stop_process(cluster.get_gateway(index))
+                    return cluster.create_client(1 - index)
+            return None
+
+        put_rules(s3, bucket, {"Expiration": {"ExpiredObjectDeleteMarker": True}})
+        survivor = wait_until(stop_scanning_gateway, "a scan in progress")
+        wait_until(
+            lambda: "DeleteMarkers" not in survivor.list_object_versions(Bucket=bucket, MaxKeys=1), "the takeover"
+        )
+
+
+def delete_rules(s3, bucket):
+    s3.delete_bucket_lifecycle(Bucket=bucket)
+    # The nodes store the catalog's position once a second.
+    time.sleep(3)
+
+
+def lose_deletion_in_restore(cluster, s3, bucket):
+    cluster.run_admin_command("catalog", "backup", "--output", cluster.directory / "backup")
+    delete_rules(s3, bucket)
+    restore_catalog(cluster, cluster.directory / "backup")
+
+
+def lose_deletion_in_rollback(cluster, s3, bucket):
+    replicas = cluster.list_processes(role="catalog")
+
+    def restart_replicas(change_directory):
+        for replica in replicas:
+            cluster.stop_process(replica, signal.SIGTERM)
+        for replica in replicas:
+            change_directory(replica["data_dir"], f"{replica['data_dir']}.snapshot")
+            cluster.spawn_process(replica)
+
+    restart_replicas(shutil.copytree)
+    wait_until(lambda: all(map(cluster.is_ready, replicas)), "readiness of the replicas", timeout_s=60)
+    delete_rules(s3, bucket)
+    restart_replicas(lambda directory, snapshot: (shutil.rmtree(directory), os.rename(snapshot, directory)))
+    wait_until(lambda: "in a rollback of its disks" in json.dumps(cluster.get_status()), "the refusal", timeout_s=60)
+    cluster.run_admin_command("catalog", "backup", "--output", cluster.directory / "backup")
+    restore_catalog(cluster, cluster.directory / "backup")
+
+
+@pytest.mark.parametrize("lose_deletion", [lose_deletion_in_restore, lose_deletion_in_rollback])
+def test_revived_rules_are_paused_until_they_are_put_again(lose_deletion):
+    with start_cluster("--gateways", 1, *SHORT_DAYS, *SHORT_LEASE) as cluster:
+        s3, bucket = cluster.create_client(), cluster.create_bucket()
+        s3.put_object(Bucket=bucket, Key="k", Body=b"scan")
+        rule = {"Filter": {"Tag": {"Key": "kind", "Value": "draft"}}} | AFTER_ONE_DAY
+        put_rules(s3, bucket, rule)
+        lose_deletion(cluster, s3, bucket)
+        message = f"the lifecycle rules of {bucket} are paused"
+        wait_until(lambda: message in json.dumps(cluster.get_status()), "the problem in the status", timeout_s=60)
+        assert sum_metric(cluster, "paused_buckets") == 1
+        s3.put_object_tagging(Bucket=bucket, Key="k", Tagging={"TagSet": [rule["Filter"]["Tag"]]})
+        time.sleep(2 * DAY_S)
+        check_object(s3, bucket, "k", b"scan")
+        put_rules(s3, bucket, rule)
+        wait_for_absence(s3, bucket, "k")
+        wait_until(lambda: message not in json.dumps(cluster.get_status()), "the end of the problem", timeout_s=60)
+
+
+def run_aws(cluster, bucket, operation, *arguments):
+    options = ["--endpoint-url", cluster.get_gateway()["s3_endpoint"], "--bucket", bucket]
+    return run_command("aws", "s3api", operation, *options, *arguments, env=create_environment(cluster))
+
+
+def run_mc(cluster, *arguments):
+    settings = cluster.description["s3"]
+    credentials = f"://{settings['access_key']}:{settings['secret_key']}@"
+    environment = os.environ | {
+        "MC_CONFIG_DIR": str(cluster.directory / "mc"),
+        "MC_HOST_store": cluster.get_gateway()["s3_endpoint"].replace("://", credentials),
+        "MC_UPDATE": "off",
+    }
+    return run_command("mc", *arguments, env=environment)
+
+
+def test_rules_of_aws_cli_and_mc_apply_during_a_rebuild():
+    with start_cluster("--gateways", 1, *SHORT_DAYS) as cluster:
+        s3, bucket, content = cluster.create_client(), cluster.create_bucket(), generate_bytes(1 << 20)
+        set_versioning(s3, bucket)
+        keys = [f"{prefix}/{index}" for prefix in ["aws", "kept", "mc"] for index in range(10)]
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(lambda key: s3.put_object(Bucket=bucket, Key=key, Body=content, Tagging="a=b"), keys))
+        cluster.wait_for_full_redundancy()
+        run_command(BINARY, "dev", "add-operator", "--dir", cluster.directory, "--name", "new", "--nodes", 1)
+        [lost_node], [new_node] = cluster.list_processes(operator="op0"), cluster.list_processes(operator="new")
+        cluster.stop_process(lost_node)
+        shutil.rmtree(lost_node["data_dir"])
+        cluster.run_admin_command("operator", "replace", "op0", "--with", "new")
+        # The rebuild cannot end while its target is paused.
+        with cluster.pause_processes([new_node]):
+            noncurrent = {"NoncurrentVersionExpiration": {"NoncurrentDays": 1}}
+            rule = {"ID": "aws", "Status": "Enabled", "Filter": {"Prefix": "aws/"}} | AFTER_ONE_DAY | noncurrent
+            document = json.dumps({"Rules": [rule]})
+            run_aws(cluster, bucket, "put-bucket-lifecycle-configuration", "--lifecycle-configuration", document)
+            assert json.loads(run_aws(cluster, bucket, "get-bucket-lifecycle-configuration"))["Rules"] == [rule]
+            options = ["--prefix", "mc/", "--tags", "a=b", "--size-gt", "1KiB", "--expire-days", 1]
+            run_mc(cluster, "ilm", "rule", "add", f"store/{bucket}", *options, "--noncurrent-expire-days", 1)
+            run_mc(cluster, "ilm", "rule", "add", f"store/{bucket}", "--expire-delete-marker")
+            assert len(json.loads(run_mc(cluster, "ilm", "rule", "export", f"store/{bucket}"))["Rules"]) == 3
+            wait_for_absence(s3, bucket, "mc/")
+        wait_until(lambda: [key for key, _ in list_versions(s3, bucket)] == keys[10:20], "the expiry of the versions")
+        wait_until(lambda: not list_versions(s3, bucket, "DeleteMarkers"), "the expiry of the markers")
+        run_mc(cluster, "ilm", "rule", "rm", "--id", "aws", f"store/{bucket}")
+        run_aws(cluster, bucket, "delete-bucket-lifecycle")
+        cluster.wait_for_full_redundancy()
+        for operator in ["op1", "op2"]:
+            cluster.stop_process(*cluster.list_processes(operator=operator))
+        for key in keys[10:20]:
+            check_object(s3, bucket, key, content)
+
+
+def test_upgraded_cluster_gains_rules_at_finalize():
+    with start_cluster("--gateways", 1, binary=PREVIOUS_BINARY) as cluster:
+        s3, bucket = cluster.create_client(), cluster.create_bucket()
+        set_versioning(s3, bucket)
+        _, current_id = (put_version(s3, bucket, "k", Tagging="a=b") for _ in range(2))
+        with Path(cluster.get_gateway()["config_file"]).open("a") as config:
+            config.write(f'\n[gateway.lifecycle]\ntest_day_duration = "{DAY_S}s"\n')
+        install_binary(cluster, [cluster.get_gateway()], BINARY)
+        assert len(list_versions(s3, bucket)) == 2
+        install_binary(cluster, cluster.list_processes(role="catalog") + cluster.list_processes(role="node"), BINARY)
+        rule = {"Filter": {"Tag": {"Key": "a", "Value": "b"}}, "NoncurrentVersionExpiration": {"NoncurrentDays": 1}}
+        with expect_error("NotImplemented"):
+            put_rules(s3, bucket, rule)
+        cluster.run_admin_command("upgrade", "finalize")
+        put_rules(s3, bucket, rule)
+        wait_until(lambda: list_expired_keys(cluster, bucket) == ["k"], "the expiry")
+        assert list_versions(s3, bucket) == [("k", current_id)]
