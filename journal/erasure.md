@@ -35,7 +35,11 @@ down. So every node is asked, and filters by its own groups. At 1,000 nodes that
 |---|---|
 | Dead for over 2 days | A node confirms only if its last sweep ended within 36 h |
 | Deleted before level 9 | Outstanding until the last such grace period ends; then one sweep of all records |
-| Lost by a restore or a rollback | One sweep of all records counts the hospital's "unknown" verdicts |
+| Lost by a restore or a rollback | One sweep of all records lists the hospital's "unknown" segments, and the command reads their keys from their recovery records |
+
+The first version only counted the unknown segments. That was honest, but every restore leaves some, so no receipt of that hospital could
+ever be complete again. Letting the Trust discard all of them would destroy other patients' only copies. After a rollback the lost writes of an
+open lease are "retained", not "unknown", so the number of such leases is part of the sweep's cause.
 
 A sweep of all records for every receipt would be simpler, and takes two hours on a node with 40 million projections (calculated from its pacing).
 The sweep's cause is compared for equality. A time or a commit index would not do, because both go back in a rollback.

@@ -191,22 +191,47 @@ def test_erasure_during_a_rebuild_covers_previous_owners_and_repairs_in_flight()
         assert salvage_contents(cluster) == (set(kept.values()), 0)
 
 
-def test_receipt_after_a_restore_names_returned_keys_and_lost_writes():
+def test_erasure_after_a_restore_covers_returned_keys_and_lost_writes():
     with start_cluster("--set", "catalog.replication.lease_duration=6s") as cluster:
         s3, bucket, backup_path = cluster.create_client(), cluster.create_bucket(), cluster.directory / "backup"
         url = f"s3://{bucket}/scan"
         s3.put_object(Bucket=bucket, Key="scan", Body=b"first")
         cluster.run_admin_command("catalog", "backup", "--output", backup_path)
         erase_immediately(cluster, url)
-        s3.put_object(Bucket=bucket, Key="scan", Body=b"second")
+        s3.put_object(Bucket=bucket, Key="scan", Body=b"under a known lease")
+        install_binary(cluster, [cluster.get_gateway()], BINARY)
+        s3.put_object(Bucket=bucket, Key="scan", Body=b"under a lost lease")
+        # More than a node lists on one page.
+        other = put_objects(s3, bucket, "other/", 520, 100)
         cluster.wait_for_full_redundancy()
         restore_catalog(cluster, backup_path)
-        assert list_outstanding_types(collect_receipt(cluster, FAILED, url, "--receipt-only")) == {"present"}
-        request = collect_receipt(cluster, PENDING, url, "--immediate")["immediate_request"]
-        cluster.run_admin_command("hospital", "erasure", "approve", request["id"])
-        receipt = collect_receipt(cluster, FAILED, url, *WAIT)
-        assert list_outstanding_types(receipt) == {"lost_commits"}
-        assert salvage_contents(cluster)[0] == {b"second"}
+
+        receipt = collect_receipt(cluster, FAILED, url, "--receipt-only", *WAIT)
+        assert list_outstanding_types(receipt) == {"present", "kept_for_salvage"}
+        collect_receipt(cluster, COMPLETE, f"s3://{bucket}/unaffected", "--receipt-only")
+        assert salvage_contents(cluster)[0] == {b"under a known lease", b"under a lost lease", *other.values()}
+        erase_immediately(cluster, url)
+        assert salvage_contents(cluster) == (set(other.values()), 0)
+        erase_immediately(cluster, f"s3://{bucket}/other/", "--prefix")
+        assert salvage_contents(cluster) == (set(), 0)
+
+
+def test_receipt_needs_the_purge_of_the_gateways_cache():
+    with start_cluster("--set", "gateway.cache.disk_bytes=10MiB") as cluster:
+        s3, bucket = cluster.create_client(), cluster.create_bucket()
+        url, gateway = f"s3://{bucket}/scan", cluster.get_gateway()
+        directory = cluster.get_gateway_file(cluster.get_gateway_config()["data_dir"]) / "cache"
+
+        def count_cached_bytes():
+            return sum(path.stat().st_size for path in directory.rglob("*") if path.is_file())
+
+        s3.put_object(Bucket=bucket, Key="scan", Body=os.urandom(100_000))
+        cluster.run_gateway_command("cache", "prefetch", url)
+        assert count_cached_bytes() > 100_000
+        assert list_outstanding_types(collect_receipt(cluster, PENDING, url)) == {"grace_period"}
+        assert count_cached_bytes() == 0
+        cluster.stop_process(gateway, signal.SIGTERM)
+        assert list_outstanding_types(collect_receipt(cluster, PENDING, url)) == {"grace_period", "unconfirmed_cache"}
 
 
 def test_upgraded_cluster_accounts_for_data_that_was_deleted_before_the_finalization():

@@ -14,7 +14,7 @@ use coravel_protocol::ticket::TicketTime;
 use coravel_protocol::usage::HospitalUsage;
 use coravel_protocol::versions::KeyPeriod;
 use coravel_types::tagged::{self, DecodeError};
-use coravel_types::{CommitIndex, HospitalId, MapDelta};
+use coravel_types::{CommitIndex, HospitalId, MapDelta, SegmentId};
 use minicbor::{Decode, Decoder, Encode};
 use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
 use std::{iter, marker::PhantomData, ops::Deref};
@@ -157,16 +157,18 @@ define_tables! {
     /// Time, key in `KEY_PERIODS`.
     28 KEY_PERIOD_QUEUE: ();
     /// Bucket number, commit index, sequence. Or 0, hospital, name and number of a deleted bucket.
-    /// Empty below feature level 9, like the next four tables.
+    /// Empty below feature level 9, like the next five tables.
     29 REMOVALS: RemovalRecord;
     /// Time, key in `REMOVALS`.
     30 REMOVAL_QUEUE: ();
     /// Hospital, erasure ID.
     31 ERASURES: ErasureRecord;
     /// Hospital, erasure ID, chunk index.
-    32 ERASURE_SEGMENTS: Vec<SegmentKey>;
+    32 ERASURE_SEGMENTS: Vec<SegmentId>;
     /// Time, or 0 once it is approved, and key in `ERASURES`.
     33 ERASURE_QUEUE: ();
+    /// Segment ID. The erased segments of leases that a restore or a rollback has lost.
+    34 ERASED_SEGMENTS: ();
 }
 
 pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {

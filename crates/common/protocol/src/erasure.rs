@@ -4,7 +4,7 @@
 //! overwrite or an abort. No command of this module has a bucket name or an object key.
 
 use coravel_types::{
-    CatalogIncarnation, CommitIndex, ErasureId, FeatureLevel, HospitalId, SegmentId,
+    CatalogIncarnation, CommitIndex, ErasureId, FeatureLevel, Geometry, HospitalId, SegmentId,
 };
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -20,6 +20,8 @@ pub const MAX_SWEEP_AGE: Duration = Duration::from_hours(36);
 pub const MAX_CHUNK_SEGMENT_COUNT: usize = 512;
 /// The most segments in one `NodeRequest::EraseProjections`.
 pub const MAX_ERASED_SEGMENT_COUNT: usize = 4096;
+/// The most entries of a `LostProjections`.
+pub const MAX_LOST_PROJECTION_COUNT: usize = 512;
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
 #[cbor(flat)]
@@ -132,6 +134,9 @@ pub struct SweepCause {
     /// The catalog's time up to which grace periods started without a removal.
     #[n(2)]
     pub unlisted_through_unix_ms: Option<u64>,
+    /// The open leases from before a rollback. Their lost writes become "unknown" when they close.
+    #[n(3)]
+    pub rollback_lease_count: u32,
 }
 
 /// What the removals do not cover.
@@ -142,4 +147,19 @@ pub struct RemovalCoverage {
     pub has_unlisted_grace_periods: bool,
     #[n(1)]
     pub sweep_cause: Option<SweepCause>,
+    /// Whether a lease that `rollback_lease_count` counts belongs to the caller's hospital.
+    #[n(2)]
+    pub has_rollback_leases: bool,
+}
+
+/// Projections of one hospital with the verdict "unknown": a restore or a rollback of the catalog
+/// has lost their commits. A page can be empty without being the last.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Encode, Decode)]
+pub struct LostProjections {
+    /// The geometry is `None` if the node cannot read the projection's header.
+    #[n(0)]
+    pub projections: Vec<(SegmentId, Option<Geometry>)>,
+    /// The `after` of the next request. `None` on the last page.
+    #[n(1)]
+    pub next_cursor: Option<SegmentId>,
 }

@@ -131,16 +131,21 @@ pub enum NodeRequest {
         segments: Vec<SegmentId>,
     },
     /// Gateways; from feature level 9. Fails unless the node has swept the dead segments that no
-    /// removal lists. Reply: `u64`, the hospital's projections with the verdict "unknown".
+    /// removal lists. Reply: `LostProjections`, of the segments that follow `after`.
     #[n(321)]
-    ConfirmSweep,
+    ConfirmSweep {
+        #[n(0)]
+        after: Option<SegmentId>,
+    },
 }
 
 impl NodeRequest {
     /// Returns the size limit on each message that the node sends in return.
     pub fn get_max_reply_size(&self) -> usize {
         match self {
-            Self::ReadProjection { .. } | Self::RepairBatch(_) => MAX_DATA_MESSAGE_SIZE,
+            Self::ReadProjection { .. } | Self::RepairBatch(_) | Self::ConfirmSweep { .. } => {
+                MAX_DATA_MESSAGE_SIZE
+            }
             Self::StatProjections { segments } | Self::FindProjections { segments } => {
                 MAX_SMALL_REPLY_SIZE + segments.len()
             }

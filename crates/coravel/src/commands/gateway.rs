@@ -32,9 +32,14 @@ impl GatewayArguments {
         Ok((context, config))
     }
 
+    pub fn read_config(&self) -> Result<GatewayConfig> {
+        Ok(ConfigFile::read(&self.config)?
+            .parse_process(Role::Gateway)?
+            .1)
+    }
+
     pub fn open_audit_log(&self) -> Result<CommandAudit> {
-        let (_, config) = ConfigFile::read(&self.config)?.parse_process(Role::Gateway)?;
-        Ok(CommandAudit::open(&config)?)
+        Ok(CommandAudit::open(&self.read_config()?)?)
     }
 
     /// Returns a client with the gateway's identity and keyring. Call `Client::shut_down` after

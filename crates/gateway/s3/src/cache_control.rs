@@ -1,10 +1,12 @@
-//! The gateway's stripe cache, and the Unix socket on which `coravel cache prefetch` fills it.
+//! The gateway's stripe cache, and the Unix socket on which `coravel cache prefetch` fills it and
+//! `coravel object erase` purges it.
 //!
 //! A connection carries one JSON request, and then one JSON reply per line.
 
 use crate::audit::AuditLog;
 use crate::{AuditedAction, GatewayConfig, GatewayError};
 use coravel_client::{Client, ListRange, ObjectName, clear_cache_directory};
+use coravel_types::SegmentId;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File, Permissions};
@@ -22,7 +24,18 @@ const SOCKET_NAME: &str = "cache.socket";
 const CONCURRENT_OBJECT_COUNT: usize = 4;
 /// The keys of one listing, and of one audit record.
 const PAGE_SIZE: u16 = 1000;
+const PURGE_TIMEOUT: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum CacheRequest<P> {
+    Prefetch(P),
+    /// The only reply is `PrefetchReply::End`.
+    Purge {
+        purged_segments: Vec<SegmentId>,
+    },
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct PrefetchRequest {
@@ -128,8 +141,14 @@ impl PrefetchServer {
     async fn serve_request(self, mut socket: UnixStream) -> io::Result<()> {
         let mut request = Vec::new();
         socket.read_to_end(&mut request).await?;
-        let request = serde_json::from_slice(&request)?;
-        let result = self.prefetch_selection(&mut socket, request).await;
+        let result = match serde_json::from_slice(&request)? {
+            CacheRequest::Prefetch(request) => self.prefetch_selection(&mut socket, request).await,
+            CacheRequest::Purge { purged_segments } => self
+                .client
+                .purge_cached_segments(&purged_segments)
+                .await
+                .map(|()| 0),
+        };
         let result = result
             .map(|disk_bytes| disk_bytes.max(self.memory_bytes))
             .map_err(|error| error.to_string());
@@ -231,6 +250,13 @@ pub struct PrefetchCall(Lines<BufReader<UnixStream>>);
 
 impl PrefetchCall {
     pub async fn start(config: &GatewayConfig, request: &PrefetchRequest) -> io::Result<Self> {
+        Self::send_request(config, &CacheRequest::Prefetch(request)).await
+    }
+
+    async fn send_request(
+        config: &GatewayConfig,
+        request: &CacheRequest<&PrefetchRequest>,
+    ) -> io::Result<Self> {
         let socket = access_socket(config, std::os::unix::net::UnixStream::connect)?;
         socket.set_nonblocking(true)?;
         let mut socket = UnixStream::from_std(socket)?;
@@ -243,5 +269,27 @@ impl PrefetchCall {
         let line = self.0.next_line().await?;
         let line = line.ok_or_else(|| io::Error::other("the gateway closed the connection"))?;
         Ok(serde_json::from_str(&line)?)
+    }
+}
+
+/// Makes the running gateway of `config` remove `segments` from its cache durably, if it has one.
+pub async fn purge_cache(config: &GatewayConfig, segments: Vec<SegmentId>) -> io::Result<()> {
+    if !config.cache.is_enabled() {
+        return Ok(());
+    }
+    let request = CacheRequest::Purge {
+        purged_segments: segments,
+    };
+    let call = async {
+        PrefetchCall::send_request(config, &request)
+            .await?
+            .receive_reply()
+            .await
+    };
+    match tokio::time::timeout(PURGE_TIMEOUT, call).await?? {
+        PrefetchReply::End(result) => result.map(drop).map_err(io::Error::other),
+        PrefetchReply::Object { .. } => {
+            Err(io::Error::other("the gateway sent a prefetch's reply"))
+        }
     }
 }

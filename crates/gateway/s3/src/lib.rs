@@ -32,7 +32,7 @@ pub use access::{
 };
 pub use audit_action::{AuditedAction, CommandAudit};
 pub use audit_query::{AuditFilter, AuditQuery, ObjectSelector};
-pub use cache_control::{KeySelection, PrefetchCall, PrefetchReply, PrefetchRequest};
+pub use cache_control::{KeySelection, PrefetchCall, PrefetchReply, PrefetchRequest, purge_cache};
 pub use config::{CacheConfig, GatewayConfig, LifecycleConfig, LimitsConfig, TlsConfig};
 pub use error::GatewayError;
 pub use server::{record_revoked_access_key, run_gateway, start_client};

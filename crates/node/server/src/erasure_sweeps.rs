@@ -1,17 +1,18 @@
 //! The sweeps that an erasure needs after an upgrade, a restore or a rollback of the catalog.
 
-use coravel_protocol::erasure::SweepCause;
-use coravel_types::HospitalId;
-use std::collections::BTreeMap;
+use coravel_protocol::erasure::{MAX_LOST_PROJECTION_COUNT, SweepCause};
+use coravel_types::{HospitalId, SegmentId};
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound::{Excluded, Unbounded};
 
 /// For each hospital, its projections with the verdict "unknown".
-pub type UnknownCounts = BTreeMap<HospitalId, u64>;
+pub type UnknownSegments = BTreeMap<HospitalId, BTreeSet<SegmentId>>;
 
 #[derive(Default)]
 pub struct ErasureSweeps {
     requested: Option<SweepCause>,
     /// The last sweep that started after a request and covered every record.
-    finished: Option<(SweepCause, UnknownCounts)>,
+    finished: Option<(SweepCause, UnknownSegments)>,
 }
 
 impl ErasureSweeps {
@@ -26,15 +27,25 @@ impl ErasureSweeps {
         self.requested
     }
 
-    /// `counts` is `None` if the sweep has skipped a record. The next request then starts another.
-    pub fn record_sweep(&mut self, cause: SweepCause, counts: Option<UnknownCounts>) {
+    /// `unknown` is `None` if the sweep has skipped a record. The next request then starts another.
+    pub fn record_sweep(&mut self, cause: SweepCause, unknown: Option<UnknownSegments>) {
         self.requested.take_if(|requested| *requested == cause);
-        self.finished = counts.map(|counts| (cause, counts));
+        self.finished = unknown.map(|unknown| (cause, unknown));
     }
 
-    /// Returns `None` until a sweep for `cause` has finished.
-    pub fn find_unknown_count(&self, cause: SweepCause, hospital: HospitalId) -> Option<u64> {
-        let (_, counts) = self.finished.as_ref().filter(|sweep| sweep.0 == cause)?;
-        Some(counts.get(&hospital).copied().unwrap_or(0))
+    /// Returns a page of the hospital's unknown segments, or `None` until a sweep for `cause` has finished.
+    pub fn list_unknown_segments(
+        &self,
+        cause: SweepCause,
+        hospital: HospitalId,
+        after: Option<SegmentId>,
+    ) -> Option<Vec<SegmentId>> {
+        let (_, unknown) = self.finished.as_ref().filter(|sweep| sweep.0 == cause)?;
+        let range = (after.map_or(Unbounded, Excluded), Unbounded);
+        let segments = unknown
+            .get(&hospital)
+            .into_iter()
+            .flat_map(|segments| segments.range(range));
+        Some(segments.take(MAX_LOST_PROJECTION_COUNT).copied().collect())
     }
 }

@@ -7,7 +7,7 @@
 use crate::checkpoint::{SweepMark, wait_until_due};
 use crate::collector::{DELETION_BATCH_SIZE, delete_confirmed_dead, select_dead};
 use crate::context::{NodeContext, QUERY_BATCH_SIZE};
-use crate::erasure_sweeps::UnknownCounts;
+use crate::erasure_sweeps::UnknownSegments;
 use crate::error::MaintenanceError;
 use crate::restore_checks::wait_for_confirmed_incarnation;
 use coravel_protocol::query::Verdict;
@@ -43,8 +43,8 @@ struct Sweep<'a> {
     /// By group, the first record that was not live, or else the end of the listing.
     next_starts: BTreeMap<GroupId, LogPosition>,
     deleted_count: u64,
-    /// `None` once a group could not be listed, or a dead projection could not be deleted.
-    unknown_counts: Option<UnknownCounts>,
+    /// `None` if no erasure awaits the sweep, and once it could not list a group or delete a projection.
+    unknown_segments: Option<UnknownSegments>,
 }
 
 pub async fn sweep_periodically(context: &NodeContext, readiness: &Readiness) -> Infallible {
@@ -86,6 +86,8 @@ pub async fn sweep_orphans(
     batch_delay: Duration,
 ) -> Result<u64, MaintenanceError> {
     let state = &context.checkpointer.state;
+    let requested_cause = context.erasure_sweeps.lock().get_requested_cause();
+    let erasure_cause = requested_cause.filter(|_| scope == SweepScope::AllRecords);
     let mut sweep = Sweep {
         context,
         batch_delay,
@@ -93,9 +95,8 @@ pub async fn sweep_orphans(
         dead: Vec::new(),
         next_starts: BTreeMap::new(),
         deleted_count: 0,
-        unknown_counts: Some(UnknownCounts::new()),
+        unknown_segments: erasure_cause.map(|_| UnknownSegments::new()),
     };
-    let erasure_cause = context.erasure_sweeps.lock().get_requested_cause();
     let mut last_whole_group = state.lock().get_sweep_progress().last_whole_group;
     let mut groups = Vec::from_iter(context.maintenance_store.list_groups());
     let first_index = groups.partition_point(|group| *group <= last_whole_group);
@@ -116,11 +117,11 @@ pub async fn sweep_orphans(
     }
     sweep.check_batch().await?;
     sweep.delete_dead().await?;
-    if let Some(cause) = erasure_cause.filter(|_| scope == SweepScope::AllRecords) {
+    if let Some(cause) = erasure_cause {
         context
             .erasure_sweeps
             .lock()
-            .record_sweep(cause, sweep.unknown_counts);
+            .record_sweep(cause, sweep.unknown_segments);
     }
     let mut state = state.lock();
     let progress = state.get_sweep_progress();
@@ -170,7 +171,7 @@ impl Sweep<'_> {
             Ok(listing) => listing,
             Err(error) => {
                 tracing::error!(%group, %error, "the orphan sweep failed to list a group, and skips it");
-                self.unknown_counts = None;
+                self.unknown_segments = None;
                 return Ok(0);
             }
         };
@@ -194,8 +195,8 @@ impl Sweep<'_> {
         (self.context.metrics.swept_projections).inc_by(segments.len() as u64);
         self.dead.extend(select_dead(&verdicts));
         for ((segment, verdict), position) in verdicts.into_iter().zip(positions) {
-            if let (Verdict::Unknown, Some(counts)) = (verdict, &mut self.unknown_counts) {
-                *counts.entry(segment.hospital).or_default() += 1;
+            if let (Verdict::Unknown, Some(unknown)) = (verdict, &mut self.unknown_segments) {
+                unknown.entry(segment.hospital).or_default().insert(segment);
             }
             // That includes a dead one, whose deletion may fail or be refused.
             if !matches!(verdict, Verdict::Live(_)) {
@@ -211,7 +212,7 @@ impl Sweep<'_> {
         let deleted_count = delete_confirmed_dead(self.context, &dead, "orphan").await?;
         self.deleted_count += deleted_count;
         if deleted_count < dead.len() as u64 {
-            self.unknown_counts = None;
+            self.unknown_segments = None;
         }
         Ok(())
     }

@@ -7,7 +7,7 @@ use super::Batch;
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::records::{ErasureRecord, SegmentKey, SegmentRecord};
-use crate::tables::{ERASURE_QUEUE, ERASURE_SEGMENTS, ERASURES, SEGMENTS};
+use crate::tables::{ERASED_SEGMENTS, ERASURE_QUEUE, ERASURE_SEGMENTS, ERASURES, SEGMENTS};
 use crate::validation::{build_denial, require_gateway};
 use coravel_protocol::command::Refusal;
 use coravel_protocol::erasure::{
@@ -93,7 +93,7 @@ impl Batch<'_> {
         );
         let mut retained = Vec::new();
         for &segment in segments {
-            if let Some((segment, size_bytes)) = self.check_erased_segment(hospital, segment)? {
+            if let Some(size_bytes) = self.check_erased_segment(hospital, segment)? {
                 retained.push(segment);
                 record.request.segment_count += 1;
                 record.request.size_bytes += size_bytes;
@@ -134,36 +134,36 @@ impl Batch<'_> {
         })
     }
 
-    /// Returns the key and the charged bytes of `id`, unless nodes already delete it or it is under
-    /// a lease that may still commit it.
+    /// Returns the charged bytes of `id`, unless it is dead, or under a lease that may still commit it.
     fn check_erased_segment(
         &self,
         hospital: HospitalId,
         id: SegmentId,
-    ) -> RequestResult<Option<(SegmentKey, u64)>> {
+    ) -> RequestResult<Option<u64>> {
         if id.hospital != hospital {
             let reason = format!("segment {id} does not belong to hospital {hospital}");
             return Err(build_denial(reason).into());
         }
-        let has_group = usize::from(id.group.0) < self.state.map.groups.len();
-        let Some(segment) = self.tables.find_segment_key(id)?.filter(|_| has_group) else {
-            return Ok(None);
-        };
-        let row = self.tables.get(SEGMENTS, &Key::for_segment(segment))?;
+        let group_count = self.state.map.groups.len();
         ensure_valid!(
-            !matches!(row, Some(SegmentRecord::Live(_))),
-            "segment {id} is live"
+            usize::from(id.group.0) < group_count,
+            "the group of segment {id} must be below {group_count}"
         );
-        let size_bytes = match row {
+        let Some(segment) = self.tables.find_segment_key(id)? else {
+            return Ok(Some(0));
+        };
+        let size_bytes = match self.tables.get(SEGMENTS, &Key::for_segment(segment))? {
+            Some(SegmentRecord::Live(_)) => {
+                let reason = format!("segment {id} is live");
+                return Err(Refusal::InvalidRequest { reason }.into());
+            }
             Some(SegmentRecord::Charged(size_bytes)) => size_bytes,
             _ => 0,
         };
-        Ok(self
-            .is_segment_kept(segment)?
-            .then_some((segment, size_bytes)))
+        Ok(self.is_segment_kept(segment)?.then_some(size_bytes))
     }
 
-    /// Returns whether `segment` is in its grace period, or is a discarded part that is kept for salvage.
+    /// Returns whether `segment` is in its grace period, or is kept for salvage.
     fn is_segment_kept(&self, segment: SegmentKey) -> StateResult<bool> {
         match self.tables.get(SEGMENTS, &Key::for_segment(segment))? {
             Some(row) => Ok(row.is_retained()),
@@ -247,10 +247,17 @@ impl Batch<'_> {
             (record.request.state, record.hash) = (ErasureState::Open, None);
             return Ok(self.tables.insert(ERASURES, key, &record)?);
         }
-        for segment in segments {
-            if self.is_segment_kept(segment)? {
-                self.count_released_segment(segment)?;
-                self.add_dead_segment(segment)?;
+        for id in segments {
+            match self.tables.find_segment_key(id)? {
+                None => {
+                    self.tables
+                        .insert(ERASED_SEGMENTS, &Key::from_bytes(&id.to_bytes()), &())?
+                }
+                Some(segment) if self.is_segment_kept(segment)? => {
+                    self.count_released_segment(segment)?;
+                    self.add_dead_segment(segment)?;
+                }
+                Some(_) => {}
             }
         }
         Ok(())

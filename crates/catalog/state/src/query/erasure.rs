@@ -4,7 +4,8 @@ use super::lookup::LeaseCache;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::machine::View;
-use crate::tables::{BUCKETS, ERASURES, GRACE_QUEUE, REMOVALS, SUPERSEDE_QUEUE};
+use crate::records::LeaseNumber;
+use crate::tables::{BUCKETS, ERASURES, GRACE_QUEUE, OPEN_LEASES, REMOVALS, SUPERSEDE_QUEUE};
 use crate::validation::{check_feature_level, require_gateway, validate_bucket};
 use coravel_protocol::erasure::{
     ERASURE_LEVEL, ErasureRequest, Removal, RemovalCoverage, RemovalPage, SweepCause,
@@ -65,7 +66,7 @@ impl View {
             .collect())
     }
 
-    pub(super) fn get_removal_coverage(&self) -> RequestResult<RemovalCoverage> {
+    pub(super) fn get_removal_coverage(&self, caller: Identity) -> RequestResult<RemovalCoverage> {
         check_feature_level(&self.state.map, ERASURE_LEVEL)?;
         let (tables, header) = (&self.tables, &self.state.header);
         let unlisted_time = tables.find_last_unlisted_time()?;
@@ -77,7 +78,9 @@ impl View {
             }
             None => false,
         };
+        let hospitals = self.list_rollback_lease_hospitals()?;
         let cause = SweepCause {
+            rollback_lease_count: hospitals.len() as u32,
             restored_incarnation: header.is_restored().then_some(header.incarnation),
             rollback_index: tables.read_rollback_reports()?.into_values().max(),
             // An earlier sweep would miss the segments whose grace periods have not ended.
@@ -85,8 +88,25 @@ impl View {
         };
         Ok(RemovalCoverage {
             has_unlisted_grace_periods,
+            has_rollback_leases: require_gateway(caller)
+                .is_ok_and(|gateway| hospitals.contains(&gateway.hospital)),
             sweep_cause: (cause != SweepCause::default()).then_some(cause),
         })
+    }
+
+    /// Returns the hospital of each open lease that precedes a report of a rollback.
+    fn list_rollback_lease_hospitals(&self) -> StateResult<Vec<HospitalId>> {
+        let mut hospitals = Vec::new();
+        if self.tables.read_rollback_reports()?.is_empty() {
+            return Ok(hospitals);
+        }
+        for (key, open) in self.tables.list_all_rows(OPEN_LEASES)? {
+            let number = OPEN_LEASES.decode_key(&key, |key| key.read_integer())?;
+            if self.tables.precedes_rollback_report(LeaseNumber(number))? {
+                hospitals.push(open.lease.gateway.hospital);
+            }
+        }
+        Ok(hospitals)
     }
 
     pub(super) fn list_erasure_requests(

@@ -91,7 +91,7 @@ impl View {
                 encode_response(query, self.list_removals(get_hospital()?, query)?)
             }
             Query::GetRemovalCoverage(query) => {
-                encode_response(query, self.get_removal_coverage()?)
+                encode_response(query, self.get_removal_coverage(caller)?)
             }
             Query::ListErasureRequests(query) => {
                 encode_response(query, self.list_erasure_requests(caller)?)

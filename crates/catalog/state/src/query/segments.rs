@@ -5,7 +5,9 @@ use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::machine::View;
 use crate::records::{LiveRecord, NameRecord, SegmentKey, SegmentRecord};
-use crate::tables::{BUCKETS, MARKERS, NAMES, OPEN_LEASES, SEGMENTS, SUPERSEDE_QUEUE};
+use crate::tables::{
+    BUCKETS, ERASED_SEGMENTS, MARKERS, NAMES, OPEN_LEASES, SEGMENTS, SUPERSEDE_QUEUE,
+};
 use crate::validation::{build_denial, check_range, require_gateway};
 use coravel_protocol::query::{LiveSegment, SampleSegments, Verdict};
 use coravel_protocol::status::AffectedObject;
@@ -41,7 +43,10 @@ impl View {
 
     fn get_verdict(&self, id: SegmentId) -> StateResult<Verdict> {
         let Some(key) = self.tables.find_segment_key(id)? else {
-            return Ok(Verdict::Unknown);
+            let erasure = self
+                .tables
+                .get(ERASED_SEGMENTS, &Key::from_bytes(&id.to_bytes()))?;
+            return Ok(erasure.map_or(Verdict::Unknown, |()| Verdict::Dead));
         };
         let lease_key = Key::from_integer(key.lease.0);
         let marker_key = Key::for_expired_lease_marker(key.lease);

@@ -298,6 +298,41 @@ fn approval_erases_a_part_that_is_kept_for_salvage() {
 }
 
 #[test]
+fn approval_erases_only_the_named_writes_that_a_restore_has_lost() {
+    let mut catalog = VersionHarness::with_removals();
+    let backup = catalog.harness.export_snapshot();
+    let of_known_lease = catalog.put_segments("a", 2);
+    catalog.harness.rotate_lease();
+    let of_lost_lease = catalog.put_segments("b", 2);
+    catalog.harness.restore_backup(&backup, 99);
+    catalog.harness.writer = catalog.harness.catalog.open_lease(GATEWAY);
+    let [erased, kept] = [0, 1].map(|index| [of_known_lease[index], of_lost_lease[index]]);
+    let erasure = catalog.submit_request(&erased);
+    catalog.run_cleanup(1000);
+    catalog.check_verdicts(&erased, Verdict::Unknown);
+    catalog.approve_request(Identity::Admin, erasure).unwrap();
+    for duration_ms in [1000, 10 * DAY_MS] {
+        catalog.run_cleanup(duration_ms);
+        catalog.check_verdicts(&erased, Verdict::Dead);
+        catalog.check_verdicts(&kept, Verdict::Unknown);
+    }
+}
+
+#[test]
+fn lease_from_before_a_rollback_is_reported_and_its_end_needs_another_sweep() {
+    let mut catalog = VersionHarness::with_removals();
+    catalog
+        .harness
+        .apply_internal(InternalCommand::RecordRollback(GATEWAY))
+        .unwrap();
+    let before = catalog.get_coverage();
+    catalog.harness.rotate_lease();
+    let after = catalog.get_coverage();
+    assert!(before.has_rollback_leases && !after.has_rollback_leases);
+    assert_ne!(before.sweep_cause.unwrap(), after.sweep_cause.unwrap());
+}
+
+#[test]
 fn deletion_before_the_upgrade_is_reported_until_its_grace_period_ends() {
     let mut catalog = VersionHarness::new();
     catalog.put_segments("a", 5000);

@@ -1,6 +1,7 @@
 //! `coravel object erase` (docs/erasure.md).
 
 mod approval;
+mod collector;
 mod deletion;
 mod report;
 
@@ -9,23 +10,21 @@ pub use approval::ApprovalCommand;
 use super::cache::parse_prefix_url;
 use super::gateway::GatewayArguments;
 use super::key_file::read_key_file;
-use crate::terminal::{print_diagnostic, print_line};
+use crate::terminal::print_line;
 use crate::timestamp::format_unix_seconds;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use coravel_client::{Client, ErasureReceipt, ErasureSelection, Inventory, KeyFilter, Outstanding};
-use coravel_runtime::{Backoff, read_wall_clock_ms};
+use collector::ReceiptCollector;
+use coravel_client::{Client, ErasureSelection, Inventory, KeyFilter};
 use coravel_s3::{AuditedAction, CommandAudit};
 use coravel_types::MAX_OBJECT_KEY_SIZE;
 use deletion::{Deleter, DeletionCounts};
 use report::{NOT_COVERED, PlanReport, ReceiptReport, list_unmatched};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 use std::path::PathBuf;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
-
-const POLL_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(60));
 
 #[derive(Args)]
 pub struct EraseArguments {
@@ -137,13 +136,18 @@ impl EraseArguments {
     }
 
     /// A typing error must not pass for an erasure. A later receipt finds no record either.
-    fn check_selection(&self, selection: &ErasureSelection, inventory: &Inventory) -> Result<()> {
+    fn check_selection(
+        &self,
+        selection: &ErasureSelection,
+        inventory: &Inventory,
+        known_keys: &BTreeSet<String>,
+    ) -> Result<()> {
         let bucket = &selection.bucket;
         ensure!(
-            inventory.has_bucket || !inventory.keys.is_empty(),
+            inventory.has_bucket || !known_keys.is_empty(),
             "bucket {bucket:?} does not exist, and no deleted bucket of that name has a record of these keys"
         );
-        let unmatched_count = list_unmatched(&selection.filter, inventory).len();
+        let unmatched_count = list_unmatched(&selection.filter, known_keys).len();
         ensure!(
             self.receipt_only || unmatched_count == 0,
             "{unmatched_count} of the selected names match nothing: correct them, add --prefix for the keys \
@@ -163,8 +167,10 @@ impl EraseArguments {
 
     async fn print_plan(&self, client: &Client, selection: &ErasureSelection) -> Result<()> {
         let inventory = client.list_inventory(selection).await?;
-        self.print_report(&PlanReport::new(selection, &inventory))?;
-        self.check_selection(selection, &inventory)
+        let known_keys = inventory.keys.keys().cloned().collect();
+        let unmatched = list_unmatched(&selection.filter, &known_keys);
+        self.print_report(&PlanReport::new(&selection.bucket, &inventory, unmatched))?;
+        self.check_selection(selection, &inventory, &known_keys)
     }
 
     async fn run_audited_erasure(
@@ -205,87 +211,38 @@ impl EraseArguments {
             .await;
             deleted = deletion.context("the erasure was interrupted; repeat the command")?;
         }
-        let mut immediate_request = None;
-        if self.immediate {
-            let inventory = client.list_inventory(selection).await?;
-            immediate_request = client.request_immediate_erasure(&inventory).await?;
-        }
-        if let Some(request) = immediate_request.filter(|_| self.wait.is_some()) {
-            print_diagnostic(format_args!(
-                "waiting for the Trust's approval of erasure {}",
-                request.id
-            ));
-        }
-        let (start_unix_ms, receipt) = self.wait_for_receipt(client, selection).await?;
-        let (is_complete, is_pending) = (
-            receipt.outstanding.is_empty(),
-            receipt
-                .outstanding
-                .iter()
-                .all(|item| self.is_temporary(item)),
-        );
+        let mut collector = ReceiptCollector {
+            client,
+            selection,
+            config: self.gateway.read_config()?,
+            is_immediate: self.immediate,
+            known_keys: inventory.keys.keys().cloned().collect(),
+            immediate_request: None,
+        };
+        let (start_unix_ms, receipt) = collector
+            .wait_for_receipt(self.wait.unwrap_or_default())
+            .await?;
+        let is_complete = receipt.outstanding.is_empty();
+        let is_pending = receipt
+            .outstanding
+            .iter()
+            .all(|item| collector.is_temporary(item));
         self.print_report(&ReceiptReport {
             selection,
             time: format_unix_seconds(start_unix_ms / 1000),
             is_complete,
             deleted,
-            unmatched: list_unmatched(&selection.filter, &inventory),
-            immediate_request: immediate_request.filter(|_| !is_complete).map(Into::into),
+            unmatched: list_unmatched(&selection.filter, &collector.known_keys),
+            immediate_request: collector.immediate_request.map(Into::into),
             receipt,
             not_covered: NOT_COVERED,
         })?;
-        self.check_selection(selection, &inventory)?;
+        self.check_selection(selection, &inventory, &collector.known_keys)?;
         ensure!(
             is_pending,
             "the erasure is not complete, and waiting will not complete it"
         );
         ensure!(is_complete, ErasurePending);
         Ok(())
-    }
-
-    /// Returns whether `item` can end without a further command of the hospital.
-    fn is_temporary(&self, item: &Outstanding) -> bool {
-        match item {
-            Outstanding::GracePeriod { .. }
-            | Outstanding::DeletedBeforeUpgrade
-            | Outstanding::UnconfirmedNode { .. } => true,
-            Outstanding::KeptForSalvage { .. } => self.immediate,
-            Outstanding::Locked { .. }
-            | Outstanding::Present { .. }
-            | Outstanding::LostCommits { .. } => false,
-        }
-    }
-
-    /// Returns the last receipt, with the wall clock at its start. An outage of the catalog is an
-    /// error only at the end of `--wait`.
-    async fn wait_for_receipt(
-        &self,
-        client: &Client,
-        selection: &ErasureSelection,
-    ) -> Result<(u64, ErasureReceipt)> {
-        let (started_at, mut retry_index) = (Instant::now(), 0);
-        loop {
-            let start_unix_ms = read_wall_clock_ms();
-            let collection = async {
-                client
-                    .collect_erasure_receipt(&client.list_inventory(selection).await?)
-                    .await
-            };
-            let result = collection.await;
-            let can_change = result.as_ref().map_or(true, |receipt| {
-                receipt
-                    .outstanding
-                    .iter()
-                    .any(|item| self.is_temporary(item))
-            });
-            let remaining = self
-                .wait
-                .unwrap_or_default()
-                .saturating_sub(started_at.elapsed());
-            if !can_change || remaining.is_zero() {
-                return Ok((start_unix_ms, result?));
-            }
-            drop(timeout(remaining, POLL_BACKOFF.wait_before_retry(&mut retry_index)).await);
-        }
     }
 }

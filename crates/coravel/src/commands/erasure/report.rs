@@ -8,6 +8,7 @@ use coravel_client::{
 };
 use coravel_protocol::erasure::{ErasureRequest, ErasureState};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::fmt::{self, Display};
 
 /// What no receipt covers. docs/erasure.md has the details.
@@ -15,8 +16,9 @@ pub const NOT_COVERED: &[&str] = &[
     "The catalog keeps the keys for 2 days after the grace period, and for 30 days in a bucket with versioning.",
     "The catalog's log, backups and archives keep the keys, sizes, dates and sealed metadata, but no content.",
     "The gateways' audit logs keep the keys.",
-    "Each gateway removes the content from its cache by itself while it runs, and is not asked.",
+    "Other gateways remove the content from their caches by themselves while they run, and are not asked.",
     "Copies under other keys stay. An upload that never committed is removed by itself, and is not checked.",
+    "After a catalog restore, a lost write stays if too few nodes have it to decode it.",
     "A node cannot overwrite snapshots, replaced disks, or old blocks of an SSD or a copy-on-write file system.",
 ];
 
@@ -75,21 +77,15 @@ pub struct PlanReport<'a> {
     unmatched: Vec<String>,
 }
 
-pub fn list_unmatched(filter: &KeyFilter, inventory: &Inventory) -> Vec<String> {
+pub fn list_unmatched(filter: &KeyFilter, known_keys: &BTreeSet<String>) -> Vec<String> {
     match filter {
-        KeyFilter::Prefix(prefix) => {
-            Vec::from_iter(inventory.keys.is_empty().then(|| prefix.clone()))
-        }
-        KeyFilter::Keys(keys) => keys
-            .iter()
-            .filter(|key| !inventory.keys.contains_key(*key))
-            .cloned()
-            .collect(),
+        KeyFilter::Prefix(prefix) => Vec::from_iter(known_keys.is_empty().then(|| prefix.clone())),
+        KeyFilter::Keys(keys) => keys.difference(known_keys).cloned().collect(),
     }
 }
 
 impl<'a> PlanReport<'a> {
-    pub fn new(selection: &'a ErasureSelection, inventory: &'a Inventory) -> Self {
+    pub fn new(bucket: &'a str, inventory: &'a Inventory, unmatched: Vec<String>) -> Self {
         let keys = inventory.keys.iter().map(|(key, contents)| PlannedKey {
             key,
             version_count: contents.versions.len(),
@@ -99,10 +95,10 @@ impl<'a> PlanReport<'a> {
             locks: &contents.locks,
         });
         Self {
-            bucket: &selection.bucket,
+            bucket,
             keys: keys.collect(),
             counts: count_deletions(inventory),
-            unmatched: list_unmatched(&selection.filter, inventory),
+            unmatched,
         }
     }
 }
@@ -143,7 +139,7 @@ fn describe_outstanding(item: &Outstanding) -> String {
             format!("{segment_count} segments are in their grace period, and can be salvaged")
         }
         Outstanding::KeptForSalvage { segment_count } => format!(
-            "{segment_count} segments of uploads from before a catalog restore are kept for salvage; \
+            "{segment_count} segments from before a restore or a rollback of the catalog are kept for salvage; \
              only --immediate erases them"
         ),
         Outstanding::DeletedBeforeUpgrade => {
@@ -158,14 +154,18 @@ fn describe_outstanding(item: &Outstanding) -> String {
                 reason.escape_debug()
             )
         }
-        Outstanding::LostCommits {
-            node,
-            projection_count,
-        } => format!(
-            "node {} keeps {projection_count} projections of writes that the catalog has lost, which may \
-             belong to these keys",
-            node.escape_debug()
+        Outstanding::LeaseBeforeRollback => {
+            "a gateway has an upload lease from before a rollback of the \
+             catalog, so its lost writes cannot be listed yet"
+                .to_owned()
+        }
+        Outstanding::UnidentifiedWrites { segment_count } => format!(
+            "the keys of {segment_count} segments that the catalog has lost cannot be read: check the \
+             keyring and the nodes"
         ),
+        Outstanding::UnconfirmedCache { reason } => {
+            format!("this gateway has not purged its cache, and must run on this host: {reason}")
+        }
     }
 }
 

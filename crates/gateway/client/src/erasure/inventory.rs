@@ -59,6 +59,19 @@ pub struct LockedVersion {
 
 type KeyMap = BTreeMap<String, KeyContents>;
 
+impl Inventory {
+    /// Returns the removed segments of all keys in ascending order, and so by group.
+    pub fn list_removed_segments(&self) -> Vec<SegmentId> {
+        let removed = self
+            .keys
+            .values()
+            .flat_map(|contents| &contents.removed_segments);
+        let mut segments = Vec::from_iter(removed.copied());
+        segments.sort_unstable();
+        segments
+    }
+}
+
 impl KeyFilter {
     pub fn matches_key(&self, key: &str) -> bool {
         match self {

@@ -4,19 +4,20 @@
 //! now, so it can be repeated after a crash or a restore of the catalog.
 
 mod inventory;
+mod lost_writes;
 mod receipt;
 
 pub use inventory::{ErasureSelection, Inventory, KeyContents, KeyFilter, LockedVersion};
 pub use receipt::{ErasureReceipt, Outstanding};
 
 use crate::{Client, ClientError, Result};
-use coravel_protocol::command::{Command, Refusal};
+use coravel_protocol::command::Command;
 use coravel_protocol::erasure::{
-    ErasureCommand, ErasureRequest, MAX_CHUNK_SEGMENT_COUNT, MAX_ERASED_SEGMENT_COUNT,
-    hash_erasure_chunk,
+    ErasureCommand, ErasureRequest, ErasureState, MAX_CHUNK_SEGMENT_COUNT,
+    MAX_ERASED_SEGMENT_COUNT, hash_erasure_chunk,
 };
 use coravel_protocol::query::{GetVerdicts, ListErasureRequests, Verdict};
-use coravel_types::SegmentId;
+use coravel_types::{ErasureId, SegmentId};
 use std::time::Duration;
 use tokio::time::{Instant, sleep};
 
@@ -57,22 +58,37 @@ impl Client {
         Ok(verdicts)
     }
 
-    /// Asks the Trust to end the grace period of what the keys of `inventory` have lost, except the
-    /// keys with a lock. Returns `None` if none is needed. The same segments give the same request.
+    /// Asks the Trust to end the grace period of what the keys of `inventory` have lost, and the
+    /// retention of the lost writes in `receipt`, except for the keys with a lock. Returns `None` if
+    /// no request is needed. The same segments give the same request.
     pub async fn request_immediate_erasure(
         &self,
         inventory: &Inventory,
+        receipt: &ErasureReceipt,
     ) -> Result<Option<ErasureRequest>> {
-        let unlocked = inventory
-            .keys
-            .values()
-            .filter(|contents| contents.locks.is_empty());
+        let removed = inventory.keys.iter().flat_map(|(key, contents)| {
+            contents
+                .removed_segments
+                .iter()
+                .map(move |segment| (key, segment))
+        });
+        let lost = receipt
+            .lost_segments
+            .iter()
+            .map(|(key, segment)| (key, segment));
+        let is_unlocked = |key: &String| {
+            inventory
+                .keys
+                .get(key)
+                .is_none_or(|contents| contents.locks.is_empty())
+        };
         let mut segments = Vec::from_iter(
-            unlocked
-                .flat_map(|contents| &contents.removed_segments)
-                .copied(),
+            removed
+                .chain(lost)
+                .filter_map(|(key, &segment)| is_unlocked(key).then_some(segment)),
         );
         segments.sort_unstable();
+        segments.dedup();
         let verdicts = self.wait_for_supersession(&segments).await?;
         let chunks = || segments.chunks(MAX_CHUNK_SEGMENT_COUNT);
         let hash = chunks().fold(None, |hash, chunk| Some(hash_erasure_chunk(hash, chunk)));
@@ -81,6 +97,9 @@ impl Client {
         else {
             return Ok(None);
         };
+        if let Some(request) = self.find_submitted_request(erasure).await? {
+            return Ok(Some(request));
+        }
         for (chunk_index, chunk) in (0..).zip(chunks()) {
             let command = ErasureCommand::AddSegments {
                 erasure,
@@ -91,11 +110,12 @@ impl Client {
         }
         self.run_erasure_command(ErasureCommand::Submit { erasure })
             .await?;
-        let requests = self.run_query(ListErasureRequests {}).await?;
-        let request = requests.into_iter().find(|request| request.id == erasure);
-        request
-            .map(Some)
-            .ok_or(ClientError::Refused(Refusal::Conflict))
+        self.find_submitted_request(erasure).await
+    }
+
+    async fn find_submitted_request(&self, id: ErasureId) -> Result<Option<ErasureRequest>> {
+        let mut requests = self.run_query(ListErasureRequests {}).await?.into_iter();
+        Ok(requests.find(|request| request.id == id && request.state != ErasureState::Open))
     }
 
     /// Returns the verdicts once none is "live", or at the timeout.

@@ -1,20 +1,24 @@
 //! The receipt of an erasure: what the catalog and every node have confirmed, and what is outstanding.
 
-use super::{Inventory, LockedVersion};
-use crate::health::{SlotNode, TransferError};
+use super::lost_writes::Holders;
+use super::{ErasureSelection, Inventory, LockedVersion};
+use crate::health::{SlotNode, TransferError, limit_transfer};
 use crate::{Client, ClientError, Result};
-use coravel_protocol::erasure::MAX_ERASED_SEGMENT_COUNT;
+use coravel_protocol::erasure::{LostProjections, MAX_ERASED_SEGMENT_COUNT};
 use coravel_protocol::node::NodeRequest;
 use coravel_protocol::query::{GetPosition, Verdict};
 use coravel_rpc::NodeError;
 use coravel_types::{ClusterMap, Identity, NodeId, SegmentId};
 use futures::{StreamExt, stream};
 use serde::Serialize;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 /// A node overwrites and syncs at the priority of maintenance.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_mins(5);
+/// A spinning disk reads the headers of about 100,000 projections in this time.
+const LISTING_TIMEOUT: Duration = Duration::from_mins(20);
 const MAX_CONCURRENT_NODES: usize = 64;
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -28,6 +32,9 @@ pub struct ErasureReceipt {
     pub revoked_nodes: Vec<String>,
     /// The erasure is complete if and only if this is empty.
     pub outstanding: Vec<Outstanding>,
+    /// The segments of the selected keys that nodes keep for salvage, each with its key.
+    #[serde(skip)]
+    pub(super) lost_segments: Vec<(String, SegmentId)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -47,7 +54,7 @@ pub enum Outstanding {
     GracePeriod {
         segment_count: u64,
     },
-    /// Discarded parts from before a restore or a rollback of the catalog.
+    /// Writes whose commits a restore or a rollback of the catalog has lost, and parts from before it.
     KeptForSalvage {
         segment_count: u64,
     },
@@ -57,11 +64,23 @@ pub enum Outstanding {
         node: String,
         reason: String,
     },
-    /// The node has projections of the hospital that the catalog cannot attribute to a key.
-    LostCommits {
-        node: String,
-        projection_count: u64,
+    /// A gateway still has a lease from before a rollback, which hides its lost writes.
+    LeaseBeforeRollback,
+    /// Lost writes of the hospital whose keys cannot be read.
+    UnidentifiedWrites {
+        segment_count: u64,
     },
+    /// The caller adds it if its gateway has not purged its cache.
+    UnconfirmedCache {
+        reason: String,
+    },
+}
+
+impl ErasureReceipt {
+    /// Yields the selected keys of which nodes keep a write that the catalog has lost.
+    pub fn list_lost_keys(&self) -> impl Iterator<Item = &String> {
+        self.lost_segments.iter().map(|(key, _)| key)
+    }
 }
 
 fn format_node_name(map: &ClusterMap, node: NodeId) -> String {
@@ -91,18 +110,18 @@ fn list_remaining_keys(inventory: &Inventory) -> impl Iterator<Item = Outstandin
 
 impl Client {
     /// Asks the nodes to erase the dead segments of `inventory`. It deletes nothing else.
-    pub async fn collect_erasure_receipt(&self, inventory: &Inventory) -> Result<ErasureReceipt> {
-        let removed = inventory
-            .keys
-            .values()
-            .flat_map(|contents| &contents.removed_segments);
-        let segments = Vec::from_iter(removed.copied());
-        let (mut dead, mut retained_count, mut unknown_count) = (Vec::new(), 0, 0);
+    pub async fn collect_erasure_receipt(
+        &self,
+        selection: &ErasureSelection,
+        inventory: &Inventory,
+    ) -> Result<ErasureReceipt> {
+        let segments = inventory.list_removed_segments();
+        let (mut dead, mut unknown, mut retained_count) = (Vec::new(), BTreeSet::new(), 0);
         for (&segment, verdict) in segments.iter().zip(self.fetch_verdicts(&segments).await?) {
             match verdict {
                 Verdict::Dead => dead.push(segment),
                 Verdict::Live(_) | Verdict::Retained => retained_count += 1,
-                Verdict::Unknown => unknown_count += 1,
+                Verdict::Unknown => drop(unknown.insert(segment)),
             }
         }
         let mut outstanding = Vec::from_iter(list_remaining_keys(inventory));
@@ -111,33 +130,47 @@ impl Client {
                 segment_count: retained_count,
             });
         }
-        if unknown_count > 0 {
-            outstanding.push(Outstanding::KeptForSalvage {
-                segment_count: unknown_count,
-            });
-        }
         if inventory.coverage.has_unlisted_grace_periods {
             outstanding.push(Outstanding::DeletedBeforeUpgrade);
+        }
+        if inventory.coverage.has_rollback_leases {
+            outstanding.push(Outstanding::LeaseBeforeRollback);
         }
         let mut receipt = ErasureReceipt {
             segment_count: segments.len() as u64,
             outstanding,
             ..ErasureReceipt::default()
         };
-        if receipt.outstanding.is_empty() || !dead.is_empty() {
-            dead.sort_unstable();
-            self.add_node_confirmations(&dead, &mut receipt).await?;
+        if receipt.outstanding.is_empty()
+            || !dead.is_empty()
+            || inventory.coverage.sweep_cause.is_some()
+        {
+            let holders = self.add_node_confirmations(&dead, &mut receipt).await?;
+            let lost = self.identify_lost_writes(selection, holders).await;
+            if lost.unreadable_count > 0 {
+                receipt.outstanding.push(Outstanding::UnidentifiedWrites {
+                    segment_count: lost.unreadable_count,
+                });
+            }
+            unknown.extend(lost.selected.iter().map(|(_, segment)| segment));
+            receipt.lost_segments = lost.selected;
+        }
+        if !unknown.is_empty() {
+            receipt.outstanding.push(Outstanding::KeptForSalvage {
+                segment_count: unknown.len() as u64,
+            });
         }
         Ok(receipt)
     }
 
     /// Asks every node that has had a slot. The map does not show who stores a segment: a released
-    /// owner keeps those in their grace period, and the others until it runs again.
+    /// owner keeps those in their grace period, and the others until it runs again. Returns the
+    /// hospital's lost writes.
     async fn add_node_confirmations(
         &self,
         dead: &[SegmentId],
         receipt: &mut ErasureReceipt,
-    ) -> Result<()> {
+    ) -> Result<Holders> {
         let map = self.fetch_current_map().await?;
         let nodes = map
             .nodes
@@ -152,14 +185,16 @@ impl Client {
         if replies.iter().all(std::result::Result::is_ok) {
             receipt.erased_segment_count = dead.len() as u64;
         }
+        let mut holders = Holders::new();
         for (node, reply) in nodes.into_iter().zip(replies) {
             let node = format_node_name(&map, node);
             match reply {
-                Ok(0) => receipt.confirmed_nodes.push(node),
-                Ok(projection_count) => receipt.outstanding.push(Outstanding::LostCommits {
-                    node,
-                    projection_count,
-                }),
+                Ok((target, lost)) => {
+                    receipt.confirmed_nodes.push(node);
+                    for (segment, geometry) in lost.projections {
+                        holders.entry(segment).or_default().push((target, geometry));
+                    }
+                }
                 Err(error) => {
                     let reason = error.to_string();
                     receipt
@@ -168,7 +203,7 @@ impl Client {
                 }
             }
         }
-        Ok(())
+        Ok(holders)
     }
 
     /// Unlike `refresh_map`, it fails instead of returning a map that may lack a node.
@@ -180,12 +215,12 @@ impl Client {
         })
     }
 
-    /// Returns the reply to `ConfirmSweep`, once `node` has erased `dead`.
+    /// Returns all the node's lost projections, once it has erased `dead`.
     async fn request_confirmation(
         &self,
         node: NodeId,
         dead: &[SegmentId],
-    ) -> Result<u64, TransferError> {
+    ) -> Result<(SlotNode, LostProjections), TransferError> {
         let monitor = &self.0.monitor;
         let slot = monitor.get_view().get_certified_slot(node.operator);
         let target = SlotNode {
@@ -199,8 +234,23 @@ impl Client {
                 .call_node::<()>(target, &request, CONFIRMATION_TIMEOUT)
                 .await?;
         }
-        monitor
-            .call_node(target, &NodeRequest::ConfirmSweep, CONFIRMATION_TIMEOUT)
-            .await
+        // One timeout for all pages, so that a node cannot send them without end.
+        let list_pages = async {
+            let mut lost = LostProjections::default();
+            loop {
+                let request = NodeRequest::ConfirmSweep {
+                    after: lost.next_cursor,
+                };
+                let page: LostProjections = monitor
+                    .call_node(target, &request, CONFIRMATION_TIMEOUT)
+                    .await?;
+                lost.projections.extend(page.projections);
+                lost.next_cursor = page.next_cursor;
+                if lost.next_cursor.is_none() {
+                    return Ok((target, lost));
+                }
+            }
+        };
+        limit_transfer(LISTING_TIMEOUT, list_pages).await
     }
 }

@@ -28,13 +28,13 @@ pub async fn authorize_request(
         )
         | (NodeRequest::RelayRevocations, Identity::Gateway(_)) => Ok(()),
         _ if let Err(failure) = check_revocation_age(context, caller) => Err(failure),
-        (NodeRequest::ConfirmSweep, Identity::Gateway(_)) => Ok(()),
+        (NodeRequest::ConfirmSweep { .. }, Identity::Gateway(_)) => Ok(()),
         (NodeRequest::EraseProjections { segments }, Identity::Gateway(_)) => segments
             .iter()
             .try_for_each(|segment| check_hospital(caller, *segment)),
         (
             NodeRequest::RelayRevocations
-            | NodeRequest::ConfirmSweep
+            | NodeRequest::ConfirmSweep { .. }
             | NodeRequest::EraseProjections { .. },
             _,
         ) => Err(deny_request(format!("{caller} is not a gateway"))),

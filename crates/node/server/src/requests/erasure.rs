@@ -2,13 +2,16 @@
 
 use super::authorization::deny_request;
 use super::{RequestError, report_unavailable};
-use crate::collector::delete_confirmed_dead;
+use crate::collector::{delete_confirmed_dead, select_dead};
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
 use crate::sweep::DEFERRED_SWEEP_TIME;
-use coravel_protocol::erasure::{MAX_ERASED_SEGMENT_COUNT, MAX_SWEEP_AGE, SweepCause};
+use coravel_protocol::erasure::{
+    LostProjections, MAX_ERASED_SEGMENT_COUNT, MAX_LOST_PROJECTION_COUNT, MAX_SWEEP_AGE, SweepCause,
+};
 use coravel_protocol::node::NodeFailure;
 use coravel_protocol::query::{GetRemovalCoverage, Verdict};
+use coravel_store::StoreError;
 use coravel_types::{HospitalId, SegmentId};
 
 /// The request is no evidence (I13), so this deletes only what the collector would.
@@ -55,21 +58,43 @@ fn retain_storable_segments(context: &NodeContext, segments: &mut Vec<SegmentId>
     });
 }
 
-/// Returns the number of projections of `hospital` that the node keeps for salvage.
+/// Returns a page of the projections of `hospital` that the node keeps for salvage.
 pub async fn confirm_sweep(
     context: &NodeContext,
     hospital: HospitalId,
-) -> Result<u64, RequestError> {
+    after: Option<SegmentId>,
+) -> Result<LostProjections, RequestError> {
     let query = context.view.get_catalog().run_query(GetRemovalCoverage {});
     let cause = query.await.map_err(MaintenanceError::from)?.sweep_cause;
-    let Some(unknown_count) = find_sweep_result(context, cause, hospital) else {
+    let Some(segments) = find_sweep_result(context, cause, hospital, after) else {
         let reason = "it is checking its whole disk for data that was deleted earlier";
         return Err(report_unavailable(reason).into());
     };
-    if cause.is_some() {
-        context.maintenance_store.erase_dead_records().await?;
+    let store = &context.maintenance_store;
+    if cause.is_some() && after.is_none() {
+        store.erase_dead_records().await?;
     }
-    Ok(unknown_count)
+    let is_full = segments.len() == MAX_LOST_PROJECTION_COUNT;
+    let mut page = LostProjections {
+        projections: Vec::new(),
+        next_cursor: segments.last().copied().filter(|_| is_full),
+    };
+    // No index announces the erasure of a segment whose lease is lost.
+    let verdicts = context.fetch_verdicts(&segments).await?;
+    erase_projections(context, select_dead(&verdicts)).await?;
+    for (segment, _) in verdicts
+        .into_iter()
+        .filter(|(_, verdict)| *verdict != Verdict::Dead)
+    {
+        match store.open_projection(segment).await {
+            Err(StoreError::NotFound) => {}
+            reader => page.projections.push((
+                segment,
+                reader.ok().map(|reader| reader.get_header().geometry),
+            )),
+        }
+    }
+    Ok(page)
 }
 
 /// Returns `None`, and starts a sweep, unless the last one is recent and follows `cause`.
@@ -77,13 +102,16 @@ fn find_sweep_result(
     context: &NodeContext,
     cause: Option<SweepCause>,
     hospital: HospitalId,
-) -> Option<u64> {
+    after: Option<SegmentId>,
+) -> Option<Vec<SegmentId>> {
     let last_end = context.checkpointer.state.lock().last_sweep_end;
     let is_overdue = last_end.elapsed().is_ok_and(|age| age > MAX_SWEEP_AGE);
     let mut sweeps = context.erasure_sweeps.lock();
     if sweeps.request_sweep(cause) || (is_overdue && last_end != DEFERRED_SWEEP_TIME) {
         context.wakeups.sweep.notify_one();
     }
-    let unknown_count = cause.map_or(Some(0), |cause| sweeps.find_unknown_count(cause, hospital));
-    unknown_count.filter(|_| !is_overdue)
+    let segments = cause.map_or(Some(Vec::new()), |cause| {
+        sweeps.list_unknown_segments(cause, hospital, after)
+    });
+    segments.filter(|_| !is_overdue)
 }

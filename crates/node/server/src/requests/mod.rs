@@ -211,13 +211,14 @@ impl RequestServer {
                 Box::pin(erasure::erase_projections(context, segments)).await?;
                 send_reply(stream, ()).await
             }
-            NodeRequest::ConfirmSweep => {
+            NodeRequest::ConfirmSweep { after } => {
                 let Identity::Gateway(gateway) = caller else {
                     unreachable!("only a gateway is authorized");
                 };
                 let _permit = acquire_permit(&self.erasures, caller)?;
-                let count = Box::pin(erasure::confirm_sweep(context, gateway.hospital)).await?;
-                send_reply(stream, count).await
+                let page =
+                    Box::pin(erasure::confirm_sweep(context, gateway.hospital, after)).await?;
+                send_reply(stream, page).await
             }
             NodeRequest::Scrub => self.serve_scrub(stream).await,
             NodeRequest::Revoke(signed) => {
@@ -285,7 +286,7 @@ fn get_kind_label(request: &NodeRequest) -> &'static str {
         NodeRequest::ConfirmProjections { .. } => "confirm_projections",
         NodeRequest::FindProjections { .. } => "find_projections",
         NodeRequest::EraseProjections { .. } => "erase_projections",
-        NodeRequest::ConfirmSweep => "confirm_sweep",
+        NodeRequest::ConfirmSweep { .. } => "confirm_sweep",
         NodeRequest::Scrub => "scrub",
         NodeRequest::Revoke(_) => "revoke",
         NodeRequest::RelayRevocations => "relay_revocations",

@@ -1,7 +1,7 @@
 //! The node's part of an erasure receipt.
 
 use crate::cluster::*;
-use coravel_protocol::erasure::SweepCause;
+use coravel_protocol::erasure::{LostProjections, SweepCause};
 use coravel_protocol::node::{NodeFailure, NodeRequest};
 use coravel_protocol::query::Verdict;
 use coravel_types::{CommitIndex, GatewayId, HospitalId, Identity};
@@ -68,11 +68,12 @@ async fn erasure_is_not_confirmed_behind_the_fence() {
 }
 
 #[tokio::test]
-async fn each_sweep_cause_needs_a_sweep_that_counts_unknown_segments() {
+async fn each_sweep_cause_needs_a_sweep_that_lists_unknown_segments() {
     let cluster = Cluster::start();
     let node = cluster.start_node(0, |_| {}).await;
-    let request_count = || node.call_node::<u64>(GATEWAY, NodeRequest::ConfirmSweep);
-    assert_eq!(request_count().await, Ok(0));
+    let request_page =
+        || node.call_node::<LostProjections>(GATEWAY, NodeRequest::ConfirmSweep { after: None });
+    assert_eq!(request_page().await, Ok(LostProjections::default()));
     for index in 1..=2 {
         let (lost, dead) = (
             node.store_segment(index).await,
@@ -89,19 +90,28 @@ async fn each_sweep_cause_needs_a_sweep_that_counts_unknown_segments() {
                 ..SweepCause::default()
             });
         });
-        request_count().await.unwrap_err();
-        let wait_for_count = async {
+        request_page().await.unwrap_err();
+        let wait_for_page = async {
             loop {
-                match request_count().await {
-                    Ok(count) => return count,
+                match request_page().await {
+                    Ok(page) => return page,
                     Err(_) => sleep(Duration::from_millis(20)).await,
                 }
             }
         };
+        let page = timeout(Duration::from_secs(60), wait_for_page)
+            .await
+            .unwrap();
         assert_eq!(
-            timeout(Duration::from_secs(60), wait_for_count).await,
-            Ok(index.into())
+            page.projections,
+            [(lost.get_id(), Some(lost.header.geometry))]
         );
         assert!(node.find_stored(&lost).exists() && !node.find_stored(&dead).exists());
+
+        cluster
+            .catalog
+            .update_state(|state| state.verdicts.insert(lost.get_id(), Verdict::Dead));
+        assert_eq!(request_page().await, Ok(LostProjections::default()));
+        assert!(!node.find_stored(&lost).exists());
     }
 }

@@ -176,6 +176,7 @@ impl CatalogState {
             }
             Query::GetRemovalCoverage(_) => GetRemovalCoverage::encode_response(&RemovalCoverage {
                 has_unlisted_grace_periods: false,
+                has_rollback_leases: false,
                 sweep_cause: self.sweep_cause,
             }),
             query => panic!("a node sent {query:?}"),
