@@ -57,6 +57,15 @@ fn versions_and_locks_survive_faults() {
     }
 }
 
+#[test]
+fn node_that_confirms_an_erasure_has_no_copy() {
+    let count_confirmations = |seed| {
+        let report = run_for_report(&format!("seed {seed} --erasure"));
+        report["verified_confirmation_count"].as_u64().unwrap()
+    };
+    assert!((1..=3).map(count_confirmations).sum::<u64>() > 20);
+}
+
 fn run_recovery_script(script: &str) {
     for seed in 1..=3 {
         run_for_report(&format!("recovery {script} {seed}"));

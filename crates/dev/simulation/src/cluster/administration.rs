@@ -24,7 +24,7 @@ pub fn build_object_name(key: &str) -> ObjectName {
     }
 }
 
-fn format_operator_name(id: OperatorId) -> String {
+pub fn format_operator_name(id: OperatorId) -> String {
     format!("op{}", id.0)
 }
 

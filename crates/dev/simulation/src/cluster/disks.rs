@@ -6,8 +6,8 @@
 use super::Cluster;
 use crate::engine::{HostId, HostModel, with_world};
 use anyhow::{Context, Result};
-use coravel_disk::{DeviceTiming, Disk, Mount, SimulatedDisk, SimulatedDiskConfig};
-use coravel_types::WorkClass;
+use coravel_disk::{BLOCK_SIZE, DeviceTiming, Disk, Mount, SimulatedDisk, SimulatedDiskConfig};
+use coravel_types::{SegmentId, WorkClass};
 use rand::{Rng, seq::IndexedRandom};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,6 +15,7 @@ use std::time::Duration;
 
 pub const DISK_CAPACITY_BYTES: u64 = 16 << 30;
 const FLUSH_TIME: Duration = Duration::from_micros(200);
+const RECORD_PREFIX_SIZE: usize = 64;
 const SNAPSHOT_EXTENSION: &str = "snapshot";
 
 pub struct MountedDisk {
@@ -82,6 +83,32 @@ async fn list_projection_files(disk: Disk) -> Result<Vec<(PathBuf, u64)>> {
         }
     }
     Ok(files)
+}
+
+/// Returns whether an extent has the ID of one of `segments`, as the start of each record does.
+pub async fn has_projection_bytes(disk: Disk, segments: &[SegmentId]) -> Result<bool> {
+    let ids = Vec::from_iter(segments.iter().map(|segment| segment.to_bytes()));
+    let mut files = list_projection_files(disk.clone()).await?;
+    files.retain(|(path, _)| {
+        path.extension()
+            .is_some_and(|extension| extension == "extent")
+    });
+    for (path, _) in files {
+        let bytes = disk.read_file(WorkClass::Read, &path).await?;
+        let has_id = |id: &[u8]| {
+            let mut blocks = bytes.chunks(BLOCK_SIZE as usize);
+            blocks.any(|block| {
+                block
+                    .windows(id.len())
+                    .take(RECORD_PREFIX_SIZE)
+                    .any(|window| window == id)
+            })
+        };
+        if ids.iter().any(|id| has_id(id)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 impl Cluster {

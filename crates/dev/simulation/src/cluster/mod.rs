@@ -4,8 +4,8 @@ mod administration;
 mod disks;
 mod restores;
 
-pub use administration::{build_object_name, find_operator};
-pub use disks::DISK_CAPACITY_BYTES;
+pub use administration::{build_object_name, find_operator, format_operator_name};
+pub use disks::{DISK_CAPACITY_BYTES, has_projection_bytes};
 pub use restores::accept_lost_heads;
 
 use crate::engine::{

@@ -1,5 +1,6 @@
 //! One seeded run: a cluster, the recorded workload, rounds of faults, and every check.
 
+mod erasure;
 mod gateway;
 mod injection;
 mod plan;
@@ -22,7 +23,9 @@ use gateway::Gateway;
 use plan::{Fault, FaultKind, generate_round};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use serde::Serialize;
+use std::cell::RefCell;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +42,9 @@ pub struct SeedOptions {
     /// Also runs a workload on versions and locks, which doubles the load.
     #[arg(long)]
     versions: bool,
+    /// Also collects erasure receipts, and searches the disk of each node that confirms.
+    #[arg(long)]
+    erasure: bool,
     /// Adds a bug that the checks must detect.
     #[arg(long)]
     plant: Option<PlantedBug>,
@@ -66,6 +72,7 @@ pub struct SeedReport {
     simulated_seconds: u64,
     verified_object_count: usize,
     verified_version_count: usize,
+    verified_confirmation_count: usize,
     #[serde(flatten)]
     summary: Summary,
 }
@@ -75,6 +82,7 @@ struct Run {
     recorder: Arc<Recorder<Gateway>>,
     workload: Arc<Workload<Gateway>>,
     version_workload: Option<Arc<VersionWorkload<Gateway>>>,
+    erasure_record: Option<Rc<RefCell<erasure::ErasureRecord>>>,
     random: SmallRng,
     /// Nodes that need a scrub.
     corrupt_hosts: Vec<HostId>,
@@ -84,6 +92,7 @@ struct Run {
 pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
     let mut run = Run::start(options)?;
     let result = run.run_rounds(options.rounds);
+    let verified_confirmation_count = run.verify_erasures()?;
     // A write that is in flight must be in the history, also after an error.
     let (workload, version_workload) = (run.workload.clone(), run.version_workload.clone());
     let stop_result = run.run_user_task(async move {
@@ -113,6 +122,7 @@ pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
         seed: options.seed,
         verified_object_count: result?,
         verified_version_count: run.verify_all_versions()?,
+        verified_confirmation_count,
         trace_hash: with_world(|world| world.get_trace_hash()),
         simulated_seconds: get_elapsed_time().as_secs(),
         summary: Summary::from_events(&events),
@@ -155,11 +165,15 @@ impl Run {
             recorder,
             workload,
             version_workload: None,
+            erasure_record: None,
             random,
             corrupt_hosts: Vec::new(),
         };
         if options.versions {
             run.start_version_workload(gateways, options.seed)?;
+        }
+        if options.erasure {
+            run.enable_erasures()?;
         }
         Ok(run)
     }
@@ -184,7 +198,7 @@ impl Run {
             self.cluster.processes.advance_time(CALM_DURATION);
             let leader = self.wait_for_catalog_voters()?;
             let faults = generate_round(&self.cluster, leader, &mut self.random);
-            self.run_faults(&faults)?;
+            self.run_erasures_and_faults(&faults)?;
             let is_storage_loss =
                 |it: &Fault| it.kind.destroys_data() && it.hosts[0] >= REPLICA_COUNT;
             if !faults.iter().any(is_storage_loss) {
@@ -195,11 +209,21 @@ impl Run {
             let mut faults = generate_round(&self.cluster, leader, &mut self.random);
             faults.retain(|it| !it.kind.destroys_data() && it.kind != FaultKind::Drain);
             if self.random.random() {
-                self.run_faults(&faults)?;
+                self.run_erasures_and_faults(&faults)?;
             }
             self.restore_redundancy()?;
         }
         Ok(())
+    }
+
+    fn run_erasures_and_faults(&mut self, faults: &[Fault]) -> Result<()> {
+        let erasures = self.start_erasures();
+        let result = self.run_faults(faults);
+        if let Some(task) = erasures {
+            task.abort();
+            wake_process(self.cluster.gateways[0]);
+        }
+        result
     }
 
     /// Returns the leader.
