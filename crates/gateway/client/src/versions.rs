@@ -8,7 +8,7 @@ use coravel_protocol::query::{ListPage, ListRange, ListVersions};
 use coravel_protocol::ticket::{TicketScope, TicketTime};
 use coravel_protocol::versions::{
     BucketChange, Deletion, DeletionOutcome, VersionChange, VersionEntry, VersionHistory,
-    VersionName, VersionOperation, VersionOutcome,
+    VersionLock, VersionName, VersionOperation, VersionOutcome,
 };
 use coravel_types::{ClusterMap, CommitIndex, FeatureLevel, VersionId};
 
@@ -25,6 +25,7 @@ pub struct ListedVersion {
     pub position: TicketTime,
     pub history: VersionHistory,
     pub tags_revision: CommitIndex,
+    pub lock: VersionLock,
     /// The end of its retention, `u64::MAX` under a legal hold, or 0.
     pub locked_until_unix_ms: u64,
     sealed_tags: Option<Bytes>,
@@ -216,6 +217,7 @@ impl Client {
                 position: entry.position,
                 history: entry.history,
                 tags_revision: entry.tags_revision,
+                lock: entry.lock,
                 locked_until_unix_ms: match (entry.lock.legal_hold, entry.lock.retention) {
                     (Some(true), _) => u64::MAX,
                     (_, retention) => retention.map_or(0, |retention| retention.until_unix_ms),

@@ -1,9 +1,9 @@
 //! Lists everything that the catalog has of the selected keys.
 
-use crate::{Client, ClientError, Result};
-use coravel_protocol::command::{ObjectName, Refusal};
+use crate::{Client, ClientError, ListedVersion, Result};
+use coravel_protocol::command::Refusal;
 use coravel_protocol::erasure::{ERASURE_LEVEL, RemovalCoverage};
-use coravel_protocol::query::{GetRemovalCoverage, ListRange, ListRemovals, LookupObject};
+use coravel_protocol::query::{GetRemovalCoverage, ListRange, ListRemovals};
 use coravel_protocol::versions::{RetentionMode, VersionName};
 use coravel_runtime::read_wall_clock_ms;
 use coravel_types::{SegmentId, UploadId};
@@ -57,6 +57,25 @@ pub struct LockedVersion {
     pub retention: Option<(&'static str, u64)>,
 }
 
+impl LockedVersion {
+    /// Returns `None` unless a lock is in force by the wall clock. The catalog checks it again.
+    fn from_listing(version: &ListedVersion) -> Option<Self> {
+        let now_unix_ms = read_wall_clock_ms();
+        let retention = version
+            .lock
+            .retention
+            .filter(|retention| retention.until_unix_ms > now_unix_ms);
+        (version.locked_until_unix_ms > now_unix_ms).then(|| Self {
+            version_id: version.name.to_string(),
+            has_legal_hold: version.lock.legal_hold == Some(true),
+            retention: retention.map(|retention| match retention.mode {
+                RetentionMode::Compliance => ("COMPLIANCE", retention.until_unix_ms),
+                RetentionMode::Governance => ("GOVERNANCE", retention.until_unix_ms),
+            }),
+        })
+    }
+}
+
 type KeyMap = BTreeMap<String, KeyContents>;
 
 impl Inventory {
@@ -99,7 +118,9 @@ impl Client {
     /// Fails below the feature level of erasure. It lists uploads, versions and removals in the order
     /// in which data passes through them, so it misses nothing that existed at its start.
     pub async fn list_inventory(&self, selection: &ErasureSelection) -> Result<Inventory> {
-        let coverage = self.get_removal_coverage().await?;
+        self.require_feature_level("erasures", ERASURE_LEVEL)
+            .await?;
+        let coverage = self.run_query(GetRemovalCoverage {}).await?;
         let bucket = &selection.bucket;
         let entry = match self.get_bucket(bucket).await {
             Err(ClientError::Refused(Refusal::NoSuchBucket)) => None,
@@ -118,34 +139,12 @@ impl Client {
                     .await?
             }
         };
-        let versioning = entry.as_ref().and_then(|entry| entry.versioning);
-        if versioning.is_some_and(|state| state.is_lock_enabled) {
-            let lookups = stream::iter(&mut keys)
-                .map(|(key, contents)| self.add_locks(bucket, key, contents));
-            lookups
-                .buffer_unordered(MAX_CONCURRENT_QUERIES)
-                .try_collect::<()>()
-                .await?;
-        }
         self.add_removals(selection, &mut keys).await?;
         Ok(Inventory {
             keys,
             has_bucket: entry.is_some(),
             coverage,
         })
-    }
-
-    async fn get_removal_coverage(&self) -> Result<RemovalCoverage> {
-        // A replica of an older release cannot decode the query.
-        let level = self.refresh_map().await?.membership.feature_level;
-        if level < ERASURE_LEVEL {
-            let reason = format!(
-                "erasure needs feature level {ERASURE_LEVEL}, and the cluster is at level {level} \
-                 until `coravel upgrade finalize`"
-            );
-            return Err(ClientError::Refused(Refusal::InvalidRequest { reason }));
-        }
-        self.run_query(GetRemovalCoverage {}).await
     }
 
     /// Lists the uploads and versions under `prefix`, or of exactly that key if `is_exact`.
@@ -198,7 +197,9 @@ impl Client {
                 .into_iter()
                 .filter(|entry| is_selected(&entry.object.key))
             {
+                let lock = LockedVersion::from_listing(&entry);
                 let contents = keys.entry(entry.object.key).or_default();
+                contents.locks.extend(lock);
                 contents.versions.push(entry.name);
                 contents.size_bytes += entry.object.info.size;
             }
@@ -209,42 +210,6 @@ impl Client {
         keys.values_mut()
             .for_each(|contents| contents.versions.reverse());
         Ok(keys)
-    }
-
-    async fn add_locks(&self, bucket: &str, key: &str, contents: &mut KeyContents) -> Result<()> {
-        for &version in &contents.versions {
-            // No manifest is needed, so a version under a lost key can be erased too.
-            let query = LookupObject {
-                name: ObjectName {
-                    bucket: bucket.into(),
-                    key: key.into(),
-                },
-                cached_version: None,
-                max_segment_count: Some(0),
-                version: Some(version),
-            };
-            let lock = match self.run_query(query).await {
-                Err(ClientError::Refused(
-                    Refusal::DeleteMarker { .. } | Refusal::NoSuchVersion,
-                )) => continue,
-                result => result?.state.map(|state| state.lock).unwrap_or_default(),
-            };
-            let retention = lock
-                .retention
-                .filter(|retention| retention.until_unix_ms > read_wall_clock_ms());
-            let has_legal_hold = lock.legal_hold == Some(true);
-            if has_legal_hold || retention.is_some() {
-                contents.locks.push(LockedVersion {
-                    version_id: version.to_string(),
-                    has_legal_hold,
-                    retention: retention.map(|retention| match retention.mode {
-                        RetentionMode::Compliance => ("COMPLIANCE", retention.until_unix_ms),
-                        RetentionMode::Governance => ("GOVERNANCE", retention.until_unix_ms),
-                    }),
-                });
-            }
-        }
-        Ok(())
     }
 
     async fn add_removals(&self, selection: &ErasureSelection, keys: &mut KeyMap) -> Result<()> {
