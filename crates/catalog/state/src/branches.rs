@@ -54,11 +54,16 @@ impl Branches {
     /// Returns whether this history has another commit at `index` than that of the branch `id`, or
     /// will have. A commit that precedes every listed branch does not conflict.
     pub fn conflicts_with_commit(&self, id: BranchId, index: CommitIndex) -> bool {
+        self.find_branch(index).is_some_and(|found| found != id)
+    }
+
+    /// Returns the branch of the commit at `index`, unless that precedes every listed branch.
+    pub fn find_branch(&self, index: CommitIndex) -> Option<BranchId> {
         let found = self
             .0
             .iter()
             .rfind(|(first_index, _)| *first_index <= index);
-        found.is_some_and(|(_, branch)| branch.id != id)
+        found.map(|(_, branch)| branch.id)
     }
 }
 

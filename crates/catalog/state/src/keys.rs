@@ -29,6 +29,10 @@ enum MarkerKind {
     ReplacedPartDate = 10,
     /// From feature level 6: a signer's latest date for a bucket's name, a setting or a version.
     BucketDate = 11,
+    /// From feature level 9: a change in the feed of a sealed bucket.
+    FeedEntry = 34,
+    /// From feature level 9: a signer's latest date for any key of a bucket.
+    InheritableDate = 35,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -182,6 +186,20 @@ impl Key {
     fn hash_with_signer(self, kind: MarkerKind, signer: u32) -> Self {
         let hash = blake3::hash(self.add_integer(signer).as_bytes());
         Self::from_integer(kind as u8).add_bytes(&hash.as_bytes()[..16])
+    }
+
+    /// `bucket` is a marker number. See `apply/inherited_dates.rs`.
+    pub fn for_inheritable_date(bucket: BucketNumber, signer: u32, is_inherited: bool) -> Self {
+        Self::from_integer(MarkerKind::InheritableDate as u8)
+            .add_integer(bucket.0)
+            .add_integer(signer)
+            .add_integer(is_inherited)
+    }
+
+    pub fn for_feed_entry(bucket: BucketNumber, sequence: u64) -> Self {
+        Self::from_integer(MarkerKind::FeedEntry as u8)
+            .add_integer(bucket.0)
+            .add_integer(sequence)
     }
 
     pub fn for_bucket_marker(hospital: HospitalId, bucket: &str) -> Self {

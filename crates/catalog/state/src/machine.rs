@@ -19,7 +19,7 @@ use crate::state_hash::{HashHistory, RunningHashes, Scrub, StateHash};
 use crate::tables::{META, ReadTables, Table, WriteTables};
 use arc_swap::ArcSwap;
 use coravel_protocol::catalog::{Acknowledgement, CommandOutcome, QueryOutcome};
-use coravel_protocol::command::{CatalogPosition, RequestId};
+use coravel_protocol::command::{CatalogPosition, Mutation, RequestId};
 use coravel_protocol::history::{BranchId, BranchPosition};
 use coravel_protocol::query::Query;
 use coravel_types::{ClusterMap, CommitIndex, FeatureRange, HospitalId, Identity};
@@ -410,6 +410,26 @@ impl StateMachine {
             position: self.get_branch_position(),
             date_unix_ms: record.date_unix_ms,
             versions: record.versions,
+        })
+    }
+
+    /// Refuses `mutation` unless its keys have the form of their bucket in the last applied batch.
+    pub fn check_key_form(
+        &self,
+        hospital: HospitalId,
+        mutation: &Mutation,
+    ) -> Result<CommandOutcome, StateError> {
+        let Some((bucket, _)) = mutation.operation.get_keys() else {
+            return Ok(Ok(()));
+        };
+        self.run_guarded(|| {
+            let result =
+                self.0
+                    .view
+                    .load()
+                    .tables
+                    .check_key_form(hospital, bucket, mutation.name_key_id);
+            extract_outcome(result.map(drop))
         })
     }
 

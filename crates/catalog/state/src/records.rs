@@ -6,6 +6,7 @@ use crate::tables::{OBJECTS, Table, VERSIONS};
 use bytes::Bytes;
 use coravel_protocol::command::{CatalogPosition, SignatureDate};
 use coravel_protocol::erasure::ErasureRequest;
+use coravel_protocol::names::{SealedNameKey, SealedNames};
 use coravel_protocol::ticket::TicketTime;
 use coravel_protocol::versions::{
     BucketVersioning, Retention, VersionHistory, VersionName, VersionOutcome,
@@ -163,6 +164,9 @@ pub(crate) struct BucketRecord {
     /// The ticket of the last change of `versioning` after the bucket's creation.
     #[n(5)]
     pub versioning_ticket: Option<TicketTime>,
+    /// `None` if the bucket's keys are plain.
+    #[n(8)]
+    pub sealed_names: Option<SealedNames>,
 }
 
 impl BucketRecord {
@@ -429,6 +433,9 @@ pub(crate) struct RemovalRecord {
     pub key: String,
     #[n(1)]
     pub segments: Vec<SegmentKey>,
+    /// Only in the row of a deleted sealed bucket, whose removals need it.
+    #[n(2)]
+    pub name_key: Option<SealedNameKey>,
 }
 
 #[derive(Clone, Copy, Debug, Encode, Decode)]
@@ -505,7 +512,20 @@ pub(crate) enum IndexRecord {
     Dead,
 }
 
-/// A fact that matters only to mutations that started before it was recorded.
+/// A change in the feed of a sealed bucket. It also decodes as a `MarkerRecord`, and is trimmed as one.
+#[derive(Clone, Debug, Encode, Decode)]
+pub(crate) struct FeedRecord {
+    /// The default, which leaves the marker horizon unchanged.
+    #[n(0)]
+    pub order: WriteOrder,
+    #[n(1)]
+    pub recorded_at: CommitIndex,
+    #[n(8)]
+    pub key: String,
+}
+
+/// A fact that matters only to mutations that started before it was recorded. `FeedRecord` has
+/// taken field 8.
 #[derive(Clone, Copy, Debug, Encode, Decode)]
 pub(crate) struct MarkerRecord {
     #[n(0)]

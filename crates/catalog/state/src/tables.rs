@@ -15,7 +15,7 @@ use coravel_protocol::usage::HospitalUsage;
 use coravel_protocol::versions::KeyPeriod;
 use coravel_types::tagged::{self, DecodeError};
 use coravel_types::{CommitIndex, HospitalId, MapDelta, SegmentId};
-use minicbor::{Decode, Decoder, Encode};
+use minicbor::{Decode, Decoder, Encode, bytes::ByteVec};
 use redb::{ReadTransaction, ReadableTable, TableDefinition, WriteTransaction};
 use std::{iter, marker::PhantomData, ops::Deref};
 
@@ -32,6 +32,15 @@ impl<'bytes, V: Decode<'bytes, ()>> Decode<'bytes, ()> for FirstField<V> {
     fn decode(decoder: &mut Decoder<'bytes>, _: &mut ()) -> Result<Self, DecodeError> {
         decoder.array()?;
         decoder.decode().map(Self)
+    }
+}
+
+/// A row of which only the key is read.
+pub(crate) struct IgnoredValue;
+
+impl<'bytes> Decode<'bytes, ()> for IgnoredValue {
+    fn decode(_: &mut Decoder<'bytes>, _: &mut ()) -> Result<Self, DecodeError> {
+        Ok(Self)
     }
 }
 
@@ -169,7 +178,12 @@ define_tables! {
     33 ERASURE_QUEUE: ();
     /// Segment ID. The erased segments of leases that a restore or a rollback has lost.
     34 ERASED_SEGMENTS: ();
+    /// Bucket number. The copies of a sealed bucket's name key.
+    35 NAME_KEYS: Vec<ByteVec>;
 }
+
+/// The rows of `MARKERS` under `Key::for_feed_entry`.
+pub(crate) const FEED: Table<FeedRecord> = MARKERS.with_value_type();
 
 pub(crate) fn get_definition(name: &str) -> TableDefinition<'_, RawBytes, RawBytes> {
     TableDefinition::new(name)

@@ -4,19 +4,22 @@ use crate::apply::structure::check_operation_structure;
 use crate::error::ensure_valid;
 use bytes::Bytes;
 use coravel_protocol::command::{
-    AdminCommand, Command, MAX_ABANDONED_SEGMENT_COUNT, MAX_MAINTENANCE_SECONDS, ObjectName,
-    Operation, Refusal, SettingName, StoredManifest,
+    AdminCommand, Command, MAX_ABANDONED_SEGMENT_COUNT, MAX_MAINTENANCE_SECONDS, Mutation,
+    ObjectName, Operation, Refusal, SettingName, StoredManifest,
 };
 use coravel_protocol::erasure::{ErasureCommand, MAX_CHUNK_SEGMENT_COUNT};
+use coravel_protocol::names::{MAX_NAME_KEY_COPY_COUNT, SealedNameKey};
 use coravel_protocol::process::{MAX_PROBLEM_COUNT, MAX_PROBLEM_SIZE};
 use coravel_protocol::versions::{VersionChange, VersionOperation};
 use coravel_types::{
     ClusterMap, FeatureLevel, GatewayId, Identity, MAX_DELETED_KEY_COUNT, MAX_OBJECT_KEY_SIZE,
-    MAX_PART_COUNT, MAX_SEGMENTS_PER_OBJECT, NodeId, NodeRegistration, Revocation, SLOT_COUNT,
+    MAX_PART_COUNT, MAX_SEALED_KEY_SIZE, MAX_SEGMENTS_PER_OBJECT, NodeId, NodeRegistration,
+    Revocation, SLOT_COUNT,
 };
 use std::ops::RangeInclusive;
 
 const MAX_NAME_SIZE: usize = 255;
+const MAX_NAME_KEY_COPY_SIZE: usize = 128;
 const MAX_RELEASE_SIZE: usize = 64;
 const MAX_SEALED_SIZE: usize = 64 << 10;
 const MAX_SETTING_SIZE: usize = 1 << 20;
@@ -73,7 +76,13 @@ pub fn validate_command(map: &ClusterMap, caller: Identity, command: &Command) -
         Command::Mutate(mutation) => {
             require_gateway(caller)?;
             validate_operation(&mutation.operation)?;
+            validate_key_sizes(mutation)?;
             check_operation_structure(&mutation.operation)
+        }
+        Command::AddNameKeyCopies { bucket, name_key } => {
+            require_gateway(caller)?;
+            validate_bucket(bucket)?;
+            validate_name_key(name_key)
         }
         Command::RegisterNode(registration) => {
             require_node(caller)?;
@@ -161,13 +170,22 @@ pub(crate) fn validate_bucket(bucket: &str) -> Validation {
     validate_name("bucket name size", bucket)
 }
 
-fn validate_key(key: &str) -> Validation {
-    check_range("key size", key.len(), 1..=MAX_OBJECT_KEY_SIZE)
+fn validate_key_sizes(mutation: &Mutation) -> Validation {
+    let max_size = match mutation.name_key_id {
+        Some(_) => MAX_SEALED_KEY_SIZE,
+        None => MAX_OBJECT_KEY_SIZE,
+    };
+    let (_, keys) = mutation.operation.get_keys().unwrap_or_default();
+    keys.iter()
+        .try_for_each(|key| check_range("key size", key.len(), 1..=max_size))
 }
 
-fn validate_object_name(name: &ObjectName) -> Validation {
-    validate_bucket(&name.bucket)?;
-    validate_key(&name.key)
+fn validate_name_key(name_key: &SealedNameKey) -> Validation {
+    let copies = &name_key.copies;
+    check_range("copy count", copies.len(), 1..=MAX_NAME_KEY_COPY_COUNT)?;
+    copies
+        .iter()
+        .try_for_each(|copy| check_range("copy size", copy.len(), 1..=MAX_NAME_KEY_COPY_SIZE))
 }
 
 fn validate_tags(sealed_tags: &Option<Bytes>) -> Validation {
@@ -189,6 +207,12 @@ fn validate_operation(operation: &Operation) -> Validation {
         Operation::CreateBucket { bucket, .. } | Operation::DeleteBucket { bucket } => {
             validate_bucket(bucket)
         }
+        Operation::CreateSealedBucket {
+            bucket, name_key, ..
+        } => {
+            validate_bucket(bucket)?;
+            validate_name_key(name_key)
+        }
         Operation::PutObject {
             name,
             object,
@@ -200,13 +224,12 @@ fn validate_operation(operation: &Operation) -> Validation {
         }
         Operation::DeleteObjects { bucket, keys, .. } => {
             validate_bucket(bucket)?;
-            check_range("key count", keys.len(), 0..=MAX_DELETED_KEY_COUNT)?;
-            keys.iter().try_for_each(|key| validate_key(key))
+            check_range("key count", keys.len(), 0..=MAX_DELETED_KEY_COUNT)
         }
         Operation::SetTags {
             name, sealed_tags, ..
         } => {
-            validate_object_name(name)?;
+            validate_bucket(&name.bucket)?;
             validate_tags(sealed_tags)
         }
         Operation::CreateUpload {
@@ -214,7 +237,7 @@ fn validate_operation(operation: &Operation) -> Validation {
             sealed_attributes,
             ..
         } => {
-            validate_object_name(name)?;
+            validate_bucket(&name.bucket)?;
             validate_attributes(sealed_attributes)
         }
         Operation::PutPart {
@@ -237,7 +260,7 @@ fn validate_operation(operation: &Operation) -> Validation {
             validate_tags(sealed_tags)?;
             validate_manifest(name, object)
         }
-        Operation::AbortUpload { name, .. } => validate_object_name(name),
+        Operation::AbortUpload { name, .. } => validate_bucket(&name.bucket),
         Operation::SetSetting { name, sealed, .. } => {
             validate_setting_name(name)?;
             let size = sealed.as_ref().map_or(0, Bytes::len);
@@ -252,31 +275,25 @@ fn validate_version_operation(operation: &VersionOperation) -> Validation {
         VersionOperation::ChangeBucket { bucket, .. } => validate_bucket(bucket),
         VersionOperation::DeleteVersions { bucket, deletions } => {
             validate_bucket(bucket)?;
-            check_range("key count", deletions.len(), 0..=MAX_DELETED_KEY_COUNT)?;
-            deletions
-                .iter()
-                .try_for_each(|entry| validate_key(&entry.key))
+            check_range("key count", deletions.len(), 0..=MAX_DELETED_KEY_COUNT)
         }
         VersionOperation::Expire {
             bucket, expiries, ..
         } => {
             validate_bucket(bucket)?;
-            check_range("key count", expiries.len(), 0..=MAX_DELETED_KEY_COUNT)?;
-            expiries
-                .iter()
-                .try_for_each(|entry| validate_key(&entry.key))
+            check_range("key count", expiries.len(), 0..=MAX_DELETED_KEY_COUNT)
         }
         VersionOperation::ChangeVersion { name, change, .. } => {
             if let VersionChange::SetTags { sealed_tags, .. } = change {
                 validate_tags(sealed_tags)?;
             }
-            validate_object_name(name)
+            validate_bucket(&name.bucket)
         }
     }
 }
 
 fn validate_manifest(name: &ObjectName, stored: &StoredManifest) -> Validation {
-    validate_object_name(name)?;
+    validate_bucket(&name.bucket)?;
     let (summary, segments) = (&stored.manifest.summary, &stored.manifest.segments);
     validate_attributes(&summary.sealed_attributes)?;
     check_range("segment count", segments.len(), 1..=MAX_SEGMENTS_PER_OBJECT)?;

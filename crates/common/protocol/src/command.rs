@@ -3,6 +3,7 @@
 //! Buckets and settings belong to the caller's hospital, which comes from its certificate.
 
 use crate::erasure::{ERASURE_LEVEL, ErasureCommand};
+use crate::names::SealedNameKey;
 use crate::process::ProcessHealth;
 use crate::ticket::TicketOrder;
 use crate::versions::{BucketChange, VersionLock, VersionOperation};
@@ -10,8 +11,8 @@ use bytes::Bytes;
 use coravel_types::tagged;
 use coravel_types::{
     CatalogIncarnation, CommitIndex, DiskIncarnation, FeatureLevel, GroupId, HospitalId, LeaseId,
-    Manifest, NodeId, NodeRegistration, OperatorId, Revocation, SegmentId, SignedRevocation,
-    SlotGrant, Software, UploadId, VersionId,
+    Manifest, NameKeyId, NodeId, NodeRegistration, OperatorId, Revocation, SegmentId,
+    SignedRevocation, SlotGrant, Software, UploadId, VersionId,
 };
 use minicbor::{Decode, Encode};
 use std::collections::BTreeSet;
@@ -101,12 +102,24 @@ pub enum Command {
     },
     #[n(320)]
     Erasure(#[n(0)] ErasureCommand),
+    /// Gateways. Adds those copies of the bucket's name key that the catalog lacks.
+    #[n(340)]
+    AddNameKeyCopies {
+        #[n(0)]
+        bucket: String,
+        #[n(1)]
+        name_key: SealedNameKey,
+    },
 }
 
 impl Command {
     /// Returns the lowest level at which the command may be sent and logged.
     pub fn get_feature_level(&self) -> FeatureLevel {
         match self {
+            Self::Mutate(mutation) if mutation.needs_sealed_names() => {
+                FeatureLevel::LIFECYCLE_AND_ERASURE
+            }
+            Self::AddNameKeyCopies { .. } => FeatureLevel::LIFECYCLE_AND_ERASURE,
             Self::Mutate(mutation)
                 if mutation.operation.is_unconfigured_bucket_deletion()
                     || mutation.operation.is_expiry() =>
@@ -187,6 +200,9 @@ pub struct Mutation {
     /// until `proposed_unix_ms`. Ignored below feature level 6.
     #[n(7)]
     pub sent_unix_ms: Option<u64>,
+    /// The name key that seals the keys of `operation`. `None` if they are plain.
+    #[n(8)]
+    pub name_key_id: Option<NameKeyId>,
 }
 
 impl Mutation {
@@ -206,7 +222,12 @@ impl Mutation {
             signature: None,
             proposed_unix_ms: None,
             sent_unix_ms: None,
+            name_key_id: None,
         }
+    }
+
+    fn needs_sealed_names(&self) -> bool {
+        self.name_key_id.is_some() || matches!(self.operation, Operation::CreateSealedBucket { .. })
     }
 }
 
@@ -416,6 +437,17 @@ pub enum Operation {
     },
     #[n(200)]
     Versions(#[n(0)] VersionOperation),
+    /// Creates a bucket that takes only keys which `name_key` seals.
+    #[n(340)]
+    CreateSealedBucket {
+        #[n(0)]
+        bucket: String,
+        #[n(1)]
+        name_key: SealedNameKey,
+        /// As `BucketChange::CreateLocked`.
+        #[n(2)]
+        is_locked: bool,
+    },
 }
 
 impl Operation {
@@ -667,6 +699,14 @@ pub enum Refusal {
         #[n(2)]
         grace_period_bytes: u64,
     },
+    /// From feature level 9. The leader does not log such a mutation, whose keys may be plain.
+    #[error("the request's keys are not in the form of the bucket, which has been replaced")]
+    #[n(340)]
+    WrongKeyForm,
+    /// From feature level 9.
+    #[error("the bucket's feed does not continue from the cursor")]
+    #[n(341)]
+    CursorExpired,
     /// From feature level 9.
     #[error("the bucket has versioning, Object Lock or another configuration")]
     #[n(320)]
@@ -683,6 +723,7 @@ impl Refusal {
                 | Self::WrongIncarnation
                 | Self::CatalogFull
                 | Self::QueueTimeout
+                | Self::WrongKeyForm
                 | Self::PermissionDenied { .. }
         )
     }

@@ -3,8 +3,10 @@
 //! A **removal** is the catalog's record of the segments that a key has lost by a deletion, an
 //! overwrite or an abort. No command of this module has a bucket name or an object key.
 
+use crate::names::SealedNameKey;
 use coravel_types::{
-    CatalogIncarnation, CommitIndex, ErasureId, FeatureLevel, Geometry, HospitalId, SegmentId,
+    CatalogIncarnation, CommitIndex, ErasureId, FeatureLevel, Geometry, HospitalId, NameKeyId,
+    SegmentId,
 };
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -109,6 +111,9 @@ pub struct Removal {
     pub key: String,
     #[n(1)]
     pub segments: Vec<SegmentId>,
+    /// The one of the page's `name_keys` that seals `key`. `None` if it is plain.
+    #[n(2)]
+    pub name_key_id: Option<NameKeyId>,
 }
 
 /// A page can be empty without being the last.
@@ -119,6 +124,8 @@ pub struct RemovalPage {
     /// `None` on the last page.
     #[n(1)]
     pub next_cursor: Option<ByteVec>,
+    #[n(2)]
+    pub name_keys: Vec<SealedNameKey>,
 }
 
 /// The events after which nodes may store segments that no removal lists. A node confirms an

@@ -4,6 +4,9 @@ use crate::command::{CatalogPosition, ObjectName, SettingName};
 use crate::erasure::{ErasureRequest, RemovalCoverage, RemovalPage};
 use crate::events::EventPage;
 use crate::lifecycle::LifecycleEntry;
+use crate::names::{
+    FeedCursor, KeyBatch, KeyKind, KeyScan, PageSelection, SealedNameKey, SealedNames,
+};
 use crate::process::ProcessResponse;
 use crate::ticket::TicketTime;
 use crate::usage::HospitalUsage;
@@ -12,7 +15,7 @@ use bytes::Bytes;
 use coravel_types::tagged::{self, DecodeError, Tagged};
 use coravel_types::{
     CatalogIncarnation, CommitIndex, FeatureRange, GroupId, Manifest, ManifestSummary, MapVersion,
-    SegmentDescriptor, SegmentId, SlotSet, UploadId, VersionId,
+    NameKeyId, SegmentDescriptor, SegmentId, SlotSet, UploadId, VersionId,
 };
 use minicbor::bytes::ByteVec;
 use minicbor::{Decode, Encode};
@@ -134,14 +137,37 @@ define_queries! {
     /// Gateways; from feature level 9. The removals of `bucket` and of deleted buckets of that name.
     320: ListRemovals {
         #[n(0)] bucket: String,
-        /// The page may omit the removals of keys without this prefix.
-        #[n(1)] prefix: String,
-        #[n(2)] cursor: Option<ByteVec>,
+        #[n(1)] cursor: Option<ByteVec>,
     } -> RemovalPage;
     /// Every role; from feature level 9.
     321: GetRemovalCoverage {} -> RemovalCoverage;
     /// Administrators, and gateways for their own hospital; from feature level 9.
     322: ListErasureRequests {} -> Vec<ErasureRequest>;
+    /// Gateways; from feature level 9, like the next three. Has the response of `query`.
+    340: SealedQuery {
+        /// The name key that seals the keys of `query`.
+        #[n(0)] name_key_id: NameKeyId,
+        #[cbor(n(1), decode_with = "crate::names::decode_inner_query")] query: Box<Query>,
+    } -> ();
+    /// Gateways. `None` for a plain bucket.
+    341: GetNameKey { #[n(0)] bucket: String } -> Option<SealedNameKey>;
+    /// Gateways. The next keys that have a row of `kind`.
+    342: ScanSealedKeys {
+        #[n(0)] bucket: String,
+        #[n(1)] name_key_id: NameKeyId,
+        /// `None` starts a scan.
+        #[n(2)] cursor: Option<FeedCursor>,
+        #[n(3)] kind: KeyKind,
+        #[n(4)] start_after: String,
+    } -> KeyScan;
+    /// Gateways. The keys that have changed since `cursor`, and those of `page`.
+    343: ReadSealedKeys {
+        #[n(0)] bucket: String,
+        #[n(1)] name_key_id: NameKeyId,
+        #[n(2)] cursor: FeedCursor,
+        #[n(3)] max_change_count: u16,
+        #[cbor(n(4), default, decode_with = "tagged::decode_strictly")] page: Option<PageSelection>,
+    } -> KeyBatch;
 }
 
 impl GetProcess {
@@ -173,6 +199,9 @@ pub struct BucketEntry {
     /// `None` if versioning has never been enabled or suspended.
     #[cbor(n(2), decode_with = "tagged::decode_strictly")]
     pub versioning: Option<BucketVersioning>,
+    /// `None` if the bucket's keys are plain.
+    #[n(5)]
+    pub sealed_names: Option<SealedNames>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]
@@ -216,6 +245,15 @@ pub struct ListRange {
     /// Limit on entries and common prefixes together.
     #[n(3)]
     pub max_count: u16,
+}
+
+impl ListRange {
+    /// Returns the common prefix that stands for `key`, if any.
+    pub fn find_common_prefix<'a>(&self, key: &'a str) -> Option<&'a str> {
+        let delimiter = self.delimiter.as_deref().filter(|text| !text.is_empty())?;
+        let offset = key.strip_prefix(&self.prefix)?.find(delimiter)?;
+        Some(&key[..self.prefix.len() + offset + delimiter.len()])
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Encode, Decode)]

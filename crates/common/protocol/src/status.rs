@@ -395,6 +395,10 @@ pub struct AffectedObject {
     #[n(3)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version_id: Option<String>,
+    /// Whether only the hospital can read `key`, with `coravel object open-names`.
+    #[cbor(n(4), default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_key_sealed: bool,
 }
 
 /// A position in the list of affected objects. The default is its start.

@@ -110,9 +110,9 @@ impl TicketScope {
 
     pub fn for_operation(operation: &Operation) -> Self {
         match operation {
-            Operation::CreateBucket { bucket, .. } | Operation::DeleteBucket { bucket } => {
-                Self::Bucket(bucket.clone())
-            }
+            Operation::CreateBucket { bucket, .. }
+            | Operation::CreateSealedBucket { bucket, .. }
+            | Operation::DeleteBucket { bucket } => Self::Bucket(bucket.clone()),
             Operation::PutObject { name, .. } | Operation::SetTags { name, .. } => {
                 Self::for_key(name)
             }

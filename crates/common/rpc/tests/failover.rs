@@ -115,6 +115,7 @@ async fn queued_mutation_is_sent_again_beside_an_undecided_hedge() {
         signature: None,
         proposed_unix_ms: None,
         sent_unix_ms: None,
+        name_key_id: None,
     };
     let command = Command::Mutate(Box::new(mutation));
     let result = create_client().run_command(command).await;

@@ -100,6 +100,10 @@ define_byte_id!(
     ErasureId(16)
 );
 define_byte_id!(
+    /// The key that seals the object keys of one bucket: a hash of its secret.
+    NameKeyId(16)
+);
+define_byte_id!(
     /// A BLAKE3 hash.
     Digest(32)
 );

@@ -24,7 +24,7 @@ impl AdminArguments {
 pub struct PartyArguments {
     /// The Trust's admin configuration, or a node's, gateway's or issuer's, to act as its party
     #[arg(long, value_name = "FILE", env = "CORAVEL_ADMIN_CONFIG")]
-    config: PathBuf,
+    pub config: PathBuf,
 }
 
 impl PartyArguments {

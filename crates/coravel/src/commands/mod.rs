@@ -25,6 +25,7 @@ mod revocation_check;
 pub mod revoke;
 pub mod salvage;
 pub mod scrub;
+mod sealed_names;
 pub mod status;
 pub mod trust;
 pub mod upgrade;

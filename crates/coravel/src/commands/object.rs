@@ -3,6 +3,7 @@
 use super::erasure::EraseArguments;
 use super::gateway::GatewayArguments;
 use super::object_restore::RestoreArguments;
+use super::sealed_names::OpenNamesArguments;
 use crate::terminal::print_line;
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
@@ -18,6 +19,8 @@ pub enum ObjectCommand {
     Restore(RestoreArguments),
     /// Erase every version and upload of some keys, and collect the nodes' receipt
     Erase(EraseArguments),
+    /// Print this hospital's lines of the Trust's list of unrecoverable objects, with plain keys
+    OpenNames(OpenNamesArguments),
 }
 
 #[derive(Args)]
@@ -50,6 +53,7 @@ impl ObjectCommand {
         let (arguments, compares_bytes) = match self {
             Self::Inspect(arguments) => (arguments, false),
             Self::Verify(arguments) => (arguments, true),
+            Self::OpenNames(arguments) => return arguments.run_command().await,
             Self::Restore(arguments) => return arguments.run_command().await,
             Self::Erase(arguments) => return arguments.run_command().await,
         };

@@ -182,6 +182,7 @@ async fn overwrite_is_not_dated_before_a_version_with_a_later_date() {
         tags_index: None,
         signature: None,
         sent_unix_ms: None,
+        name_key_id: None,
         proposed_unix_ms: None,
     };
     ticket.commit_mutation(&mutation).await.unwrap();

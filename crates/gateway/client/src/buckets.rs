@@ -25,8 +25,9 @@ impl Client {
             created_unix_ms,
         };
         self.run_mutation(TicketScope::Bucket(bucket.into()), build_operation)
-            .await
-            .map(drop)
+            .await?;
+        self.0.translator.insert_form(bucket, None);
+        Ok(())
     }
 
     /// Refused while the bucket has a version or a delete marker. Aborts its uploads and removes its settings.

@@ -12,13 +12,12 @@ use crate::lookup_limiter::LookupLimiter;
 use crate::metrics::ClientMetrics;
 use crate::objects::{ManifestCache, create_manifest_cache};
 use crate::read::HedgeBudget;
-use crate::requester::record_date;
 use crate::{ClientConfig, ClientError, Result};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use coravel_protocol::query::TypedQuery;
+use coravel_names::{Lister, Translator};
 use coravel_rpc::{CatalogClient, ClusterView, NodeClient};
-use coravel_runtime::{Priority, read_wall_clock_ms};
+use coravel_runtime::Priority;
 use coravel_segment::{Keyring, SealError, open_document, seal_document};
 use coravel_service::ServiceContext;
 use coravel_transport::Endpoint;
@@ -68,7 +67,9 @@ pub(crate) struct ClientState {
     pub suspicions: mpsc::Sender<Suspicion>,
     /// Separate from `suspicions`, which the reads during a rebuild can keep full.
     pub decode_failures: mpsc::Sender<DecodeFailure>,
-    keyring: ArcSwap<Keyring>,
+    pub translator: Arc<Translator>,
+    pub lister: Lister,
+    keyring: Arc<ArcSwap<Keyring>>,
     /// Cancelled after the first `NodeClient::check_incarnation` with a map.
     first_incarnation_check: CancellationToken,
     /// The start of the last such check that enough nodes answered.
@@ -145,6 +146,8 @@ impl Client {
         let shutdown = CancellationToken::new();
         let (suspicions, suspicion_receiver) = mpsc::channel(SUSPICION_QUEUE_SIZE);
         let (decode_failures, decode_failure_receiver) = mpsc::channel(DECODE_FAILURE_QUEUE_SIZE);
+        let keyring = Arc::new(ArcSwap::from_pointee(keyring));
+        let translator = Arc::new(Translator::new(view.clone(), hospital, keyring.clone()));
         let client = Self(Arc::new(ClientState {
             hospital,
             monitor: NodeMonitor::new(view.clone(), config.silence_timeout, shutdown.clone()),
@@ -163,7 +166,9 @@ impl Client {
             stragglers: TaskTracker::new(),
             suspicions,
             decode_failures,
-            keyring: ArcSwap::from_pointee(keyring),
+            lister: Lister::new(translator.clone(), shutdown.clone()),
+            translator,
+            keyring,
             first_incarnation_check: CancellationToken::new(),
             incarnation_confirmed_at: watch::Sender::default(),
             lease_maintenance: TaskTracker::new(),
@@ -348,33 +353,6 @@ impl Client {
 
     pub fn get_keyring(&self) -> Arc<Keyring> {
         self.0.keyring.load_full()
-    }
-
-    pub(crate) async fn run_query<Q: TypedQuery>(&self, query: Q) -> Result<Q::Response> {
-        Ok(self
-            .0
-            .monitor
-            .get_view()
-            .get_catalog()
-            .run_query(query)
-            .await?)
-    }
-
-    /// Like `run_query`, and gives the requester the response's date. `find_latest_date` returns the
-    /// latest date in the response.
-    pub(crate) async fn run_dated_query<Q: TypedQuery>(
-        &self,
-        query: Q,
-        find_latest_date: impl FnOnce(&Q::Response) -> Option<u64>,
-    ) -> Result<Q::Response> {
-        if !self.uses_tickets() {
-            return self.run_query(query).await;
-        }
-        let catalog = self.0.monitor.get_view().get_catalog();
-        let (response, date_unix_ms) = catalog.run_dated_query(query).await?;
-        let date_unix_ms = date_unix_ms.unwrap_or_else(read_wall_clock_ms);
-        record_date(date_unix_ms.max(find_latest_date(&response).unwrap_or(0)));
-        Ok(response)
     }
 
     pub(crate) fn seal_value(

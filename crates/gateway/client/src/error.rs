@@ -1,5 +1,6 @@
 //! The client's errors.
 
+use coravel_names::NameError;
 use coravel_protocol::command::Refusal;
 use coravel_rpc::CatalogError;
 use coravel_segment::{SealError, SegmentError};
@@ -43,6 +44,8 @@ pub enum ClientError {
         level: FeatureLevel,
         required_level: FeatureLevel,
     },
+    #[error(transparent)]
+    NameIndexUnavailable(NameError),
     #[error("the body has {actual} bytes, but its declared size is {expected}")]
     WrongBodySize { expected: u64, actual: u64 },
     #[error("the range {start}..{end} is outside the object's {size} bytes")]
@@ -97,6 +100,7 @@ impl ClientError {
             | Self::Unreadable { .. }
             | Self::CatalogUnavailable { .. }
             | Self::Overloaded(_)
+            | Self::NameIndexUnavailable(_)
             | Self::RequesterDisconnected
             | Self::OrderUnknown
             | Self::SlowClock { .. }
@@ -117,6 +121,16 @@ impl From<CatalogError> for ClientError {
     }
 }
 
+impl From<NameError> for ClientError {
+    fn from(error: NameError) -> Self {
+        match error {
+            NameError::Catalog(error) => error.into(),
+            NameError::Unauthentic(error) => error.into(),
+            error => Self::NameIndexUnavailable(error),
+        }
+    }
+}
+
 impl From<Refusal> for ClientError {
     /// Refusals that concern the cluster's state, not the request, become retryable errors.
     fn from(refusal: Refusal) -> Self {
@@ -125,9 +139,11 @@ impl From<Refusal> for ClientError {
                 segment,
                 reason: format!("{count} acknowledgements are from current owners"),
             },
-            Refusal::LeaseClosed | Refusal::WrongIncarnation => Self::CatalogUnavailable {
-                reason: refusal.to_string(),
-            },
+            Refusal::LeaseClosed | Refusal::WrongIncarnation | Refusal::WrongKeyForm => {
+                Self::CatalogUnavailable {
+                    reason: refusal.to_string(),
+                }
+            }
             Refusal::ModifiedTimeTooEarly { .. }
             | Refusal::TagsConflict
             | Refusal::TagsLocked

@@ -21,6 +21,7 @@ mod lookup_limiter;
 mod metrics;
 mod multipart;
 mod mutation;
+mod names;
 mod objects;
 mod quota;
 mod read;

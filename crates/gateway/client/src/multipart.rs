@@ -83,9 +83,7 @@ impl Client {
             range,
             after_upload,
         };
-        let listing = self.run_dated_query(query, |page| {
-            page.entries.iter().map(|entry| entry.created_unix_ms).max()
-        });
+        let listing = self.run_listing(query, |entry| entry.created_unix_ms);
         let page = listing.await?;
         Ok(convert_page(page, |entry| {
             let name = ObjectName {

@@ -355,10 +355,7 @@ impl Client {
             bucket: bucket.into(),
             range,
         };
-        let listing = self.run_dated_query(query, |page| {
-            let entries = page.entries.iter();
-            entries.map(|entry| entry.summary.get_date_unix_ms()).max()
-        });
+        let listing = self.run_listing(query, |entry| entry.summary.get_date_unix_ms());
         let page = listing.await?;
         let keyring = self.get_keyring();
         Ok(convert_page(page, |ObjectEntry { key, summary }| {

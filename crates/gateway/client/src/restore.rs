@@ -138,11 +138,13 @@ impl<'a> Restore<'a> {
                 date_unix_ms: request.time_unix_ms,
                 cursor,
             };
-            let page = self.client.run_query(query).await?;
-            let periods = page.periods.into_iter();
-            for period in periods.filter(|period| period.key.starts_with(&request.prefix)) {
-                let version = self.periods.entry(period.key).or_default();
-                *version = version.or(period.version);
+            let (page, form) = self.client.run_key_query(query).await?;
+            for period in page.periods {
+                let key = form.open_key(&period.key)?;
+                if key.starts_with(&request.prefix) {
+                    let version = self.periods.entry(key).or_default();
+                    *version = version.or(period.version);
+                }
             }
             self.history_start_unix_ms = Some(page.history_start_unix_ms);
             cursor = page.cursor;

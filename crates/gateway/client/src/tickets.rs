@@ -9,11 +9,12 @@ use crate::lease::Lease;
 use crate::requester::{build_signature, check_requester, get_arrival_interval, record_date};
 use crate::{Client, ClientError, Result};
 use coravel_admission::Overloaded;
+use coravel_names::{KeyForm, Translator};
 use coravel_protocol::command::{Mutation, MutationOrder, MutationSignature, Operation, Refusal};
 use coravel_protocol::ticket::{
     FENCE_TOLERANCE, TicketGrant, TicketOrder, TicketScope, TicketTime, uses_tickets,
 };
-use coravel_rpc::{CatalogClient, CatalogError, Commit, HeldTicket};
+use coravel_rpc::{CatalogError, Commit, HeldTicket};
 use futures::FutureExt;
 use futures::future::Shared;
 use parking_lot::Mutex;
@@ -32,7 +33,7 @@ tokio::task_local! {
 
 /// The ticket of one request. It is renewed until this is dropped, which releases it.
 pub(crate) struct TicketRequest {
-    catalog: CatalogClient,
+    translator: Arc<Translator>,
     scope: TicketScope,
     /// `None` without a requester.
     arrived_at: Option<Instant>,
@@ -42,7 +43,7 @@ pub(crate) struct TicketRequest {
     acquisition: Mutex<Acquisition>,
 }
 
-type AcquisitionResult = Result<(Arc<HeldTicket>, TicketOrder), CatalogError>;
+type AcquisitionResult = Result<(Arc<HeldTicket>, TicketOrder, Option<KeyForm>), CatalogError>;
 
 /// A task of its own receives the ticket, so that the requester's work does not move the fence.
 struct Acquisition {
@@ -54,6 +55,8 @@ struct Acquisition {
 pub(crate) struct RequestTicket {
     held: Arc<HeldTicket>,
     order: TicketOrder,
+    /// That of the scope's keys, if it has any. The mutation's keys must have it too.
+    form: Option<KeyForm>,
     signature: Option<MutationSignature>,
 }
 
@@ -82,11 +85,16 @@ impl Client {
 /// it could precede a write that was acknowledged before the request arrived, so the leader's time
 /// is then read again. Both fences are lower bounds of the same time.
 async fn acquire_ticket(
-    catalog: &CatalogClient,
-    scope: TicketScope,
+    translator: &Translator,
+    mut scope: TicketScope,
     arrived_at: Option<Instant>,
 ) -> AcquisitionResult {
-    let started_at = Instant::now();
+    let (catalog, started_at) = (translator.get_catalog(), Instant::now());
+    let mut form = None;
+    if let Some((bucket, _)) = scope.get_keys() {
+        form.insert(translator.get_form(bucket).await?)
+            .seal_keys(scope.get_keys_mut());
+    }
     let held = catalog.acquire_ticket(scope.clone()).await?;
     let mut order = held.build_order(arrived_at);
     if order.fence < order.ticket.time
@@ -97,16 +105,16 @@ async fn acquire_ticket(
         let fence = sample.build_order(arrived_at).fence;
         order.fence = fence.clamp(order.fence, order.ticket.time);
     }
-    Ok((Arc::new(held), order))
+    Ok((Arc::new(held), order, form))
 }
 
 impl Acquisition {
-    fn start(catalog: CatalogClient, scope: TicketScope, arrived_at: Option<Instant>) -> Self {
+    fn start(translator: Arc<Translator>, scope: TicketScope, arrived_at: Option<Instant>) -> Self {
         let (sender, receiver) = oneshot::channel();
         let task = async move {
-            let result = acquire_ticket(&catalog, scope, arrived_at).await;
+            let result = acquire_ticket(&translator, scope, arrived_at).await;
             drop(sender.send(result.clone()));
-            if let Ok((held, _)) = result {
+            if let Ok((held, ..)) = result {
                 held.renew_periodically().await;
             }
         };
@@ -127,17 +135,17 @@ impl TicketRequest {
     }
 
     fn new(client: &Client, scope: TicketScope, is_reserved: bool) -> Arc<Self> {
-        let catalog = client.0.monitor.get_view().get_catalog().clone();
+        let translator = client.0.translator.clone();
         let arrived_at = get_arrival_interval().map(|arrival| arrival.start);
         Arc::new(Self {
             acquisition: Mutex::new(Acquisition::start(
-                catalog.clone(),
+                translator.clone(),
                 scope.clone(),
                 arrived_at,
             )),
             arrived_at,
             signature: build_signature(),
-            catalog,
+            translator,
             scope,
             is_reserved,
         })
@@ -146,7 +154,7 @@ impl TicketRequest {
     /// Fails if the requester has disconnected, because the ticket may follow its next write.
     pub async fn wait_for_ticket(&self) -> Result<RequestTicket> {
         let result = self.acquisition.lock().result.clone();
-        let (held, order) = result.await.map_err(|_| ClientError::AlreadyFailed)??;
+        let (held, order, form) = result.await.map_err(|_| ClientError::AlreadyFailed)??;
         check_requester()?;
         Ok(RequestTicket {
             order: TicketOrder {
@@ -155,6 +163,7 @@ impl TicketRequest {
             },
             signature: self.signature,
             held,
+            form,
         })
     }
 
@@ -162,7 +171,7 @@ impl TicketRequest {
     /// could have been.
     pub fn replace_ticket(&self) {
         *self.acquisition.lock() =
-            Acquisition::start(self.catalog.clone(), self.scope.clone(), self.arrived_at);
+            Acquisition::start(self.translator.clone(), self.scope.clone(), self.arrived_at);
     }
 }
 
@@ -181,13 +190,40 @@ impl RequestTicket {
         self.order.is_kept_on_refusal = true;
     }
 
-    /// Sends `operation` under a new request ID.
+    /// Sends `operation`, whose keys are plain, under a new request ID. If its bucket has been
+    /// replaced by one of another form, the ticket covers other keys, and counts as stale.
     pub async fn commit_operation(
         &self,
         client: &Client,
         lease: &Lease,
         operation: Operation,
     ) -> Result<Commit, CatalogError> {
+        let bucket = operation.get_keys().map(|(bucket, _)| bucket.to_owned());
+        match (self.send_operation(client, lease, operation).await, bucket) {
+            (Err(CatalogError::Refused(Refusal::WrongKeyForm)), Some(bucket)) => {
+                client.0.translator.fetch_form(&bucket).await?;
+                Err(Refusal::StaleTicket.into())
+            }
+            (result, _) => result,
+        }
+    }
+
+    async fn send_operation(
+        &self,
+        client: &Client,
+        lease: &Lease,
+        mut operation: Operation,
+    ) -> Result<Commit, CatalogError> {
+        let translator = &client.0.translator;
+        let form = match (&self.form, operation.get_keys()) {
+            (_, None) => KeyForm::default(),
+            (Some(form), _) => form.clone(),
+            (None, Some((bucket, _))) => translator.get_form(bucket).await?,
+        };
+        let branch = self.order.ticket.branch;
+        translator
+            .seal_operation(&form, &mut operation, branch)
+            .await?;
         let mutation = Mutation {
             request_id: lease.allocate_request_id(),
             start: self.get_grant().position,
@@ -197,6 +233,7 @@ impl RequestTicket {
             signature: self.signature,
             proposed_unix_ms: None,
             sent_unix_ms: None,
+            name_key_id: form.get_name_key_id(),
         };
         // The writes of one key behind a long copy must not occupy their access key's whole queue.
         let may_wait = || !is_delaying_own_tenant();

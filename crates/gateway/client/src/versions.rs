@@ -199,10 +199,7 @@ impl Client {
             range,
             after_version,
         };
-        let listing = self.run_dated_query(query, |page| {
-            let entries = page.entries.iter();
-            entries.map(|entry| entry.summary.get_date_unix_ms()).max()
-        });
+        let listing = self.run_listing(query, |entry| entry.summary.get_date_unix_ms());
         let page = listing.await?;
         let keyring = self.get_keyring();
         Ok(convert_page(page, |entry: VersionEntry| {

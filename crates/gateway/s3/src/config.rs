@@ -18,7 +18,7 @@ pub struct GatewayConfig {
     pub keyring_file: PathBuf,
     /// Receives one JSON line per request. Reopened when it is renamed or removed.
     pub audit_log_file: PathBuf,
-    /// Holds the record of revocations. See `get_data_directory` for the default.
+    /// Holds the record of revocations and the name index. See `get_data_directory` for the default.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data_dir: Option<PathBuf>,
     /// Permits a non-loopback `listen_address` without `tls`.
@@ -28,6 +28,11 @@ pub struct GatewayConfig {
     /// key, an address and their software, but not a clock, need `false`.
     #[serde(default = "get_true", skip_serializing_if = "bool::clone")]
     pub check_signed_dates: bool,
+    /// Gives a new bucket sealed names unless its request selects plain ones. It is off because a
+    /// gateway without the index of a very large sealed bucket cannot list it for minutes; turn it
+    /// on if keys identify patients (journal/sealed-names.md).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub seal_new_buckets: bool,
     /// The region that responses report. Signatures for any region are accepted.
     #[serde(default = "get_default_region")]
     pub region: String,
@@ -155,6 +160,7 @@ impl GatewayConfig {
             data_dir: None,
             allow_plain_http: false,
             check_signed_dates: true,
+            seal_new_buckets: false,
             region: get_default_region(),
             virtual_host_domains: get_default_domains(),
             tls: None,

@@ -26,6 +26,8 @@ use s3s::service::{S3Service, S3ServiceBuilder};
 use std::sync::Arc;
 use tokio::task::JoinSet;
 
+const NAME_INDEX_FILE: &str = "name-index";
+
 /// Starts a client with the gateway's keyring, settings and recorded revocations.
 pub async fn start_client(
     context: &ServiceContext,
@@ -70,6 +72,7 @@ pub async fn run_gateway(
     let record = SafetyRecord::open(&config, &context.endpoint).await?;
     let client = Client::start(&context, config.client.clone(), keyring)?;
     record.record_acknowledgements(&client).await;
+    client.set_name_index_file(config.get_data_directory().join(NAME_INDEX_FILE));
     if let Some(cache_server) = start_cache(&config, &client, &audit_log)? {
         let executors = context.endpoint.get_executors();
         background_tasks.spawn_on(cache_server, executors.get_handle(CpuClass::Upload));
@@ -112,7 +115,8 @@ pub async fn run_gateway(
         ready_client.wait_until_ready_with(report_cause).await;
         tokio::select! {
             () = access_keys.clone().run_refresh_loop() => {}
-            () = ready_client.track_positions() => {}
+            () = ready_client.clone().track_positions() => {}
+            () = ready_client.maintain_sealed_buckets() => {}
             () = access_keys.maintain_document() => {}
             () = access_keys.track_keyring(&readiness) => {}
             () = access_keys.track_readiness(&readiness) => {}
@@ -153,6 +157,7 @@ fn build_s3_service(
         md5_pool: Md5Pool::start(core_count.min(16)).map_err(GatewayError::Thread)?,
         region: config.region.clone(),
         lifecycle_rules,
+        seal_new_buckets: config.seal_new_buckets,
     });
     builder.set_auth(access_keys.clone());
     builder.set_access(AccessPolicy {

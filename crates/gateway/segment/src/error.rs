@@ -57,6 +57,8 @@ pub enum SealError {
          or was sealed with another keyring"
     )]
     Authentication,
+    #[error("no key in this gateway's keyring opens the name key of the bucket")]
+    UnknownNameKey,
     #[error("the manifest's segment list is not the one that was sealed")]
     SegmentList,
     #[error("sealed metadata is malformed: {0}")]

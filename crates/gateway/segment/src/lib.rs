@@ -12,6 +12,7 @@ mod error;
 mod keyring;
 mod keyring_file;
 mod manifest;
+mod name_key;
 mod record;
 
 pub use attributes::{Checksum, ChecksumAlgorithm, ETag, ObjectAttributes, ObjectMetadata};
@@ -22,6 +23,7 @@ pub use error::{SealError, SegmentError};
 pub use keyring::{KeyId, KeyInfo, Keyring};
 pub use keyring_file::KeyringError;
 pub use manifest::{ManifestContext, open_manifest, open_summary, seal_manifest};
+pub use name_key::NameKey;
 pub use record::{RecoveryRecord, SegmentRole};
 
 /// Returns the postcard encoding of `value`.

@@ -11,10 +11,10 @@ use coravel_catalog_state::{
 };
 use coravel_pki::{find_operator_keys, list_public_keys};
 use coravel_protocol::catalog::{CatalogFailure, CommandOutcome};
-use coravel_protocol::command::{AdminCommand, Command, MutationOrder, Refusal};
+use coravel_protocol::command::{AdminCommand, Command, Mutation, MutationOrder, Refusal};
 use coravel_protocol::erasure::ErasureCommand;
 use coravel_protocol::events::Action;
-use coravel_types::{CertificateChain, Identity, OperatorId};
+use coravel_types::{CertificateChain, GatewayId, Identity, OperatorId};
 
 pub async fn run_command(
     replica: &Replica,
@@ -54,6 +54,9 @@ pub async fn run_command(
                 return commit_in_ticket_order(replica, &leadership, gateway, mutation, order)
                     .await;
             }
+            if let Err(refusal) = check_key_form(replica, gateway, &mutation)? {
+                return Ok(Err(refusal));
+            }
             mutation.proposed_unix_ms = Some(clock.get_monotonic_wall_clock_ms());
             Command::Mutate(mutation)
         }
@@ -69,6 +72,16 @@ pub async fn run_command(
         (command, _) => command,
     };
     commit_command(replica, clock, caller, command).await
+}
+
+/// The state machine checks the same, but the log and the archive would then have a plain key.
+pub(super) fn check_key_form(
+    replica: &Replica,
+    gateway: GatewayId,
+    mutation: &Mutation,
+) -> Result<CommandOutcome, CatalogFailure> {
+    let result = replica.state.check_key_form(gateway.hospital, mutation);
+    result.map_err(|error| replica.stop_with_error(error.into()))
 }
 
 /// Commits an administrator's `command`, and then its event. A finalization can be what turns the

@@ -194,6 +194,7 @@ impl DiskSpace {
                 (SpaceClass::Deletion, segments.len())
             }
             Command::Erasure(_) => (SpaceClass::Deletion, 1),
+            Command::AddNameKeyCopies { .. } => (SpaceClass::HospitalSetting, 1),
             _ => (SpaceClass::Control, 1),
         };
         let charge = Charge::estimate(encode_value(command).len(), key_count);
@@ -242,6 +243,7 @@ fn classify_operation(operation: &Operation) -> (SpaceClass, usize) {
         | Operation::AbortUpload { .. }
         | Operation::SetSetting { sealed: None, .. } => (SpaceClass::Deletion, 1),
         Operation::CreateBucket { .. }
+        | Operation::CreateSealedBucket { .. }
         | Operation::PutObject { .. }
         | Operation::SetTags { .. }
         | Operation::CreateUpload { .. }

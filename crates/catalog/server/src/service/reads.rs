@@ -190,8 +190,9 @@ pub async fn run_local_query(
 ) -> Result<QueryOutcome, CatalogFailure> {
     prepare_read(replica).await?;
     let is_point_query = matches!(
-        query,
+        query.split_name_key().0,
         Query::GetPosition(_)
+            | Query::GetNameKey(_)
             | Query::GetBucket(_)
             | Query::GetUsage(_)
             | Query::LookupObject(_)

@@ -1,5 +1,6 @@
 //! Issues tickets, and logs their mutations in ticket order (I11).
 
+use super::commands::check_key_form;
 use super::leadership::{Leadership, get_leadership};
 use crate::error::build_unavailable;
 use crate::replica::Replica;
@@ -135,6 +136,9 @@ pub async fn commit_in_ticket_order(
             Some(Err(refusal)) => return Ok(Err(refusal)),
             Some(Ok(())) => {}
         }
+    }
+    if let Err(refusal) = check_key_form(replica, gateway, &mutation)? {
+        return Ok(Err(refusal));
     }
     let date = replica.clocks.date_mutation();
     mutation.proposed_unix_ms = Some(date.get_unix_ms());

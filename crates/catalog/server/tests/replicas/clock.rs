@@ -29,6 +29,7 @@ fn apply_old_commands(machine: &StateMachine) {
     };
     let build_mutation = |sequence, operation| {
         Command::Mutate(Box::new(Mutation {
+            name_key_id: None,
             order: MutationOrder::Start,
             tags_index: None,
             signature: None,

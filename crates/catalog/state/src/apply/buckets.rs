@@ -5,7 +5,7 @@ use super::{Batch, Request};
 use crate::error::{RequestResult, StateResult, ensure_valid};
 use crate::keys::Key;
 use crate::records::{BucketNumber, BucketRecord, MarkerRecord, WriteOrder};
-use crate::tables::{BUCKETS, MARKERS, OBJECTS, SETTINGS, UPLOADS};
+use crate::tables::{BUCKETS, MARKERS, NAME_KEYS, OBJECTS, SETTINGS, UPLOADS};
 use bytes::Bytes;
 use coravel_protocol::command::{Refusal, SettingName, SignatureDate};
 use coravel_protocol::query::Setting;
@@ -96,6 +96,7 @@ impl Batch<'_> {
             ticket: request.get_ticket_time(),
             versioning,
             versioning_ticket: None,
+            sealed_names: None,
         };
         if versioning.is_some() {
             self.set_history_start(record.number, created_unix_ms)?;
@@ -140,9 +141,10 @@ impl Batch<'_> {
         for (key, upload) in uploads {
             self.discard_upload(request.hospital, &key, &upload)?;
         }
-        self.record_deleted_bucket(request.hospital, bucket, number)?;
+        self.record_deleted_bucket(request.hospital, bucket, &record)?;
         self.tables.remove(BUCKETS, &key)?;
         self.remove_history_start(number)?;
+        self.tables.remove(NAME_KEYS, &prefix)?;
         self.advance_signed_date(request, &key)?;
         let bucket_counts = Arc::make_mut(&mut self.state.bucket_counts);
         bucket_counts

@@ -11,11 +11,13 @@ mod epoch;
 mod erasure;
 mod events;
 mod index_order;
+mod inherited_dates;
 mod key_periods;
 mod leases;
 mod lifecycle;
 mod locks;
 mod map_change;
+mod names;
 mod objects;
 mod order;
 mod processes;
@@ -184,6 +186,9 @@ impl<'a> Batch<'a> {
                 quota_bytes,
             } => Ok(self.set_quota(*hospital, *quota_bytes)?),
             Command::Erasure(command) => self.apply_erasure_command(caller, command),
+            Command::AddNameKeyCopies { bucket, name_key } => {
+                self.add_name_key_copies(require_gateway(caller)?.hospital, bucket, name_key)
+            }
             Command::AcceptLoss(incarnation) => self.accept_loss(*incarnation),
             Command::ReportHealth(health) => self.report_health(caller, health),
             Command::CloseLease { lease } => self.close_lease(require_gateway(caller)?, *lease),
@@ -221,7 +226,7 @@ impl<'a> Batch<'a> {
                 .filter(|_| rules.uses_leader_wall_clock)
                 .unwrap_or(self.unix_ms),
         };
-        let outcome = self.apply_operation(&request, &mutation.operation)?;
+        let outcome = self.apply_checked_operation(&request, mutation)?;
         if request.get_ticket_time().is_none() {
             return Ok(MutationRecord::default());
         }
@@ -240,6 +245,11 @@ impl<'a> Batch<'a> {
                 bucket,
                 created_unix_ms,
             } => self.create_bucket(request, bucket, *created_unix_ms, None),
+            Operation::CreateSealedBucket {
+                bucket,
+                name_key,
+                is_locked,
+            } => self.create_sealed_bucket(request, bucket, name_key, *is_locked),
             Operation::DeleteBucket { bucket } => self.delete_bucket(request, bucket),
             Operation::PutObject {
                 name,

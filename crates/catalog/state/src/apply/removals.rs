@@ -3,7 +3,7 @@
 use super::Batch;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
-use crate::records::{BucketNumber, RemovalRecord, SegmentKey, SegmentRecord};
+use crate::records::{BucketNumber, BucketRecord, RemovalRecord, SegmentKey, SegmentRecord};
 use crate::tables::{LEASES, META, REMOVAL_QUEUE, REMOVALS, RawTable, SEGMENTS, Table, Tables};
 use coravel_protocol::erasure::ERASURE_LEVEL;
 use coravel_types::HospitalId;
@@ -38,6 +38,7 @@ impl Batch<'_> {
             let record = RemovalRecord {
                 key: key.to_owned(),
                 segments: chunk.to_vec(),
+                name_key: None,
             };
             self.tables.insert(REMOVALS, &row_key, &record)?;
             self.queue_removal(&row_key)?;
@@ -50,14 +51,17 @@ impl Batch<'_> {
         &mut self,
         hospital: HospitalId,
         bucket: &str,
-        number: BucketNumber,
+        record: &BucketRecord,
     ) -> StateResult<()> {
-        if !self.has_removals(number)? {
+        if !self.has_removals(record.number)? {
             return Ok(());
         }
-        let row_key = Key::for_deleted_buckets(hospital, bucket).add_integer(number.0);
-        self.tables
-            .insert(REMOVALS, &row_key, &RemovalRecord::default())?;
+        let row_key = Key::for_deleted_buckets(hospital, bucket).add_integer(record.number.0);
+        let row = RemovalRecord {
+            name_key: self.tables.find_name_key(record)?,
+            ..RemovalRecord::default()
+        };
+        self.tables.insert(REMOVALS, &row_key, &row)?;
         self.queue_removal(&row_key)
     }
 

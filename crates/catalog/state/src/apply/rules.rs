@@ -51,6 +51,8 @@ pub(super) struct ApplyRules {
     pub records_key_periods: bool,
     /// The segments that a key loses are listed in `REMOVALS`, and an erasure can end a grace period.
     pub records_removals: bool,
+    /// Each signer's latest date for the keys of a bucket is stored, for a successor of another form.
+    pub stores_inheritable_dates: bool,
 }
 
 impl ApplyRules {
@@ -89,6 +91,7 @@ impl ApplyRules {
 
             records_key_periods: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
             records_removals: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
+            stores_inheritable_dates: level >= FeatureLevel::LIFECYCLE_AND_ERASURE,
         }
     }
 }

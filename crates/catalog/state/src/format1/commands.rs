@@ -48,6 +48,7 @@ define_frozen! {
         tags_index: None,
         signature: None,
         sent_unix_ms: None,
+        name_key_id: None,
         proposed_unix_ms: None
     }
 

@@ -143,7 +143,10 @@ define_frozen! {
     struct BucketRecord => live::BucketRecord {
         number: BucketNumber,
         created_unix_ms: u64,
-    } with { inherited_marker_number: None, ticket: None, versioning: None, versioning_ticket: None }
+    } with {
+        inherited_marker_number: None, ticket: None, versioning: None, versioning_ticket: None,
+        sealed_names: None
+    }
 
     struct Setting => coravel_protocol::query::Setting {
         revision: CommitIndex,

@@ -10,10 +10,11 @@ use crate::validation::{check_feature_level, require_gateway, validate_bucket};
 use coravel_protocol::erasure::{
     ERASURE_LEVEL, ErasureRequest, Removal, RemovalCoverage, RemovalPage, SweepCause,
 };
+use coravel_protocol::names::SealedNameKey;
 use coravel_protocol::query::ListRemovals;
 use coravel_types::{HospitalId, Identity};
 
-/// A page ends after the row with which its rows have this many segments, returned or not.
+/// A page ends after the row with which its rows have this many segments.
 const MAX_PAGE_SEGMENT_COUNT: usize = 4096;
 
 impl View {
@@ -28,7 +29,8 @@ impl View {
         let cursor = cursor.unwrap_or_default();
         let (mut page, mut segment_count) = (RemovalPage::default(), 0);
         let mut cache = LeaseCache::default();
-        for bucket_key in self.list_bucket_prefixes(hospital, &query.bucket)? {
+        for (bucket_key, mut name_key) in self.list_bucket_prefixes(hospital, &query.bucket)? {
+            let name_key_id = name_key.as_ref().map(|name_key| name_key.id);
             let (start, end) = ((&cursor).max(&bucket_key), bucket_key.to_prefix_end());
             for row in self.tables.scan_range(REMOVALS, start, &end)? {
                 let (row_key, record) = row?;
@@ -37,33 +39,41 @@ impl View {
                     return Ok(page);
                 }
                 segment_count += record.segments.len();
-                if record.key.starts_with(&query.prefix) {
-                    let keys = record.segments.iter();
-                    let segments = keys.map(|&key| self.tables.get_segment_id(key, &mut cache));
-                    page.removals.push(Removal {
-                        segments: segments.collect::<StateResult<_>>()?,
-                        key: record.key,
-                    });
-                }
+                let keys = record.segments.iter();
+                let segments = keys.map(|&key| self.tables.get_segment_id(key, &mut cache));
+                page.removals.push(Removal {
+                    segments: segments.collect::<StateResult<_>>()?,
+                    key: record.key,
+                    name_key_id,
+                });
+                page.name_keys.extend(name_key.take());
             }
         }
         Ok(page)
     }
 
-    /// Returns, in ascending order, the prefix in `REMOVALS` of each bucket that has had this name.
-    fn list_bucket_prefixes(&self, hospital: HospitalId, bucket: &str) -> StateResult<Vec<Key>> {
-        let name_key = Key::for_deleted_buckets(hospital, bucket);
-        let deleted = self.tables.list_rows(REMOVALS, &name_key, usize::MAX)?;
-        let remove_name = |key: &Key| Key::from_bytes(&key.as_bytes()[name_key.as_bytes().len()..]);
-        let current = self
+    /// Returns, in ascending order, the prefix in `REMOVALS` and the name key of each bucket that
+    /// has had this name.
+    fn list_bucket_prefixes(
+        &self,
+        hospital: HospitalId,
+        bucket: &str,
+    ) -> StateResult<Vec<(Key, Option<SealedNameKey>)>> {
+        let name_prefix = Key::for_deleted_buckets(hospital, bucket);
+        let deleted = self.tables.list_rows(REMOVALS, &name_prefix, usize::MAX)?;
+        let remove_name =
+            |key: &Key| Key::from_bytes(&key.as_bytes()[name_prefix.as_bytes().len()..]);
+        let deleted = deleted.into_iter();
+        let mut prefixes =
+            Vec::from_iter(deleted.map(|(key, row)| (remove_name(&key), row.name_key)));
+        if let Some(record) = self
             .tables
-            .get(BUCKETS, &Key::for_bucket(hospital, bucket))?;
-        let current = current.map(|record| Key::from_integer(record.number.0));
-        Ok(deleted
-            .iter()
-            .map(|(key, _)| remove_name(key))
-            .chain(current)
-            .collect())
+            .get(BUCKETS, &Key::for_bucket(hospital, bucket))?
+        {
+            let prefix = Key::from_integer(record.number.0);
+            prefixes.push((prefix, self.tables.find_name_key(&record)?));
+        }
+        Ok(prefixes)
     }
 
     pub(super) fn get_removal_coverage(&self, caller: Identity) -> RequestResult<RemovalCoverage> {

@@ -10,7 +10,7 @@ use coravel_protocol::query::*;
 use coravel_types::{HospitalId, ManifestSegment, ManifestSummary, UploadId};
 
 /// A page is truncated once its entries reach about this size, whatever its `max_count`.
-const MAX_PAGE_SIZE: usize = 8 << 20;
+pub(super) const MAX_PAGE_SIZE: usize = 8 << 20;
 
 /// A row of a table that is ordered by bucket and key.
 pub(super) trait ListedRecord: Row {
@@ -103,7 +103,7 @@ impl View {
         while let Some((row_key, record)) = rows.next().transpose()? {
             let (key, suffix) =
                 table.decode_key(&row_key, |key| Some((key.read_name()?, key.0.to_vec())))?;
-            let common_prefix = find_common_prefix(&key, range);
+            let common_prefix = range.find_common_prefix(&key).map(str::to_owned);
             if let Some(common_prefix) = &common_prefix {
                 let next_start = encode_prefix(common_prefix).to_prefix_end();
                 rows = scan_rows(&next_start, &end)?;
@@ -162,12 +162,6 @@ impl View {
         }
         Ok(page)
     }
-}
-
-fn find_common_prefix(key: &str, range: &ListRange) -> Option<String> {
-    let delimiter = range.delimiter.as_deref().filter(|text| !text.is_empty())?;
-    let offset = key.strip_prefix(&range.prefix)?.find(delimiter)?;
-    Some(key[..range.prefix.len() + offset + delimiter.len()].to_owned())
 }
 
 fn build_upload_entry(key: String, upload: UploadId, record: UploadRecord) -> UploadEntry {

@@ -6,6 +6,7 @@ mod lifecycle;
 mod listing;
 mod live_segments;
 mod lookup;
+mod names;
 pub(crate) mod processes;
 mod segments;
 mod versions;
@@ -16,9 +17,9 @@ use crate::machine::View;
 use crate::records::{BucketRecord, ObjectRecord};
 use crate::tables::{BUCKETS, SETTINGS};
 use crate::validation::{check_not_revoked, require_gateway, require_node, validate_setting_name};
-use coravel_protocol::command::SettingName;
+use coravel_protocol::command::{Refusal, SettingName};
 use coravel_protocol::query::*;
-use coravel_types::{HospitalId, Identity};
+use coravel_types::{HospitalId, Identity, NameKeyId};
 use minicbor::bytes::ByteVec;
 
 /// Encodes `response`, whose type `query` selects.
@@ -29,6 +30,8 @@ fn encode_response<Q: TypedQuery>(_query: &Q, response: Q::Response) -> ByteVec 
 impl View {
     pub fn run_query(&self, caller: Identity, query: &Query) -> RequestResult<ByteVec> {
         check_not_revoked(&self.state.map, caller)?;
+        let (query, name_key_id) = query.split_name_key();
+        self.check_query_key_form(caller, query, name_key_id)?;
         let get_hospital = || require_gateway(caller).map(|gateway| gateway.hospital);
         Ok(match query {
             Query::GetPosition(query) => {
@@ -52,7 +55,7 @@ impl View {
                 encode_response(query, build_bucket_entry(query.bucket.clone(), record))
             }
             Query::LookupObject(query) => {
-                let (bucket, record) = self.require_object(get_hospital()?, query)?;
+                let (bucket, record) = self.require_object(get_hospital()?, query, name_key_id)?;
                 encode_response(query, self.lookup_object(&bucket, record, query)?)
             }
             Query::ListObjects(query) => {
@@ -96,6 +99,20 @@ impl View {
             Query::ListErasureRequests(query) => {
                 encode_response(query, self.list_erasure_requests(caller)?)
             }
+            Query::SealedQuery(_) => {
+                let reason = "a SealedQuery contains another".into();
+                return Err(Refusal::InvalidRequest { reason }.into());
+            }
+            Query::GetNameKey(query) => {
+                let record = self.tables.require_bucket(get_hospital()?, &query.bucket)?;
+                encode_response(query, self.tables.find_name_key(&record)?)
+            }
+            Query::ScanSealedKeys(query) => {
+                encode_response(query, self.scan_sealed_keys(get_hospital()?, query)?)
+            }
+            Query::ReadSealedKeys(query) => {
+                encode_response(query, self.read_sealed_keys(get_hospital()?, query)?)
+            }
             Query::GetProcess(query) => encode_response(query, self.get_process(caller)?),
             Query::GetVerdicts(query) => {
                 encode_response(query, self.get_verdicts(caller, &query.segments)?)
@@ -118,19 +135,20 @@ impl View {
         query: &Query,
         max_segment_count: usize,
     ) -> RequestResult<Option<ByteVec>> {
-        let Query::LookupObject(query) = query else {
+        let (Query::LookupObject(lookup), name_key_id) = query.split_name_key() else {
             return self.run_query(caller, query).map(Some);
         };
         check_not_revoked(&self.state.map, caller)?;
-        let (bucket, record) = self.require_object(require_gateway(caller)?.hospital, query)?;
+        let hospital = require_gateway(caller)?.hospital;
+        let (bucket, record) = self.require_object(hospital, lookup, name_key_id)?;
         if record.segments.len() > max_segment_count
-            && query.cached_version != Some(record.summary.version)
+            && lookup.cached_version != Some(record.summary.version)
         {
             return Ok(None);
         }
         Ok(Some(encode_response(
-            query,
-            self.lookup_object(&bucket, record, query)?,
+            lookup,
+            self.lookup_object(&bucket, record, lookup)?,
         )))
     }
 
@@ -138,8 +156,10 @@ impl View {
         &self,
         hospital: HospitalId,
         query: &LookupObject,
+        name_key_id: Option<NameKeyId>,
     ) -> RequestResult<(BucketRecord, ObjectRecord)> {
         let bucket = self.tables.require_bucket(hospital, &query.name.bucket)?;
+        bucket.check_key_form(name_key_id)?;
         let (key, selector) = (&query.name.key, query.version);
         let record = self.tables.require_object_version(&bucket, key, selector)?;
         Ok((bucket, record))
@@ -191,5 +211,6 @@ fn build_bucket_entry(bucket: String, record: BucketRecord) -> BucketEntry {
         bucket,
         created_unix_ms: record.created_unix_ms,
         versioning: record.versioning,
+        sealed_names: record.sealed_names,
     }
 }

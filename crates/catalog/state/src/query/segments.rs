@@ -98,13 +98,14 @@ impl View {
         };
         let buckets =
             (self.tables).list_rows(BUCKETS, &Key::from_integer(hospital.0), usize::MAX)?;
-        let (bucket_key, _) = (buckets.iter())
+        let (bucket_key, bucket) = (buckets.iter())
             .find(|(_, bucket)| bucket.number == name.bucket)
             .ok_or_else(|| NAMES.build_corruption_error("a name refers to an absent bucket"))?;
         Ok(Some(AffectedObject {
             hospital,
             bucket: BUCKETS.decode_key(bucket_key, |key| key.read_name())?,
             key: name.key,
+            is_key_sealed: bucket.sealed_names.is_some(),
             version_id: name.version.map(|version| version.to_string()),
         }))
     }

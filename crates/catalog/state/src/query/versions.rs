@@ -160,17 +160,7 @@ impl View {
             (Some(key), Some(name)) => Some(self.find_listing_start(bucket, key, name)?),
             _ => None,
         };
-        // The key of a current object is a prefix of those of its other versions.
-        let scan_rows = |start: &Key, end: &Key| {
-            let current_rows = self.tables.scan_range(OBJECTS, start, end)?;
-            let other_rows = self.tables.scan_range(VERSIONS, start, end)?;
-            Ok(
-                current_rows.merge_by(other_rows, |left, right| match (left, right) {
-                    (Ok(left), Ok(right)) => left.0 < right.0,
-                    _ => left.is_err(),
-                }),
-            )
-        };
+        let scan_rows = |start: &Key, end: &Key| self.scan_versions(start, end);
         Ok(self.list_keys(VERSIONS, scan_rows, bucket, &query.range, start)?)
     }
 
@@ -203,9 +193,25 @@ impl View {
         Ok(page)
     }
 
+    /// The key of a current object is a prefix of those of its other versions.
+    pub(super) fn scan_versions<'a>(
+        &'a self,
+        start: &Key,
+        end: &Key,
+    ) -> StateResult<impl Iterator<Item = StateResult<(Key, ObjectRecord)>> + use<'a>> {
+        let current_rows = self.tables.scan_range(OBJECTS, start, end)?;
+        let other_rows = self.tables.scan_range(VERSIONS, start, end)?;
+        Ok(
+            current_rows.merge_by(other_rows, |left, right| match (left, right) {
+                (Ok(left), Ok(right)) => left.0 < right.0,
+                _ => left.is_err(),
+            }),
+        )
+    }
+
     /// Returns a bound behind the version `name`. The position of a removed null version is
     /// unknown, so the key's versions are then listed again.
-    fn find_listing_start(
+    pub(super) fn find_listing_start(
         &self,
         bucket: BucketNumber,
         key: &str,

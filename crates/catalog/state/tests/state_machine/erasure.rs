@@ -19,7 +19,6 @@ impl VersionHarness {
     fn list_removed_segments(&self, prefix: &str) -> Vec<SegmentId> {
         let mut query = ListRemovals {
             bucket: BUCKET.into(),
-            prefix: prefix.into(),
             cursor: None,
         };
         let mut segments = Vec::new();
@@ -28,6 +27,7 @@ impl VersionHarness {
             segments.extend(
                 page.removals
                     .into_iter()
+                    .filter(|removal| removal.key.starts_with(prefix))
                     .flat_map(|removal| removal.segments),
             );
             query.cursor = page.next_cursor;

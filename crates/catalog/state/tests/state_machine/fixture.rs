@@ -184,6 +184,7 @@ impl Writer {
             sequence: self.counter.into(),
         };
         Command::Mutate(Box::new(Mutation {
+            name_key_id: None,
             request_id,
             start,
             operation,

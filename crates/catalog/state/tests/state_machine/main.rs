@@ -23,6 +23,7 @@ mod lost_hosts;
 mod map_changes;
 mod model;
 mod monitor;
+mod names;
 mod node_maps;
 mod objects;
 mod ordering;

@@ -333,6 +333,7 @@ fn status_names_objects_and_uploads_with_unrecoverable_segments() {
         report.unrecoverable_segments = segments
     });
     let expected = ["a", "b"].map(|key| AffectedObject {
+        is_key_sealed: false,
         hospital: GATEWAY.hospital,
         bucket: BUCKET.into(),
         key: key.into(),

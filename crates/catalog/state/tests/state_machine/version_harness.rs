@@ -8,7 +8,7 @@ use coravel_protocol::history::{Branch, BranchId};
 use coravel_protocol::query::*;
 use coravel_protocol::ticket::{Ticket, TicketOrder, TicketTime};
 use coravel_protocol::versions::*;
-use coravel_types::FeatureLevel;
+use coravel_types::{FeatureLevel, NameKeyId};
 
 pub const DAY_MS: u64 = 86_400_000;
 const BRANCH: BranchId = BranchId(1);
@@ -21,6 +21,8 @@ pub struct VersionHarness {
     pub next_fence: Option<TicketTime>,
     /// The signed date of the following mutations.
     pub signed_unix_s: Option<u64>,
+    /// The name key of the following mutations.
+    pub name_key_id: Option<NameKeyId>,
 }
 
 impl VersionHarness {
@@ -44,6 +46,7 @@ impl VersionHarness {
             date_unix_ms: 1_900_000_000_000,
             next_fence: None,
             signed_unix_s: None,
+            name_key_id: None,
         }
     }
 
@@ -87,6 +90,7 @@ impl VersionHarness {
             fence: self.next_fence.take().unwrap_or(time),
             is_kept_on_refusal: false,
         });
+        mutation.name_key_id = self.name_key_id;
         mutation.proposed_unix_ms = Some(self.date_unix_ms);
         mutation.signature = self.signed_unix_s.map(|unix_s| MutationSignature {
             date: SignatureDate { signer: 1, unix_s },

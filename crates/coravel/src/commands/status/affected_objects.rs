@@ -1,20 +1,13 @@
 //! The objects that are not known to be readable.
 
 use super::summary::{count_unreadable_segments, format_node_names};
+use crate::commands::sealed_names::ReportedObject;
 use crate::terminal::{print_diagnostic, print_line};
 use anyhow::Result;
 use coravel_admin::Administrator;
 use coravel_protocol::status::{AffectedObject, AffectedObjectCursor, ClusterStatus};
 use coravel_types::NodeId;
-use serde::Serialize;
 use std::collections::BTreeSet;
-
-#[derive(Serialize)]
-struct ListedObject<'a> {
-    #[serde(flatten)]
-    object: &'a AffectedObject,
-    unverified: bool,
-}
 
 /// Holds one page in memory.
 pub async fn print_affected_objects(administrator: &Administrator, is_json: bool) -> Result<()> {
@@ -29,13 +22,13 @@ pub async fn print_affected_objects(administrator: &Administrator, is_json: bool
         if !page.objects.is_empty() {
             offering_nodes.extend(page.offering_nodes);
         }
-        for (index, object) in page.objects.iter().enumerate() {
+        for (index, object) in page.objects.into_iter().enumerate() {
             let unverified = (page.unverified_segments.get(index)).is_some_and(|it| !it.is_empty());
             unverified_count += usize::from(unverified);
             print_line(match (is_json, unverified) {
-                (true, _) => serde_json::to_string(&ListedObject { object, unverified })?,
-                (false, true) => format!("{} (unverified)", format_object(object)),
-                (false, false) => format_object(object),
+                (true, _) => serde_json::to_string(&ReportedObject { object, unverified })?,
+                (false, true) => format!("{} (unverified)", format_object(&object)),
+                (false, false) => format_object(&object),
             })?;
         }
     }
@@ -104,8 +97,13 @@ fn format_object(object: &AffectedObject) -> String {
         .as_ref()
         .map(|id| format!(" version {}", id.escape_debug()));
     format!(
-        "hospital {}: {name:?}{}",
+        "hospital {}: {name:?}{}{}",
         object.hospital,
+        if object.is_key_sealed {
+            " (sealed key)"
+        } else {
+            ""
+        },
         version.unwrap_or_default()
     )
 }

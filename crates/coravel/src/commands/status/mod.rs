@@ -5,10 +5,12 @@ mod summary;
 mod tables;
 
 use super::admin::PartyArguments;
+use super::sealed_names::open_status_keys;
 use crate::terminal::{ProgressBar, print_diagnostic, print_line};
 use affected_objects::{format_unrecoverable, print_affected_objects};
 use anyhow::{Result, ensure};
 use clap::Args;
+use coravel_admin::Administrator;
 use coravel_protocol::status::ClusterStatus;
 use coravel_types::Identity;
 use std::io::{self, IsTerminal, Write};
@@ -57,12 +59,12 @@ impl StatusArguments {
             );
             return print_affected_objects(&administrator, self.json).await;
         } else if !self.watch {
-            let status = administrator.get_status().await?;
+            let status = self.fetch_status(&administrator).await?;
             return Ok(print_line(self.format_status(&status)?)?);
         }
         let mut bar = ProgressBar::default();
         loop {
-            let result = administrator.get_status().await;
+            let result = self.fetch_status(&administrator).await;
             if !self.json && io::stdout().is_terminal() {
                 write!(io::stdout(), "{CLEAR_SCREEN}").and_then(|()| io::stdout().flush())?;
             }
@@ -77,6 +79,12 @@ impl StatusArguments {
             }
             tokio::time::sleep(WATCH_INTERVAL).await;
         }
+    }
+
+    async fn fetch_status(&self, administrator: &Administrator) -> Result<ClusterStatus> {
+        let mut status = administrator.get_status().await?;
+        open_status_keys(self.party.config.clone(), &mut status.unrecoverable_objects).await;
+        Ok(status)
     }
 
     fn format_status(&self, status: &ClusterStatus) -> Result<String> {

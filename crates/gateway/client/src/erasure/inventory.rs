@@ -98,20 +98,6 @@ impl KeyFilter {
             Self::Keys(keys) => keys.contains(key),
         }
     }
-
-    fn find_common_prefix(&self) -> &str {
-        match self {
-            Self::Prefix(prefix) => prefix,
-            Self::Keys(keys) => keys.first().zip(keys.last()).map_or("", |(first, last)| {
-                let size = first
-                    .bytes()
-                    .zip(last.bytes())
-                    .take_while(|(left, right)| left == right)
-                    .count();
-                &first[..first.floor_char_boundary(size)]
-            }),
-        }
-    }
 }
 
 impl Client {
@@ -215,11 +201,11 @@ impl Client {
     async fn add_removals(&self, selection: &ErasureSelection, keys: &mut KeyMap) -> Result<()> {
         let mut query = ListRemovals {
             bucket: selection.bucket.clone(),
-            prefix: selection.filter.find_common_prefix().to_owned(),
             cursor: None,
         };
         loop {
-            let page = self.run_query(query.clone()).await?;
+            let mut page = self.run_query(query.clone()).await?;
+            self.open_removal_keys(&selection.bucket, &mut page)?;
             for removal in page.removals {
                 if selection.filter.matches_key(&removal.key) {
                     keys.entry(removal.key)

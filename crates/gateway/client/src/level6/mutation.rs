@@ -137,6 +137,10 @@ impl Client {
         tags_index: Option<CommitIndex>,
         sent_unix_ms: Option<u64>,
     ) -> Result<(), CatalogError> {
+        // The request has started before the first map, and its bucket may be sealed.
+        if self.0.translator.supports_sealed_names() == Some(true) {
+            return Err(Refusal::StaleTicket.into());
+        }
         let mutation = Mutation {
             request_id: lease.allocate_request_id(),
             start: ordering.start,
@@ -146,6 +150,7 @@ impl Client {
             signature: ordering.signature,
             proposed_unix_ms: None,
             sent_unix_ms,
+            name_key_id: None,
         };
         let catalog = self.0.monitor.get_view().get_catalog();
         let send = || catalog.run_command(Command::Mutate(Box::new(mutation.clone())));

@@ -1,14 +1,15 @@
 //! Buckets and their configuration.
 
 use super::attributes::{convert_time, create_owner};
-use super::object_lock::create_locked_bucket;
+use super::object_lock::check_existing_lock;
+use super::sealed_names::{check_names_option, format_location_name, parse_names_option};
 use super::{Operations, Reply, public_access};
 use crate::access::{Caller, Resource, Right};
 use crate::config::DEFAULT_REGION;
 use crate::cors::{self, CorsRule};
 use crate::error::IntoS3Result;
 use crate::setting::{read_setting, replace_setting};
-use coravel_client::{ClientError, Refusal};
+use coravel_client::{BucketChange, ClientError, Refusal};
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
@@ -29,14 +30,28 @@ pub(super) async fn create_bucket(
             "directory buckets are not supported"
         ));
     }
-    let result = if input.object_lock_enabled_for_bucket == Some(true) {
-        Ok(create_locked_bucket(&operations.client, &input.bucket).await?)
+    let (client, bucket) = (&operations.client, &input.bucket);
+    let names_option = parse_names_option(configuration.location_constraint.as_ref())?;
+    let is_locked = input.object_lock_enabled_for_bucket == Some(true);
+    let result = if names_option.unwrap_or(operations.seal_new_buckets) {
+        client.create_sealed_bucket(bucket, is_locked).await
+    } else if is_locked {
+        client
+            .change_bucket(bucket, BucketChange::CreateLocked)
+            .await
     } else {
-        operations.client.create_bucket(&input.bucket).await
+        client.create_bucket(bucket).await
     };
     match result {
         // As in Amazon's us-east-1, creating one's own bucket again succeeds.
-        Err(ClientError::Refused(Refusal::BucketExists)) => {}
+        Err(ClientError::Refused(Refusal::BucketExists)) => {
+            if is_locked {
+                check_existing_lock(client, bucket).await?;
+            }
+            if let Some(is_sealed) = names_option {
+                check_names_option(&client.get_bucket(bucket).await.into_s3()?, is_sealed)?;
+            }
+        }
         result => result.into_s3()?,
     }
     Ok(S3Response::new(CreateBucketOutput {
@@ -75,12 +90,9 @@ pub(super) async fn head_bucket(
     operations: &Operations,
     request: S3Request<HeadBucketInput>,
 ) -> Reply<HeadBucketOutput> {
-    operations
-        .client
-        .get_bucket(&request.input.bucket)
-        .await
-        .into_s3()?;
+    let entry = operations.client.get_bucket(&request.input.bucket).await;
     Ok(S3Response::new(HeadBucketOutput {
+        bucket_location_name: format_location_name(&entry.into_s3()?),
         bucket_region: Some(operations.region.clone()),
         ..Default::default()
     }))

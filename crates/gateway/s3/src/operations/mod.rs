@@ -19,6 +19,7 @@ mod object_lock;
 mod part_checksums;
 mod public_access;
 mod read;
+mod sealed_names;
 mod tagging;
 mod upload_completion;
 mod versioning;
@@ -40,6 +41,7 @@ pub(crate) struct Operations {
     pub md5_pool: Md5Pool,
     pub region: String,
     pub lifecycle_rules: Arc<RuleCache>,
+    pub seal_new_buckets: bool,
 }
 
 type Reply<T> = S3Result<S3Response<T>>;

@@ -162,22 +162,14 @@ async fn require_object_lock(client: &Client, bucket: &str) -> S3Result {
 }
 
 /// Succeeds for an existing bucket only if that has Object Lock.
-pub(super) async fn create_locked_bucket(client: &Client, bucket: &str) -> S3Result {
-    match client
-        .change_bucket(bucket, BucketChange::CreateLocked)
-        .await
-    {
-        Err(ClientError::Refused(Refusal::BucketExists)) => {
-            let settings = find_lock_settings(client, bucket).await?;
-            settings.map(drop).ok_or_else(|| {
-                s3_error!(
-                    BucketAlreadyOwnedByYou,
-                    "the bucket exists, and does not have Object Lock"
-                )
-            })
-        }
-        result => result.into_s3(),
-    }
+pub(super) async fn check_existing_lock(client: &Client, bucket: &str) -> S3Result {
+    let settings = find_lock_settings(client, bucket).await?;
+    settings.map(drop).ok_or_else(|| {
+        s3_error!(
+            BucketAlreadyOwnedByYou,
+            "the bucket exists, and does not have Object Lock"
+        )
+    })
 }
 
 pub(super) async fn get_object_lock_configuration(

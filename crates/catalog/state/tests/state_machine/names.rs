@@ -1,0 +1,189 @@
+//! Sealed buckets: the form of keys, the copies of the name key, and the feed.
+
+use crate::fixture::*;
+use crate::harness::*;
+use crate::version_harness::*;
+use coravel_catalog_state::InternalCommand;
+use coravel_protocol::command::*;
+use coravel_protocol::history::{Branch, BranchId};
+use coravel_protocol::names::*;
+use coravel_protocol::query::*;
+use coravel_types::{FeatureLevel, NameKeyId};
+
+const ID: NameKeyId = NameKeyId([1; 16]);
+const OTHER_ID: NameKeyId = NameKeyId([2; 16]);
+
+fn build_name_key(id: NameKeyId, copies: &[u8]) -> SealedNameKey {
+    let copies = copies.iter().map(|&byte| vec![byte].into()).collect();
+    SealedNameKey { id, copies }
+}
+
+impl VersionHarness {
+    fn with_sealed_bucket() -> Self {
+        let mut catalog = Self::with_level(FeatureLevel::LIFECYCLE_AND_ERASURE);
+        catalog.recreate_sealed_bucket().unwrap();
+        catalog.name_key_id = Some(ID);
+        catalog
+    }
+
+    fn recreate_sealed_bucket(&mut self) -> Outcome {
+        let bucket = BUCKET.into();
+        self.apply_operation(Operation::DeleteBucket { bucket })?;
+        let operation = Operation::CreateSealedBucket {
+            bucket: BUCKET.into(),
+            name_key: build_name_key(ID, &[1]),
+            is_locked: false,
+        };
+        self.apply_operation(operation).map(drop)
+    }
+
+    fn start_scan(&self) -> KeyScan {
+        let query = ScanSealedKeys {
+            bucket: BUCKET.into(),
+            name_key_id: ID,
+            cursor: None,
+            kind: KeyKind::Object,
+            start_after: String::new(),
+        };
+        self.harness.run_query(CALLER, query).unwrap()
+    }
+
+    fn read_changes(&self, cursor: FeedCursor) -> Result<Vec<(String, Vec<KeyKind>)>, Refusal> {
+        let query = ReadSealedKeys {
+            bucket: BUCKET.into(),
+            name_key_id: ID,
+            cursor,
+            max_change_count: 100,
+            page: None,
+        };
+        let changed = self.harness.run_query(CALLER, query)?.changed.into_iter();
+        Ok(changed.map(|state| (state.key, state.kinds)).collect())
+    }
+}
+
+#[test]
+fn sealed_bucket_needs_feature_level_9() {
+    assert_invalid(VersionHarness::new().recreate_sealed_bucket(), "level 9");
+}
+
+#[test]
+fn keys_of_another_form_are_refused() {
+    let plain = VersionHarness::with_level(FeatureLevel::LIFECYCLE_AND_ERASURE);
+    let sealed = VersionHarness::with_sealed_bucket();
+    for (mut catalog, bucket_id) in [(plain, None), (sealed, Some(ID))] {
+        for id in [None, Some(ID), Some(OTHER_ID)] {
+            let expected = (id != bucket_id).then_some(Refusal::WrongKeyForm);
+            catalog.name_key_id = id;
+            assert_eq!(catalog.put_locked("a", None).err(), expected);
+            let lookup = Query::from(build_lookup("a"));
+            let query = match id {
+                None => lookup,
+                Some(name_key_id) => Query::from(SealedQuery {
+                    name_key_id,
+                    query: Box::new(lookup),
+                }),
+            };
+            let machine = &catalog.harness.machine;
+            assert_eq!(machine.run_query(CALLER, &query).unwrap().err(), expected);
+            let outcome = machine.run_bounded_query(CALLER, &query, 10).unwrap();
+            assert_eq!(outcome.unwrap().err(), expected);
+        }
+        let query = ListObjects {
+            bucket: BUCKET.into(),
+            range: ListRange::default(),
+        };
+        let expected = bucket_id.map(|_| Refusal::WrongKeyForm);
+        assert_eq!(catalog.harness.run_query(CALLER, query).err(), expected);
+    }
+}
+
+#[test]
+fn copies_of_a_name_key_are_only_added() {
+    let catalog = VersionHarness::with_sealed_bucket();
+    let add_copies = |id, copies| {
+        let (bucket, name_key) = (BUCKET.into(), build_name_key(id, copies));
+        let command = Command::AddNameKeyCopies { bucket, name_key };
+        catalog.harness.apply_client(CALLER, command)
+    };
+    assert_eq!(add_copies(ID, &[2, 3]), Ok(()));
+    assert_eq!(add_copies(ID, &[3]), Ok(()));
+    assert_eq!(add_copies(OTHER_ID, &[4]), Err(Refusal::WrongKeyForm));
+    let bucket = BUCKET.into();
+    let stored = catalog.harness.run_query(CALLER, GetNameKey { bucket });
+    assert_eq!(stored, Ok(Some(build_name_key(ID, &[1, 2, 3]))));
+}
+
+#[test]
+fn trimmed_feed_refuses_older_cursors_and_keeps_no_deleted_key() {
+    let mut catalog = VersionHarness::with_sealed_bucket();
+    let first_cursor = catalog.start_scan().cursor;
+    catalog.put_version("kept");
+    catalog.put_version("deleted-key");
+    let deletion = build_delete("deleted-key", Precondition::None);
+    catalog.apply_operation(deletion).unwrap();
+    let expected = vec![
+        ("deleted-key".into(), vec![]),
+        ("kept".into(), vec![KeyKind::Object]),
+    ];
+    assert_eq!(catalog.read_changes(first_cursor), Ok(expected));
+    let scan = catalog.start_scan();
+    assert_eq!(scan.keys, ["kept"]);
+
+    catalog.harness.rotate_lease();
+    catalog.harness.trim_tables();
+    catalog.put_version("later");
+    assert_eq!(
+        catalog.read_changes(first_cursor),
+        Err(Refusal::CursorExpired)
+    );
+    assert_eq!(catalog.read_changes(scan.cursor).unwrap().len(), 1);
+    let snapshot = catalog.harness.export_snapshot();
+    assert!(!snapshot.array_windows().any(|text| text == b"deleted-key"));
+}
+
+#[test]
+fn cursor_survives_an_election_and_no_loss_of_commits() {
+    let mut catalog = VersionHarness::with_sealed_bucket();
+    let (backup, old_cursor) = (
+        catalog.harness.export_snapshot(),
+        catalog.start_scan().cursor,
+    );
+    catalog.put_version("lost");
+    let lost_cursor = catalog.start_scan().cursor;
+
+    // After a rollback, another leader reaches the same index and length of the feed.
+    catalog
+        .harness
+        .machine
+        .import_snapshot(&backup[..])
+        .unwrap();
+    assert_eq!(
+        catalog.read_changes(lost_cursor),
+        Err(Refusal::CursorExpired)
+    );
+    let start_branch = |harness: &Harness, id| {
+        let branch = Branch {
+            id: BranchId(id),
+            ..Branch::default()
+        };
+        harness
+            .apply_internal(InternalCommand::StartBranch(branch))
+            .unwrap();
+    };
+    start_branch(&catalog.harness, 2);
+    // `VersionHarness` issues the tickets of branch 1.
+    start_branch(&catalog.harness, 1);
+    catalog.put_version("new");
+    start_branch(&catalog.harness, 3);
+    assert_eq!(
+        catalog.read_changes(lost_cursor),
+        Err(Refusal::CursorExpired)
+    );
+    assert_eq!(catalog.read_changes(old_cursor).unwrap().len(), 1);
+
+    catalog.harness.restore_backup(&backup, 77);
+    assert_eq!(
+        catalog.read_changes(old_cursor),
+        Err(Refusal::CursorExpired)
+    );
+}

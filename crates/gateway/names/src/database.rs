@@ -1,0 +1,204 @@
+//! The database that holds the indexes. The catalog has their content, so a failed one is replaced.
+
+use crate::encrypted_file::EncryptedFile;
+use crate::index::Indexes;
+use crate::{NameError, Result};
+use arc_swap::ArcSwap;
+use coravel_runtime::run_blocking;
+use coravel_segment::Keyring;
+use coravel_types::HospitalId;
+use parking_lot::Mutex;
+use redb::backends::InMemoryBackend;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+/// A file that fails this soon after it has replaced another, as on a full disk, is abandoned.
+const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(3600);
+
+pub(crate) struct IndexDatabase {
+    keyring: Arc<ArcSwap<Keyring>>,
+    hospital: HospitalId,
+    state: Mutex<DatabaseState>,
+}
+
+#[derive(Default)]
+struct DatabaseState {
+    /// `None` keeps the indexes in memory.
+    path: Option<PathBuf>,
+    /// Opened by the first job.
+    indexes: Option<Arc<Indexes>>,
+    replaced_at: Option<Instant>,
+}
+
+impl DatabaseState {
+    fn discard_file(&mut self, error: &redb::Error) {
+        self.indexes = None;
+        let Some(path) = self.path.take() else {
+            return;
+        };
+        let is_in_use =
+            matches!(error, redb::Error::Io(error) if error.kind() == ErrorKind::WouldBlock);
+        let is_removed = !is_in_use && std::fs::remove_file(&path).is_ok();
+        let previous_time = self.replaced_at.replace(Instant::now());
+        if is_removed && previous_time.is_none_or(|time| time.elapsed() > MIN_REPLACEMENT_INTERVAL)
+        {
+            tracing::warn!(%error, path = %path.display(), "the name index is built again");
+            self.path = Some(path);
+        } else {
+            tracing::warn!(%error, path = %path.display(), "the name index is kept in memory until a restart");
+        }
+    }
+}
+
+impl IndexDatabase {
+    pub fn new(keyring: Arc<ArcSwap<Keyring>>, hospital: HospitalId) -> Self {
+        Self {
+            keyring,
+            hospital,
+            state: Mutex::default(),
+        }
+    }
+
+    /// Call before the first job.
+    pub fn set_path(&self, path: PathBuf) {
+        self.state.lock().path = Some(path);
+    }
+
+    /// Returns whether an earlier process may have left indexes.
+    pub fn has_file(&self) -> bool {
+        self.state.lock().path.as_deref().is_some_and(Path::exists)
+    }
+
+    /// Runs `job` on a thread that may block.
+    pub async fn run_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Indexes) -> Result<T, redb::Error> + Send + 'static,
+    ) -> Result<T> {
+        let database = self.clone();
+        let result = run_blocking(move || {
+            let indexes = database.open_indexes()?;
+            job(&indexes).inspect_err(|error| {
+                let mut state = database.state.lock();
+                if state
+                    .indexes
+                    .as_ref()
+                    .is_some_and(|current| Arc::ptr_eq(current, &indexes))
+                {
+                    state.discard_file(error);
+                }
+            })
+        });
+        let reason = match result.await {
+            Ok(Ok(value)) => return Ok(value),
+            Ok(Err(error)) => error.to_string(),
+            Err(error) => error.to_string(),
+        };
+        Err(NameError::IndexFailed { reason })
+    }
+
+    fn open_indexes(&self) -> Result<Arc<Indexes>, redb::Error> {
+        let mut state = self.state.lock();
+        loop {
+            let indexes = match (&state.indexes, &state.path) {
+                (Some(indexes), _) => return Ok(indexes.clone()),
+                (None, Some(path)) => self.open_file(path),
+                (None, None) => Ok(Indexes::open(InMemoryBackend::new())?),
+            };
+            match indexes {
+                Ok(indexes) => state.indexes = Some(Arc::new(indexes)),
+                Err(error) => state.discard_file(&error),
+            }
+        }
+    }
+
+    fn open_file(&self, path: &Path) -> Result<Indexes, redb::Error> {
+        let file = EncryptedFile::open(path, &self.keyring.load(), self.hospital);
+        Indexes::open(file.map_err(redb::Error::Io)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::index::IndexState;
+    use coravel_protocol::names::KeyKind;
+    use coravel_types::NameKeyId;
+
+    const ID: NameKeyId = NameKeyId([1; 16]);
+    const KEY: &str = "patient-4711/scan";
+
+    fn open_database(path: &Path, keyring: &Keyring) -> Arc<IndexDatabase> {
+        let keyring = Arc::new(ArcSwap::from_pointee(keyring.clone()));
+        let database = IndexDatabase::new(keyring, HospitalId(1));
+        database.set_path(path.into());
+        Arc::new(database)
+    }
+
+    /// Returns whether the database had the index already.
+    async fn create_index(database: &Arc<IndexDatabase>) -> bool {
+        let job = |indexes: &Indexes| {
+            let state = IndexState::create_complete(0);
+            let keys = [(KEY, KeyKind::Object, true)];
+            let is_new = indexes.update_index(ID, None, &state, keys)?;
+            indexes.flush_updates()?;
+            let reader = indexes.open_reader(ID)?.unwrap();
+            let first_key = reader.find_next_key(b"", &[KeyKind::Object])?;
+            assert_eq!(first_key.as_deref(), Some(KEY));
+            Ok(!is_new)
+        };
+        loop {
+            if let Ok(had_index) = database.run_job(job).await {
+                return had_index;
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn file_survives_a_restart_and_has_no_plain_key() {
+        let (directory, keyring) = (tempfile::tempdir().unwrap(), Keyring::generate());
+        let path = directory.path().join("index");
+        let first = open_database(&path, &keyring);
+        assert!(!create_index(&first).await);
+        // A second process leaves the locked file unchanged.
+        assert!(!create_index(&open_database(&path, &keyring)).await);
+        // The copy is what a crash leaves.
+        let (bytes, copy_path) = (std::fs::read(&path).unwrap(), path.with_extension("copy"));
+        assert!(!bytes.windows(KEY.len()).any(|text| text == KEY.as_bytes()));
+        std::fs::write(&copy_path, bytes).unwrap();
+        drop(first);
+        for path in [path, copy_path] {
+            assert!(create_index(&open_database(&path, &keyring)).await);
+        }
+    }
+
+    #[tokio::test]
+    async fn unusable_file_is_replaced() {
+        let (directory, keyring) = (tempfile::tempdir().unwrap(), Keyring::generate());
+        let path = directory.path().join("index");
+        create_index(&open_database(&path, &Keyring::generate())).await;
+        assert!(!create_index(&open_database(&path, &keyring)).await);
+        let damages: [fn(&mut Vec<u8>); 4] = [
+            |bytes| bytes.truncate(100),
+            |bytes| bytes.truncate(5000),
+            |bytes| bytes[5000..].fill(0),
+            |bytes| {
+                bytes[5000..]
+                    .iter_mut()
+                    .step_by(4000)
+                    .for_each(|byte| *byte ^= 1)
+            },
+        ];
+        for damage in damages {
+            let mut bytes = std::fs::read(&path).unwrap();
+            damage(&mut bytes);
+            std::fs::write(&path, bytes).unwrap();
+            assert!(!create_index(&open_database(&path, &keyring)).await);
+            assert!(create_index(&open_database(&path, &keyring)).await);
+        }
+        let database = open_database(&directory.path().join("absent/index"), &keyring);
+        assert!(!create_index(&database).await);
+        assert!(create_index(&database).await);
+    }
+}

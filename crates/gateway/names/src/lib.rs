@@ -1,0 +1,18 @@
+//! Sealed object keys (docs/sealed-names.md).
+//!
+//! The [`Translator`] replaces the plain keys of a request with those that the catalog stores. The
+//! [`Lister`] lists a sealed bucket in the order of its plain keys, from an index at the gateway.
+
+mod database;
+mod encrypted_file;
+mod error;
+mod index;
+mod indexer;
+mod lister;
+mod maintenance;
+mod page;
+mod translator;
+
+pub use error::{NameError, Result};
+pub use lister::{DatedPage, ListedEntry, Lister};
+pub use translator::{KeyForm, Translator};

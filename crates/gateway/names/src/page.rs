@@ -1,0 +1,170 @@
+//! One page of a listing, from the index and one read of the catalog.
+//!
+//! The index proposes keys. The catalog returns their state together with every key that has
+//! changed since the index's cursor. The two determine the page at the time of that read.
+
+use crate::index::IndexReader;
+use coravel_protocol::names::{KeyBatch, KeyRow, KeyState, ListingKind, PageSelection};
+use coravel_protocol::query::{ListPage, ListRange};
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+/// Keys proposed beyond a page: one shows that it is truncated, and the start key may have no row.
+const EXTRA_KEY_COUNT: usize = 2;
+/// Sorts after every byte of UTF-8.
+const PREFIX_END: u8 = 0xff;
+
+pub(crate) struct PageRequest {
+    pub range: ListRange,
+    pub kind: ListingKind,
+}
+
+/// The index's view of a page: one key for each entry and each common prefix.
+pub(crate) struct PagePlan {
+    pub keys: Vec<String>,
+    is_exhaustive: bool,
+}
+
+pub(crate) type Page = ListPage<(String, KeyRow)>;
+
+pub(crate) struct MergedPage {
+    pub page: Page,
+    /// If false, `page` is right as far as it goes, but is short or may be the last.
+    pub is_complete: bool,
+}
+
+impl PageRequest {
+    fn includes_key(&self, key: &str) -> bool {
+        let follows_start = |start: &str| match self.range.find_common_prefix(key) {
+            Some(common_prefix) => common_prefix > start,
+            None => key > start || (key == start && self.kind.resumes_start_key()),
+        };
+        key.starts_with(&self.range.prefix)
+            && self.range.start_after.as_deref().is_none_or(follows_start)
+    }
+
+    fn is_listed(&self, state: &KeyState) -> bool {
+        let kinds = self.kind.get_key_kinds();
+        state.kinds.iter().any(|kind| kinds.contains(kind))
+    }
+
+    /// Returns the least bound above `key` and the other keys of its common prefix.
+    fn build_next_start(&self, key: &str) -> Vec<u8> {
+        match self.range.find_common_prefix(key) {
+            Some(common_prefix) => [common_prefix.as_bytes(), &[PREFIX_END]].concat(),
+            None => [key.as_bytes(), &[0]].concat(),
+        }
+    }
+
+    /// Costs one seek for each entry and each common prefix.
+    pub fn plan_page(&self, index: &IndexReader) -> Result<PagePlan, redb::Error> {
+        let (prefix, start_after) = (&self.range.prefix, self.range.start_after.as_ref());
+        let mut start = start_after
+            .map_or(prefix, |key| key.max(prefix))
+            .clone()
+            .into_bytes();
+        let mut keys = Vec::new();
+        let max_count = usize::from(self.range.max_count) + EXTRA_KEY_COUNT;
+        while keys.len() < max_count
+            && let Some(key) = index.find_next_key(&start, self.kind.get_key_kinds())?
+            && key.starts_with(prefix)
+        {
+            start = self.build_next_start(&key);
+            if self.includes_key(&key) {
+                keys.push(key);
+            }
+        }
+        Ok(PagePlan {
+            is_exhaustive: keys.len() < max_count,
+            keys,
+        })
+    }
+
+    pub fn build_selection(
+        &self,
+        plan: &PagePlan,
+        seal_key: impl Fn(&str) -> String,
+    ) -> PageSelection {
+        let start_key = self.range.start_after.as_deref();
+        let keys = plan.keys.iter();
+        let keys = keys.map(|key| (seal_key(key), self.range.find_common_prefix(key).is_none()));
+        PageSelection {
+            kind: self.kind,
+            start_key: start_key
+                .filter(|_| self.kind.resumes_start_key())
+                .map(&seal_key),
+            keys: keys.collect(),
+            max_row_count: self.range.max_count,
+        }
+    }
+
+    /// `batch` must have plain keys, the state of the plan's, and every change since the plan's cursor.
+    pub fn merge_page(&self, plan: &PagePlan, batch: KeyBatch) -> MergedPage {
+        let mut states = BTreeMap::<String, KeyState>::new();
+        for mut state in batch.selected.into_iter().chain(batch.changed) {
+            if self.includes_key(&state.key) && self.is_listed(&state) {
+                states
+                    .entry(std::mem::take(&mut state.key))
+                    .or_insert(state);
+            }
+        }
+        let end = self.find_unknown_start(plan, &states);
+        let mut page = Page {
+            entries: Vec::new(),
+            common_prefixes: Vec::new(),
+            is_truncated: false,
+        };
+        let (mut free_count, mut has_more) = (usize::from(self.range.max_count), false);
+        for (key, state) in states {
+            if has_more || end.as_deref().is_some_and(|end| key.as_bytes() >= end) {
+                break;
+            }
+            match self.range.find_common_prefix(&key) {
+                Some(name) if page.common_prefixes.last().is_some_and(|last| last == name) => {}
+                Some(_) if free_count == 0 => has_more = true,
+                Some(name) => {
+                    page.common_prefixes.push(name.to_owned());
+                    free_count -= 1;
+                }
+                None => {
+                    let row_count = state.rows.len().min(free_count);
+                    has_more = state.rows.len() > row_count || state.is_truncated;
+                    let rows = state.rows.into_iter().take(row_count);
+                    page.entries.extend(rows.map(|row| (key.clone(), row)));
+                    free_count -= row_count;
+                }
+            }
+        }
+        // As in S3, a page that may hold nothing is not truncated.
+        page.is_truncated = self.range.max_count > 0 && (has_more || end.is_some());
+        MergedPage {
+            is_complete: !page.is_truncated || (has_more && free_count == 0),
+            page,
+        }
+    }
+
+    /// Returns the bound from which the bucket may have entries or common prefixes that no key in
+    /// `states` stands for.
+    fn find_unknown_start(
+        &self,
+        plan: &PagePlan,
+        states: &BTreeMap<String, KeyState>,
+    ) -> Option<Vec<u8>> {
+        // Other keys may remain under a common prefix whose proposed key is gone.
+        let is_confirmed = |common_prefix: &str| {
+            let bounds = (Bound::Included(common_prefix), Bound::Unbounded);
+            let next_state = states.range::<str, _>(bounds).next();
+            next_state.is_some_and(|(key, _)| key.starts_with(common_prefix))
+        };
+        let keys = plan.keys.iter();
+        let mut common_prefixes = keys.filter_map(|key| self.range.find_common_prefix(key));
+        if let Some(common_prefix) = common_prefixes.find(|name| !is_confirmed(name)) {
+            return Some(common_prefix.into());
+        }
+        let last_key = plan.keys.last().filter(|_| !plan.is_exhaustive)?;
+        Some(self.build_next_start(last_key))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,294 @@
+//! Replaces the plain keys of requests with those that the catalog stores.
+
+use crate::{NameError, Result};
+use arc_swap::ArcSwap;
+use coravel_protocol::command::{Command, Operation, Refusal};
+use coravel_protocol::history::BranchId;
+use coravel_protocol::names::{MAX_NAME_KEY_COPY_COUNT, SealedNameKey};
+use coravel_protocol::query::{BucketEntry, GetBucket, GetNameKey, Query, SealedQuery, TypedQuery};
+use coravel_rpc::{CatalogClient, CatalogError, ClusterView};
+use coravel_segment::{Keyring, NameKey};
+use coravel_types::{FeatureLevel, HospitalId, MAX_OBJECT_KEY_SIZE, MapVersion, NameKeyId};
+use parking_lot::{Mutex, RwLock};
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+/// A request is repeated each time that its bucket has been replaced by one of another form.
+pub(crate) const MAX_FORM_ATTEMPT_COUNT: usize = 4;
+/// Above the catalog's limit on a hospital's buckets, so only deleted buckets can exceed it.
+const MAX_FORM_COUNT: usize = 1 << 14;
+
+pub struct Translator {
+    pub(crate) view: ClusterView,
+    pub(crate) hospital: HospitalId,
+    pub(crate) keyring: Arc<ArcSwap<Keyring>>,
+    /// By bucket. The catalog refuses the keys of an outdated one.
+    forms: RwLock<BTreeMap<String, KeyForm>>,
+}
+
+/// How the catalog stores the object keys of one bucket. The default is plain.
+#[derive(Clone, Default)]
+pub struct KeyForm(pub(crate) Option<Arc<SealedBucket>>);
+
+pub(crate) struct SealedBucket {
+    pub bucket: String,
+    pub name_key: NameKey,
+    /// A branch in which the catalog had a copy of `name_key` under so many hospital keys.
+    confirmed_copies: Mutex<Option<(BranchId, usize)>>,
+}
+
+/// A `Q` in the form that the catalog expects.
+struct StoredQuery<Q>(Query, PhantomData<fn() -> Q>);
+
+impl<Q> From<StoredQuery<Q>> for Query {
+    fn from(query: StoredQuery<Q>) -> Self {
+        query.0
+    }
+}
+
+impl<Q: TypedQuery> TypedQuery for StoredQuery<Q> {
+    type Response = Q::Response;
+}
+
+impl KeyForm {
+    pub fn get_name_key_id(&self) -> Option<NameKeyId> {
+        self.0.as_ref().map(|sealed| sealed.name_key.get_id())
+    }
+
+    /// `keys` is the result of a `get_keys_mut`.
+    pub fn seal_keys(&self, keys: Option<(&str, Vec<&mut String>)>) {
+        if let (Some(sealed), Some((_, keys))) = (&self.0, keys) {
+            for key in keys {
+                *key = sealed.name_key.seal_key(key);
+            }
+        }
+    }
+
+    /// Returns the plain form of a key from the catalog.
+    pub fn open_key(&self, stored_key: &str) -> Result<String> {
+        match &self.0 {
+            Some(sealed) => Ok(sealed.name_key.open_key(stored_key)?),
+            None => Ok(stored_key.to_owned()),
+        }
+    }
+}
+
+impl Translator {
+    pub fn new(view: ClusterView, hospital: HospitalId, keyring: Arc<ArcSwap<Keyring>>) -> Self {
+        Self {
+            view,
+            hospital,
+            keyring,
+            forms: RwLock::default(),
+        }
+    }
+
+    pub fn get_catalog(&self) -> &CatalogClient {
+        self.view.get_catalog()
+    }
+
+    /// Returns `None` before the first map.
+    pub fn supports_sealed_names(&self) -> Option<bool> {
+        let map = self.view.get_map();
+        (map.version != MapVersion::default())
+            .then(|| map.membership.feature_level >= FeatureLevel::LIFECYCLE_AND_ERASURE)
+    }
+
+    /// Queries the catalog only for a bucket that this process has not used yet.
+    pub async fn get_form(&self, bucket: &str) -> Result<KeyForm> {
+        let cached = self.forms.read().get(bucket).cloned();
+        match cached {
+            Some(form) => Ok(form),
+            None if self.supports_sealed_names() == Some(false) => Ok(KeyForm::default()),
+            None => self.fetch_form(bucket).await,
+        }
+    }
+
+    /// Replaces the cached form of `bucket`, as after `WrongKeyForm`.
+    pub fn fetch_form(&self, bucket: &str) -> impl Future<Output = Result<KeyForm>> {
+        Box::pin(async move {
+            self.remove_form(bucket);
+            let query = GetBucket {
+                bucket: bucket.into(),
+            };
+            // Unlike `GetNameKey`, every release answers it.
+            let stored = match self.get_catalog().run_query(query).await?.sealed_names {
+                Some(_) => self.fetch_name_key(bucket).await?,
+                None => None,
+            };
+            let name_key = stored.map(|stored| self.open_name_key(bucket, &stored));
+            Ok(self.insert_form(bucket, name_key.transpose()?))
+        })
+    }
+
+    pub fn open_name_key(&self, bucket: &str, stored: &SealedNameKey) -> Result<NameKey> {
+        let (keyring, copies) = (self.keyring.load(), stored.copies.iter());
+        let copies = copies.map(|copy| copy.as_slice());
+        Ok(NameKey::open_copies(
+            &keyring,
+            self.hospital,
+            bucket,
+            stored.id,
+            copies,
+        )?)
+    }
+
+    async fn fetch_name_key(&self, bucket: &str) -> Result<Option<SealedNameKey>> {
+        let bucket = bucket.into();
+        Ok(self.get_catalog().run_query(GetNameKey { bucket }).await?)
+    }
+
+    /// Call after the creation of `bucket`, with its name key if it is sealed.
+    pub fn insert_form(&self, bucket: &str, name_key: Option<NameKey>) -> KeyForm {
+        let form = KeyForm(name_key.map(|name_key| {
+            Arc::new(SealedBucket {
+                bucket: bucket.into(),
+                name_key,
+                confirmed_copies: Mutex::default(),
+            })
+        }));
+        let mut forms = self.forms.write();
+        if forms.len() >= MAX_FORM_COUNT {
+            forms.clear();
+        }
+        forms.insert(bucket.into(), form.clone());
+        form
+    }
+
+    pub fn remove_form(&self, bucket: &str) {
+        self.forms.write().remove(bucket);
+    }
+
+    /// Removes each cached form that differs from `entries`, which are all of the hospital's buckets.
+    pub(crate) fn retain_forms(&self, entries: &[BucketEntry]) {
+        let ids = BTreeMap::from_iter(entries.iter().map(|entry| {
+            let id = entry.sealed_names.map(|names| names.name_key_id);
+            (&entry.bucket, id)
+        }));
+        let mut forms = self.forms.write();
+        forms.retain(|bucket, form| ids.get(bucket) == Some(&form.get_name_key_id()));
+    }
+
+    pub(crate) fn has_sealed_form(&self) -> bool {
+        self.forms.read().values().any(|form| form.0.is_some())
+    }
+
+    pub(crate) fn has_name_key(&self, id: NameKeyId) -> bool {
+        let forms = self.forms.read();
+        forms
+            .values()
+            .any(|form| form.get_name_key_id() == Some(id))
+    }
+
+    /// Sends `query` in its stored form. Returns the response, its date if `is_dated` as in
+    /// `CatalogClient::run_dated_query`, and the form of its keys.
+    pub async fn run_query<Q: TypedQuery>(
+        &self,
+        query: Q,
+        is_dated: bool,
+    ) -> Result<(Q::Response, Option<u64>, KeyForm)> {
+        let query: Query = query.into();
+        let Some((bucket, _)) = query.get_keys() else {
+            let (response, date_unix_ms) = self.send_query::<Q>(query, is_dated).await?;
+            return Ok((response, date_unix_ms, KeyForm::default()));
+        };
+        let mut form = self.get_form(bucket).await?;
+        for _ in 0..MAX_FORM_ATTEMPT_COUNT {
+            let mut stored = query.clone();
+            if let Some(name_key_id) = form.get_name_key_id() {
+                form.seal_keys(stored.get_keys_mut());
+                let query = Box::new(stored);
+                stored = SealedQuery { name_key_id, query }.into();
+            }
+            match self.send_query::<Q>(stored, is_dated).await {
+                Err(NameError::Catalog(CatalogError::Refused(Refusal::WrongKeyForm))) => {}
+                result => return result.map(|(response, date)| (response, date, form)),
+            }
+            form = self.fetch_form(bucket).await?;
+        }
+        Err(Refusal::WrongKeyForm.into())
+    }
+
+    pub(crate) async fn send_query<Q: TypedQuery>(
+        &self,
+        query: Query,
+        is_dated: bool,
+    ) -> Result<(Q::Response, Option<u64>)> {
+        let query = StoredQuery::<Q>(query, PhantomData);
+        if is_dated {
+            Ok(self.get_catalog().run_dated_query(query).await?)
+        } else {
+            Ok((self.get_catalog().run_query(query).await?, None))
+        }
+    }
+
+    /// Puts the keys of `operation` in `form`, for a commit in `branch`. The name key first gets a
+    /// copy under each hospital key, so that the key which seals an object suffices to read it.
+    pub async fn seal_operation(
+        &self,
+        form: &KeyForm,
+        operation: &mut Operation,
+        branch: BranchId,
+    ) -> Result<()> {
+        let Some(sealed) = &form.0 else {
+            return Ok(());
+        };
+        let (_, keys) = operation.get_keys().unwrap_or_default();
+        let sizes = 1..=MAX_OBJECT_KEY_SIZE;
+        if let Some(key) = keys.iter().find(|key| !sizes.contains(&key.len())) {
+            let reason = format!("key size must be in {sizes:?}, got {}", key.len());
+            return Err(Refusal::InvalidRequest { reason }.into());
+        }
+        let state = Some((branch, self.keyring.load().list_keys().len()));
+        let stores_data = matches!(
+            operation,
+            Operation::PutObject { .. }
+                | Operation::CreateUpload { .. }
+                | Operation::CompleteUpload { .. }
+        );
+        if stores_data && *sealed.confirmed_copies.lock() != state {
+            Box::pin(self.add_missing_copies(sealed)).await?;
+            *sealed.confirmed_copies.lock() = state;
+        }
+        form.seal_keys(operation.get_keys_mut());
+        Ok(())
+    }
+
+    /// Returns `name_key` with a copy under each hospital key.
+    pub fn seal_name_key(&self, bucket: &str, name_key: &NameKey) -> SealedNameKey {
+        let keyring = self.keyring.load();
+        let copies = name_key.seal_copies(&keyring, self.hospital, bucket);
+        SealedNameKey {
+            id: name_key.get_id(),
+            copies: copies
+                .take(MAX_NAME_KEY_COPY_COUNT)
+                .map(Into::into)
+                .collect(),
+        }
+    }
+
+    pub(crate) async fn add_missing_copies(&self, sealed: &SealedBucket) -> Result<()> {
+        let mut name_key = self.seal_name_key(&sealed.bucket, &sealed.name_key);
+        let stored = self.fetch_name_key(&sealed.bucket).await?;
+        let stored = stored.filter(|stored| stored.id == name_key.id);
+        let stored_copies = stored.ok_or(Refusal::WrongKeyForm)?.copies;
+        name_key.copies.retain(|copy| !stored_copies.contains(copy));
+        if name_key.copies.is_empty() {
+            return Ok(());
+        }
+        let bucket = sealed.bucket.clone();
+        let command = Command::AddNameKeyCopies { bucket, name_key };
+        match self.get_catalog().run_command(command).await {
+            // A compromised gateway can fill the list, which must not end the bucket's writes.
+            Err(CatalogError::Refused(Refusal::InvalidRequest { reason })) => {
+                tracing::warn!(
+                    reason,
+                    "a name key has no copy under the newest hospital key"
+                );
+                Ok(())
+            }
+            result => Ok(result?),
+        }
+    }
+}
