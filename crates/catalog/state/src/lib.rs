@@ -19,6 +19,8 @@ mod machine;
 mod maintenance;
 mod map_store;
 mod monitor;
+#[cfg(test)]
+mod packing_prototype;
 mod placement;
 mod planner;
 mod query;
