@@ -11,6 +11,7 @@ use coravel_types::WorkClass;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use tokio::sync::oneshot;
 
 /// A commit takes no further request beyond this size.
@@ -22,6 +23,11 @@ const MAX_PREALLOCATION_SIZE: u64 = 32 << 20;
 /// blocks, so their syncs need no commit of the file system's journal.
 const MAX_PADDED_WRITE_SIZE: u64 = 256 << 10;
 const MAX_PADDING_SIZE: u64 = 1 << 20;
+/// On a slow disk a commit costs a seek and a flush, so an upload up to this size is delayed by
+/// `COMMIT_DELAY_STEP` for as long as others arrive (journal/hard-disks.md).
+const MAX_DELAYED_SIZE: u64 = 512 << 10;
+const COMMIT_DELAY_STEP: Duration = Duration::from_millis(5);
+const MAX_DELAY_STEP_COUNT: usize = 6;
 
 /// What an append does if the segment is stored, even as damaged.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,6 +61,9 @@ impl Group {
         existing: ExistingCopy,
         class: WorkClass,
     ) -> Result<bool, StoreError> {
+        let is_delayed = class == WorkClass::Upload
+            && records.iter().map(Record::get_size).sum::<u64>() <= MAX_DELAYED_SIZE
+            && self.volume.disk.is_slow();
         let (reply, result) = oneshot::channel();
         self.appends.lock().push_back(AppendRequest {
             records,
@@ -65,10 +74,23 @@ impl Group {
         // Each request starts one task, which commits at least one request if any is left.
         let group = self.clone();
         drop(self.volume.spawn_task(async move {
+            if is_delayed {
+                group.wait_for_more_requests().await;
+            }
             group.lock_writer(class).await.commit_requests().await;
             Ok(())
         }));
         (result.await).map_err(|_| io::Error::other("the commit's task was cancelled"))?
+    }
+
+    async fn wait_for_more_requests(&self) {
+        for _ in 0..MAX_DELAY_STEP_COUNT {
+            let request_count = self.appends.lock().len();
+            tokio::time::sleep(COMMIT_DELAY_STEP).await;
+            if self.appends.lock().len() <= request_count {
+                return;
+            }
+        }
     }
 
     fn take_requests(&self) -> Vec<AppendRequest> {

@@ -1,4 +1,4 @@
-//! Gateways' reads of neighbouring small records.
+//! Gateways' uploads and reads of neighbouring small records.
 
 use crate::fixture::{Projection, SimulatedStore};
 use coravel_disk::DeviceTiming;
@@ -24,6 +24,25 @@ async fn check_read(store: &ProjectionStore, projection: &Projection) {
     let reader = store.open_stripes(projection.header, [stripes.clone()]);
     let blocks = reader.await.unwrap().read_blocks(stripes.clone()).await;
     assert!(blocks.unwrap()[..] == projection.get_blocks(stripes)[..]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn uploads_that_arrive_in_succession_share_one_flush_of_a_slow_disk() {
+    let (node, store, projections) = store_study(20).await;
+    // Sequential appends do not show that the disk seeks.
+    for projection in projections.iter().rev() {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        check_read(&store, projection).await;
+    }
+    assert!(store.is_disk_slow());
+    let earlier_count = node.device.get_counters().flush_count;
+    let upload = async |index: u32| {
+        let projection = Projection::generate(100 + index, 300_000, index.into());
+        tokio::time::sleep(Duration::from_millis(index.into())).await;
+        projection.upload_to(&store).await.unwrap();
+    };
+    futures::future::join_all((0..20).map(upload)).await;
+    assert_eq!(node.device.get_counters().flush_count - earlier_count, 1);
 }
 
 #[tokio::test(start_paused = true)]
