@@ -55,4 +55,19 @@ Runs reach their full size at 16 MiB per group and slot. The three cases have th
 A window may have been read before a record was appended. Each record from a window is therefore verified, and read by itself if that fails, so stale bytes never count as damage.
 
 **The rebuild misses 100 MB/s under the design's bytes in instances**: 71 MB/s with the study reads, and 42 with their uploads too. By estimate, each of five disks reads all
-of a run where four would do, windows overhang it, and each commit of small uploads takes a seek and a flush. Reading a run from the same four sources is the next step; packing instances removes all three.
+of a run where four would do, windows overhang it, and each commit of small uploads takes a seek and a flush.
+
+### Tuning does not reach the goal
+
+Under that load, with full placement runs, reads and uploads take 30 to 40% of each disk. Steady MB/s per disk, for seeds 1, 2 and 3:
+
+| Cumulative | Rate | Kept |
+|---|---|---|
+| Release 0.8.0 | 53, 39, 47 | |
+| A gateway reads a group's small segments from the same four slots for a second | 55, 40, 55 | Yes |
+| A small upload waits 5 to 30 ms for others on a slow disk (54 by itself, seed 1) | 58, 45, 55 | Yes: a quarter fewer flushes |
+| Runs of 16 MiB and windows of 4 MiB | 54, 35, 45 | No: a third fewer seeks, but windows overhang the runs |
+| Runs of 16 MiB alone (seed 1) | 59 | No |
+
+I suspected the target's eight batches and the disk's pacer. Twice the buffer gave 55 against 57 on two nodes per operator, and the pacer never started.
+The same bytes in objects of 15 MB give 123 MB/s, so the remedy is [packing](packing.md).

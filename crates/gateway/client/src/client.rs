@@ -11,7 +11,7 @@ use crate::level6::EstimatorState;
 use crate::lookup_limiter::LookupLimiter;
 use crate::metrics::ClientMetrics;
 use crate::objects::{ManifestCache, create_manifest_cache};
-use crate::read::HedgeBudget;
+use crate::read::{HedgeBudget, RecentSources};
 use crate::{ClientConfig, ClientError, Result};
 use arc_swap::ArcSwap;
 use bytes::Bytes;
@@ -58,6 +58,7 @@ pub(crate) struct ClientState {
     pub manifests: ManifestCache,
     pub cache: OnceLock<Arc<StripeCache>>,
     pub lookup_limiter: LookupLimiter,
+    pub recent_sources: parking_lot::Mutex<RecentSources>,
     pub hedge_budget: parking_lot::Mutex<HedgeBudget>,
     pub placement_run: parking_lot::Mutex<crate::write::PlacementRun>,
     pub metrics: Arc<ClientMetrics>,
@@ -156,6 +157,7 @@ impl Client {
             lookup_limiter: LookupLimiter::default(),
             manifests: create_manifest_cache(config.manifest_cache_bytes),
             cache: OnceLock::new(),
+            recent_sources: Default::default(),
             hedge_budget: Default::default(),
             placement_run: Default::default(),
             metrics,

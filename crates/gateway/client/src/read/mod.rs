@@ -4,6 +4,7 @@ mod cached_range;
 mod cursor;
 mod hedging;
 mod projection_stream;
+mod recent_sources;
 mod segment_reader;
 mod selection;
 mod source;
@@ -13,6 +14,7 @@ mod window;
 
 pub(crate) use hedging::HedgeBudget;
 pub(crate) use projection_stream::ProjectionStream;
+pub(crate) use recent_sources::RecentSources;
 
 use crate::admission::{Direction, TransferPermit};
 use crate::health::SlotNode;

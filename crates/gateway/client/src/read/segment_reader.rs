@@ -105,6 +105,8 @@ impl SegmentReader {
             }
         }
         let (state, size) = (&self.client.0, self.get_request_size());
+        let (group, slots) = (self.descriptor.id.group, self.collect_slots(|_| true));
+        (state.recent_sources.lock()).record_slots(group, size, slots, Instant::now());
         let table = state.monitor.get_table().lock();
         self.is_distant = self.sources.iter().any(|source| {
             table.get_min_round_trip(source.target.node.operator) >= Some(MIN_DISTANT_ROUND_TRIP)
@@ -379,10 +381,10 @@ impl SegmentReader {
     fn rank_candidates(&self) -> Vec<Candidate> {
         let monitor = &self.client.0.monitor;
         let (map, hints) = (monitor.get_view().get_map(), monitor.get_view().get_hints());
-        let (request, now) = (
-            (self.descriptor.id, self.get_request_size()),
-            Instant::now(),
-        );
+        let (segment, size, now) = (self.descriptor.id, self.get_request_size(), Instant::now());
+        let recent_slots =
+            (self.client.0.recent_sources.lock()).get_slots(segment.group, size, now);
+        let request = (segment, size, recent_slots);
         let mut candidates =
             rank_candidates(request, &map, &hints, &monitor.get_table().lock(), now);
         for &target in &self.former_sources {

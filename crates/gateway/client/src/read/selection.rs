@@ -3,7 +3,7 @@
 use crate::health::SlotNode;
 use coravel_peers::{PeerTable, Reachability};
 use coravel_protocol::status::ClusterHints;
-use coravel_types::{ClusterMap, GroupId, NodeId, SegmentId, Slot};
+use coravel_types::{ClusterMap, GroupId, NodeId, SegmentId, Slot, SlotSet};
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
@@ -16,6 +16,8 @@ const JITTER: f64 = 0.25;
 const BASE_SECONDS: f64 = 0.002;
 /// This many open transfers double the estimate of a node's transfer time.
 const DOUBLING_TRANSFER_COUNT: f64 = 8.0;
+/// One of `RecentSources` is preferred unless it is this many times as slow as another.
+const RECENT_SLOT_ADVANTAGE: f64 = 4.0;
 const MAX_TRANSFER_TIME: Duration = Duration::from_secs(60);
 
 /// Ordered from best to worst.
@@ -52,7 +54,7 @@ pub(super) fn list_group_sources(map: &ClusterMap, group: GroupId) -> Vec<SlotNo
 /// Returns the owners and previous owners of every slot of `segment`, best first for a request of
 /// `size` bytes.
 pub(crate) fn rank_candidates(
-    (segment, size): (SegmentId, usize),
+    (segment, size, recent_slots): (SegmentId, usize, SlotSet),
     map: &ClusterMap,
     hints: &ClusterHints,
     table: &PeerTable,
@@ -62,7 +64,10 @@ pub(crate) fn rank_candidates(
     for slot in Slot::ALL {
         let is_moving = !map.get_previous_owners(segment.group, slot).is_empty();
         let fraction = hash_projection(segment, slot) as f64 / u64::MAX as f64;
-        let jitter = 1.0 + JITTER * (2.0 * fraction - 1.0);
+        let mut weight = 1.0 + JITTER * (2.0 * fraction - 1.0);
+        if recent_slots.contains(slot) {
+            weight /= RECENT_SLOT_ADVANTAGE;
+        }
         for node in map.list_sources(segment.group, slot) {
             let reachability = table.get_reachability(node, now);
             let tier = match reachability {
@@ -73,7 +78,7 @@ pub(crate) fn rank_candidates(
                 _ => Tier::Avoided,
             };
             let fetch_time = estimate_fetch_time(table, node, size, now);
-            let cost_us = ((fetch_time.as_secs_f64() + BASE_SECONDS) * jitter * 1e6) as u64;
+            let cost_us = ((fetch_time.as_secs_f64() + BASE_SECONDS) * weight * 1e6) as u64;
             let target = SlotNode { slot, node };
             let candidate = Candidate {
                 target,
@@ -105,6 +110,7 @@ fn hash_projection(segment: SegmentId, slot: Slot) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::read::RecentSources;
     use crate::test_support::{build_map, build_node};
     use coravel_peers::TransferSample;
 
@@ -114,7 +120,7 @@ mod tests {
             ..SegmentId::from_bytes([0; SegmentId::SIZE])
         };
         let candidates = rank_candidates(
-            (segment, 4 << 20),
+            (segment, 4 << 20, SlotSet::default()),
             map,
             &ClusterHints::default(),
             table,
@@ -139,6 +145,33 @@ mod tests {
             counts.iter().all(|count| (1850..2150).contains(count)),
             "{counts:?}"
         );
+    }
+
+    #[test]
+    fn small_segments_of_a_group_use_its_recent_slots_unless_one_fails() {
+        let (map, mut table, now) = (build_map(1), PeerTable::default(), Instant::now());
+        let (mut recent, group, size) = (RecentSources::default(), GroupId(0), 80_000);
+        let first_slots = SlotSet::from_iter(Slot::ALL[2..].iter().copied());
+        recent.record_slots(group, size, first_slots, now);
+        let list_choices = |table: &PeerTable, size, now| {
+            let select_slots = |counter| {
+                let segment = SegmentId {
+                    counter,
+                    ..SegmentId::from_bytes([0; SegmentId::SIZE])
+                };
+                let request = (segment, size, recent.get_slots(group, size, now));
+                let candidates = rank_candidates(request, &map, &Default::default(), table, now);
+                SlotSet::from_iter(candidates[..4].iter().map(|it| it.target.slot))
+            };
+            Vec::from_iter((0..50).map(select_slots))
+        };
+        assert_eq!(list_choices(&table, size, now), [first_slots; 50]);
+        assert_ne!(list_choices(&table, 4 << 20, now), [first_slots; 50]);
+        let expired_at = now + Duration::from_secs(1);
+        assert_ne!(list_choices(&table, size, expired_at), [first_slots; 50]);
+        table.mark_unreachable(build_node(2, 0), now);
+        let choices = list_choices(&table, size, now);
+        assert!(choices.iter().all(|slots| !slots.contains(Slot::ALL[2])));
     }
 
     #[test]
