@@ -333,3 +333,8 @@ stopped four batches bypass it. The slow operator still sent 3 to 5% of the byte
   reads cost more CPU time.
 - Two rounds were void: a barrier in my script failed, and a test disk was too full for `operator replace`, which refused correctly.
   One catalog machine was lost during the rounds with small objects and 24 groups, without a failed request.
+
+## Release 0.9.0
+
+**Question.** Does this code sustain 70 MB/s per node for several minutes under the design load, through a helper's pause and a power loss? One machine cannot answer it:
+its memory holds seconds of a rebuild, its nodes share CPUs and a page cache, and it cannot lose power. The smallest cluster that answers it has one node per operator.
