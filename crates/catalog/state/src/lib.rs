@@ -19,8 +19,6 @@ mod machine;
 mod maintenance;
 mod map_store;
 mod monitor;
-#[cfg(test)]
-mod packing_prototype;
 mod placement;
 mod planner;
 mod query;
