@@ -7,7 +7,7 @@ where a refill outlasts the retained log. Hard disks also rebuild at half of the
 
 ## Prototype
 
-Commit PROTOTYPE writes the catalog's real row types to its real tables, without Raft or validation. Keys are random and 64 bytes long. Each instance is first stored
+Commit e29ebe9f writes the catalog's real row types to its real tables, without Raft or validation. Keys are random and 64 bytes long. Each instance is first stored
 by itself, and packed with 49 others 10,000 instances later, so the rates include the packing. A shard is a file and a thread, and the 40 hospitals' sizes follow Zipf's law with the
 exponent 0.9. One run per size on tmpfs, on a busy machine: the sizes are exact, and the rates are rough.
 
