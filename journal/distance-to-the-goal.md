@@ -21,6 +21,6 @@ and 17 combinations of window, read and socket sizes gained nothing beyond the n
 
 | Next design | Evidence |
 |---|---|
-| Serve cached file pages on the sending thread, on every file system, and keep large disk requests for misses | The table: up to 0.6 per GB read and 1.3 per GB restored. Not built |
+| Serve cached file pages on the sending thread, on every file system, and keep large disk requests for misses | The table: up to 0.6 per GB read and 1.3 per GB restored. Built since: [page-cache.md](page-cache.md) |
 | Run repair above its minimum rate in `SCHED_IDLE` | [reads.md](reads.md): a read p99 of 80 ms against 156. Not built |
 | Tune the target ratio of the batch limit on 32 cores | Not measured |

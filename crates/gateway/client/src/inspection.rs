@@ -290,6 +290,9 @@ impl Client {
         // No other node can stand in for this one, so a short pause must not fail the examination.
         let options = StreamOptions {
             silence_timeout: self.0.config.stall_timeout,
+            // A node may answer the class `Read` from its page cache.
+            class: coravel_types::WorkClass::Upload,
+            is_bulk: true,
             ..monitor.get_options()
         };
         let opening = ProjectionStream::open(monitor, target, descriptor, vec![stripes], options);

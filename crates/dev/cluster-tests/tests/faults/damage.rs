@@ -41,6 +41,36 @@ async fn reads_stay_right_and_scrub_restores_the_bytes_of_damaged_projections() 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn verification_reads_the_disks_although_reads_use_the_page_cache() -> Result<()> {
+    let cluster = TestCluster::start(&TestOptions::default().with_settings(&[NO_AUDIT])).await?;
+    let objects = cluster.put_objects("key", [SEGMENT_SIZE]).await?;
+    cluster.wait_until_repaired().await?;
+    let sum_metric = async |prefix| {
+        let mut sum = 0.0;
+        for name in cluster.list_names(Role::Node) {
+            sum += cluster.read_metric(&name, prefix).await?;
+        }
+        anyhow::Ok(sum)
+    };
+    for _ in 0..4 {
+        cluster.check_objects(&objects).await?;
+    }
+    let cached_bytes = sum_metric("disk_cached_bytes_total").await?;
+    assert!(
+        cached_bytes >= SEGMENT_SIZE as f64,
+        "cached_bytes={cached_bytes}"
+    );
+    cluster.verify_objects(objects.keys()).await?;
+    let metric = r#"disk_bytes_total{class="upload",operation="read"}"#;
+    let disk_bytes = sum_metric(metric).await?;
+    assert!(
+        disk_bytes >= 1.5 * SEGMENT_SIZE as f64,
+        "disk_bytes={disk_bytes}"
+    );
+    finish_with_objects(cluster, &objects).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn audit_names_an_operator_that_discards_data_while_it_reports_complete() -> Result<()> {
     let options = TestOptions::default().with_settings(&["gateway.client.audit.interval=100ms"]);
     let cluster = TestCluster::start(&options).await?;

@@ -3,33 +3,34 @@
 //! `RWF_NOWAIT` alone cannot probe the cache: on a miss it starts a read that the scheduler does
 //! not see, and not every file system accepts it (journal/page-cache.md).
 
+use crate::BACKGROUND_REQUEST_SIZE;
 use crate::backend::PageCache;
-use crate::{BACKGROUND_REQUEST_SIZE, BLOCK_SIZE};
 use coravel_runtime::Buffer;
-use memmap2::MmapOptions;
+use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{Advice, OFlags, fadvise};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::io::{ReadWriteFlags, preadv2};
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::sync::LazyLock;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{LazyLock, OnceLock};
 
 /// Linux 6.5 has this number on every architecture except Alpha and MIPS.
 const SYS_CACHESTAT: libc::c_long = 451;
+/// The size of the largest extent. Without `cachestat`, later bytes count as not cached.
+const MAPPING_SIZE: u64 = 1 << 30;
 
 static PAGE_SIZE: LazyLock<u64> = LazyLock::new(|| rustix::param::page_size() as u64);
 
 /// A second, read-only description of a file, without direct I/O.
 pub(super) struct BufferedFile {
     file: File,
-    /// Cleared when the file system has refused `RWF_NOWAIT`.
-    may_support_nowait: AtomicBool,
-    /// Cleared when the kernel or a system call filter has refused `cachestat`.
-    may_support_cachestat: AtomicBool,
+    supports_nowait: bool,
+    /// Set when the kernel or a system call filter has refused `cachestat`. It is never accessed,
+    /// and lasts as long as the file, because a change of mappings delays every page fault.
+    mincore_mapping: OnceLock<Option<MmapRaw>>,
 }
 
 impl BufferedFile {
@@ -43,10 +44,13 @@ impl BufferedFile {
         let file = options.open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
         // The kernel then reads only what `load_range` requests.
         fadvise(&file, 0, None, Advice::Random)?;
+        // No file has this offset, so the probe starts no I/O.
+        let (mut byte, offset) = ([0], i64::MAX as u64 - 1);
+        let slices = &mut [IoSliceMut::new(&mut byte)];
         Ok(Self {
+            supports_nowait: preadv2(&file, slices, offset, ReadWriteFlags::NOWAIT).is_ok(),
             file,
-            may_support_nowait: AtomicBool::new(true),
-            may_support_cachestat: AtomicBool::new(true),
+            mincore_mapping: OnceLock::new(),
         })
     }
 
@@ -64,14 +68,21 @@ impl BufferedFile {
 
     #[allow(unsafe_code)]
     fn count_pages_with_mincore(&self, pages: &Range<u64>) -> io::Result<u64> {
+        let mapping = (self.mincore_mapping).get_or_init(|| {
+            let result = MmapOptions::new()
+                .len(MAPPING_SIZE as usize)
+                .map_raw_read_only(&self.file);
+            result.ok()
+        });
+        let mapping = mapping
+            .as_ref()
+            .filter(|_| pages.end <= MAPPING_SIZE / *PAGE_SIZE);
+        let mapping = mapping.ok_or(io::ErrorKind::Unsupported)?;
         let mut states = vec![0_u8; (pages.end - pages.start) as usize];
-        let mapping = MmapOptions::new()
-            .offset(pages.start * *PAGE_SIZE)
-            .len(states.len() * *PAGE_SIZE as usize)
-            .map_raw_read_only(&self.file)?;
-        let address = mapping.as_mut_ptr().cast();
-        // SAFETY: `states` has one byte for each page of the mapping, which is never accessed.
-        match unsafe { libc::mincore(address, mapping.len(), states.as_mut_ptr()) } {
+        let address = (mapping.as_mut_ptr()).wrapping_add((pages.start * *PAGE_SIZE) as usize);
+        let size = states.len() * *PAGE_SIZE as usize;
+        // SAFETY: the range is within the mapping, and `states` has one byte for each of its pages.
+        match unsafe { libc::mincore(address.cast(), size, states.as_mut_ptr()) } {
             0 => Ok(states.iter().filter(|&state| state & 1 == 1).count() as u64),
             _ => Err(io::Error::last_os_error()),
         }
@@ -87,40 +98,31 @@ impl PageCache for BufferedFile {
     fn contains_range(&self, range: Range<u64>) -> bool {
         let pages = range.start / *PAGE_SIZE..range.end.div_ceil(*PAGE_SIZE);
         let is_complete = |page_count| page_count == pages.end - pages.start;
-        if self.may_support_cachestat.load(Relaxed) {
-            match self.count_pages_with_cachestat(&pages) {
-                Ok(page_count) => return is_complete(page_count),
-                Err(_) => self.may_support_cachestat.store(false, Relaxed),
-            }
+        if self.mincore_mapping.get().is_none()
+            && let Ok(page_count) = self.count_pages_with_cachestat(&pages)
+        {
+            return is_complete(page_count);
         }
         self.count_pages_with_mincore(&pages).is_ok_and(is_complete)
     }
 
     fn copy_bytes(&self, offset: u64, buffer: &mut [u8]) -> bool {
-        // A page may have been evicted since `contains_range`, or may still be loading.
-        if self.may_support_nowait.load(Relaxed) {
-            let (size, slices) = (buffer.len(), &mut [IoSliceMut::new(buffer)]);
-            match preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) {
-                Err(Errno::OPNOTSUPP | Errno::NOSYS) => {
-                    self.may_support_nowait.store(false, Relaxed)
-                }
-                result => return result == Ok(size),
-            }
+        if !self.supports_nowait {
+            return self.file.read_exact_at(buffer, offset).is_ok();
         }
-        self.file.read_exact_at(buffer, offset).is_ok()
+        // A page may have been evicted since `contains_range`, or may still be loading.
+        let (size, slices) = (buffer.len(), &mut [IoSliceMut::new(buffer)]);
+        preadv2(&self.file, slices, offset, ReadWriteFlags::NOWAIT) == Ok(size)
     }
 
     fn load_range(&self, range: Range<u64>) -> io::Result<()> {
+        // Another thread's `copy_bytes` would wait for the pages that are loading.
+        if !self.supports_nowait {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         // The kernel limits each advice to one request. The device gets them all at once, in order.
         let steps = (range.start..range.end).step_by(BACKGROUND_REQUEST_SIZE as usize);
         let parts = steps.map(|start| start..range.end.min(start + BACKGROUND_REQUEST_SIZE));
-        // Without `RWF_NOWAIT`, another thread's `copy_bytes` would wait for the pages that load.
-        let mut block = [0; BLOCK_SIZE as usize];
-        let slices = &mut [IoSliceMut::new(&mut block)];
-        match preadv2(&self.file, slices, range.start, ReadWriteFlags::NOWAIT) {
-            Ok(_) | Err(Errno::AGAIN) => {}
-            Err(error) => return Err(error.into()),
-        }
         for part in parts.clone() {
             self.advise_range(&part, Advice::WillNeed)?;
         }
@@ -149,11 +151,17 @@ mod tests {
         file.set_len(8 << 20).unwrap();
         file.write_all_at(&[1; 100_000], 0).unwrap();
         let buffered_file = BufferedFile::reopen_file(&file).unwrap();
-        for may_support_cachestat in [true, false] {
-            (buffered_file.may_support_cachestat).store(may_support_cachestat, Relaxed);
+        // The first use of `mincore` ends that of `cachestat`.
+        for _ in 0..2 {
             assert!(buffered_file.contains_range(5000..100_000));
-            assert!(!buffered_file.contains_range(5000..8 << 20));
-            assert!(!buffered_file.contains_range(9 << 20..10 << 20));
+            for range in [
+                5000..8 << 20,
+                9 << 20..10 << 20,
+                MAPPING_SIZE..MAPPING_SIZE + 1,
+            ] {
+                assert!(!buffered_file.contains_range(range));
+            }
+            assert_eq!(buffered_file.count_pages_with_mincore(&(0..1)).unwrap(), 1);
         }
     }
 }
