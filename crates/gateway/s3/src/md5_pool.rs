@@ -23,9 +23,6 @@ const NARROW_LANE_COUNT: usize = 8;
 const BLOCK_SIZE: usize = 64;
 /// A thread returns its streams to the queue after this many bytes of each.
 const MAX_STEP_SIZE: usize = 128 * 1024;
-const MAX_PENDING_BYTES: usize = 1024 * 1024;
-/// Smaller chunks are charged this much, which bounds the number of pending chunks.
-const MIN_CHUNK_CHARGE: usize = 16 * 1024;
 /// How long a thread waits for more streams to fill its lanes, while it delays no producer.
 const MAX_FILL_DELAY: Duration = Duration::from_micros(1500);
 
@@ -71,6 +68,10 @@ struct Pending {
     hasher: Md5State,
     /// While this is not empty, the stream is in `Queue::ready` or held by a thread.
     chunks: VecDeque<Bytes>,
+    /// The bytes in `chunks`.
+    size: usize,
+    /// The producer waits until `size` is at most this.
+    wakeup_size: usize,
 }
 
 impl Engine {
@@ -192,9 +193,12 @@ fn advance_streams(engine: Engine, streams: &mut Vec<Arc<StreamState>>) {
         let (hasher, remainder) = results.next().expect("one result per stream");
         let mut pending = stream.pending.lock();
         pending.hasher = hasher;
+        pending.size -= pending.chunks[0].len() - remainder.len();
+        if pending.size <= pending.wakeup_size {
+            stream.progress.notify_one();
+        }
         if remainder.is_empty() {
             pending.chunks.pop_front();
-            stream.progress.notify_one();
         } else {
             pending.chunks[0] = remainder;
         }
@@ -265,25 +269,31 @@ pub(crate) struct Md5Stream<'a> {
 }
 
 impl Md5Stream<'_> {
-    async fn wait_until_pending_at_most(&self, max_bytes: usize) {
-        let count_bytes = || -> usize {
-            let pending = self.state.pending.lock();
-            let sizes = pending.chunks.iter().map(Bytes::len);
-            sizes.map(|size| size.max(MIN_CHUNK_CHARGE)).sum()
+    async fn wait_until_pending_at_most(&self, max_size: usize) {
+        let is_above_limit = || {
+            let mut pending = self.state.pending.lock();
+            pending.wakeup_size = max_size;
+            pending.size > max_size
         };
-        if count_bytes() <= max_bytes {
+        if !is_above_limit() {
             return;
         }
         let _blocked = BlockedStream::new(self.scheduler);
-        while count_bytes() > max_bytes {
+        while is_above_limit() {
             self.state.progress.notified().await;
         }
     }
 
-    /// Queues `chunk`, after waiting for space.
-    pub async fn add_chunk(&mut self, chunk: Bytes) {
-        self.wait_until_pending_at_most(MAX_PENDING_BYTES).await;
+    /// If more than `max_size` bytes are pending, waits for half of them, which saves a wakeup per chunk.
+    pub async fn limit_backlog(&self, max_size: usize) {
+        if self.state.pending.lock().size > max_size {
+            self.wait_until_pending_at_most(max_size / 2).await;
+        }
+    }
+
+    pub fn add_chunk(&mut self, chunk: Bytes) {
         let mut pending = self.state.pending.lock();
+        pending.size += chunk.len();
         pending.chunks.push_back(chunk);
         if pending.chunks.len() == 1 {
             drop(pending);
@@ -325,7 +335,8 @@ mod tests {
             let mut chunk = vec![0; random.random_range(0..max_size)];
             random.fill_bytes(&mut chunk);
             reference.update(&chunk);
-            stream.add_chunk(chunk.into()).await;
+            stream.add_chunk(chunk.into());
+            stream.limit_backlog(1 << 20).await;
             tokio::task::yield_now().await;
         }
         assert_eq!(stream.compute_digest().await, reference.finalize());

@@ -105,7 +105,17 @@ impl ObjectWriter {
     /// Encodes `chunk` on the caller's task, and waits while fewer than five nodes keep up. After
     /// an error or a cancelled call, the writer cannot commit.
     pub async fn write_chunk(&mut self, chunk: Bytes) -> Result<()> {
-        self.writer.write_chunk(&chunk).await
+        self.write_shared_chunk(&chunk, |_| {}).await.map(drop)
+    }
+
+    /// Like `write_chunk`, and passes the writer's copy of each completed stripe to `share_stripe`.
+    /// Returns how many bytes of the latest stripes the caller may keep within the write's memory.
+    pub async fn write_shared_chunk(
+        &mut self,
+        chunk: &[u8],
+        share_stripe: impl FnMut(&Bytes),
+    ) -> Result<usize> {
+        self.writer.write_chunk(chunk, share_stripe).await
     }
 
     /// Orders the write as of this call instead of `commit`. Call it as soon as the request's last
@@ -187,7 +197,16 @@ async fn commit_object(
 impl PartWriter {
     /// See [`ObjectWriter::write_chunk`].
     pub async fn write_chunk(&mut self, chunk: Bytes) -> Result<()> {
-        self.writer.write_chunk(&chunk).await
+        self.write_shared_chunk(&chunk, |_| {}).await.map(drop)
+    }
+
+    /// See [`ObjectWriter::write_shared_chunk`].
+    pub async fn write_shared_chunk(
+        &mut self,
+        chunk: &[u8],
+        share_stripe: impl FnMut(&Bytes),
+    ) -> Result<usize> {
+        self.writer.write_chunk(chunk, share_stripe).await
     }
 
     /// See [`ObjectWriter::request_ticket`].

@@ -6,6 +6,7 @@ use crate::admission::get_current_tenant;
 use crate::health::{NodeMonitor, SlotNode};
 use crate::lease::{Lease, WriteLease};
 use crate::{Client, ClientError, ObjectReader, Result};
+use bytes::Bytes;
 use coravel_admission::Tenant;
 use coravel_runtime::{Buffer, PlaintextBuffer};
 use coravel_segment::{RecoveryRecord, SegmentEncoder};
@@ -48,8 +49,9 @@ pub(super) struct SegmentWriter {
     geometry: Geometry,
     data_size: usize,
     written_size: usize,
-    /// The plaintext of each stripe after the key stripe, kept for another attempt.
-    stripes: Vec<PlaintextBuffer>,
+    /// The plaintext of each complete stripe after the key stripe, kept for another attempt.
+    stripes: Vec<Bytes>,
+    partial_stripe: Option<PlaintextBuffer>,
     /// The leading `stripes` that have been emptied. Another attempt must read them back.
     discarded_count: usize,
     attempt: Attempt,
@@ -94,6 +96,7 @@ impl SegmentWriter {
             data_size,
             written_size: 0,
             stripes,
+            partial_stripe: None,
             discarded_count: 0,
             attempt,
             attempt_count: 1,
@@ -106,7 +109,8 @@ impl SegmentWriter {
 
     /// Returns the size of the retained plaintext, and of the batches that the slowest node lacks.
     pub fn get_buffered_size(&self) -> usize {
-        let stripe_count = self.stripes.len() - self.discarded_count;
+        let stripe_count =
+            self.stripes.len() - self.discarded_count + usize::from(self.partial_stripe.is_some());
         (stripe_count * self.geometry.get_stripe_data_size()).min(self.data_size)
             + self.attempt.transfers.get_max_backlog_count() * MAX_BATCH_SIZE
     }
@@ -116,7 +120,7 @@ impl SegmentWriter {
     pub fn discard_sent_stripes(&mut self) {
         let sent_count = self.attempt.encoder.get_next_stripe().saturating_sub(1);
         for stripe in &mut self.stripes[self.discarded_count..sent_count] {
-            *stripe = PlaintextBuffer::allocate(0);
+            *stripe = Bytes::new();
             self.attempt_count = MAX_ATTEMPT_COUNT;
             self.attempt.transfers.allow_readable_quorum();
         }
@@ -130,23 +134,26 @@ impl SegmentWriter {
         }
     }
 
-    /// `bytes` must not be longer than the remaining size.
-    pub async fn write_bytes(&mut self, mut bytes: &[u8]) -> Result<()> {
+    /// `bytes` must not be longer than the remaining size. `share_stripe` gets each stripe that they complete.
+    pub async fn write_bytes(
+        &mut self,
+        mut bytes: &[u8],
+        mut share_stripe: impl FnMut(&Bytes),
+    ) -> Result<()> {
         let stripe_size = self.geometry.get_stripe_data_size();
         while !bytes.is_empty() {
-            let (index, offset) = (
-                self.written_size / stripe_size,
-                self.written_size % stripe_size,
-            );
-            if offset == 0 {
-                self.stripes.push(PlaintextBuffer::allocate(
-                    stripe_size.min(self.get_remaining_size()),
-                ));
-            }
-            let free_bytes = &mut self.stripes[index][offset..];
+            let size = stripe_size.min(self.get_remaining_size());
+            let stripe =
+                (self.partial_stripe).get_or_insert_with(|| PlaintextBuffer::allocate(size));
+            let free_bytes = &mut stripe[self.written_size % stripe_size..];
             let (head, tail) = bytes.split_at(bytes.len().min(free_bytes.len()));
             let is_stripe_complete = head.len() == free_bytes.len();
             free_bytes[..head.len()].copy_from_slice(head);
+            if let Some(stripe) = self.partial_stripe.take_if(|_| is_stripe_complete) {
+                let stripe = stripe.into_bytes();
+                share_stripe(&stripe);
+                self.stripes.push(stripe);
+            }
             self.written_size += head.len();
             bytes = tail;
             if self.discarded_count > 0 {
@@ -198,7 +205,7 @@ impl SegmentWriter {
     ) -> Result<StoredSegment> {
         let mut reader = source.open_reader(&self.client)?;
         while let Some(chunk) = reader.read_chunk().await? {
-            self.write_bytes(&chunk).await?;
+            self.write_bytes(&chunk, |_| {}).await?;
             if self.get_buffered_size() > MAX_COPY_BUFFER_SIZE {
                 self.discard_sent_stripes();
                 self.limit_backlog(MAX_COPY_BUFFER_SIZE);
@@ -214,10 +221,10 @@ impl SegmentWriter {
             "written_size of a finished segment"
         );
         if self.data_size == 0 {
-            self.stripes.push(PlaintextBuffer::allocate(0));
+            self.stripes.push(Bytes::new());
         }
         self.stripes
-            .push(PlaintextBuffer::copy_from_bytes(&record.to_bytes()));
+            .push(PlaintextBuffer::copy_from_bytes(&record.to_bytes()).into_bytes());
         loop {
             self.lease.record_stored_segment(self.attempt.segment);
             match self.attempt.finish(&self.stripes).await {
@@ -293,7 +300,7 @@ impl Attempt {
     }
 
     /// Encodes and sends every unsent batch whose plaintext is wholly in `stripes`.
-    async fn send_batches(&mut self, stripes: &[PlaintextBuffer]) -> Result<()> {
+    async fn send_batches(&mut self, stripes: &[Bytes]) -> Result<()> {
         let geometry = self.encoder.get_geometry();
         let unsent = self.encoder.get_next_stripe()..geometry.get_stripe_count();
         let batches =
@@ -308,7 +315,7 @@ impl Attempt {
     fn encode_batch(
         &mut self,
         batch: Range<usize>,
-        stripes: &[PlaintextBuffer],
+        stripes: &[Bytes],
     ) -> Result<[Buffer; SLOT_COUNT]> {
         let geometry = self.encoder.get_geometry();
         let mut messages =
@@ -329,10 +336,7 @@ impl Attempt {
         Ok(messages)
     }
 
-    async fn finish(
-        mut self,
-        stripes: &[PlaintextBuffer],
-    ) -> Result<(SegmentDescriptor, TransferProgress)> {
+    async fn finish(mut self, stripes: &[Bytes]) -> Result<(SegmentDescriptor, TransferProgress)> {
         self.send_batches(stripes).await?;
         let geometry = self.encoder.get_geometry();
         let digests = self.encoder.finish();

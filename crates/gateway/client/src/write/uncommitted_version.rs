@@ -191,7 +191,7 @@ impl UncommittedVersion {
         )
         .await?;
         while let Some(chunk) = reader.read_chunk().await? {
-            writer.write_bytes(&chunk).await?;
+            writer.write_bytes(&chunk, |_| {}).await?;
         }
         writer.finish(record).await
     }

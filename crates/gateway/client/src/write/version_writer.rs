@@ -6,12 +6,16 @@ use super::version_order::VersionOrder;
 use crate::admission::{Direction, TransferPermit};
 use crate::lease::WriteLease;
 use crate::{Client, ClientError, Result};
+use bytes::Bytes;
 use coravel_protocol::command::ObjectName;
 use coravel_runtime::read_wall_clock_ms;
 use coravel_segment::{ObjectAttributes, RecoveryRecord, SegmentRole};
 use coravel_types::{MAX_SEGMENTS_PER_OBJECT, VersionId};
 use std::sync::Arc;
 use tokio_util::task::AbortOnDropHandle;
+
+/// The most bytes of the latest stripes that a caller of `write_chunk` may keep.
+const MAX_SHARED_SIZE: usize = 8 << 20;
 
 pub(crate) struct VersionWriter {
     version: VersionSegments,
@@ -21,6 +25,8 @@ pub(crate) struct VersionWriter {
     finishing: Option<AbortOnDropHandle<Result<StoredSegment>>>,
     permit: TransferPermit,
     written_size: u64,
+    /// The part of `MAX_SHARED_SIZE` that `permit` covers.
+    shared_size: usize,
     /// Also set while a write is in progress, so that a cancelled write cannot be committed.
     has_failed: bool,
 }
@@ -97,6 +103,7 @@ impl VersionWriter {
             finishing: None,
             permit,
             written_size: 0,
+            shared_size: 0,
             has_failed: false,
         })
     }
@@ -105,7 +112,12 @@ impl VersionWriter {
         self.order.request_ticket(&self.version.template);
     }
 
-    pub async fn write_chunk(&mut self, mut bytes: &[u8]) -> Result<()> {
+    /// See [`super::ObjectWriter::write_shared_chunk`].
+    pub async fn write_chunk(
+        &mut self,
+        mut bytes: &[u8],
+        mut share_stripe: impl FnMut(&Bytes),
+    ) -> Result<usize> {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(ClientError::AlreadyFailed);
         }
@@ -118,7 +130,7 @@ impl VersionWriter {
         }
         while !bytes.is_empty() {
             let (head, tail) = bytes.split_at(bytes.len().min(self.current.get_remaining_size()));
-            self.current.write_bytes(head).await?;
+            self.current.write_bytes(head, &mut share_stripe).await?;
             self.written_size += head.len() as u64;
             bytes = tail;
             self.charge_buffers(head.len());
@@ -127,7 +139,7 @@ impl VersionWriter {
             }
         }
         self.has_failed = false;
-        Ok(())
+        Ok(self.shared_size)
     }
 
     /// A write whose buffers exceed its share continues without the plaintext for another attempt,
@@ -138,7 +150,10 @@ impl VersionWriter {
             size += self.version.client.0.config.segment_size;
         }
         self.permit.record_progress(received_size);
-        let granted_size = self.permit.resize_window(size);
+        // The shared stripes are mostly the retained ones, so they are not charged twice.
+        let shared_size = self.written_size.min(MAX_SHARED_SIZE as u64) as usize;
+        let granted_size = self.permit.resize_window(size.max(shared_size));
+        self.shared_size = shared_size.min(granted_size);
         if granted_size < size {
             self.current.discard_sent_stripes();
             self.current.limit_backlog(granted_size);

@@ -30,14 +30,22 @@ const MIN_POOLED_MD5_SIZE: u64 = 1 << 20;
 const MIN_BUCKET_CHECK_SIZE: u64 = 4 << 20;
 
 pub(super) trait ChunkWriter: Send {
-    fn add_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), ClientError>> + Send;
+    fn add_chunk(
+        &mut self,
+        chunk: &[u8],
+        share_stripe: impl FnMut(&Bytes) + Send,
+    ) -> impl Future<Output = Result<usize, ClientError>> + Send;
 
     fn record_last_byte(&mut self);
 }
 
 impl ChunkWriter for ObjectWriter {
-    fn add_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), ClientError>> + Send {
-        self.write_chunk(chunk)
+    fn add_chunk(
+        &mut self,
+        chunk: &[u8],
+        share_stripe: impl FnMut(&Bytes) + Send,
+    ) -> impl Future<Output = Result<usize, ClientError>> + Send {
+        self.write_shared_chunk(chunk, share_stripe)
     }
 
     fn record_last_byte(&mut self) {
@@ -46,8 +54,12 @@ impl ChunkWriter for ObjectWriter {
 }
 
 impl ChunkWriter for PartWriter {
-    fn add_chunk(&mut self, chunk: Bytes) -> impl Future<Output = Result<(), ClientError>> + Send {
-        self.write_chunk(chunk)
+    fn add_chunk(
+        &mut self,
+        chunk: &[u8],
+        share_stripe: impl FnMut(&Bytes) + Send,
+    ) -> impl Future<Output = Result<usize, ClientError>> + Send {
+        self.write_shared_chunk(chunk, share_stripe)
     }
 
     fn record_last_byte(&mut self) {
@@ -126,12 +138,16 @@ impl Content {
             if has_ended {
                 writer.record_last_byte();
             }
-            match &mut pooled_md5 {
-                Some(stream) => stream.add_chunk(chunk.clone()).await,
-                None => inline_md5.update(&chunk),
-            }
             self.verifier.add_bytes(&chunk);
-            writer.add_chunk(chunk).await.into_s3()?;
+            let hash_stripe = |stripe: &Bytes| match &mut pooled_md5 {
+                Some(stream) => stream.add_chunk(stripe.clone()),
+                None => inline_md5.update(stripe),
+            };
+            let shared_size = writer.add_chunk(&chunk, hash_stripe).await.into_s3()?;
+            drop(chunk);
+            if let Some(stream) = &pooled_md5 {
+                stream.limit_backlog(shared_size).await;
+            }
         }
         if received_size != declared_size {
             return Err(s3_error!(
