@@ -17,7 +17,9 @@ use coravel_chain::convert_store_error;
 use coravel_protocol::node::{NodeFailure, NodeReply, NodeRequest};
 use coravel_runtime::Priority;
 use coravel_store::StoreError;
-use coravel_transport::{FairQuota, PermanentRevocations, QuotaPermit, Stream, TransportError};
+use coravel_transport::{
+    FairQuota, MIN_BULK_SIZE, PermanentRevocations, QuotaPermit, Stream, TransportError,
+};
 use coravel_types::{DiskHealth, Identity, SignedRevocation};
 use minicbor::Encode;
 pub use revocation_age::RevocationRelayTime;
@@ -165,7 +167,11 @@ impl RequestServer {
                 let _token = self.transfers.token();
                 let open_count = open_upload_count.unwrap_or(0);
                 let permit = self.uploads.admit_transfer(caller, open_count).await?;
-                let large_window = self.large_windows.try_acquire(caller, 1);
+                // A new window costs a frame and a wakeup of the gateway.
+                let is_bulk = header.geometry.get_projection_size(header.slot) >= MIN_BULK_SIZE;
+                let large_window = is_bulk
+                    .then(|| self.large_windows.try_acquire(caller, 1))
+                    .flatten();
                 if large_window.is_some() {
                     stream.set_receive_window(LARGE_UPLOAD_WINDOW);
                 }
