@@ -51,6 +51,8 @@ grow with the gateway's history, so that a few hundred uploads still spread. Stu
 changed to restart the gateway. The imbalance depends on what the cluster holds, which only the leader knows, so its hints now carry a limit: a quarter of the median group, and a 128th of the
 least free space. With runs of a `k`th of a group, the sizes of groups deviate by `1/sqrt(2k)`: 35% for a group, and under 4% for a node with the default 96 groups or more (calculated).
 Runs reach their full size at 16 MiB per group and slot. The three cases have their original workloads again.
+The limit costs a small cluster locality. The simulated groups hold 27 MB per node: their rebuild under study reads fell from 71 to 65 MB/s, and with uploads from 42 to 25, and the
+studies' p99 rose from 0.63 and 0.68 s to 0.93 and 1.19 s. The other figures of this section precede the limit, and are the better estimate for an archive whose groups hold gigabytes.
 
 A window may have been read before a record was appended. Each record from a window is therefore verified, and read by itself if that fails, so stale bytes never count as damage.
 
