@@ -77,3 +77,17 @@ target needs 6,600. On tmpfs the nodes still cost more than in `82b8094`, which 
 
 Not tried: preallocation in the same job, `io_uring` in place of disk threads, one position sampler for all writes, and
 one position query for concurrent writes.
+
+## Wakeups per PUT
+
+A 0.3 MB PUT caused 39 voluntary context switches, and 14 writes on the nodes' runtime threads for six replies. Each node had raised the stream's window to 5 MiB, which is a frame of its own.
+32 Zen 3 vCPUs, tmpfs, 32 clients, 15,000 PUTs, three alternating runs:
+
+| | PUTs a second | CPU ms per PUT |
+|---|---|---|
+| Before | 3,425, 3,359, 3,541 | 6.71, 6.67, 6.45 |
+| **The window grows only for a large projection** | 3,554, 3,520, 3,621 | 6.34, 6.26, 6.26 |
+| That, and a quarter of the runtime threads, so one per node | 2,654, 3,876, 4,058 | 5.32, 5.52, 5.40 |
+
+With one thread, a node wakes no idle sibling, which saves 0.5 ms per PUT. It was not kept: one run lost a quarter of its rate, and large reads need the threads.
+The rest of the profile is flat. MD5 is 20% of the gateway, scheduling 12 to 29% of each role, and the allocator 6 to 10%.

@@ -3,8 +3,12 @@
 use crate::format::{self, Metadata};
 use crate::record::Record;
 use crate::{Corruption, StoreError};
+use coravel_runtime::copy_bypassing_cache;
 use coravel_types::{ProjectionDigests, ProjectionHeader, ProjectionVerifier, SegmentDescriptor};
 use std::ops::Range;
+
+/// A larger upload has left the CPU's cache by the time it is written (journal/upload-cost.md).
+const MAX_CACHED_UPLOAD_SIZE: u64 = 1 << 20;
 
 /// A record whose blocks arrive in stripe order.
 pub(crate) struct PartialRecord {
@@ -12,6 +16,7 @@ pub(crate) struct PartialRecord {
     record: Record,
     /// One per appended block.
     block_checksums: Vec<u64>,
+    copy_block: fn(&mut [u8], &[u8]),
 }
 
 /// The memory of one projection that is being restored. The caller bounds the total size.
@@ -44,7 +49,17 @@ impl PartialRecord {
             header,
             record: Record::allocate(header.segment, format::get_payload_size(header) as usize),
             block_checksums: Vec::with_capacity(header.geometry.get_stripe_count()),
+            copy_block: <[u8]>::copy_from_slice,
         }
+    }
+
+    /// Unlike a repair, an upload has no computation during which it could prefetch the record.
+    pub fn for_upload(header: ProjectionHeader) -> Self {
+        let mut partial = Self::new(header);
+        if partial.record.get_size() > MAX_CACHED_UPLOAD_SIZE {
+            partial.copy_block = copy_bypassing_cache;
+        }
+        partial
     }
 
     pub fn is_complete(&self) -> bool {
@@ -63,7 +78,7 @@ impl PartialRecord {
         let stripes = find_stripes(header, first_stripe, blocks.len())?;
         for (index, range) in header.geometry.locate_blocks(header.slot, stripes) {
             let block = &blocks[range];
-            self.get_unwritten_bytes()[..block.len()].copy_from_slice(block);
+            (self.copy_block)(&mut self.get_unwritten_bytes()[..block.len()], block);
             (self.block_checksums).push(format::compute_block_checksum(header, index, block));
         }
         Ok(())

@@ -54,7 +54,7 @@ impl ProjectionStore {
         store.get_volume().check_writable(size)?;
         store.bind_slot(header.slot).await?;
         let storage = match acquire_bytes(&store.shared.upload_budget, size) {
-            Some(permit) => Storage::Memory(PartialRecord::new(header), permit),
+            Some(permit) => Storage::Memory(PartialRecord::for_upload(header), permit),
             None => Storage::File(SpillFile::create(&store).await?),
         };
         Ok(ProjectionWriter {

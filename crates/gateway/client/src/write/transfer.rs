@@ -482,7 +482,7 @@ impl ProjectionSender {
         let result = loop {
             match message {
                 Message::Digests(digests) => break stream.send_message(&digests).await,
-                Message::Blocks(blocks) => match stream.send_bytes(&blocks).await {
+                Message::Blocks(blocks) => match stream.send_buffer(blocks).await {
                     Ok(()) => sent_count += 1,
                     Err(error) => break Err(error),
                 },
