@@ -90,6 +90,31 @@ async fn dropped_short_and_long_bodies_commit_nothing() {
     futures::future::try_join_all(writes).await.unwrap();
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn shared_stripes_are_the_content_and_their_limit_follows_the_memory() {
+    let content = generate_content((24 << 20) + 7, 3);
+    for (memory_bytes, expected_sizes) in [(1 << 30, 8 << 20..=8 << 20), (16 << 20, 0..=1 << 20)] {
+        let fixture = Fixture::start(1, |config| {
+            (config.memory_bytes, config.segment_size) = (memory_bytes, 64 << 20);
+        })
+        .await;
+        let (name, metadata) = (build_name("key"), Default::default());
+        let start = (fixture.client).start_put(&name, content.len() as u64, &metadata);
+        let (mut writer, mut stripes, mut shared_size) = (start.await.unwrap(), Vec::new(), 0);
+        for chunk in content.chunks(100_001) {
+            let write = writer.write_shared_chunk(chunk, |stripe| stripes.push(stripe.clone()));
+            shared_size = write.await.unwrap();
+        }
+        assert!(stripes.concat() == content);
+        assert!(
+            expected_sizes.contains(&shared_size),
+            "shared_size={shared_size}"
+        );
+        commit_object(writer).await.unwrap();
+        fixture.assert_content("key", &content).await;
+    }
+}
+
 /// No timeout ends the paused transfer, so the write finishes only if it never waits for it.
 #[tokio::test(flavor = "multi_thread")]
 async fn paused_sixth_operator_does_not_block_a_write_and_catches_up() {

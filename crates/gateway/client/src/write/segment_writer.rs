@@ -115,6 +115,10 @@ impl SegmentWriter {
             + self.attempt.transfers.get_max_backlog_count() * MAX_BATCH_SIZE
     }
 
+    pub fn has_discarded_stripes(&self) -> bool {
+        self.discarded_count > 0
+    }
+
     /// Frees the plaintext that has been encoded. After a loss of the quorum, the segment is then
     /// finished on four nodes, and copied from them.
     pub fn discard_sent_stripes(&mut self) {
@@ -156,7 +160,7 @@ impl SegmentWriter {
             }
             self.written_size += head.len();
             bytes = tail;
-            if self.discarded_count > 0 {
+            if self.has_discarded_stripes() {
                 self.discard_sent_stripes();
             }
             let next_stripe = self.attempt.encoder.get_next_stripe();

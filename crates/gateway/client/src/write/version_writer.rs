@@ -16,6 +16,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// The most bytes of the latest stripes that a caller of `write_chunk` may keep.
 const MAX_SHARED_SIZE: usize = 8 << 20;
+/// The same for a write that is short of memory, and so retains no stripes itself.
+const MAX_UNRETAINED_SHARED_SIZE: usize = 1 << 20;
 
 pub(crate) struct VersionWriter {
     version: VersionSegments,
@@ -151,13 +153,23 @@ impl VersionWriter {
         }
         self.permit.record_progress(received_size);
         // The shared stripes are mostly the retained ones, so they are not charged twice.
-        let shared_size = self.written_size.min(MAX_SHARED_SIZE as u64) as usize;
-        let granted_size = self.permit.resize_window(size.max(shared_size));
-        self.shared_size = shared_size.min(granted_size);
+        let granted_size = self
+            .permit
+            .resize_window(size.max(self.get_max_shared_size()));
         if granted_size < size {
             self.current.discard_sent_stripes();
             self.current.limit_backlog(granted_size);
         }
+        self.shared_size = self.get_max_shared_size().min(granted_size);
+    }
+
+    fn get_max_shared_size(&self) -> usize {
+        let max_size = if self.current.has_discarded_stripes() {
+            MAX_UNRETAINED_SHARED_SIZE
+        } else {
+            MAX_SHARED_SIZE
+        };
+        self.written_size.min(max_size as u64) as usize
     }
 
     async fn start_next_segment(&mut self) -> Result<()> {
