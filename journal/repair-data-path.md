@@ -103,6 +103,20 @@ With only a budget in bytes, a helper held the whole projection of each of its 2
 peaked at 826 to 982 KiB in five runs, against a limit of 1,024. With read-ahead for at most 150 streams it peaks at 673 to 703 KiB in five, and the last commit comes no later.
 Batches of 1 MiB or more spend the bytes first, so they are not affected. The cost to small batches on a spinning disk was not measured.
 
+## Who reads a link's socket
+
+On Zen 3 a pass over cached data is nearly free, and one over cold data costs 0.3 to 0.5. A connection's driver reads ahead into a new buffer for each message, which is cold when the
+helper uses it. The lease should prevent that, but in profiles of a rebuild of 0.9 GB on 8 vCPUs the driver did about half of the reading. One profile each:
+
+| Change, cumulative | The driver's share of the time in socket reads |
+|---|---|
+| None | 55%, 54% |
+| A background stream takes the lease when it opens and with each message, for 500 ms | 59% |
+| A batch of 2 MiB or more waits up to 100 ms for a connection of its own | 14% |
+
+**Wrong guess:** that expired leases were the cause. Pools grew by one connection per opened stream, and each stream that shared meanwhile also ended its neighbor's lease.
+A helper now also waits for credit before it receives a message, and not between the term and the encryption.
+
 ## What failed
 
 - **A smaller working set.** With 1, 2, 4 and 16 batches an idle rebuild cost 5.1, 5.8, 5.5 and 5.9. One batch lost a quarter of the rate.

@@ -31,6 +31,9 @@ pub struct StreamOptions {
     /// The task that receives from a connection's only bulk stream reads the socket itself. That
     /// saves CPU time, but then one core both decrypts and consumes.
     pub allows_lease: bool,
+    /// For a long bulk stream whose start is not urgent: if no connection is idle, it waits up to
+    /// 100 ms for a new one. Sharing would cost each of the streams its lease.
+    pub prefers_own_connection: bool,
     /// The peer may start a message while fewer bytes than this are in transit or unread.
     pub receive_window: u32,
     /// The stream fails with `PeerSilent` when the peer's process sends nothing at all for this
@@ -47,6 +50,7 @@ impl Default for StreamOptions {
             class: WorkClass::Read,
             is_bulk: false,
             allows_lease: true,
+            prefers_own_connection: false,
             receive_window: INITIAL_WINDOW,
             silence_timeout: Duration::from_secs(10),
             max_message_size: MAX_MESSAGE_SIZE,
@@ -140,6 +144,12 @@ impl Stream {
     /// Like `send_bytes`, but encrypts a message of 16 to 312 KiB in place, without a second buffer.
     pub async fn send_buffer(&mut self, message: Buffer) -> Result<(), TransportError> {
         self.send_payload(Payload::Owned(message)).await
+    }
+
+    /// Completes when a message may start. A producer that waits for this first encrypts each
+    /// message while it is in the CPU's cache.
+    pub async fn wait_for_credit(&mut self) -> Result<(), TransportError> {
+        poll_fn(|context| self.connection.state.lock().poll_credit(self.id, context)).await
     }
 
     /// One call may run beside one of `receive_buffer`.

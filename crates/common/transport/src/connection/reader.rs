@@ -34,6 +34,7 @@ impl Connection {
         loop {
             let mut state = self.state.lock();
             if let Poll::Ready(result) = state.poll_message(id, context) {
+                state.claim_background_lease(id);
                 let has_credit_frame = state.is_bulk_stream(id) && state.has_staged_frames();
                 drop(state);
                 if has_credit_frame && !self.write_staged_frames(Instant::now()) {
