@@ -82,3 +82,8 @@ The Zen 3's gain in repair therefore removes a cost that tmpfs had and disks do 
 The disk threads take 0.46 per GB uploaded and 0.25 per GB restored, which on tmpfs is mostly the new pages and the copy that DMA makes on a disk. Writing each message
 through the page cache on the receiving thread would save the record's cold buffer. It was not built: buffered writes cost ext4 0.57 against 0.07
 ([disk-scheduler.md](disk-scheduler.md)), they can block on the journal, a slow upload would hold its group's tail, and a restored projection must be verified before it is written.
+
+## Simulated hard disks
+
+The simulated disk has no page cache unless a test enables one, because a simulation's data would all fit. The rebuild of 60 MB objects gave 124 MB/s per disk, against 127 in 0.8.0.
+That under reads of studies gave 62 against 71, and the same 62 with this change reverted, so its cause is elsewhere. Each is one seed.
