@@ -42,6 +42,8 @@ succeeded, unprotected.
 | **The catalog refuses unless every setting is on the gateway's list of ignored ones** | Atomic, and a new kind of setting is protected by default |
 
 Suspended versioning and the public access flags protect nothing, and the write right covers CORS rules, so these do not count.
+Sealed names count only on a gateway that does not seal new buckets. On one that does, programs can still remove their scratch buckets,
+and asking for a plain bucket needs `configure` instead.
 
 ## XML
 

@@ -59,3 +59,19 @@ def test_write_key_deletes_a_bucket_whose_settings_protect_nothing(each_level_cl
     writer.delete_bucket(Bucket=bucket)
     with expect_error("NoSuchBucket"):
         writer.delete_bucket(Bucket=bucket)
+
+
+@pytest.mark.parametrize("seals_new_buckets", [False, True])
+def test_write_key_cannot_replace_a_sealed_bucket_with_a_plain_one(seals_new_buckets):
+    with start_cluster("--set", f"gateway.seal_new_buckets={str(seals_new_buckets).lower()}") as cluster:
+        s3, writer = cluster.create_client(), cluster.create_client(0, cluster.create_key("--write", "scans"))
+        s3.create_bucket(Bucket="scans", CreateBucketConfiguration={"LocationConstraint": "sealed-names"})
+        if seals_new_buckets:
+            writer.delete_bucket(Bucket="scans")
+            with expect_error("AccessDenied"):
+                writer.create_bucket(Bucket="scans", CreateBucketConfiguration={"LocationConstraint": "plain-names"})
+            writer.create_bucket(Bucket="scans")
+        else:
+            with expect_error("AccessDenied"):
+                writer.delete_bucket(Bucket="scans")
+        assert s3.head_bucket(Bucket="scans")["BucketLocationName"] == "sealed-names"

@@ -20,6 +20,7 @@ pub(super) async fn create_bucket(
     operations: &Operations,
     request: S3Request<CreateBucketInput>,
 ) -> Reply<CreateBucketOutput> {
+    let caller = Caller::from_request(&request)?;
     let input = request.input;
     let configuration = input.create_bucket_configuration.unwrap_or_default();
     if configuration.bucket.unwrap_or_default() != BucketInfo::default()
@@ -32,6 +33,9 @@ pub(super) async fn create_bucket(
     }
     let (client, bucket) = (&operations.client, &input.bucket);
     let names_option = parse_names_option(configuration.location_constraint.as_ref())?;
+    if operations.seal_new_buckets && names_option == Some(false) {
+        caller.check_right(Right::Configure, bucket, Resource::Bucket)?;
+    }
     let is_locked = input.object_lock_enabled_for_bucket == Some(true);
     let result = if names_option.unwrap_or(operations.seal_new_buckets) {
         client.create_sealed_bucket(bucket, is_locked).await
@@ -68,6 +72,16 @@ pub(super) async fn delete_bucket(
     let result =
         if Caller::from_request(&request)?.has_right(Right::Configure, bucket, Resource::Bucket) {
             client.delete_bucket(bucket).await
+        } else if !operations.seal_new_buckets
+            && client
+                .get_bucket(bucket)
+                .await
+                .into_s3()?
+                .sealed_names
+                .is_some()
+        {
+            // The next bucket would have plain names. A bucket's form never changes, so this check stays valid.
+            Err(ClientError::Refused(Refusal::BucketConfigured))
         } else {
             // The write right covers the first, and the second has no effect.
             let ignored_settings = [cors::SETTING_NAME, public_access::SETTING_NAME];
