@@ -15,7 +15,7 @@ while salvage still decoded a lost version.
 | The key in each entry of the grace queue (be71e9e) | Gone at the end of the grace period, when the receipt is due. Missed queued segments and parts |
 | A hash of the key | No prefixes |
 | Rows ordered by key | The expiry queue needs a second copy of the key, so a deletion would grow a full catalog |
-| **Rows ordered by bucket and commit, written where a key loses segments** | One copy of the key instead of the object's two. A receipt scans three days of one bucket's deletions |
+| **Rows ordered by bucket and commit, written where a key loses segments** | One copy of the key instead of the object's two. A receipt reads three days of one bucket's deletions, because a sealed bucket must not reveal a prefix |
 
 The price is two inserts per overwrite or deletion, and that a deleted key's name stays for three days.
 
@@ -58,3 +58,15 @@ So the store discards appends of confirmed segments for an hour, at the one plac
 
 An approval only makes segments dead, 512 per command. Nodes delete through `delete_confirmed_dead`, as for any dead segment. The grace
 queue is ordered by time, so its entries stay, and are skipped when they are due.
+
+## Checks
+
+A test in real time hardly notices a premature confirmation, because the node overwrites a deleted record by itself a second later. So the
+simulation searches a copy of each disk, after a power loss, at the instant of the receipt. With the overwrite removed from the confirmation it fails at once.
+
+Ten runs of the restore test found two races around an approval. The receipt called a lost write permanent while the catalog was about to
+declare it dead. And if three nodes listed it before that commit and three after, it counted as undecodable, so the first three kept it.
+The command now asks for the verdicts again after the nodes' listings. The first race failed five runs, and the second was inferred from them.
+
+10,000 keys from a file took 8 s to delete, and 2.3 s from the approval to a complete receipt. That is one run of the development
+build on a busy machine, with 12 nodes on tmpfs. The cost of the two inserts per deletion has not been measured.

@@ -173,6 +173,22 @@ def test_receipt_waits_for_stopped_nodes_after_the_grace_period():
         assert count_stored_samples(cluster, samples) == 0
 
 
+def test_lost_operator_delays_the_receipt_until_it_is_revoked():
+    with start_cluster(*SHORT_GRACE_PERIOD) as cluster:
+        s3, bucket = cluster.create_client(), cluster.create_bucket()
+        url = f"s3://{bucket}/scan"
+        s3.put_object(Bucket=bucket, Key="scan", Body=b"scan")
+        cluster.wait_for_full_redundancy()
+        run_command(BINARY, "dev", "add-operator", "--dir", cluster.directory, "--name", "new", "--nodes", 1)
+        with cluster.pause_processes(cluster.list_processes(operator="op0")):
+            cluster.run_admin_command("operator", "replace", "op0", "--with", "new")
+            cluster.wait_for_full_redundancy()
+            wait_until(lambda: collect_receipt(cluster, PENDING, url)["confirmed_nodes"], "the end of the grace period")
+            assert [item["node"] for item in collect_receipt(cluster, PENDING, url)["outstanding"]] == ["op0.0"]
+            cluster.run_admin_command("revoke", "operator", "op0")
+            assert "revoked nodes cannot be asked: op0.0" in run_erase(cluster, COMPLETE, url, *WAIT)
+
+
 def test_erasure_during_a_rebuild_covers_previous_owners_and_repairs_in_flight():
     with start_cluster("--set", "node.repair.max_helper_bytes_per_second=500000") as cluster:
         s3, bucket = cluster.create_client(), cluster.create_bucket()

@@ -161,6 +161,31 @@ fn every_discarded_segment_is_listed_until_two_days_after_its_grace_period() {
 }
 
 #[test]
+fn deletion_shrinks_the_catalog_despite_its_removal() {
+    for key_size in [36, 1024] {
+        let mut catalog = VersionHarness::with_removals();
+        let keys = Vec::from_iter((0..200).map(|index| format!("{index:key_size$}")));
+        for key in &keys {
+            catalog.put_segments(key, 1);
+        }
+        let initial_size = catalog.harness.export_snapshot().len();
+        let (bucket, precondition) = (BUCKET.into(), Precondition::None);
+        catalog
+            .apply_operation(Operation::DeleteObjects {
+                bucket,
+                keys,
+                precondition,
+            })
+            .unwrap();
+        let size = catalog.harness.export_snapshot().len();
+        assert!(
+            size < initial_size,
+            "key_size={key_size}: {initial_size} to {size} bytes"
+        );
+    }
+}
+
+#[test]
 fn removal_outlasts_a_grace_period_that_has_not_ended() {
     let mut catalog = VersionHarness::with_removals();
     let segments = catalog.put_segments("a", 1);

@@ -21,6 +21,8 @@ pub struct ReceiptCollector<'a> {
     pub known_keys: BTreeSet<String>,
     /// The request that the last receipt waits for.
     pub immediate_request: Option<ErasureRequest>,
+    /// Whether the hospital has any request, which an earlier run may have made for these keys.
+    pub has_requests: bool,
 }
 
 impl ReceiptCollector<'_> {
@@ -32,7 +34,7 @@ impl ReceiptCollector<'_> {
             | Outstanding::LeaseBeforeRollback
             | Outstanding::UnconfirmedCache { .. }
             | Outstanding::UnconfirmedNode { .. } => true,
-            Outstanding::KeptForSalvage { .. } => self.is_immediate,
+            Outstanding::KeptForSalvage { .. } => self.has_requests,
             Outstanding::Locked { .. }
             | Outstanding::Present { .. }
             | Outstanding::UnidentifiedWrites { .. } => false,
@@ -96,6 +98,7 @@ impl ReceiptCollector<'_> {
                 .request_immediate_erasure(&inventory, &receipt)
                 .await?;
         }
+        self.has_requests = !self.client.list_erasure_requests().await?.is_empty();
         Ok(receipt)
     }
 }

@@ -218,6 +218,7 @@ impl EraseArguments {
             is_immediate: self.immediate,
             known_keys: inventory.keys.keys().cloned().collect(),
             immediate_request: None,
+            has_requests: false,
         };
         let (start_unix_ms, receipt) = collector
             .wait_for_receipt(self.wait.unwrap_or_default())

@@ -230,7 +230,7 @@ impl Display for ReceiptReport<'_> {
         let (erased_count, segment_count) = (receipt.erased_segment_count, receipt.segment_count);
         writeln!(
             formatter,
-            "Every node has confirmed the erasure of {erased_count} of {segment_count} listed segments."
+            "Listed segments: {segment_count}. Confirmed as erased by every node: {erased_count}."
         )?;
         let format_nodes = |nodes: &[String]| nodes.join(", ").escape_debug().to_string();
         if !receipt.confirmed_nodes.is_empty() {

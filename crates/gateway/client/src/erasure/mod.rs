@@ -113,9 +113,16 @@ impl Client {
         self.find_submitted_request(erasure).await
     }
 
+    /// Returns the hospital's requests that await an approval or have had one recently.
+    pub async fn list_erasure_requests(&self) -> Result<Vec<ErasureRequest>> {
+        let mut requests = self.run_query(ListErasureRequests {}).await?;
+        requests.retain(|request| request.state != ErasureState::Open);
+        Ok(requests)
+    }
+
     async fn find_submitted_request(&self, id: ErasureId) -> Result<Option<ErasureRequest>> {
-        let mut requests = self.run_query(ListErasureRequests {}).await?.into_iter();
-        Ok(requests.find(|request| request.id == id && request.state != ErasureState::Open))
+        let mut requests = self.list_erasure_requests().await?.into_iter();
+        Ok(requests.find(|request| request.id == id))
     }
 
     /// Returns the verdicts once none is "live", or at the timeout.

@@ -185,10 +185,24 @@ impl Client {
         if replies.iter().all(std::result::Result::is_ok) {
             receipt.erased_segment_count = dead.len() as u64;
         }
+        let listings = replies.iter().flatten().map(|(_, lost)| lost);
+        let newly_dead = self.find_dead_segments(listings).await?;
         let mut holders = Holders::new();
         for (node, reply) in nodes.into_iter().zip(replies) {
             let node = format_node_name(&map, node);
             match reply {
+                // Without the nodes that answered later, too few would have it to identify it.
+                Ok((_, lost))
+                    if lost
+                        .projections
+                        .iter()
+                        .any(|(segment, _)| newly_dead.contains(segment)) =>
+                {
+                    let reason = "it answered before an approved erasure took effect".into();
+                    receipt
+                        .outstanding
+                        .push(Outstanding::UnconfirmedNode { node, reason });
+                }
                 Ok((target, lost)) => {
                     receipt.confirmed_nodes.push(node);
                     for (segment, geometry) in lost.projections {
@@ -204,6 +218,24 @@ impl Client {
             }
         }
         Ok(holders)
+    }
+
+    async fn find_dead_segments(
+        &self,
+        listings: impl Iterator<Item = &LostProjections>,
+    ) -> Result<BTreeSet<SegmentId>> {
+        let listed = listings
+            .flat_map(|lost| &lost.projections)
+            .map(|&(segment, _)| segment);
+        // The catalog refuses a query that names another hospital's segment.
+        let segments = Vec::from_iter(BTreeSet::from_iter(
+            listed.filter(|segment| segment.hospital == self.0.hospital),
+        ));
+        let verdicts = self.fetch_verdicts(&segments).await?;
+        let pairs = segments.into_iter().zip(verdicts);
+        Ok(pairs
+            .filter_map(|(segment, verdict)| (verdict == Verdict::Dead).then_some(segment))
+            .collect())
     }
 
     /// Unlike `refresh_map`, it fails instead of returning a map that may lack a node.
