@@ -134,6 +134,15 @@ def test_versions_of_a_key_span_several_pages(s3, bucket):
     assert list_versions(s3, bucket) == versions[::-1]
 
 
+def test_unversioned_objects_span_several_pages(s3, bucket):
+    keys = [f"{index:04}" for index in range(1100)]
+    for index, key in enumerate(keys):
+        s3.put_object(Bucket=bucket, Key=key, Body=b"1" * (index % 2))
+    put_rules(s3, bucket, {"Filter": {"ObjectSizeGreaterThan": 0}} | AFTER_ONE_DAY)
+    wait_for_absence(s3, bucket, keys[-1])
+    assert list_keys(s3, bucket) == keys[::2]
+
+
 @pytest.mark.parametrize("rule", [AFTER_ONE_DAY, PAST_DATE], ids=["days", "date"])
 def test_version_that_becomes_current_again_gets_a_full_day(s3, versioned_bucket, rule):
     name = {"Bucket": versioned_bucket, "Key": "k"}

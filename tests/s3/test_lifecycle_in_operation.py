@@ -40,37 +40,43 @@ def test_fast_gateway_expires_nothing_early():
         assert list_keys(s3, bucket) == ["kept"]
 
 
-def test_one_gateway_scans_once_per_interval_and_another_finishes_its_scan():
-    object_count = 4000
-    settings = ["--set", f"gateway.lifecycle.test_day_duration={DAY_S}s", "--set", "gateway.lifecycle.interval=2s"]
-    with start_cluster("--gateways", 2, *settings) as cluster:
+def add_delete_markers(s3, bucket, marker_count):
+    set_versioning(s3, bucket)
+    for start in range(0, marker_count, 1000):
+        objects = [{"Key": f"{index:05}"} for index in range(start, start + 1000)]
+        s3.delete_objects(Bucket=bucket, Delete={"Objects": objects})
+
+
+def test_gateways_share_one_scan_per_interval():
+    marker_count, interval_s = 2000, 2
+    with start_cluster("--gateways", 2, "--set", f"gateway.lifecycle.interval={interval_s}s") as cluster:
         s3, bucket = cluster.create_client(), cluster.create_bucket()
-        set_versioning(s3, bucket)
-        for start in range(0, object_count, 1000):
-            objects = [{"Key": f"{index:05}"} for index in range(start, start + 1000)]
-            s3.delete_objects(Bucket=bucket, Delete={"Objects": objects})
-        put_rules(s3, bucket, {"Expiration": {"Days": 1000}})
+        add_delete_markers(s3, bucket, marker_count)
         started_at = time.monotonic()
-        wait_for_scans(cluster, 3)
-        scan_count = sum_metric(cluster, "scanned_entries_total") / object_count
-        assert scan_count <= (time.monotonic() - started_at) / 2 + 1
+        put_rules(s3, bucket, AFTER_ONE_DAY)
+        wait_for_scans(cluster, 4)
+        scan_count = sum_metric(cluster, "scanned_entries_total") / marker_count
+        assert 4 <= scan_count <= (time.monotonic() - started_at) / interval_s + 1
 
-        def read_counts():
-            return [cluster.get_metric("coravel_lifecycle_scanned_entries_total", index) for index in range(2)]
 
-        # A count between two multiples of `object_count` belongs to a scan in progress.
-        def stop_scanning_gateway():
-            for index, count in enumerate(read_counts()):
-                if count % object_count:
-                    cluster.stop_process(cluster.get_gateway(index))
-                    return cluster.create_client(1 - index)
-            return None
-
+def test_another_gateway_continues_at_the_cursor_of_a_dead_one():
+    with start_cluster("--gateways", 2, *SHORT_DAYS) as cluster:
+        s3, bucket = cluster.create_client(), cluster.create_bucket()
+        add_delete_markers(s3, bucket, 30_000)
         put_rules(s3, bucket, {"Expiration": {"ExpiredObjectDeleteMarker": True}})
-        survivor = wait_until(stop_scanning_gateway, "a scan in progress")
-        wait_until(
-            lambda: "DeleteMarkers" not in survivor.list_object_versions(Bucket=bucket, MaxKeys=1), "the takeover"
-        )
+
+        def list_scanning_indexes():
+            name = "coravel_lifecycle_scanned_entries_total"
+            return [index for index in range(2) if cluster.get_metric(name, index) >= 5000]
+
+        [dead_index] = wait_until(list_scanning_indexes, "a scan that has stored its cursor", timeout_s=60)
+        cluster.stop_process(cluster.get_gateway(dead_index))
+        survivor = cluster.create_client(1 - dead_index)
+        survivor.delete_object(Bucket=bucket, Key="!before-the-cursor")
+        wait_until(lambda: "!before-the-cursor" in list_expired_keys(cluster, bucket), "the next scan", timeout_s=60)
+        assert not list_versions(survivor, bucket, "DeleteMarkers")
+        keys = [key for record in cluster.read_audit_records(1 - dead_index) for key in record.get("keys", [])]
+        assert keys[-1] == "!before-the-cursor"
 
 
 def delete_rules(s3, bucket):

@@ -3,10 +3,9 @@
 use crate::audit::{AuditLog, AuditRecord, AuditWriterHandle, ResponseFailure};
 use crate::{GatewayConfig, GatewayError};
 use std::fmt::Display;
-use std::fs;
-use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::time::Instant;
+use std::{fs, io};
 use time::OffsetDateTime;
 
 const SUCCESS_STATUS: u16 = 200;
@@ -81,18 +80,24 @@ impl CommandAudit {
     pub fn open(config: &GatewayConfig) -> Result<Self, GatewayError> {
         let path = &config.audit_log_file;
         let user_id = rustix::process::geteuid().as_raw();
-        let is_new =
-            fs::symlink_metadata(path).is_err_and(|error| error.kind() == ErrorKind::NotFound);
+        let convert_error = |cause| GatewayError::AuditOpen {
+            path: path.clone(),
+            cause,
+        };
+        let entry = fs::symlink_metadata(path);
+        if user_id == 0
+            && entry
+                .as_ref()
+                .is_ok_and(|entry| entry.is_symlink() && entry.uid() != 0)
+        {
+            let reason = "it is another user's symbolic link, which root does not follow";
+            return Err(convert_error(io::Error::other(reason)));
+        }
         let (log, writer) = AuditLog::open(path)?;
-        if is_new && user_id == 0 {
+        if user_id == 0 && entry.is_err() {
             // The gateway could not open a log that belongs to root.
-            let directory = fs::metadata(config.get_data_directory());
-            directory
-                .and_then(|directory| std::os::unix::fs::lchown(path, Some(directory.uid()), None))
-                .map_err(|cause| GatewayError::AuditOpen {
-                    path: path.clone(),
-                    cause,
-                })?;
+            let directory = fs::metadata(config.get_data_directory()).map_err(convert_error)?;
+            std::os::unix::fs::lchown(path, Some(directory.uid()), None).map_err(convert_error)?;
         }
         Ok(Self {
             log,
