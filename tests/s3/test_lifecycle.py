@@ -10,6 +10,7 @@ from cluster import expect_error, start_cluster, wait_until
 from lifecycle_rules import AFTER_ONE_DAY, DAY_S, SHORT_DAYS, list_expired_keys, put_rules, sum_metric, wait_for_absence
 from samples import check_object, list_keys, list_versions, put_version, set_versioning, upload_in_parts
 from test_queued_writes import create_earlier_client
+from test_sealed_names import create_bucket
 
 PAST_DATE = {"Expiration": {"Date": datetime(2001, 1, 1, tzinfo=UTC)}}
 ONE_DAY_XML = "<Status>Enabled</Status><Expiration><Days>1</Days></Expiration>"
@@ -270,3 +271,26 @@ def test_text_around_a_comment_is_one_prefix(s3, raw, bucket):
 def test_transition_is_refused(s3, bucket):
     with pytest.raises(s3.exceptions.ClientError, match="InvalidStorageClass.*transitions are not supported"):
         put_rules(s3, bucket, AFTER_ONE_DAY | {"Transitions": [{"Days": 1, "StorageClass": "GLACIER"}]})
+
+
+def test_prefix_and_tags_apply_to_sealed_names(cluster, s3):
+    bucket = create_bucket(s3)
+    set_versioning(s3, bucket)
+    for key, tags in [("a/match", "kind=draft"), ("a/untagged", ""), ("b/outside", "kind=draft")]:
+        s3.put_object(Bucket=bucket, Key=key, Tagging=tags)
+        s3.create_multipart_upload(Bucket=bucket, Key=key)
+    put_rules(
+        s3,
+        bucket,
+        {"Filter": {"And": {"Prefix": "a/", "Tags": [{"Key": "kind", "Value": "draft"}]}}}
+        | AFTER_ONE_DAY
+        | {"NoncurrentVersionExpiration": {"NoncurrentDays": 1}},
+        {
+            "Filter": {"Prefix": "a/"},
+            "Expiration": {"ExpiredObjectDeleteMarker": True},
+            "AbortIncompleteMultipartUpload": {"DaysAfterInitiation": 1},
+        },
+    )
+    wait_until(lambda: list_expired_keys(cluster, bucket) == ["a/match"] * 3, "the expiry of key, version and marker")
+    assert [key for key, _ in list_versions(s3, bucket)] == ["a/untagged", "b/outside"]
+    assert [upload["Key"] for upload in s3.list_multipart_uploads(Bucket=bucket)["Uploads"]] == ["b/outside"]
