@@ -33,7 +33,7 @@ const HUGE_PAGE_SIZE: usize = 2 << 20;
 /// are nearly full, so they may share huge pages. In others, those would make untouched parts resident.
 const DATA_CAPACITY: usize = 320 << 10;
 
-static POOLS: [[Shard; SHARD_COUNT]; 3] = [const { [const { Shard::new() }; SHARD_COUNT] }; 3];
+static POOLS: [[Shard; SHARD_COUNT]; 4] = [const { [const { Shard::new() }; SHARD_COUNT] }; 4];
 static PAGE_ALLOCATOR: PageAllocator = PageAllocator::new(Advice::NoHugePage);
 static HUGE_PAGE_ALLOCATOR: PageAllocator = PageAllocator::new(Advice::HugePage);
 static FREE_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -54,13 +54,14 @@ pub(crate) enum Pool {
     Message,
     Plaintext,
     Disk,
+    Ciphertext,
 }
 
 impl Pool {
     pub fn get_alignment(self) -> usize {
         match self {
             Self::Message | Self::Plaintext => CACHE_LINE_SIZE,
-            Self::Disk => PAGE_SIZE,
+            Self::Disk | Self::Ciphertext => PAGE_SIZE,
         }
     }
 }
@@ -84,8 +85,13 @@ impl Mapping {
         match pool {
             Pool::Message | Pool::Plaintext => Self::create_staggered(capacity),
             Pool::Disk if capacity >= HUGE_PAGE_SIZE => Self::create_huge(capacity),
-            Pool::Disk => {
-                let memory = PAGE_ALLOCATOR.allocate_pages(capacity)?;
+            Pool::Disk | Pool::Ciphertext => {
+                // `vmsplice` takes one reference for a huge page, and 64 for a chunk of small ones.
+                let allocator = match pool {
+                    Pool::Ciphertext => &HUGE_PAGE_ALLOCATOR,
+                    _ => &PAGE_ALLOCATOR,
+                };
+                let memory = allocator.allocate_pages(capacity)?;
                 Some(Self { memory, offset: 0 })
             }
         }
@@ -152,6 +158,8 @@ pub(crate) struct Region {
     /// `None` only during `drop`.
     mapping: Option<Mapping>,
     free_list: &'static Mutex<FreeList>,
+    /// If false, `drop` unmaps the region.
+    pub is_reusable: bool,
 }
 
 impl Region {
@@ -180,6 +188,7 @@ impl Region {
         Some(Self {
             mapping: Some(mapping),
             free_list,
+            is_reusable: true,
         })
     }
 
@@ -194,7 +203,7 @@ impl Region {
 
 impl Drop for Region {
     fn drop(&mut self) {
-        let Some(mapping) = self.mapping.take() else {
+        let Some(mapping) = self.mapping.take().filter(|_| self.is_reusable) else {
             return;
         };
         let size = mapping.memory.len();

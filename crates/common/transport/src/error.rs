@@ -119,4 +119,6 @@ pub enum ProtocolViolation {
     InconsistentChunk(u64),
     #[error("stream {0} continued after its Close frame")]
     DataAfterClose(u64),
+    #[error("a receipt for {0} chunks exceeds those that await one")]
+    UnexpectedReceipt(u32),
 }

@@ -35,6 +35,8 @@ pub(crate) enum Frame {
     Close(StreamId, Option<AbortReason>),
     Ping,
     Pong,
+    /// The number of large chunks that the sender has read since its previous receipt.
+    Receipt(u32),
 }
 
 /// Indexed by the code of a `Close` frame.
@@ -62,6 +64,7 @@ impl Frame {
             }
             Self::Ping => (5, StreamId(0), 0, 0),
             Self::Pong => (6, StreamId(0), 0, 0),
+            Self::Receipt(chunk_count) => (7, StreamId(0), chunk_count, 0),
         };
         let mut header = [kind; HEADER_SIZE];
         header[1..9].copy_from_slice(&id.to_be_bytes());
@@ -88,6 +91,7 @@ impl Frame {
             }
             (5, 0, 0, 0) => Some(Self::Ping),
             (6, 0, 0, 0) => Some(Self::Pong),
+            (7, 0, chunk_count @ 1.., 0) => Some(Self::Receipt(chunk_count)),
             _ => None,
         };
         frame.ok_or(ProtocolViolation::InvalidHeader(header))

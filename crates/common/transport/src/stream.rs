@@ -26,11 +26,9 @@ const BYTES_PER_BUDGET_UNIT: usize = 16 << 10;
 pub struct StreamOptions {
     /// Selects the connections and threads, and the stream's rank at this process's link.
     pub class: WorkClass,
-    /// Set for a stream of large messages. It takes an idle connection if there is one.
+    /// Set for a stream of large messages. It takes an idle connection if there is one, and the task
+    /// that receives from it then reads the socket itself.
     pub is_bulk: bool,
-    /// The task that receives from a connection's only bulk stream reads the socket itself. That
-    /// saves CPU time, but then one core both decrypts and consumes.
-    pub allows_lease: bool,
     /// For a long bulk stream whose start is not urgent: if no connection is idle, it waits up to
     /// 100 ms for a new one. Sharing would cost each of the streams its lease.
     pub prefers_own_connection: bool,
@@ -49,7 +47,6 @@ impl Default for StreamOptions {
         Self {
             class: WorkClass::Read,
             is_bulk: false,
-            allows_lease: true,
             prefers_own_connection: false,
             receive_window: INITIAL_WINDOW,
             silence_timeout: Duration::from_secs(10),
@@ -141,7 +138,7 @@ impl Stream {
         self.send_payload(Payload::Borrowed(message)).await
     }
 
-    /// Like `send_bytes`, but encrypts a message of 16 to 312 KiB in place, without a second buffer.
+    /// Like `send_bytes`, but a message of 16 to 312 KiB that is not spliced is encrypted in place.
     pub async fn send_buffer(&mut self, message: Buffer) -> Result<(), TransportError> {
         self.send_payload(Payload::Owned(message)).await
     }
@@ -169,6 +166,11 @@ impl Stream {
         })
         .await?;
         if size <= MAX_STAGED_MESSAGE_SIZE && state.lock().stage_message(id, &message)? {
+            // The woken driver may wait on this thread until the reading task yields, which it does
+            // only when its earlier streams are empty.
+            if self.class == WorkClass::Read && state.lock().is_bulk_stream(id) {
+                self.connection.write_frames_now();
+            }
             return Ok(());
         }
         if size <= MAX_CHUNK_SIZE {

@@ -2,7 +2,8 @@
 //!
 //! The driver reads, unless the consumer of the connection's only stream holds the read lease.
 //! The consumer then handles each message on the thread that decrypted it, without a wakeup, and
-//! what it has not asked for yet stays in the kernel.
+//! what it has not asked for yet stays in the kernel. While it works, the socket is muted:
+//! otherwise every arriving packet would wake the runtime's polling thread for nothing.
 
 use super::Connection;
 use super::record_reader::RecordReader;
@@ -10,9 +11,10 @@ use crate::frame::StreamId;
 use crate::socket::RegisteredSocket;
 use crate::tls::Opener;
 use crate::{ConnectionError, TransportError};
-use coravel_runtime::Buffer;
+use coravel_runtime::{Buffer, CpuClass};
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, ready};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -23,6 +25,8 @@ pub(super) struct Reader {
     pool_changes: Option<Arc<Notify>>,
     /// The first failure of a read, with which the driver closes the connection.
     pub error: Option<ConnectionError>,
+    /// Whether the socket's readiness ignores input. Only a consumer with the lease sets this.
+    is_muted: bool,
 }
 
 impl Connection {
@@ -37,8 +41,8 @@ impl Connection {
                 state.claim_background_lease(id);
                 let has_credit_frame = state.is_bulk_stream(id) && state.has_staged_frames();
                 drop(state);
-                if has_credit_frame && !self.write_staged_frames(Instant::now()) {
-                    self.state.lock().wake_driver();
+                if has_credit_frame {
+                    self.write_frames_now();
                 }
                 return Poll::Ready(result);
             }
@@ -62,11 +66,15 @@ impl Connection {
         if reader.error.is_some() || !self.state.lock().renew_lease(now) {
             return Poll::Pending;
         }
+        // A muted socket counts as ready, because its readiness is cleared only when it is unmuted.
         let readiness = ready!(socket.poll_read_ready(context));
         self.state.lock().clear_stream_waker(id);
         let result = readiness.map_err(Into::into).and_then(|mut readiness| {
-            if !reader.read_socket(self, now)? {
+            if reader.read_socket(self, now)? || self.state.lock().has_message(id) {
+                reader.mute_socket(self)?;
+            } else {
                 readiness.clear_ready();
+                reader.unmute_socket(self)?;
             }
             Ok(())
         });
@@ -84,7 +92,26 @@ impl Reader {
             records: RecordReader::new(opener),
             pool_changes,
             error: None,
+            is_muted: false,
         }
+    }
+
+    /// Call before waiting for the socket's readiness.
+    pub fn unmute_socket(&mut self, connection: &Connection) -> io::Result<()> {
+        if std::mem::take(&mut self.is_muted) {
+            connection.socket.set_wakeup_threshold(1)?;
+        }
+        Ok(())
+    }
+
+    /// Does nothing in a lower class, whose keepalive task must notice a `Ping` while its driver starves.
+    fn mute_socket(&mut self, connection: &Connection) -> io::Result<()> {
+        if connection.class == CpuClass::Read && !std::mem::replace(&mut self.is_muted, true) {
+            // A larger threshold would grow the receive buffer.
+            let size = connection.receive_buffer_size.load(Ordering::Relaxed);
+            connection.socket.set_wakeup_threshold(size.max(1))?;
+        }
+        Ok(())
     }
 
     /// Returns whether the socket may hold more data. An error is permanent: a consumer can read

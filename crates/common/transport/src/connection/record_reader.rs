@@ -5,6 +5,7 @@
 
 use super::State;
 use super::deframer::Deframer;
+use super::receipts::needs_receipt;
 use crate::ConnectionError;
 use crate::socket::Socket;
 use crate::tls::{LargeRecordCipher, LargeRecordHeader, Opener, split_record};
@@ -137,6 +138,9 @@ impl RecordReader {
             cipher.open_in_place(body)?;
         }
         let payload_size = self.deframer.get_missing_size();
+        if needs_receipt(payload_size) {
+            state.lock().record_read_chunk();
+        }
         self.deframer.advance_payload(payload_size, state)
     }
 }

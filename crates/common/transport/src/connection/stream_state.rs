@@ -28,7 +28,6 @@ pub(super) struct StreamState {
     receive_window: u32,
     pub max_message_size: usize,
     pub is_bulk: bool,
-    pub allows_lease: bool,
     pub is_background: bool,
     /// The cost of the messages that have started and that the application has not taken.
     unconsumed_cost: i64,
@@ -54,7 +53,6 @@ impl StreamState {
             receive_window,
             max_message_size: options.max_message_size,
             is_bulk: options.is_bulk,
-            allows_lease: options.allows_lease,
             is_background: Priority::from(options.class) == Priority::Background,
             unconsumed_cost: 0,
             partial_message: None,
@@ -97,6 +95,10 @@ impl StreamState {
             token.cancel();
         }
         token.clone()
+    }
+
+    pub fn has_message(&self) -> bool {
+        !self.messages.is_empty()
     }
 
     pub fn has_partial_message(&self) -> bool {

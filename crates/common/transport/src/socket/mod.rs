@@ -1,6 +1,7 @@
 //! TCP connections and their options.
 
 mod memory;
+mod splice;
 mod tcp;
 
 pub(crate) use memory::create_socket_pair;
@@ -87,6 +88,18 @@ impl Socket {
         }
     }
 
+    pub fn can_splice(&self) -> bool {
+        matches!(self, Self::Tcp(_)) && splice::is_splice_supported()
+    }
+
+    /// Writes without a copy, so the accepted bytes must not change until the peer has read them.
+    pub fn splice_bytes(&self, bytes: &[u8]) -> io::Result<usize> {
+        match self {
+            Self::Tcp(socket) => splice::splice_bytes(socket, bytes),
+            Self::Simulated(socket) => socket.write_slices(&[IoSlice::new(bytes)]),
+        }
+    }
+
     pub fn has_unread_input(&self) -> bool {
         match self {
             Self::Tcp(socket) => socket.peek(&mut [0]).is_ok_and(|size| size > 0),
@@ -118,6 +131,13 @@ impl Socket {
     pub fn grow_receive_buffer(&self, size: u32) {
         if let Self::Tcp(socket) = self {
             log_failure(tcp::grow_receive_buffer(&socket.into(), size));
+        }
+    }
+
+    pub fn set_wakeup_threshold(&self, size: u32) -> io::Result<()> {
+        match self {
+            Self::Tcp(socket) => tcp::set_wakeup_threshold(&socket.into(), size),
+            Self::Simulated(_) => Ok(()),
         }
     }
 

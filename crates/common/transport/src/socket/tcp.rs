@@ -110,8 +110,14 @@ pub(super) fn set_max_pacing_rate(socket: &SockRef<'_>, rate: Option<u64>) -> io
 /// Grows the receive buffer to hold `size` unread bytes, as a side effect of `SO_RCVLOWAT`.
 /// `SO_RCVBUF` would stop at `net.core.rmem_max`, and turn the kernel's autotuning off.
 pub fn grow_receive_buffer(socket: &SockRef<'_>, size: u32) -> io::Result<()> {
-    write_option(socket, libc::SO_RCVLOWAT, size)?;
-    write_option(socket, libc::SO_RCVLOWAT, 1)
+    set_wakeup_threshold(socket, size)?;
+    set_wakeup_threshold(socket, 1)
+}
+
+/// Makes the kernel report the socket as readable only from `size` unread bytes, with a full buffer
+/// or at its end. A non-blocking read still returns fewer. Lowering it reports what has arrived.
+pub(super) fn set_wakeup_threshold(socket: &SockRef<'_>, size: u32) -> io::Result<()> {
+    write_option(socket, libc::SO_RCVLOWAT, size)
 }
 
 /// # Safety

@@ -16,8 +16,14 @@ use rustls::{
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-/// The ALPN names of version 3 of the wire format, which has large records. Indexed by class.
-const PROTOCOLS: [&[u8]; 3] = [
+/// The ALPN names of version 4 of the wire format, which has receipts. Indexed by class.
+const VERSION_4_PROTOCOLS: [&[u8]; 3] = [
+    b"coravel/4/read",
+    b"coravel/4/upload",
+    b"coravel/4/background",
+];
+/// Those of release 0.8, which introduced large records.
+const VERSION_3_PROTOCOLS: [&[u8]; 3] = [
     b"coravel/3/read",
     b"coravel/3/upload",
     b"coravel/3/background",
@@ -27,6 +33,12 @@ const VERSION_2_PROTOCOLS: [&[u8]; 3] = [
     b"coravel/2/foreground",
     b"coravel/2/foreground",
     b"coravel/2/background",
+];
+/// In the order of preference.
+const PROTOCOLS: [[&[u8]; 3]; 3] = [
+    VERSION_4_PROTOCOLS,
+    VERSION_3_PROTOCOLS,
+    VERSION_2_PROTOCOLS,
 ];
 
 /// Keeps a connection usable if the peer accepts a certificate that has expired by the local clock.
@@ -38,6 +50,7 @@ pub(super) struct Negotiation {
     pub peer_keys: Vec<PublicKey>,
     pub class: CpuClass,
     pub has_large_records: bool,
+    pub has_receipts: bool,
     /// The time until a certificate of either end expires.
     pub lifetime: Duration,
 }
@@ -71,7 +84,7 @@ impl TlsConfig {
             .with_protocol_versions(&versions)?
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(resolver.clone());
-        let protocols = PROTOCOLS.into_iter().chain(VERSION_2_PROTOCOLS);
+        let protocols = PROTOCOLS.into_iter().flatten();
         server.alpn_protocols = protocols.map(Vec::from).collect();
         server.enable_secret_extraction = true;
         // Without resumption, every connection verifies a current certificate.
@@ -90,7 +103,7 @@ impl TlsConfig {
             credentials: Arc::new(credentials),
             server: Arc::new(server),
             clients: CpuClass::ALL.map(|class| {
-                let offers = [PROTOCOLS, VERSION_2_PROTOCOLS].map(|names| names[class as usize]);
+                let offers = PROTOCOLS.map(|names| names[class as usize]);
                 client.alpn_protocols = offers.map(Vec::from).into();
                 Arc::new(client.clone())
             }),
@@ -102,8 +115,7 @@ impl TlsConfig {
         session: &CommonState,
     ) -> Result<Negotiation, rustls::Error> {
         let protocol = session.alpn_protocol().unwrap_or_default();
-        let is_selected =
-            |class: usize| [PROTOCOLS[class], VERSION_2_PROTOCOLS[class]].contains(&protocol);
+        let is_selected = |class: usize| PROTOCOLS.iter().any(|names| names[class] == protocol);
         let class = CpuClass::ALL
             .into_iter()
             .find(|class| is_selected(*class as usize));
@@ -119,7 +131,8 @@ impl TlsConfig {
             peer,
             peer_keys: list_public_keys(&chain).map_err(convert_error)?,
             class,
-            has_large_records: PROTOCOLS.contains(&protocol),
+            has_large_records: !VERSION_2_PROTOCOLS.contains(&protocol),
+            has_receipts: VERSION_4_PROTOCOLS.contains(&protocol),
             lifetime: lifetime.max(MIN_LIFETIME),
         })
     }

@@ -6,6 +6,7 @@
 
 use aegis::aegis128x2::Aegis128X2;
 use coravel_gcm::{Nonce, TAG_SIZE};
+use coravel_runtime::CiphertextBuffer;
 use rustls::Error;
 
 /// The first byte of a large record. TLS assigns no such content type.
@@ -47,6 +48,20 @@ impl LargeRecordCipher {
     pub fn seal_into(self, content: &[u8], ciphertext: &mut [u8]) -> Tag {
         let mut encryptor = self.0.encryptor(&LargeRecordHeader::new(content.len()).0);
         encryptor.update(content, ciphertext);
+        encryptor.finalize()
+    }
+
+    /// Like `seal_into`, for `output` from `offset`, which this core will not read.
+    pub fn seal_uncached(
+        self,
+        content: &[u8],
+        output: &mut CiphertextBuffer,
+        offset: usize,
+    ) -> Tag {
+        let mut encryptor = self.0.encryptor(&LargeRecordHeader::new(content.len()).0);
+        output.stream_bytes(offset, content.len(), |start, piece| {
+            encryptor.update(&content[start..][..piece.len()], piece);
+        });
         encryptor.finalize()
     }
 

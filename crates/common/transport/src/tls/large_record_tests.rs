@@ -23,13 +23,17 @@ fn create_config(cluster: &TestCluster) -> TlsConfig {
 
 /// Returns the configuration of a release that knows only version 2 of the protocol.
 pub(super) fn create_version_2_config(cluster: &TestCluster) -> TlsConfig {
+    create_limited_config(cluster, 2)
+}
+
+fn create_limited_config(cluster: &TestCluster, max_version: u8) -> TlsConfig {
     let mut config = create_config(cluster);
-    let is_version_2 = |name: &Vec<u8>| name.starts_with(b"coravel/2/");
+    let is_known = |name: &Vec<u8>| name[b"coravel/".len()] - b'0' <= max_version;
     Arc::make_mut(&mut config.server)
         .alpn_protocols
-        .retain(is_version_2);
+        .retain(is_known);
     for client in &mut config.clients {
-        Arc::make_mut(client).alpn_protocols.retain(is_version_2);
+        Arc::make_mut(client).alpn_protocols.retain(is_known);
     }
     config
 }
@@ -166,6 +170,23 @@ async fn large_records_and_the_upload_class_need_version_3_at_both_ends() {
             for Session { sealer, .. } in [dialed, accepted] {
                 assert_eq!(sealer.needs_large_record(MIN_LARGE_SIZE), is_version_3);
                 assert!(!sealer.needs_large_record(MIN_LARGE_SIZE - 1));
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn receipts_need_version_4_at_both_ends() {
+    let cluster = TestCluster::new();
+    for versions in [[4, 4], [4, 3], [3, 4]] {
+        let [dialer, acceptor] = versions.map(|version| create_limited_config(&cluster, version));
+        for class in CpuClass::ALL {
+            for session in <[_; 2]>::from(connect_sessions(&dialer, &acceptor, class).await) {
+                assert_eq!(
+                    (session.class, session.has_receipts),
+                    (class, versions == [4, 4])
+                );
+                assert!(session.sealer.needs_large_record(MIN_LARGE_SIZE));
             }
         }
     }

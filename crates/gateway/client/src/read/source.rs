@@ -22,9 +22,6 @@ use tokio::time::Instant;
 const MAX_SAMPLE_DURATION: Duration = Duration::from_secs(2);
 /// Covers the reply, the key block and the framing.
 const WINDOW_MARGIN: usize = 64 << 10;
-/// With fewer open transfers, other threads decrypt while a read decodes, which shortens it. With
-/// more, the lease's lower CPU time is worth more (journal/performance.md).
-const MIN_LEASING_TRANSFER_COUNT: u32 = 24;
 /// Bounds the size of a request.
 const MAX_SINGLE_STRIPE_COUNT: usize = 16;
 /// A node with fewer open transfers has no queue that could explain a stall.
@@ -95,19 +92,15 @@ impl Source {
         let size = descriptor
             .geometry
             .get_range_size(target.slot, stripes.clone());
-        let (open_count, size_per_transfer) = {
+        let size_per_transfer = {
             let mut table = monitor.get_table().lock();
             table.add_open_transfers(target.node, 1);
-            (
-                table.count_all_open_transfers(),
-                table.get_size_per_transfer(target.node),
-            )
+            table.get_size_per_transfer(target.node)
         };
         let options = StreamOptions {
             // The range bounds the memory. Credit is due at half of the window, so none is sent.
             receive_window: u32::try_from(2 * size + WINDOW_MARGIN).unwrap_or(u32::MAX),
             is_bulk: size >= MIN_BULK_SIZE,
-            allows_lease: open_count >= MIN_LEASING_TRANSFER_COUNT,
             ..monitor.get_options()
         };
         let opening_monitor = monitor.clone();

@@ -4,6 +4,7 @@ use super::RequestHandler;
 use super::arrival::{ArrivalClock, StallMonitor};
 use super::client_timer::{ClientTimer, wait_for_client};
 use super::connection_limit::{ConnectionLimit, MAX_WAITING_COUNT};
+use super::driver_handoff::DriverHandoff;
 use super::handler::PendingRequest;
 use super::interim_response::{InterimResponse, InterimStream};
 use super::rate_guard::{CurrentPermit, GuardedSocket, RateGuard};
@@ -82,6 +83,7 @@ struct HttpRequester {
     arrival: Mutex<ArrivalClock>,
     permit: CurrentPermit,
     is_write_blocked: AtomicBool,
+    handoff: DriverHandoff,
     /// The catalog's date for the current request.
     date_unix_ms: Mutex<Option<u64>>,
 }
@@ -247,6 +249,7 @@ impl HttpServer {
             arrival: Mutex::new(arrival),
             permit: CurrentPermit::default(),
             is_write_blocked: AtomicBool::default(),
+            handoff: DriverHandoff::default(),
             date_unix_ms: Mutex::default(),
         });
         let guarded = GuardedSocket {
@@ -254,6 +257,7 @@ impl HttpServer {
             guard: RateGuard::new(&self.limits, requester.permit.clone()),
             arrival: &requester.arrival,
             is_write_blocked: &requester.is_write_blocked,
+            handoff: &requester.handoff,
             read_size: 0,
         };
         let needs_linger = match &self.tls_config {
@@ -359,6 +363,7 @@ impl HttpServer {
         let mut connection = pin!(connection);
         let mut eviction = pin!(self.connection_limit.wait_for_eviction());
         let serving = poll_fn(|context| {
+            requester.handoff.start_poll();
             let result = connection.as_mut().poll(context);
             let is_idle = Arc::strong_count(&activity) == 1
                 && !requester.is_write_blocked.load(Ordering::Relaxed);

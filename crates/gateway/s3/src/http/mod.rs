@@ -6,6 +6,7 @@ mod client_timer;
 mod connection;
 mod connection_limit;
 mod documents;
+mod driver_handoff;
 mod form;
 mod handler;
 mod headers;

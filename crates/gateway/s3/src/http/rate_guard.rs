@@ -1,6 +1,7 @@
 //! A lower bound on the rate at which a client sends or receives.
 
 use super::arrival::{ArrivalClock, SocketRead};
+use super::driver_handoff::DriverHandoff;
 use super::wait_sampler::WaitSampler;
 use crate::LimitsConfig;
 use coravel_client::{RequestPermit, Reservation};
@@ -143,6 +144,7 @@ pub(super) struct GuardedSocket<'a> {
     pub guard: RateGuard,
     pub arrival: &'a Mutex<ArrivalClock>,
     pub is_write_blocked: &'a AtomicBool,
+    pub handoff: &'a DriverHandoff,
     pub read_size: u64,
 }
 
@@ -200,6 +202,7 @@ impl AsyncWrite for GuardedSocket<'_> {
                     self.guard.record_peer_window(window_size);
                 }
                 self.guard.record_write(byte_count);
+                self.handoff.record_write(byte_count);
                 Poll::Ready(Ok(byte_count))
             }
             Poll::Pending => {

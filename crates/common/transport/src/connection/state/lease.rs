@@ -25,6 +25,10 @@ impl State {
         self.get_stream(id).is_bulk
     }
 
+    pub fn has_message(&mut self, id: StreamId) -> bool {
+        self.get_stream(id).has_message()
+    }
+
     pub fn is_leased(&self) -> bool {
         self.lease_end.is_some()
     }
@@ -34,10 +38,7 @@ impl State {
     pub fn can_lease(&self) -> bool {
         self.role == Role::Dialer
             && self.streams.len() == 1
-            && self
-                .streams
-                .values()
-                .all(|it| it.is_bulk && it.allows_lease)
+            && self.streams.values().all(|stream| stream.is_bulk)
             && self.probe_sent_at.is_none()
     }
 

@@ -1,11 +1,13 @@
 //! The protocol state of a connection. It has no socket and no clock.
 
 mod lease;
+mod receipts;
 mod timers;
 
 use super::limits::PeerLimits;
 use super::liveness::{Liveness, compute_ping_interval};
 use super::message::PartialMessage;
+use super::receipts::Receipts;
 use super::stream_state::{StreamState, clamp_window, compute_queued_size};
 use crate::frame::{Chunk, Frame, INITIAL_WINDOW, StreamId, compute_message_cost};
 use crate::{AbortReason, ConnectionError, ProtocolViolation, StreamOptions, TransportError};
@@ -47,6 +49,8 @@ pub(crate) struct State {
     staged_frames: Vec<u8>,
     driver_waker: Option<Waker>,
     liveness: Liveness,
+    /// `None` before version 4 of the protocol.
+    pub(super) receipts: Option<Receipts>,
     /// No timer of the connection or of a stream expires earlier.
     next_timer_at: Instant,
     last_used_at: Instant,
@@ -80,6 +84,7 @@ impl State {
             staged_frames: Vec::new(),
             driver_waker: None,
             liveness: Liveness::new(now),
+            receipts: None,
             next_timer_at: now + IDLE_TIMEOUT.min(lifetime + EXPIRY_GRACE_PERIOD),
             last_used_at: now,
             expires_at: now + lifetime,
@@ -134,6 +139,7 @@ impl State {
             stream.end_with(error.clone());
         }
         self.staged_frames = Vec::new();
+        self.receipts.iter_mut().for_each(Receipts::release_chunks);
         self.is_closed = true;
         self.wake_driver();
     }
@@ -181,6 +187,7 @@ impl State {
         }
         self.bulk_stream_count -= usize::from(self.is_bulk_stream(id));
         self.streams.remove(&id);
+        self.stage_receipt();
         self.end_lease();
         self.last_used_at = now;
         if self.is_retired {
@@ -367,6 +374,7 @@ impl State {
 
     pub(super) fn take_staged_frames(&mut self, now: Instant) -> Vec<u8> {
         self.liveness.record_output(now);
+        self.prepend_receipt();
         mem::take(&mut self.staged_frames)
     }
 
@@ -429,6 +437,13 @@ impl State {
                         None => TransportError::StreamClosed { peer },
                     });
                 }
+            }
+            Frame::Receipt(chunk_count) => {
+                let violation = ProtocolViolation::UnexpectedReceipt(chunk_count);
+                self.receipts
+                    .as_mut()
+                    .ok_or(violation)?
+                    .handle_receipt(chunk_count)?;
             }
             Frame::Ping => self.stage_frame(Frame::Pong),
             Frame::Pong => {
