@@ -71,7 +71,7 @@ While one operator is lost, each segment needs all five other owners. A pause of
 | A shorter `silence_timeout` | A retransmission or a short stall then fails sixth transfers and reads, and refuses writes in a cluster that has no other group |
 | Count the paused node's acknowledgement | It may have been restarted from an older disk, so four copies would be acknowledged |
 | Write a second copy after a fixed delay | Doubles the load of slow disks and full links, where nothing has failed |
-| **Probe the owners that the quorum waits for, and leave if they are silent and a healthy group exists** | Chosen: at most 0.6 s in that script |
+| **Probe the owners that the quorum waits for, and leave if they are silent and a healthy group exists** | Chosen: 0.1 to 1.0 s over ten seeds of that script |
 
 The probe uses the connection and threads of reads, so a node that is short of CPU time or has a slow disk answers it. The write leaves only while four owners keep up, which excludes the gateway's
 own link as the cause, and only on a segment's first attempt.
