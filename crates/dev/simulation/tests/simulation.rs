@@ -58,6 +58,14 @@ fn versions_and_locks_survive_faults() {
 }
 
 #[test]
+fn sealed_buckets_survive_faults() {
+    let report = run_for_report("seed 3 --versions --sealed-names");
+    for name in ["verified_object_count", "verified_version_count"] {
+        assert!(report[name].as_u64() > Some(0), "{report}");
+    }
+}
+
+#[test]
 fn node_that_confirms_an_erasure_has_no_copy() {
     let count_confirmations = |seed| {
         let report = run_for_report(&format!("seed {seed} --erasure"));

@@ -13,7 +13,7 @@ use crate::engine::{
 };
 use anyhow::{Context, Result, anyhow, ensure};
 use coravel_catalog::CatalogConfig;
-use coravel_client::{Client, ClientConfig, Keyring};
+use coravel_client::{BucketChange, Client, ClientConfig, Keyring};
 use coravel_node::NodeConfig;
 use coravel_pki::{Credentials, TestCluster};
 use coravel_rpc::CatalogClient;
@@ -51,6 +51,8 @@ pub struct ClusterOptions {
     pub may_lose_power: bool,
     /// Whether each gateway keeps the positions of its last mutations in a file.
     pub records_acknowledgements: bool,
+    /// Whether the buckets of the workloads have sealed names.
+    pub seals_names: bool,
     pub node_model: HostModel,
     /// Of replicas and gateways.
     pub server_model: HostModel,
@@ -180,8 +182,21 @@ impl Cluster {
         for host in self.gateways.clone() {
             self.run_client(host, async |_| Ok(()))?;
         }
-        self.run_client(self.gateways[0], async |client| {
-            Ok(client.create_bucket(BUCKET).await?)
+        self.create_bucket(BUCKET, false)
+    }
+
+    pub fn create_bucket(&mut self, bucket: &'static str, is_locked: bool) -> Result<()> {
+        let seals_names = self.options.seals_names;
+        self.run_client(self.gateways[0], async move |client| {
+            Ok(match (seals_names, is_locked) {
+                (true, _) => client.create_sealed_bucket(bucket, is_locked).await,
+                (false, true) => {
+                    client
+                        .change_bucket(bucket, BucketChange::CreateLocked)
+                        .await
+                }
+                (false, false) => client.create_bucket(bucket).await,
+            }?)
         })
     }
 

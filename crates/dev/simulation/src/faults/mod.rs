@@ -45,6 +45,9 @@ pub struct SeedOptions {
     /// Also collects erasure receipts, and searches the disk of each node that confirms.
     #[arg(long)]
     erasure: bool,
+    /// Gives the buckets of the workloads sealed names.
+    #[arg(long)]
+    sealed_names: bool,
     /// Adds a bug that the checks must detect.
     #[arg(long)]
     plant: Option<PlantedBug>,
@@ -132,7 +135,8 @@ pub fn run_seed(options: &SeedOptions) -> Result<SeedReport> {
 impl Run {
     fn start(options: &SeedOptions) -> Result<Self> {
         let mut random = SmallRng::seed_from_u64(options.seed);
-        let cluster_options = choose_cluster_options(&mut random);
+        let mut cluster_options = choose_cluster_options(&mut random);
+        cluster_options.seals_names = options.sealed_names;
         let mut cluster = Cluster::start(cluster_options)?;
         let unsynced_hosts = match options.plant {
             Some(PlantedBug::NoNodeSyncs) => cluster.list_nodes(),

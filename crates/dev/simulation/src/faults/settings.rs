@@ -39,6 +39,7 @@ pub fn choose_cluster_options(random: &mut SmallRng) -> ClusterOptions {
         seed: random.random(),
         may_lose_power: true,
         records_acknowledgements: false,
+        seals_names: false,
         node_model: model,
         server_model: model,
         configure_catalog: Box::new(move |config| {

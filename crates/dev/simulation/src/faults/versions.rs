@@ -4,9 +4,8 @@ use super::gateway::{Gateway, build_attributes, convert_error};
 use super::{PlantedBug, Run};
 use anyhow::{Result, bail};
 use coravel_client::{
-    BucketChange, Client, ClientError, CommitOptions, Deletion, DeletionOutcome, ListRange,
-    ObjectName, Precondition, Refusal, Retention, RetentionMode, VersionChange, VersionLock,
-    VersionName,
+    Client, ClientError, CommitOptions, Deletion, DeletionOutcome, ListRange, ObjectName,
+    Precondition, Refusal, Retention, RetentionMode, VersionChange, VersionLock, VersionName,
 };
 use coravel_history::generate_content;
 use coravel_history::versions::{
@@ -214,12 +213,7 @@ impl Run {
         gateways: Vec<Gateway>,
         seed: u64,
     ) -> Result<()> {
-        self.cluster
-            .run_client(self.cluster.gateways[0], async |client| {
-                Ok(client
-                    .change_bucket(LOCKED_BUCKET, BucketChange::CreateLocked)
-                    .await?)
-            })?;
+        self.cluster.create_bucket(LOCKED_BUCKET, true)?;
         let workload = Arc::new(VersionWorkload::new(gateways));
         self.version_workload = Some(workload.clone());
         let task = async move { workload.run_clients(seed).await };

@@ -120,6 +120,7 @@ impl MeasureOptions {
             max_clock_skew: Duration::ZERO,
             may_lose_power: false,
             records_acknowledgements: false,
+            seals_names: false,
             node_model: HostModel::default(),
             server_model: HostModel {
                 link_bytes_per_second: self.gateway_mbit * 125_000,
