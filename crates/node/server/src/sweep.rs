@@ -10,11 +10,11 @@ use crate::context::{NodeContext, QUERY_BATCH_SIZE};
 use crate::erasure_sweeps::UnknownSegments;
 use crate::error::MaintenanceError;
 use crate::restore_checks::wait_for_confirmed_incarnation;
-use coravel_protocol::query::Verdict;
+use coravel_protocol::query::{IndexCursor, ListGroupChanges, Verdict};
 use coravel_service::Readiness;
 use coravel_store::LogPosition;
 use coravel_types::{GroupId, SegmentId};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::{Duration, SystemTime};
 use tokio::time::sleep;
@@ -22,7 +22,7 @@ use tokio::time::sleep;
 /// Limits the periodic sweep's load on the disk and on the catalog.
 const BATCH_DELAY: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
-/// Each group is swept whole at least once in this many sweeps.
+/// A group that may have an orphan is swept whole at least once in this many sweeps.
 const ROTATION_SWEEP_COUNT: usize = 64;
 /// As `last_sweep_end`, records across a restart that deletions are pending.
 pub const DEFERRED_SWEEP_TIME: SystemTime = SystemTime::UNIX_EPOCH;
@@ -30,7 +30,8 @@ pub const DEFERRED_SWEEP_TIME: SystemTime = SystemTime::UNIX_EPOCH;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SweepScope {
     AllRecords,
-    /// The records that no sweep has found live, and the next groups of the rotation.
+    /// The records that no sweep has found live, and those of the rotation's next groups that may
+    /// have an orphan.
     Changes,
 }
 
@@ -102,6 +103,10 @@ pub async fn sweep_orphans(
     let first_index = groups.partition_point(|group| *group <= last_whole_group);
     groups.rotate_left(first_index);
     let min_whole_count = groups.len().div_ceil(ROTATION_SWEEP_COUNT);
+    let live_groups = match scope {
+        SweepScope::Changes => find_fully_live_groups(context, &groups).await?,
+        SweepScope::AllRecords => BTreeSet::new(),
+    };
     let (mut marks, mut listed_count) = (Vec::new(), 0);
     for (index, group) in groups.into_iter().enumerate() {
         // One query costs the catalog little more than none, so the rotation fills at least that.
@@ -110,7 +115,9 @@ pub async fn sweep_orphans(
             last_whole_group = group;
         }
         let mark = prepare_mark(context, group);
-        let start = mark.filter(|_| scope == SweepScope::Changes && !is_rotation_due);
+        let is_whole =
+            scope == SweepScope::AllRecords || (is_rotation_due && !live_groups.contains(&group));
+        let start = mark.filter(|_| !is_whole);
         let start = start.map(SweepMark::get_position).unwrap_or_default();
         listed_count += sweep.sweep_group(group, start).await?;
         marks.extend(mark.map(|mark| (group, mark)));
@@ -138,6 +145,47 @@ pub async fn sweep_orphans(
     }
     context.metrics.sweep_passes.inc();
     Ok(sweep.deleted_count)
+}
+
+/// Returns those of `groups` of which every stored projection is live: the node has all that are,
+/// and no more than their number. A wrong result only postpones a deletion.
+async fn find_fully_live_groups(
+    context: &NodeContext,
+    groups: &[GroupId],
+) -> Result<BTreeSet<GroupId>, MaintenanceError> {
+    let incarnation = context.planner.lock().get_map_version().incarnation;
+    let (mut stored_counts, mut watermarks) = (BTreeMap::new(), Vec::new());
+    for &group in groups {
+        // The watermark precedes the count, which then includes every segment that it covers.
+        let watermark = context.planner.lock().get_watermark(group);
+        if let Some(complete_through) = watermark
+            && let Ok(Some(count)) = context.maintenance_store.count_projections(group).await
+        {
+            stored_counts.insert(group, count as u64);
+            let cursor = IndexCursor {
+                complete_through,
+                partial: None,
+            };
+            watermarks.push((group, cursor));
+        }
+    }
+    let list_changes = |cursors| {
+        context.view.get_catalog().run_query(ListGroupChanges {
+            incarnation,
+            cursors,
+            max_count: 0,
+        })
+    };
+    let starts = (stored_counts.keys()).map(|&group| (group, IndexCursor::default()));
+    let totals = list_changes(starts.collect()).await?;
+    let changes = list_changes(watermarks).await?;
+    for page in changes.pages {
+        stored_counts.remove(&page.group);
+    }
+    let pages = (totals.pages.iter())
+        .filter(|_| changes.position.incarnation == incarnation)
+        .filter(|page| stored_counts.get(&page.group) == Some(&page.live_count));
+    Ok(pages.map(|page| page.group).collect())
 }
 
 /// Returns the group's mark, which starts anew with each assignment and catalog incarnation. A

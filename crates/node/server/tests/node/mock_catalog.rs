@@ -147,6 +147,23 @@ impl CatalogState {
         })
     }
 
+    /// Like `list_page` for a `max_count` of 0.
+    fn summarize_group(&mut self, group: GroupId, cursor: IndexCursor) -> Option<GroupPage> {
+        let listed_entry_count = self.listed_entry_count;
+        let page = self.list_page(group, cursor);
+        self.listed_entry_count = listed_entry_count;
+        let is_live = |(id, verdict): &(&SegmentId, &Verdict)| {
+            id.group == group && matches!(verdict, Verdict::Live(_))
+        };
+        Some(GroupPage {
+            entries: Vec::new(),
+            next_cursor: cursor,
+            is_truncated: true,
+            live_count: self.verdicts.iter().filter(is_live).count() as u64,
+            ..page?
+        })
+    }
+
     fn answer_query(&mut self, query: Query) -> QueryOutcome {
         let position = self.get_position();
         Ok(match query {
@@ -170,7 +187,10 @@ impl CatalogState {
             Query::ListGroupChanges(query) => {
                 let pages = (query.cursors.into_iter())
                     .filter(|_| query.incarnation == position.incarnation)
-                    .filter_map(|(group, cursor)| self.list_page(group, cursor))
+                    .filter_map(|(group, cursor)| match query.max_count {
+                        0 => self.summarize_group(group, cursor),
+                        _ => self.list_page(group, cursor),
+                    })
                     .collect();
                 ListGroupChanges::encode_response(&GroupChanges { position, pages })
             }

@@ -1,6 +1,7 @@
 //! What the periodic orphan sweep asks the catalog.
 
 use crate::cluster::*;
+use coravel_protocol::query::Verdict;
 use coravel_types::GroupId;
 use futures::{StreamExt, stream};
 use std::time::Duration;
@@ -60,4 +61,35 @@ async fn sweep_omits_only_the_records_before_the_first_that_was_not_live() {
         cluster.commit_segment(projection);
     }
     wait_until("sweeps omit records", || count_passes_and_omissions().1 > 0).await;
+}
+
+#[tokio::test]
+async fn unchanged_group_costs_no_verdict_until_its_count_differs() {
+    let cluster = Cluster::start();
+    let node = cluster
+        .start_node(0, |config| {
+            config.sweep_interval = Duration::from_millis(100)
+        })
+        .await;
+    let [live, orphan] = [node.store_segment(0).await, node.store_segment(1).await];
+    let mut last_verdict = get_sweep_counts(&node.get_metrics_text());
+    wait_until("eight sweeps without a verdict", || {
+        let [count, pass_count] = get_sweep_counts(&node.get_metrics_text());
+        if count != last_verdict[0] {
+            last_verdict = [count, pass_count];
+        }
+        pass_count >= last_verdict[1] + 8
+    })
+    .await;
+
+    // The index never announces this death.
+    cluster.catalog.update_state(|state| {
+        state.supersede_segment(orphan.get_id());
+        state.verdicts.insert(orphan.get_id(), Verdict::Dead);
+    });
+    wait_until("the orphan is deleted", || {
+        !node.find_stored(&orphan).exists()
+    })
+    .await;
+    node.assert_stored(&live).await;
 }

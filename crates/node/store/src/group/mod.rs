@@ -215,6 +215,10 @@ impl Group {
         }
     }
 
+    pub fn get_record_count(&self) -> usize {
+        self.view.read().locations.get_record_count()
+    }
+
     pub fn is_loaded(&self) -> bool {
         self.recovery.initialized()
     }
