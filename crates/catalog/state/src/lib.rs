@@ -46,7 +46,7 @@ pub use log_command::{InternalCommand, LogCommand, MapChange, Release};
 pub use machine::{Durability, FORMAT_VERSION, RowTracker, StateMachine};
 pub use maintenance::{MaintenanceTurn, MaintenanceTurns};
 pub use monitor::{Monitor, MonitorConfig, ReportStreamId};
-pub use planner::{ClusterHealth, PlanOutcome, is_planned_command};
+pub use planner::{ClusterHealth, PlanOutcome, RegistrationPlan, is_planned_command};
 pub use row_ranges::{RowHashes, RowRanges};
 pub use snapshot::{Snapshot, SnapshotSummary, has_snapshot_magic, verify_snapshot};
 pub use state_file::check_file_version;

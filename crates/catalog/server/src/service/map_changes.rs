@@ -5,6 +5,7 @@ use super::events::Caller;
 use super::health::{HealthScope, compute_health};
 use super::leadership::{Leadership, confirm_leadership, get_leadership};
 use super::party_status::compute_party_pause;
+use super::registrations::{RegistrationQueues, register_node};
 use crate::error::build_unavailable;
 use crate::integrity::confirm_rows;
 use crate::replica::Replica;
@@ -32,10 +33,11 @@ pub struct MapLocks {
     pub change: Mutex<()>,
     /// Taken before `change`, so that one operator's nodes have one position in its queue (I17).
     operators: parking_lot::Mutex<BTreeMap<OperatorId, Arc<Mutex<()>>>>,
+    pub(super) registrations: RegistrationQueues,
 }
 
 impl MapLocks {
-    async fn lock_operator(&self, caller: Identity) -> Option<OwnedMutexGuard<()>> {
+    pub(super) async fn lock_operator(&self, caller: Identity) -> Option<OwnedMutexGuard<()>> {
         let Identity::Node(node) = caller else {
             return None;
         };
@@ -55,6 +57,9 @@ pub async fn run_planned_command(
     command: Command,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let (leadership, identity) = (get_leadership(replica)?, caller.identity);
+    if let (Command::RegisterNode(_), Identity::Node(node)) = (&command, identity) {
+        return register_node(replica, &leadership, node.operator, caller, command).await;
+    }
     let _operator_guard = leadership.map_locks.lock_operator(identity).await;
     let scope = select_health_scope(&command);
     let action = describe_action(&replica.state.get_map(), identity, &command);
@@ -154,6 +159,19 @@ async fn change_map(
     plan: impl FnOnce(&StateMachine, &ClusterHealth) -> Result<PlanOutcome, StateError> + Send + 'static,
 ) -> Result<CommandOutcome, CatalogFailure> {
     let _guard = leadership.map_locks.change.lock().await;
+    match plan_change(replica, leadership, scope, plan).await? {
+        Ok(command) => commit_change(replica, leadership, command, Vec::from_iter(event)).await,
+        Err(refusal) => Ok(Err(refusal)),
+    }
+}
+
+/// The caller holds `MapLocks::change` until it has committed the result.
+pub(super) async fn plan_change<T: Send + 'static>(
+    replica: &Replica,
+    leadership: &Leadership,
+    scope: HealthScope,
+    plan: impl FnOnce(&StateMachine, &ClusterHealth) -> Result<T, StateError> + Send + 'static,
+) -> Result<T, CatalogFailure> {
     // A refusal or an empty plan is not logged, so it must come from the current map and monitor.
     confirm_leadership(replica, leadership).await?;
     let health = compute_health(replica, leadership, scope).await?;
@@ -171,14 +189,24 @@ async fn change_map(
     if (scope.has_nodes || scope.has_hosts) && !replica.state.is_scrubbed() {
         confirm_rows(replica, ranges).await?;
     }
-    let command = match (outcome, event) {
-        (Ok(Some(command)), None) => command,
-        (Ok(Some(command)), Some(event)) => InternalCommand::ApplyWithEvent {
-            command: Box::new(command),
-            event: Box::new(event),
-        },
-        (outcome, _) => return Ok(outcome.map(drop)),
+    Ok(outcome)
+}
+
+/// Logs `events` in the same command as the change, if there is one.
+pub(super) async fn commit_change(
+    replica: &Replica,
+    leadership: &Leadership,
+    command: Option<InternalCommand>,
+    events: Vec<Event>,
+) -> Result<CommandOutcome, CatalogFailure> {
+    let Some(command) = command else {
+        return Ok(Ok(()));
     };
+    let add_event = |command, event| InternalCommand::ApplyWithEvent {
+        command: Box::new(command),
+        event: Box::new(event),
+    };
+    let command = events.into_iter().fold(command, add_event);
     match run_internal_commands(replica, leadership.clock, vec![command]).await? {
         Err(Refusal::Conflict) => Err(build_unavailable("the cluster map changed during the plan")),
         outcome => Ok(outcome),

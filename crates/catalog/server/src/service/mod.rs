@@ -16,6 +16,7 @@ mod map_changes;
 mod party_status;
 mod proposals;
 mod reads;
+mod registrations;
 mod revocation_list;
 mod status_metrics;
 mod tickets;

@@ -18,6 +18,7 @@ mod limits;
 mod lost_writes;
 mod placement_restore;
 mod proxy;
+mod registrations;
 mod requests;
 mod restarts;
 mod single_host;

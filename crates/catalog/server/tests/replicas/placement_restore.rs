@@ -2,34 +2,18 @@
 
 use crate::backups::{start_with_archive, wait_for_archive};
 use crate::cluster::Cluster;
+use crate::registrations::{enrol_operator, register_node};
 use coravel_catalog::{ReplicaError, RestoreOptions, restore_data_dir};
 use coravel_protocol::command::{AdminCommand, Command};
-use coravel_types::{
-    CatalogHostId, DiskIncarnation, Identity, NodeId, NodeRegistration, OperatorId, Slot,
-};
+use coravel_types::{CatalogHostId, Identity, NodeId, OperatorId, Slot};
 use std::time::Duration;
 
 async fn place_groups(cluster: &Cluster) {
     let admin = cluster.create_client(Identity::Admin);
     for slot in Slot::ALL {
         let operator = OperatorId(slot.to_index() as u32);
-        let enrolment = Command::Administer(AdminCommand::EnrolOperator {
-            operator,
-            name: format!("op{operator}"),
-            grant: Some(cluster.pki.sign_slot_grant(operator, slot)),
-        });
-        admin.run_command(enrolment).await.unwrap();
-        let node = cluster.create_client(Identity::Node(NodeId { operator, index: 0 }));
-        let registration = Command::RegisterNode(Box::new(NodeRegistration {
-            address: "127.0.0.1:1".into(),
-            host: format!("host{operator}"),
-            capacity_bytes: 1 << 40,
-            disk_incarnation: DiskIncarnation(1),
-            mount_point: None,
-            unassigned_groups: None,
-            certificate_chain: node.get_endpoint().get_credentials().get_chain(),
-        }));
-        node.run_command(registration).await.unwrap();
+        enrol_operator(cluster, operator, Some(slot)).await;
+        register_node(cluster, NodeId { operator, index: 0 }).await;
     }
     let placement = Command::Administer(AdminCommand::PlaceGroups {
         group_count: 16,

@@ -10,11 +10,13 @@ mod health;
 mod hosts;
 pub(crate) mod membership;
 mod nodes;
+mod registrations;
 mod space;
 mod tail;
 mod turns;
 
 pub use health::ClusterHealth;
+pub use registrations::RegistrationPlan;
 pub(crate) use tail::{RebuildTarget, TailPlanner};
 
 use crate::error::{RequestResult, StateError, ensure_valid, extract_outcome};
@@ -49,20 +51,7 @@ impl StateMachine {
         command: &Command,
         health: &ClusterHealth,
     ) -> Result<PlanOutcome, StateError> {
-        self.plan_change(|draft| {
-            validate_command(&draft.map, caller, command)?;
-            match command {
-                Command::RegisterNode(registration) => {
-                    Ok(draft.register_node(require_node(caller)?, registration, health)?)
-                }
-                Command::Administer(command) => draft.run_admin_command(command, health),
-                Command::Revoke(signed) => {
-                    draft.add_revocation(signed, health);
-                    Ok(())
-                }
-                _ => Err(build_invalid("the command does not change the cluster map").into()),
-            }
-        })
+        self.plan_change(|draft| draft.run_command(caller, command, health))
     }
 
     /// Decides the replacement of catalog host `old` by `new`.
@@ -154,6 +143,26 @@ impl<'a> Draft<'a> {
             epoch: CommitIndex(self.header.index.0 + 1),
             allow_shared_hosts: self.header.allow_shared_hosts,
             summaries: &self.view.state.groups,
+        }
+    }
+
+    fn run_command(
+        &mut self,
+        caller: Identity,
+        command: &Command,
+        health: &ClusterHealth,
+    ) -> RequestResult<()> {
+        validate_command(&self.map, caller, command)?;
+        match command {
+            Command::RegisterNode(registration) => {
+                Ok(self.register_node(require_node(caller)?, registration, health)?)
+            }
+            Command::Administer(command) => self.run_admin_command(command, health),
+            Command::Revoke(signed) => {
+                self.add_revocation(signed, health);
+                Ok(())
+            }
+            _ => Err(build_invalid("the command does not change the cluster map").into()),
         }
     }
 
