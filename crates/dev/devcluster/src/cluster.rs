@@ -1,6 +1,7 @@
 //! The handle of a cluster, and the faults that it injects.
 
 use crate::description::DESCRIPTION_FILE_NAME;
+use crate::priority::run_with_role_priority;
 use crate::process::{ProcessHandle, kill_processes, scan_server_processes, terminate_processes};
 use crate::provisioning::{FIRST_HOSPITAL, SECOND_HOSPITAL};
 use crate::temporary::TemporaryDirectory;
@@ -232,7 +233,10 @@ impl DevCluster {
             let handle = match handles.first() {
                 Some(handle) => *handle,
                 None => {
-                    let handle = ProcessHandle::spawn(self.description.get_process(name)?)?;
+                    let process = self.description.get_process(name)?;
+                    let spawn_child = || ProcessHandle::spawn(process);
+                    let settings = &self.description.settings;
+                    let handle = run_with_role_priority(settings, process.role, spawn_child)?;
                     self.children.insert(name.to_owned(), handle);
                     handle
                 }

@@ -8,6 +8,7 @@ mod description;
 mod error;
 mod options;
 mod ports;
+mod priority;
 mod process;
 mod process_config;
 mod provisioning;
