@@ -2,6 +2,7 @@
 
 use crate::Acknowledgements;
 use crate::replica_router::{Relay, ReplicaRouter, Route};
+use crate::retry_policy::RetryPolicy;
 use coravel_protocol::catalog::{
     Acknowledgement, CatalogFailure, CatalogReply, CatalogRequest, ClusterUpdate, CommandOutcome,
     IncarnationFence, IncludedPositions, QueryOutcome,
@@ -30,12 +31,6 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// Bounds one request, over all its attempts. It covers several elections.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// A request without an answer is also sent to the next replica after this delay.
-const HEDGE_DELAY: Duration = Duration::from_millis(200);
-const RETRY_DELAY_STEP: Duration = Duration::from_millis(10);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// There are up to 1,000 nodes, and no user waits for their requests.
-const MAX_NODE_RETRY_DELAY: Duration = Duration::from_millis(300);
 /// Long, because hedging covers a silent replica and a short timeout costs keepalive frames.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection to the leader that takes longer is also attempted through a follower.
@@ -319,7 +314,7 @@ impl CatalogClient {
         Some(self.endpoint.get_superseded_incarnations()).filter(|fence| !fence.is_empty())
     }
 
-    fn is_node(&self) -> bool {
+    pub(crate) fn is_node(&self) -> bool {
         matches!(self.endpoint.get_identity(), Identity::Node(_))
     }
 
@@ -345,14 +340,14 @@ impl CatalogClient {
         request: &CatalogRequest,
         undecided_count: &AtomicUsize,
     ) -> Result<(T, Stream), String> {
-        let started_at = Instant::now();
+        let (started_at, policy) = (Instant::now(), self.get_retry_policy());
         let mut next_attempt_at = started_at;
         let mut expiry = SteppedSleep::new(REQUEST_TIMEOUT);
         let mut next_host = self.router.lock().get_first_host(route);
         let mut redirect = None;
         let mut attempts = FuturesUnordered::new();
         let mut hosts_in_flight = Vec::from_iter(route.get_excluded_host());
-        let mut failure_count = 0;
+        let mut failure_count = 0_usize;
         let (mut answered_hosts, mut last_redirect) = (Vec::new(), None);
         let mut last_error = format!("no replica answered within {REQUEST_TIMEOUT:?}");
         loop {
@@ -361,10 +356,10 @@ impl CatalogClient {
                 && redirect.is_none()
                 && self.is_receiving_large_reply(route, &hosts_in_flight)
             {
-                next_attempt_at = now + HEDGE_DELAY;
+                next_attempt_at = now + policy.hedge_delay;
             }
             if now >= next_attempt_at {
-                next_attempt_at = now + HEDGE_DELAY;
+                next_attempt_at = now + policy.hedge_delay;
                 let is_redirected = redirect.is_some();
                 let start = redirect.take().unwrap_or(next_host);
                 let replica = self.router.lock().find_host(start, &hosts_in_flight);
@@ -400,7 +395,8 @@ impl CatalogClient {
                 self.router.lock().release_relay(host);
             }
             failure_count += 1;
-            let mut retry_delay = self.compute_retry_delay(failure_count);
+            let retry_count = failure_count.saturating_sub(self.router.lock().count_replicas());
+            let mut retry_delay = policy.compute_retry_delay(retry_count);
             if let AttemptError::Failure(CatalogFailure::NotLeader {
                 leader: Some(leader),
             }) = error
@@ -436,7 +432,7 @@ impl CatalogClient {
     /// Returns whether a replica with an attempt in flight is sending a large reply. The awaited
     /// reply is that one or queued behind it, and a hedge would add a copy to the same link.
     fn is_receiving_large_reply(&self, route: Route, hosts_in_flight: &[CatalogHostId]) -> bool {
-        let since = Instant::now() - HEDGE_DELAY;
+        let since = Instant::now() - self.get_retry_policy().hedge_delay;
         hosts_in_flight.iter().any(|&host| {
             route.get_excluded_host() != Some(host)
                 && self
@@ -463,17 +459,8 @@ impl CatalogClient {
         }
     }
 
-    /// The first pass over the replicas has no delay.
-    fn compute_retry_delay(&self, failure_count: usize) -> Duration {
-        let step_count = failure_count.saturating_sub(self.router.lock().count_replicas());
-        let max_delay = if self.is_node() {
-            MAX_NODE_RETRY_DELAY
-        } else {
-            MAX_RETRY_DELAY
-        };
-        (RETRY_DELAY_STEP * step_count as u32)
-            .min(max_delay)
-            .mul_f32(rand::random_range(0.5..1.0))
+    pub(crate) fn get_retry_policy(&self) -> RetryPolicy {
+        RetryPolicy::new(self.endpoint.get_identity(), self.router.lock().node_count)
     }
 
     /// `undecided_count` counts this attempt from its first byte until a reply decides it.
@@ -583,7 +570,7 @@ impl CatalogClient {
                 }
                 // The request's hedged attempts bring a redirect from another follower.
                 self.router.lock().release_relay(host);
-                sleep(HEDGE_DELAY).await;
+                sleep(self.get_retry_policy().hedge_delay).await;
             }
         };
         let result = tokio::select! {

@@ -20,9 +20,6 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 const VERSION_TIMEOUT: Duration = Duration::from_secs(3);
-/// After this wait for a version, another replica is asked for it. A replica with 200 watchers
-/// delays an update by up to 20 ms.
-const VERSION_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const POSITION_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A node whose slot and mask key are bound to it by signatures that lead to the root key.
@@ -161,10 +158,11 @@ impl ClusterView {
             return Ok(map);
         }
         let mut receiver = self.subscribe_map();
+        let hedge_delay = self.0.catalog.get_retry_policy().version_hedge_delay;
         let arrival = async {
             loop {
                 let arrival = receiver.wait_for(|map| map.version.includes_version(expected));
-                match timeout(VERSION_HEDGE_DELAY, arrival).await {
+                match timeout(hedge_delay, arrival).await {
                     Ok(result) => return result.map(|map| map.clone()),
                     Err(_) => self.0.watcher.report_overdue_version(),
                 }
@@ -252,6 +250,9 @@ impl ClusterView {
 
 /// Reveals the loss of the catalog's last second of writes, which no node has listed. Never returns.
 async fn report_positions(catalog: CatalogClient, maps: watch::Receiver<Arc<ClusterMap>>) {
+    if catalog.is_node() {
+        return std::future::pending().await;
+    }
     loop {
         sleep(POSITION_REPORT_INTERVAL).await;
         let has_map = maps.borrow().version != MapVersion::default();

@@ -7,6 +7,7 @@ mod incarnation_check;
 mod map_watcher;
 mod node_client;
 mod replica_router;
+mod retry_policy;
 mod revocation_relay;
 mod revocations;
 mod settlement;

@@ -246,9 +246,8 @@ impl MapWatcher {
 
     fn apply_membership(&self, map: &ClusterMap) {
         (self.catalog.get_endpoint()).apply_map_revocations(&map.membership);
-        self.catalog
-            .get_router()
-            .lock()
-            .add_addresses(&map.membership.catalog_addresses);
+        let mut router = self.catalog.get_router().lock();
+        router.add_addresses(&map.membership.catalog_addresses);
+        router.node_count = map.nodes.len();
     }
 }

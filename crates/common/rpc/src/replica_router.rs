@@ -47,6 +47,8 @@ pub(crate) struct ReplicaRouter {
     preferred: CatalogHostId,
     /// The replica that last answered a request of `Route::Except`.
     alternate: Option<CatalogHostId>,
+    /// The size of the cluster, or 0 until this client has a map.
+    pub node_count: usize,
 }
 
 fn select_host(
@@ -65,6 +67,7 @@ impl ReplicaRouter {
             home,
             preferred: home,
             alternate: None,
+            node_count: 0,
             configured_addresses: addresses.clone(),
             addresses,
             leader: None,

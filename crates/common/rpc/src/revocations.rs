@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Never returns.
 pub(crate) async fn return_lost_revocations(
@@ -18,11 +18,19 @@ pub(crate) async fn return_lost_revocations(
 ) {
     // The initial map is empty, and not the catalog's.
     drop(maps.changed().await);
+    let mut changes = catalog.get_endpoint().subscribe_revocations();
     loop {
         let known = catalog.get_endpoint().get_permanent_revocations().signed;
         let mut lost: Vec<_> = (known.difference(&maps.borrow().membership.signed_revocations))
             .cloned()
             .collect();
+        if lost.is_empty() {
+            tokio::select! {
+                Ok(()) = changes.changed() => {}
+                Ok(()) = maps.changed() => {}
+            }
+            continue;
+        }
         // Every process does this at once, so each starts with another revocation.
         lost.shuffle(&mut rand::rng());
         for signed in lost {
@@ -37,6 +45,6 @@ pub(crate) async fn return_lost_revocations(
                 "resending a revocation that the catalog lacks"
             );
         }
-        sleep(CHECK_INTERVAL).await;
+        sleep(RETRY_DELAY).await;
     }
 }

@@ -7,11 +7,12 @@ use coravel_protocol::query::GetProcess;
 use coravel_rpc::{CatalogClient, CatalogError};
 use coravel_types::{Software, UnsupportedLevel};
 use std::time::{Duration, UNIX_EPOCH};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
-/// Bounds the time until the process notices a new level, or a restore that lost its record.
+/// Bounds the time until the process notices a new level, a renewed certificate, or a restore that
+/// lost its record.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub struct ProcessRecorder {
     catalog: CatalogClient,
@@ -45,6 +46,7 @@ impl ProcessRecorder {
     /// Returns only if this process does not support the cluster's feature level.
     pub async fn maintain_record(mut self) -> UnsupportedLevel {
         loop {
+            let mut problem_changes = self.readiness.subscribe_problems();
             let health = self.build_health();
             let delay = match self.update_record().await {
                 Ok(()) => REFRESH_INTERVAL,
@@ -56,13 +58,13 @@ impl ProcessRecorder {
                 Err(error) => {
                     let description = format!("cannot register its release: {error}");
                     (self.readiness).set_problem(ProblemKind::Registration, Some(description));
-                    POLL_INTERVAL
+                    MIN_UPDATE_INTERVAL
                 }
             };
             let deadline = Instant::now() + delay.mul_f32(rand::random_range(0.75..1.0));
-            sleep(POLL_INTERVAL).await;
+            sleep(MIN_UPDATE_INTERVAL).await;
             while Instant::now() < deadline && self.build_health() == health {
-                sleep(POLL_INTERVAL).await;
+                drop(timeout_at(deadline, problem_changes.changed()).await);
             }
         }
     }

@@ -4,6 +4,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use tokio::sync::watch;
 
 /// What a problem concerns. A process has at most one problem of each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +54,7 @@ pub struct Readiness(Arc<State>);
 struct State {
     is_role_ready: AtomicBool,
     problems: Mutex<BTreeMap<ProblemKind, String>>,
+    changes: watch::Sender<()>,
 }
 
 impl Readiness {
@@ -68,10 +70,19 @@ impl Readiness {
     /// Sets or clears the problem of `kind`.
     pub fn set_problem(&self, kind: ProblemKind, description: Option<String>) {
         let mut problems = self.0.problems.lock();
+        if problems.get(&kind) == description.as_ref() {
+            return;
+        }
         match description {
             Some(description) => problems.insert(kind, description),
             None => problems.remove(&kind),
         };
+        self.0.changes.send_replace(());
+    }
+
+    /// Returns a receiver that changes with `list_problems`.
+    pub(crate) fn subscribe_problems(&self) -> watch::Receiver<()> {
+        self.0.changes.subscribe()
     }
 
     pub fn list_problems(&self) -> Vec<String> {

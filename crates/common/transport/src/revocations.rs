@@ -49,7 +49,7 @@ impl PermanentRevocations {
 }
 
 #[derive(Default)]
-pub(crate) struct RevocationTracker(Mutex<TrackedRevocations>);
+pub(crate) struct RevocationTracker(Mutex<TrackedRevocations>, tokio::sync::watch::Sender<()>);
 
 #[derive(Default)]
 struct TrackedRevocations {
@@ -61,6 +61,11 @@ struct TrackedRevocations {
 impl Endpoint {
     pub fn get_permanent_revocations(&self) -> PermanentRevocations {
         self.context.revocations.0.lock().permanent.clone()
+    }
+
+    /// Returns a receiver that changes whenever `get_permanent_revocations` may have.
+    pub fn subscribe_revocations(&self) -> tokio::sync::watch::Receiver<()> {
+        self.context.revocations.1.subscribe()
     }
 
     /// Applies revocations from the process's own durable record.
@@ -130,6 +135,7 @@ impl Endpoint {
         let signed = tracked.permanent.signed.iter().map(|it| &it.revocation);
         let revocations = signed.chain(tracked.permanent.unsigned.union(&tracked.listed));
         self.set_revocations(revocations.copied().collect());
+        self.context.revocations.1.send_replace(());
     }
 }
 

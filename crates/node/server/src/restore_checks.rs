@@ -4,6 +4,7 @@
 use crate::context::NodeContext;
 use crate::error::MaintenanceError;
 use crate::reconciler::handle_rollback;
+use coravel_protocol::head::has_catalog_lease;
 use coravel_rpc::{NodeClient, RestoreReports};
 use coravel_service::{ProblemKind, Readiness};
 use coravel_types::Identity;
@@ -54,6 +55,10 @@ pub async fn follow_commit_history(context: &NodeContext) -> Infallible {
             Err(error) => tracing::debug!(%error, "cannot check the catalog's history"),
         }
         sleep(HISTORY_CHECK_INTERVAL).await;
+        let mut maps = context.view.subscribe_map();
+        let legacy_map = maps.wait_for(|map| !has_catalog_lease(map.membership.feature_level));
+        // The sender lives as long as `context.view`.
+        drop(legacy_map.await);
     }
 }
 

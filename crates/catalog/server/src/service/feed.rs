@@ -26,7 +26,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 const MAX_DELTA_COUNT: usize = 1024;
 const MAX_HISTORY_BYTES: usize = 16 << 20;
@@ -37,6 +37,9 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(900);
 const PAUSE_PER_WATCHER: Duration = Duration::from_micros(100);
 /// Until the groups are placed, all nodes register at once and no request waits for the map.
 const FIRST_START_PAUSE_FACTOR: u32 = 20;
+/// A node receives changed hints at most once in this time per node of the cluster. Gateways, whose
+/// reads avoid the hinted nodes, receive them at once.
+const HINT_PAUSE_PER_NODE: Duration = Duration::from_micros(500);
 /// An estimate for the encoding of one node's record.
 const RECORD_SIZE: usize = 1536;
 /// While the node's party has no memory for an update.
@@ -310,7 +313,7 @@ async fn push_updates(
     permits: &mut RequestPermits,
 ) -> Result<(), RequestError> {
     let mut hints = replica.feed.hints.subscribe();
-    let mut are_hints_due = true;
+    let (mut are_hints_due, mut next_hint_time) = (true, Instant::now());
     loop {
         let published = maps.borrow_and_update().clone();
         // The node's next request names the groups that it stores by then.
@@ -318,6 +321,7 @@ async fn push_updates(
             return Ok(());
         }
         let result = watcher.advance_to(&published, permits);
+        let node_count = published.map.nodes.len() as u32;
         drop(published);
         let Some((mut updates, charged_size)) = result else {
             match timeout(QUOTA_RETRY_DELAY, stream.wait_until_closed()).await {
@@ -327,14 +331,24 @@ async fn push_updates(
         };
         if are_hints_due {
             updates.push(hints.borrow_and_update().clone());
+            if watcher.has_scope {
+                next_hint_time = Instant::now() + HINT_PAUSE_PER_NODE * node_count;
+            }
         }
         for update in updates {
             timeout(SEND_TIMEOUT, stream.send_bytes(&update)).await??;
         }
         permits.subtract_memory(charged_size);
+        let hint_change = async {
+            // A clone, so that the change stays unseen if a new map ends this wait.
+            drop(hints.clone().changed().await);
+            if Instant::now() < next_hint_time {
+                sleep_until(next_hint_time).await;
+            }
+        };
         are_hints_due = tokio::select! {
             _ = maps.changed() => false,
-            _ = hints.changed() => true,
+            () = hint_change => true,
             () = sleep(KEEPALIVE_INTERVAL) => true,
         };
         if watcher.filter.is_some() {

@@ -11,7 +11,7 @@ use coravel_protocol::head::{
     HEAD_INTERVAL, Head, HeadAction, HeadReport, HeadRequest, LeaseEpoch, PLACEMENT_CHUNK_SIZE,
     PlacementUpdate, Signed, has_catalog_lease,
 };
-use coravel_runtime::run_blocking;
+use coravel_runtime::{CpuClass, run_blocking};
 use coravel_service::{ProblemKind, Readiness};
 use coravel_transport::{Stream, TransportError};
 use coravel_types::{CatalogHostId, CommitIndex, MapVersion};
@@ -109,7 +109,7 @@ impl HeadExchange<'_> {
             match request.action {
                 HeadAction::Report => {}
                 HeadAction::StorePromise(promise) => {
-                    (self.write_store(|store| store.store_promise(promise))).await;
+                    (self.write_store(CpuClass::Read, |store| store.store_promise(promise))).await;
                 }
                 HeadAction::StoreHead(head, update) => self.store_head(head, update).await,
                 HeadAction::SendPlacement => self.send_placement(&mut stream).await?,
@@ -138,7 +138,9 @@ impl HeadExchange<'_> {
         let value = *head.get_value();
         if !self.store.lock().is_head_ignored(&value) {
             self.rewind_unsettled_watermarks(&value);
-            (self.write_store(|store| store.store_head(head, update))).await;
+            // Every node of a machine hashes and writes the same megabytes, which no read awaits.
+            let class = update.as_ref().map_or(CpuClass::Read, |_| CpuClass::Upload);
+            (self.write_store(class, |store| store.store_head(head, update))).await;
         }
         if self.store.lock().get_record().acknowledges_head(&value) {
             self.last_renewal = Instant::now();
@@ -169,10 +171,13 @@ impl HeadExchange<'_> {
     /// After an error the next report has the previous record, which renews no lease.
     async fn write_store(
         &mut self,
+        class: CpuClass,
         write: impl FnOnce(&mut HeadStore) -> io::Result<()> + Send + 'static,
     ) {
         let store = self.store.clone();
-        let result = run_blocking(move || write(&mut store.lock())).await;
+        let job = async move { run_blocking(move || write(&mut store.lock())).await };
+        let executors = self.context.view.get_endpoint().get_executors();
+        let result = executors.spawn(class, job).await.flatten();
         let result = result.map_err(io::Error::from).flatten();
         if let (Err(error), false) = (&result, self.is_write_failing) {
             tracing::error!(%error, "cannot store the catalog's head, so this node renews no lease");
