@@ -30,8 +30,20 @@ Measured on a development cluster with one node per operator, 128 groups and `sw
 | 80,000 | 80,000 | 1,230 |
 
 The first is the minimum of one query, and the second is a 64th. Each new projection adds at least one verdict. Extrapolated, the idle cost is 145 verdicts
-a second with 60 MB objects, and 7,200 with instances. **It is still proportional to the size**, with a 64th of the factor. A group with a new
+a second with 60 MB objects, and 7,200 with instances. That was still proportional to the size, until the [comparison of counts](#comparing-counts). A group with a new
 record also has its whole index file read: at most 10 GB a day on a 20 TB disk of instances (calculated).
+
+### Comparing counts
+
+| Option | Outcome |
+|---|---|
+| A digest of each group's live IDs | Exact, but a new field in every commit's state, and the store's index holds only keyed hashes of IDs |
+| Let the scrub's listing find the orphans | No further queries, but a set of a group's IDs across the scrub's restarts |
+| **The catalog's `live_count` against the store's record count** | Chosen: both exist in memory, and no message changes |
+
+A node whose watermark covers the group's last entry has every live segment, so equal counts leave no room for an orphan. The rotation skips such a group, and spends its
+minimum of 512 projections on the others. An undetected loss can hide one orphan until the scrub finds the loss. A group with a segment in its grace period has a higher count, and is
+swept whole in its turn as before. So under daily deletions in every group the cost is unchanged. `unchanged_group_costs_no_verdict_until_its_count_differs` tests both cases.
 
 ## The scrub
 

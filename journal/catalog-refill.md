@@ -13,4 +13,6 @@ A follower was wiped under 1,000 overwrites a second, with a log of 256 KiB, on 
 **Extrapolated** linearly by bytes, the 250 GB of 330 million objects take 31 to 38 minutes. That assumes 110 MB/s from disk and link. A state beyond the leader's memory is read in key order, not file order, which may be slower.
 
 The scrub ran at a constant rate, so its first pass would take 2.9 hours at that size, with every query sent to a second replica. Its rows now take at most an hour, the device at most six,
-and it repeats within 24 hours. The step count comes from the tables' row counts. Only the pacing is tested, in virtual time.
+and it repeats within 24 hours. The step count comes from the tables' row counts. The pacing of a large state is tested only in virtual time.
+
+A later measurement at 30,000 and 300,000 objects, with the scrubs, is in [docs/capacity.md](../docs/capacity.md#refill-and-scrubs). Its first attempt shared the cores with compilers, and its refills took up to six times as long.
