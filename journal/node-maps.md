@@ -39,5 +39,4 @@ against 58 s (one run each). Its effect on the p99 is not measured, because no r
 ## What fails
 
 With about 8 cores or fewer, the rebuild starves the replicas, which share the machine with 1,162 nodes. The catalog loses its leader, and the nodes' retries prolong that.
-On 8 reserved cores 509 of 996 reads failed before it recovered. While compilers saturated the 24 cores, three starts and one rebuild failed. Exponential backoff of the nodes' streams,
-or a higher CPU priority for the replicas of a development cluster, is the next thing to try.
+On 8 reserved cores 509 of 996 reads failed before it recovered. While compilers saturated the 24 cores, three starts and one rebuild failed. [node-storms.md](node-storms.md) has the cause and the changes.
