@@ -130,5 +130,5 @@ one acknowledgement, and on a repair link half a credit frame. A third of `write
 | `vmsplice` from a ring of 4 MiB, 4 KiB pages | 0.40, 0.36 | 0.36, 0.32 |
 | The same, huge pages | 0.33, 0.31 | 0.25, 0.24 |
 
-That is at most 4% of a read, so it was not built. It needs a frame that tells the sender when the peer's process has read a buffer, because on loopback TCP's
+That is at most 4% of a read, so it was not built until [the Zen 3 showed more](zero-copy-sends.md). It needs a frame that tells the sender when the peer's process has read a buffer, because on loopback TCP's
 acknowledgement does not, and the buffers of a failed connection must be unmapped. It would not reduce the writes to memory, because the ring is as cold as the kernel's pages.

@@ -56,8 +56,10 @@ and the median latency of equal runs ranged from 65 to 260 ms. So the table also
 | No wider lookahead from near nodes. Not kept | Gateways | 1.25, 1.20, 1.15 | 1.18, 1.21, 1.18 | Equal |
 
 The measured handoff ran before a poll if the previous one had been long. The product's runs once a poll has written 512 KiB, which needs no prediction and spares small responses.
+Only sockets of the read class are muted: in the others, the keepalive task must notice a `Ping` while the driver starves.
+0.3 MB GETs take none of these paths. On the busy Zen 5 they cost the gateway 2.66, 3.07 and 2.74 before, and 2.56, 2.74 and 2.70 after.
 
-The lease was rejected [earlier](reads.md) from runs on a Zen 5, where it saves nothing and makes a lone read about 8 ms slower. Without it, a connection's driver
+The lease was rejected [earlier](reads.md) from runs on a Zen 5, where it saves nothing and makes a lone read 8 to 14 ms slower. Without it, a connection's driver
 empties the socket into buffers that are cold when they are decoded. Splicing gains nothing on the Zen 5 either, at least with 4 KiB pages.
 
 ## When a spliced buffer is free
