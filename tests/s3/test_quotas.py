@@ -3,6 +3,7 @@
 import json
 
 import pytest
+
 from cluster import MIN_PART_SIZE, expect_error, start_cluster
 from raw_client import RawClient, read_response
 from samples import check_object
