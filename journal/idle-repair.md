@@ -25,3 +25,13 @@ had a busy host. Rates below 0.26 outlasted the load, which overstates them.
 
 **Wrong guess:** that the policy would halve the p99 there, as it does beside threads that only compute. Reads and uploads alone nearly saturated that machine, and repair's
 memory traffic slows them under any policy. These ranges overlap. Few batches leave cores idle without a lower p99, so the adaptive limit was removed (last in 7f52abed).
+
+With helpers and reads served from the page cache, 8 s of load and 16 batches, three runs each:
+
+| | GB/s | Read p99, ms | Upload p99, ms |
+|---|---|---|---|
+| Nice 15 | 0.34, 0.55, 0.52 | 197, 139, 134 | 1,029, 589, 555 |
+| `SCHED_IDLE` | 0.53, 0.40, 0.56 | 156, 177, 134 | 676, 758, 544 |
+| `SCHED_IDLE`, two background threads per node, not six | 0.43, 0.56, 0.54 | 193, 133, 154 | 808, 525, 645 |
+
+**The policy's own gain is not shown on that machine.** These runs include the [reverted lease change](repair-data-path.md#who-reads-a-links-socket), and 4 to 6 cores were idle.

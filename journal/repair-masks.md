@@ -19,7 +19,7 @@ Wrong guess: I took the `aes` crate's 9 GB/s for ECB to mean that VAES was not d
 the VAES-512 backend running, with its `load` helper out of line and passing 1 KiB through the stack. With
 one codegen unit it inlines and is four times faster. The workspace sets that for the repair crate.
 
-That kernel remains as the portable one. AEGIS-128X was not tried: it is a much younger primitive, and release 0.2
+That kernel remains as the portable one. AEGIS-128X was not tried at first: it is a much younger primitive, and release 0.2
 must derive the same masks.
 
 ## Kernels of our own
@@ -50,6 +50,19 @@ Rejected:
   78 KB is 0.07 per GB. It also adds an argument about AES to the code that an auditor must read.
 - **Unmasking while copying into the target's record.** In a microbenchmark the copy and three masks ran at 8.0 to
   8.9 GB/s instead of 6.7 to 6.9. That is 0.03 CPU-s per GB, for a second form of each kernel.
+
+## AEGIS from feature level 9
+
+Zen 3 has only 256-bit VAES, and two threads share a core's AES units. AEGIS-128X2, which the links already use, needs four rounds per 16 bytes instead of ten. It cannot seek, so each
+block has its own keystream. The library's kernel does not prefetch. Idle rebuilds of 2.25 GB on 32 Zen 3 vCPUs, alternating, six each:
+
+| CPU-s per restored GB | Repair threads' user time | All processes |
+|---|---|---|
+| AES-128-CTR | 2.69 to 2.94 | 6.71 to 7.35 |
+| **AEGIS-128X2** | 2.44 to 2.64 | 6.46 to 7.03 |
+| AEGIS, and non-temporal stores into the target's record (not kept) | 2.38 to 2.51 | 6.42 to 6.64 |
+
+The gain is 0.3, and the totals overlap. Before helpers read from the page cache there was none, probably because AES had hidden the misses on the disk threads' buffers.
 
 ## Offsets
 

@@ -254,6 +254,20 @@ pub struct BatchRequest {
     /// `Some(true)` if the batch needs only spare CPU time. Releases before 0.9.0 omit it.
     #[n(4)]
     pub yields_cpu: Option<bool>,
+    /// `None` means `Aes128Ctr`, the only one below feature level 9.
+    #[n(5)]
+    pub mask_cipher: Option<MaskCipher>,
+}
+
+/// The keystream of a chain's masks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
+pub enum MaskCipher {
+    #[default]
+    #[n(0)]
+    Aes128Ctr,
+    #[n(1)]
+    Aegis128X2,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

@@ -102,7 +102,8 @@ fn authorize_request(
                 parties,
                 nonce,
             };
-            let plan = Box::new(CertifiedPlan::certify_plan(plan, map, certify_node)?);
+            let plan = CertifiedPlan::certify_plan(plan, map, certify_node)?;
+            let plan = Box::new(plan.with_mask_cipher(request.mask_cipher.unwrap_or_default()));
             let position = plan.authorize_caller(context.node, caller)?;
             // An unusable public key concerns every item.
             context.derive_masks(&plan, position)?;

@@ -221,6 +221,7 @@ mod tests {
             map_version: Default::default(),
             window_size: u32::MAX,
             yields_cpu: Some(true),
+            mask_cipher: Some(coravel_protocol::node::MaskCipher::Aegis128X2),
         }));
         let size = tagged::encode_value(&request).len();
         assert!(

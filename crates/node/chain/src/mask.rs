@@ -5,14 +5,16 @@
 
 use crate::keystream::Keystream;
 use crate::plan::{CertifiedPlan, PARTY_COUNT, PlanError};
+use aegis::aegis128x2::Aegis128X2;
 use blake3::hazmat::{ContextKey, HasherExt, hash_derive_key_context};
 use coravel_pki::Credentials;
-use coravel_protocol::node::RepairPlan;
+use coravel_protocol::node::{MaskCipher, RepairPlan};
 use coravel_rpc::CertifiedNode;
 use coravel_types::{ClusterId, MaskPublicKey, SegmentDescriptor};
 use parking_lot::RwLock;
 use std::collections::HashMap;
 use std::sync::LazyLock;
+use zeroize::Zeroizing;
 
 /// Far above the number of nodes. The cache is cleared when it is reached.
 const MAX_CACHED_SECRET_COUNT: usize = 8192;
@@ -35,18 +37,26 @@ impl MaskKeys {
     ) -> Result<Masks, PlanError> {
         let parties: [_; PARTY_COUNT] = std::array::from_fn(|position| plan.get_party(position));
         let cluster = credentials.get_trust_anchor().get_cluster_id();
-        let derive_keystream = |peer_position: usize| {
+        let cipher = plan.get_mask_cipher();
+        let derive_key = |peer_position: usize| {
             let pair = [position.min(peer_position), position.max(peer_position)];
             let buffer = &mut [0; _];
             let label = encode_label(cluster, *plan.get_plan(), &parties, pair, buffer);
             let secret = self.compute_shared_secret(credentials, parties[peer_position])?;
-            Ok(Keystream::new(derive_mask_key(&secret, label)))
+            Ok(derive_mask_key(cipher, &secret, label))
         };
         let peer_positions = (0..PARTY_COUNT).filter(|peer| peer.abs_diff(position) > 1);
-        peer_positions
-            .map(derive_keystream)
-            .collect::<Result<_, _>>()
-            .map(Masks)
+        let keys = peer_positions.map(derive_key);
+        match cipher {
+            MaskCipher::Aes128Ctr => {
+                let keystreams = keys.map(|key| key.map(Keystream::new));
+                keystreams.collect::<Result<_, _>>().map(Masks::Aes128Ctr)
+            }
+            MaskCipher::Aegis128X2 => {
+                let keys = keys.map(|key| key.map(Zeroizing::new));
+                keys.collect::<Result<_, _>>().map(Masks::Aegis128X2)
+            }
+        }
     }
 
     fn compute_shared_secret(
@@ -77,10 +87,12 @@ impl MaskKeys {
     }
 }
 
-fn derive_mask_key(shared_secret: &[u8; 32], label: &[u8]) -> [u8; 16] {
-    static CONTEXT_KEY: LazyLock<ContextKey> =
-        LazyLock::new(|| hash_derive_key_context("coravel 1 repair mask"));
-    let mut hasher = blake3::Hasher::new_from_context_key(&CONTEXT_KEY);
+/// Each cipher has its own context, so no key is used with both.
+fn derive_mask_key(cipher: MaskCipher, shared_secret: &[u8; 32], label: &[u8]) -> [u8; 16] {
+    static CONTEXT_KEYS: LazyLock<[ContextKey; 2]> = LazyLock::new(|| {
+        ["coravel 1 repair mask", "coravel 2 repair mask"].map(hash_derive_key_context)
+    });
+    let mut hasher = blake3::Hasher::new_from_context_key(&CONTEXT_KEYS[cipher as usize]);
     let mut key = [0; 16];
     hasher.update(shared_secret).update(label);
     hasher.finalize_xof().fill(&mut key);
@@ -114,25 +126,39 @@ fn encode_label<'a>(
     postcard::to_slice(&fields, buffer).expect("a label has at most MAX_LABEL_SIZE bytes")
 }
 
-/// One party's AES-CTR keystreams for one plan. They run over the target projection's blocks.
-pub(crate) struct Masks(Vec<Keystream>);
+/// One party's keystreams for one plan. They run over the target projection's blocks.
+pub(crate) enum Masks {
+    Aes128Ctr(Vec<Keystream>),
+    /// The keys. Each block has its own keystream, whose nonce is the block's offset.
+    Aegis128X2(Vec<Zeroizing<[u8; 16]>>),
+}
 
 impl Masks {
-    /// XORs every keystream into `bytes`, which start at `offset` in the target's projection.
+    /// XORs every keystream into `block`, which is exactly one block of the target's projection
+    /// and starts at `offset` in it.
     ///
     /// A target may repeat its nonce. Each keystream byte therefore belongs to one byte of the
     /// projection, whatever range is requested.
     ///
-    /// Meanwhile `prefetched` is loaded into the CPU's cache. AES leaves the memory bus idle, so
-    /// this hides the cache misses of the caller's next pass (journal/repair-data-path.md).
-    pub fn apply_masks(&self, offset: usize, bytes: &mut [u8], prefetched: &[u8]) {
-        /// Stays in the L1 cache for all keystreams.
-        const CHUNK_SIZE: usize = 16 << 10;
-        let mut prefetched_parts = prefetched.chunks(CHUNK_SIZE.div_ceil(self.0.len()));
-        for (index, chunk) in bytes.chunks_mut(CHUNK_SIZE).enumerate() {
-            for keystream in &self.0 {
-                let part = prefetched_parts.next().unwrap_or_default();
-                keystream.apply_keystream(offset + index * CHUNK_SIZE, chunk, part);
+    /// Meanwhile `prefetched` may be loaded into the CPU's cache (journal/repair-data-path.md).
+    pub fn apply_masks(&self, offset: usize, block: &mut [u8], prefetched: &[u8]) {
+        match self {
+            Self::Aes128Ctr(keystreams) => {
+                /// Stays in the L1 cache for all keystreams.
+                const CHUNK_SIZE: usize = 16 << 10;
+                let mut prefetched_parts = prefetched.chunks(CHUNK_SIZE.div_ceil(keystreams.len()));
+                for (index, chunk) in block.chunks_mut(CHUNK_SIZE).enumerate() {
+                    for keystream in keystreams {
+                        let part = prefetched_parts.next().unwrap_or_default();
+                        keystream.apply_keystream(offset + index * CHUNK_SIZE, chunk, part);
+                    }
+                }
+            }
+            Self::Aegis128X2(keys) => {
+                let nonce = (offset as u128).to_le_bytes();
+                for key in keys {
+                    Aegis128X2::<16>::new(key, &nonce).stream_xor_in_place(block);
+                }
             }
         }
     }
@@ -222,11 +248,38 @@ mod tests {
         let buffer = &mut [0; _];
         let label = encode_label(ClusterId([3; 16]), plan, &parties, [1, 4], buffer);
         let mut mask = [0; 64];
-        Keystream::new(derive_mask_key(&[5; 32], label)).apply_keystream(0, &mut mask, &[]);
+        Keystream::new(derive_mask_key(MaskCipher::Aes128Ctr, &[5; 32], label)).apply_keystream(
+            0,
+            &mut mask,
+            &[],
+        );
         assert_eq!(
             u128::from_be_bytes(*mask.first_chunk().unwrap()),
             0x2cab5cb38defe3512fac8211ba9a081a
         );
+    }
+
+    /// `cargo test --release -p coravel-chain measure_masks -- --ignored --nocapture`
+    #[test]
+    #[ignore = "a measurement"]
+    fn measure_masks() {
+        let mut block = coravel_runtime::Buffer::allocate(64 << 10);
+        let keys = [[1; 16], [2; 16]];
+        for (name, masks) in [
+            ("AES-CTR", Masks::Aes128Ctr(keys.map(Keystream::new).into())),
+            ("AEGIS", Masks::Aegis128X2(keys.map(Zeroizing::new).into())),
+        ] {
+            let measure_rate = |_| {
+                let started_at = std::time::Instant::now();
+                for _ in 0..100 {
+                    masks.apply_masks(0, std::hint::black_box(&mut block), &[]);
+                }
+                (100 * keys.len() * block.len()) as f64 / started_at.elapsed().as_nanos() as f64
+            };
+            let mut rates: Vec<_> = (0..301).map(measure_rate).collect();
+            rates.sort_by(f64::total_cmp);
+            println!("{name}: median {:.1} GB/s per mask", rates[150]);
+        }
     }
 
     #[test]
@@ -264,12 +317,9 @@ mod tests {
             let is_zero = parties.compute_mask_sum(build_plan(), 0..end) == [0; 64];
             assert_eq!(is_zero, end == PARTY_COUNT, "end={end}");
         }
-        let count_masks = |position| {
-            parties
-                .derive_masks(build_plan(), position)
-                .unwrap()
-                .0
-                .len()
+        let count_masks = |position| match parties.derive_masks(build_plan(), position).unwrap() {
+            Masks::Aes128Ctr(keystreams) => keystreams.len(),
+            Masks::Aegis128X2(keys) => keys.len(),
         };
         assert_eq!([0, 1, 2, 3, 4].map(count_masks), [3, 2, 2, 2, 3]);
     }

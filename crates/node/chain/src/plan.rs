@@ -1,7 +1,7 @@
 //! The checks that every party applies to a plan (I5). No I/O.
 
 use crate::batch::MAX_BATCH_ITEM_COUNT;
-use coravel_protocol::node::RepairPlan;
+use coravel_protocol::node::{MaskCipher, RepairPlan};
 use coravel_reprojection::TermFilter;
 use coravel_rpc::{CertificationError, CertifiedNode};
 use coravel_types::{
@@ -126,6 +126,7 @@ pub(crate) fn check_header(
 pub(crate) struct CertifiedPlan {
     plan: RepairPlan,
     parties: [CertifiedNode; PARTY_COUNT],
+    mask_cipher: MaskCipher,
 }
 
 impl CertifiedPlan {
@@ -159,7 +160,22 @@ impl CertifiedPlan {
                 return Err(PlanError::HelperNotSource { helper: id, group });
             }
         }
-        Ok(Self { plan, parties })
+        Ok(Self {
+            plan,
+            parties,
+            mask_cipher: MaskCipher::default(),
+        })
+    }
+
+    pub fn with_mask_cipher(self, mask_cipher: MaskCipher) -> Self {
+        Self {
+            mask_cipher,
+            ..self
+        }
+    }
+
+    pub fn get_mask_cipher(&self) -> MaskCipher {
+        self.mask_cipher
     }
 
     /// Returns the plan for another segment of the same placement group.
@@ -170,7 +186,7 @@ impl CertifiedPlan {
                 segment,
                 ..self.plan
             },
-            parties: self.parties,
+            ..*self
         })
     }
 

@@ -8,11 +8,11 @@ use crate::inbound::{DataMessage, InboundLink, Input, LinkOptions, Sender};
 use crate::layout::Fragment;
 use crate::mask::Masks;
 use crate::plan::{CertifiedPlan, PlanError, TARGET_POSITION, check_items};
-use coravel_protocol::node::{BatchRequest, HelperFault, RepairMethod, RepairPlan};
+use coravel_protocol::node::{BatchRequest, HelperFault, MaskCipher, RepairMethod, RepairPlan};
 use coravel_runtime::{Buffer, CpuClass, CpuDemand};
 use coravel_store::{RecordBuffer, StoreError, VerifiedRecord};
 use coravel_types::{
-    BatchItem, GroupId, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass,
+    BatchItem, FeatureLevel, GroupId, NodeId, ProjectionDigests, SegmentDescriptor, Slot, WorkClass,
 };
 use std::sync::Arc;
 use tokio_util::task::AbortOnDropHandle;
@@ -87,6 +87,8 @@ impl Attempt {
         if let Some(&node) = nodes.find(|&&node| certify_node(node).is_err()) {
             return Err(attribute_refusal(node));
         }
+        let mask_cipher = (map.membership.feature_level >= FeatureLevel::LIFECYCLE_AND_ERASURE)
+            .then_some(MaskCipher::Aegis128X2);
         let (method, plan) = match self.source {
             Source::PreviousOwner(_) => (RepairMethod::Copy, None),
             Source::Chain([first, second, third, fourth]) => {
@@ -100,6 +102,7 @@ impl Attempt {
                     nonce,
                 };
                 let plan = CertifiedPlan::certify_plan(plan, &map, certify_node)?;
+                let plan = plan.with_mask_cipher(mask_cipher.unwrap_or_default());
                 // An unusable public key concerns every item.
                 self.context.derive_masks(&plan, TARGET_POSITION)?;
                 (RepairMethod::Chain { parties, nonce }, Some(plan))
@@ -111,6 +114,7 @@ impl Attempt {
             map_version: map.version,
             window_size: self.context.config.window_size,
             yields_cpu: Some(self.cpu_demand == CpuDemand::SpareTime),
+            mask_cipher,
         };
         Ok((request, plan))
     }

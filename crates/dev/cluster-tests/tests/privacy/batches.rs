@@ -8,7 +8,9 @@ use crate::relay::Exchange;
 use crate::replies::ItemOutput;
 use anyhow::{Context, Result, ensure};
 use coravel_cluster_tests::STRIPE_SIZE;
-use coravel_protocol::node::{BatchRequest, HelperFault, NodeFailure, NodeRequest, RepairMethod};
+use coravel_protocol::node::{
+    BatchRequest, HelperFault, MaskCipher, NodeFailure, NodeRequest, RepairMethod,
+};
 use coravel_types::*;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use std::collections::BTreeMap;
@@ -84,6 +86,7 @@ impl Scenario {
             map_version: self.fixture.fetch_map_version().await?,
             window_size,
             yields_cpu: Some(true),
+            mask_cipher: Some(MaskCipher::Aegis128X2),
         })))
     }
 

@@ -90,7 +90,15 @@ impl Attempt {
             *slot = fixture.view.get_certified_slot(party.operator)?;
             credentials.push(fixture.load_node_credentials(party)?);
         }
-        let masks = PAIRS.map(|it| derive_mask(&plan, slots, it, it.map(|at| &credentials[at])));
+        let masks = PAIRS.map(|it| {
+            derive_mask(
+                &plan,
+                batch.0.mask_cipher,
+                slots,
+                it,
+                it.map(|at| &credentials[at]),
+            )
+        });
         Ok(Self {
             plan,
             slots,

@@ -1,9 +1,10 @@
 //! The masks of `docs/security.md`, implemented independently of the repair crate.
 
+use aegis::aegis128x2::Aegis128X2;
 use aes::cipher::{KeyIvInit, StreamCipher};
 use anyhow::{Context, Result};
 use coravel_pki::Credentials;
-use coravel_protocol::node::RepairPlan;
+use coravel_protocol::node::{MaskCipher, RepairPlan};
 use coravel_types::Slot;
 
 /// The positions of two parties that share a mask.
@@ -19,6 +20,7 @@ pub fn is_mask_on_link([first, second]: Pair, position: usize) -> bool {
 /// Returns the mask of `pair`, whose parties have `credentials`.
 pub fn derive_mask(
     plan: &RepairPlan,
+    cipher: Option<MaskCipher>,
     slots: [Slot; 5],
     pair: Pair,
     credentials: [&Credentials; 2],
@@ -29,9 +31,18 @@ pub fn derive_mask(
     let keys = [(pair[0], first.get_public_key()), (pair[1], second_key)];
     let mut material = first.compute_shared_secret(&second_key)?.to_vec();
     material.extend(postcard::to_stdvec(&(cluster, plan, slots, keys))?);
-    let key = blake3::derive_key("coravel 1 repair mask", &material);
-    let mut mask = vec![0; plan.segment.geometry.get_projection_size(slots[4])];
-    ctr::Ctr64LE::<aes::Aes128>::new(key[..16].try_into()?, &Default::default())
-        .apply_keystream(&mut mask);
+    let (geometry, slot) = (plan.segment.geometry, slots[4]);
+    let mut mask = vec![0; geometry.get_projection_size(slot)];
+    if cipher == Some(MaskCipher::Aegis128X2) {
+        let key = blake3::derive_key("coravel 2 repair mask", &material);
+        for (_, block) in geometry.locate_blocks(slot, 0..geometry.get_stripe_count()) {
+            let nonce = (block.start as u128).to_le_bytes();
+            Aegis128X2::<16>::new(key[..16].try_into()?, &nonce).stream(&mut mask[block]);
+        }
+    } else {
+        let key = blake3::derive_key("coravel 1 repair mask", &material);
+        ctr::Ctr64LE::<aes::Aes128>::new(key[..16].try_into()?, &Default::default())
+            .apply_keystream(&mut mask);
+    }
     Ok(mask)
 }

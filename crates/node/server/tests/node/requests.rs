@@ -281,6 +281,7 @@ async fn fuzzed_requests_get_a_reply_and_change_no_projection() {
         map_version,
         window_size: 1 << 16,
         yields_cpu: None,
+        mask_cipher: None,
     };
     let (stripes, segments) = (vec![0..1, 3..5], vec![header.segment; 2]);
     let mut replies = JoinSet::new();
