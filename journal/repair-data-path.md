@@ -115,7 +115,11 @@ helper uses it. The lease should prevent that, but in profiles of a rebuild of 0
 | A batch of 2 MiB or more waits up to 100 ms for a connection of its own | 14% |
 
 **Wrong guess:** that expired leases were the cause. Pools grew by one connection per opened stream, and each stream that shared meanwhile also ended its neighbor's lease.
-A helper now also waits for credit before it receives a message, and not between the term and the encryption.
+A helper also waited for credit before it received a message, and not between the term and the encryption.
+
+**All three were reverted** (commit 67cdb642). In idle rebuilds on 32 Zen 3 vCPUs they cost 6.4 to 7.0 CPU-s per GB against 6.1 to 7.2 without, and restored 1.2 to 2.1 GB/s against
+2.3 to 2.7, in nine runs each. The first rebuild of a cluster was the slowest. The likely cause, not verified: a stream claims the lease on a new connection before the driver has
+registered the socket, so nothing reads it until the next timer.
 
 ## What failed
 

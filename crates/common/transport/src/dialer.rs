@@ -1,8 +1,7 @@
 //! Pools of dialed connections, one for each identity, address and CPU class.
 //!
 //! A pool starts with one connection. While it carries bulk data it grows until each bulk stream
-//! has its own, whose consumer can then read the socket. Only a stream with `prefers_own_connection`
-//! waits for that growth.
+//! has its own, whose consumer can then read the socket. No stream waits for that growth.
 
 use crate::admission::get_descriptor_limit;
 use crate::connection::{Connection, ConnectionOwner, MAX_TIMER_DELAY};
@@ -22,7 +21,6 @@ use tokio::time::Instant;
 /// A pool that transfers this much within one `LOAD_INTERVAL` may grow.
 const BUSY_TRANSFER_SIZE: u64 = 8 << 20;
 const LOAD_INTERVAL: Duration = Duration::from_secs(1);
-const OWN_CONNECTION_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_POOL_SIZE: usize = 32;
 /// No pool grows while the endpoint has this many connections, or half of its open-file limit.
 const MAX_CONNECTION_COUNT_FOR_GROWTH: usize = 4096;
@@ -77,10 +75,6 @@ impl Dialer {
         options: StreamOptions,
     ) -> Result<Stream, TransportError> {
         let pool = self.get_pool(peer, address, options.select_cpu_class());
-        if options.prefers_own_connection && tunnel.is_none() {
-            let growth = Box::pin(pool.wait_for_idle_connection(&self.context));
-            drop(tokio::time::timeout(OWN_CONNECTION_TIMEOUT, growth).await);
-        }
         if let Some(stream) = pool.try_open_stream(&self.context, tunnel, options) {
             return Ok(stream);
         }
@@ -185,30 +179,13 @@ impl Pool {
         if options.is_bulk {
             connection.reserve_receive_buffer(options.receive_window);
         }
-        if should_grow && can_add_connection(context) {
+        if should_grow
+            && context.registry.get_connection_count()
+                < MAX_CONNECTION_COUNT_FOR_GROWTH.min(get_descriptor_limit() / 2)
+        {
             self.start_dial(context, None, dial_count);
         }
         Some(stream)
-    }
-
-    /// Grows the pool until a connection is idle. Returns earlier if it cannot grow.
-    async fn wait_for_idle_connection(self: &Arc<Self>, context: &Arc<EndpointContext>) {
-        while can_add_connection(context) && !context.registry.is_revoked(self.peer, &[]) {
-            let change = self.changes.notified();
-            let dial_count = {
-                let state = self.state.lock();
-                let mut connections = state.connections.iter();
-                if state.last_dial_error.is_some()
-                    || connections.len() >= MAX_POOL_SIZE
-                    || connections.any(|connection| connection.state.lock().get_stream_count() == 0)
-                {
-                    return;
-                }
-                state.finished_dial_count
-            };
-            self.start_dial(context, None, dial_count);
-            change.await;
-        }
     }
 
     /// Dials, and also uses a suspect connection as soon as it recovers.
@@ -318,11 +295,6 @@ impl Pool {
         });
         Ok(connection)
     }
-}
-
-fn can_add_connection(context: &EndpointContext) -> bool {
-    context.registry.get_connection_count()
-        < MAX_CONNECTION_COUNT_FOR_GROWTH.min(get_descriptor_limit() / 2)
 }
 
 impl PoolState {

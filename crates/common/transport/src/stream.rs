@@ -29,9 +29,6 @@ pub struct StreamOptions {
     /// Set for a stream of large messages. It takes an idle connection if there is one, and the task
     /// that receives from it then reads the socket itself.
     pub is_bulk: bool,
-    /// For a long bulk stream whose start is not urgent: if no connection is idle, it waits up to
-    /// 100 ms for a new one. Sharing would cost each of the streams its lease.
-    pub prefers_own_connection: bool,
     /// The peer may start a message while fewer bytes than this are in transit or unread.
     pub receive_window: u32,
     /// The stream fails with `PeerSilent` when the peer's process sends nothing at all for this
@@ -47,7 +44,6 @@ impl Default for StreamOptions {
         Self {
             class: WorkClass::Read,
             is_bulk: false,
-            prefers_own_connection: false,
             receive_window: INITIAL_WINDOW,
             silence_timeout: Duration::from_secs(10),
             max_message_size: MAX_MESSAGE_SIZE,
@@ -141,12 +137,6 @@ impl Stream {
     /// Like `send_bytes`, but a message of 16 to 312 KiB that is not spliced is encrypted in place.
     pub async fn send_buffer(&mut self, message: Buffer) -> Result<(), TransportError> {
         self.send_payload(Payload::Owned(message)).await
-    }
-
-    /// Completes when a message may start. A producer that waits for this first encrypts each
-    /// message while it is in the CPU's cache.
-    pub async fn wait_for_credit(&mut self) -> Result<(), TransportError> {
-        poll_fn(|context| self.connection.state.lock().poll_credit(self.id, context)).await
     }
 
     /// One call may run beside one of `receive_buffer`.

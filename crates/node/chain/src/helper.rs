@@ -249,8 +249,6 @@ impl Pipeline<'_> {
             self.fail_item(failure).await?;
         }
         while self.finished_count < item_count {
-            // A message that waited for credit would leave the CPU's cache before its encryption.
-            self.source.run_send(self.output.wait_for_credit()).await?;
             match self.source.receive_input(self.finished_count).await? {
                 Input::Blocks(message) => self.process_message(message).await?,
                 Input::ItemFailed { item_index, .. } if item_index < self.finished_count => {}

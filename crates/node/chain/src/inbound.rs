@@ -16,8 +16,6 @@ use tokio::time::{Instant, Sleep, sleep};
 const MIN_WINDOW_SIZE: u32 = 8 << 10;
 /// A smaller batch shares a connection.
 const MIN_BULK_SIZE: usize = 256 << 10;
-/// A larger batch saves more CPU time with a connection of its own than a handshake costs.
-const MIN_OWN_CONNECTION_SIZE: usize = 2 << 20;
 
 /// The other end of a link.
 pub(crate) struct Sender<'a> {
@@ -169,8 +167,6 @@ impl<'a> InboundLink<'a> {
         let stream_options = StreamOptions {
             class: options.class,
             is_bulk: sizes.total_size >= MIN_BULK_SIZE,
-            prefers_own_connection: options.class == WorkClass::Repair
-                && sizes.total_size >= MIN_OWN_CONNECTION_SIZE,
             receive_window: options.window_size.max(MIN_WINDOW_SIZE),
             silence_timeout: context.config.silence_timeout,
             ..StreamOptions::default()

@@ -23,10 +23,6 @@ impl OutboundLink {
         self.has_replied
     }
 
-    pub async fn wait_for_credit(&mut self) -> Result<(), TransportError> {
-        self.stream.wait_for_credit().await
-    }
-
     /// `digests` belong to the items that start in `blocks`, and may be empty.
     pub async fn send_blocks(
         &mut self,

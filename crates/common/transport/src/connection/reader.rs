@@ -38,7 +38,6 @@ impl Connection {
         loop {
             let mut state = self.state.lock();
             if let Poll::Ready(result) = state.poll_message(id, context) {
-                state.claim_background_lease(id);
                 let has_credit_frame = state.is_bulk_stream(id) && state.has_staged_frames();
                 drop(state);
                 if has_credit_frame {

@@ -3,7 +3,7 @@
 use super::message::PartialMessage;
 use crate::frame::{Chunk, StreamId, compute_message_cost};
 use crate::{ProtocolViolation, StreamOptions, TransportError};
-use coravel_runtime::{Buffer, Priority};
+use coravel_runtime::Buffer;
 use std::collections::VecDeque;
 use std::task::Waker;
 use std::time::Duration;
@@ -28,7 +28,6 @@ pub(super) struct StreamState {
     receive_window: u32,
     pub max_message_size: usize,
     pub is_bulk: bool,
-    pub is_background: bool,
     /// The cost of the messages that have started and that the application has not taken.
     unconsumed_cost: i64,
     partial_message: Option<PartialMessage>,
@@ -53,7 +52,6 @@ impl StreamState {
             receive_window,
             max_message_size: options.max_message_size,
             is_bulk: options.is_bulk,
-            is_background: Priority::from(options.class) == Priority::Background,
             unconsumed_cost: 0,
             partial_message: None,
             messages: VecDeque::new(),

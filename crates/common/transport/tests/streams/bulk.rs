@@ -49,39 +49,9 @@ async fn bulk_streams_that_transfer_little_share_one_connection() {
 }
 
 #[tokio::test]
-async fn streams_that_prefer_their_own_connection_grow_the_pool_up_to_its_limit() {
-    let mut fixture = Fixture::start();
-    let options = StreamOptions {
-        class: WorkClass::Repair,
-        prefers_own_connection: true,
-        ..build_options(BULK_WINDOW)
-    };
-    let mut pairs = Vec::new();
-    // A handshake that exceeds the wait adds its connection later.
-    for _ in 0..200 {
-        let (mut client, mut server) = fixture.open_pair(options).await;
-        check_transfer(&mut server, &mut client, 1000).await;
-        pairs.push((client, server));
-        assert!(fixture.client.get_connection_count() <= pairs.len());
-    }
-    assert_eq!(fixture.client.get_connection_count(), 32);
-}
-
-#[tokio::test]
 async fn stalled_consumer_answers_pings_and_sees_the_end_of_its_stream() {
-    tokio::join!(
-        check_stalled_consumer(WorkClass::Read),
-        check_stalled_consumer(WorkClass::Repair)
-    );
-}
-
-async fn check_stalled_consumer(class: WorkClass) {
     let mut fixture = Fixture::start();
-    let options = StreamOptions {
-        class,
-        ..build_options(BULK_WINDOW)
-    };
-    let (mut client, mut server) = fixture.open_pair(options).await;
+    let (mut client, mut server) = fixture.open_pair(build_options(BULK_WINDOW)).await;
     for _ in 0..3 {
         check_transfer(&mut server, &mut client, MESSAGE_SIZE).await;
     }

@@ -8,9 +8,6 @@ use tokio::time::Instant;
 /// The driver resumes reading this long after the consumer's last attempt, so a consumer that
 /// stalls delays a `Ping` or a `Close` by no more than this.
 const LEASE_DURATION: Duration = Duration::from_millis(100);
-/// A repair helper often waits that long for a CPU or for its successor. What the driver reads
-/// meanwhile has left the CPU's cache before its use (journal/repair-data-path.md).
-const BACKGROUND_LEASE_DURATION: Duration = Duration::from_millis(500);
 
 impl State {
     pub fn get_stream_count(&self) -> usize {
@@ -45,24 +42,10 @@ impl State {
     /// Returns whether the caller holds the lease.
     pub fn renew_lease(&mut self, now: Instant) -> bool {
         if self.can_lease() {
-            let duration = if self.streams.values().all(|stream| stream.is_background) {
-                BACKGROUND_LEASE_DURATION
-            } else {
-                LEASE_DURATION
-            };
-            self.lease_end = Some(now + duration);
-            self.schedule_timer(now + duration);
+            self.lease_end = Some(now + LEASE_DURATION);
+            self.schedule_timer(now + LEASE_DURATION);
         }
         self.is_leased()
-    }
-
-    /// Takes the lease for a background stream that does not read the socket at present. A driver
-    /// that is faster than the consumer would otherwise never return it.
-    pub fn claim_background_lease(&mut self, id: StreamId) {
-        let stream = self.get_stream(id);
-        if stream.is_background && stream.end.is_none() {
-            self.renew_lease(Instant::now());
-        }
     }
 
     pub fn end_lease(&mut self) {
@@ -86,35 +69,5 @@ impl State {
     /// Keeps a consumer that reads the socket from waking itself.
     pub fn clear_stream_waker(&mut self, id: StreamId) {
         self.get_stream(id).waker = None;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::StreamOptions;
-    use coravel_types::{Identity, WorkClass};
-
-    #[tokio::test(start_paused = true)]
-    async fn only_a_background_stream_holds_the_lease_without_reading() {
-        for (class, expected) in [
-            (WorkClass::Read, [false; 2]),
-            (WorkClass::Repair, [true, false]),
-        ] {
-            let now = Instant::now();
-            let mut state = State::new(Identity::Admin, Role::Dialer, now, Duration::from_hours(1));
-            let options = StreamOptions {
-                class,
-                is_bulk: true,
-                ..StreamOptions::default()
-            };
-            let id = state.open_stream(options, now).unwrap();
-            state.claim_background_lease(id);
-            let actual = [LEASE_DURATION, BACKGROUND_LEASE_DURATION].map(|elapsed| {
-                state.handle_timers(now + elapsed).unwrap();
-                state.is_leased()
-            });
-            assert_eq!(actual, expected, "class={class:?}");
-        }
     }
 }
