@@ -8,7 +8,8 @@ use crate::backend::PageCache;
 use coravel_runtime::Buffer;
 use memmap2::{MmapOptions, MmapRaw};
 use rustix::fs::{Advice, OFlags, fadvise};
-use rustix::io::{ReadWriteFlags, preadv2};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::process::{Resource, getrlimit};
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::num::NonZeroU64;
@@ -37,6 +38,12 @@ impl BufferedFile {
     /// Fails unless the process owns the file, which the kernel also requires for true answers
     /// about its pages. An update of the access time could wait for the file system's journal.
     pub fn reopen_file(file: &File) -> io::Result<Self> {
+        // The kernel assigns the lowest free number, so second descriptors stay within the first
+        // quarter of the limit, and leave the rest to files and connections.
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        if file.as_raw_fd() as u64 >= descriptor_limit / 4 {
+            return Err(Errno::MFILE.into());
+        }
         let mut options = File::options();
         options
             .read(true)
