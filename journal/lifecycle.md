@@ -59,6 +59,10 @@ and a request costs one map lookup.
 Tests need days of seconds. `faketime` would have to move five replicas and the gateways together, past the 15 minutes that a signature allows.
 `test_day_duration` changes one constant, as Ceph's `rgw_lc_debug_interval` does, and ceph/s3-tests needs it too.
 
+At first a warning was its only guard. With `0s` on one gateway of two, a rule of 3,650 days deleted a new object within 10 s: any gateway may
+scan, and the catalog checks the due date that the gateway has computed. Now the setting needs loopback catalog addresses. Storing the day's length
+with the rules was rejected, because the misconfigured gateway would still shorten the rules that are put through it.
+
 ## Conditional deletions
 
 DeleteObjects takes one ticket for all keys before its lookups. The first version then committed the remaining keys under another scope, and waited

@@ -83,3 +83,17 @@ def test_condition_needs_the_read_right(cluster, s3, bucket, field):
     with expect_error("AccessDenied"):
         delete_entries(writer, bucket, {"Key": "k", field: value})
     assert list_keys(s3, bucket) == ["k"]
+
+
+@pytest.mark.parametrize("size", ["4x", "4.5", "4,096"])
+def test_malformed_size_deletes_nothing(s3, raw, bucket, size):
+    s3.put_object(Bucket=bucket, Key="k", Body=b"scan")
+    response = raw.send_signed("DELETE", f"/{bucket}/k", {"x-amz-if-match-size": size})
+    assert response.outcome == (400, "InvalidArgument")
+    assert list_keys(s3, bucket) == ["k"]
+
+
+def test_weak_etag_is_not_a_wildcard(s3, bucket):
+    s3.put_object(Bucket=bucket, Key="k", Body=b"scan")
+    assert delete_entries(s3, bucket, {"Key": "k", "ETag": 'W/"*"'}) == {"k": "PreconditionFailed"}
+    assert delete_entries(s3, bucket, {"Key": "k", "ETag": "*"}) == {"k": "Deleted"}

@@ -40,6 +40,20 @@ def test_fast_gateway_expires_nothing_early():
         assert list_keys(s3, bucket) == ["kept"]
 
 
+def test_short_day_needs_loopback_catalog_addresses():
+    with start_cluster("--gateways", 1, *SHORT_DAYS) as cluster:
+        gateway = cluster.get_gateway()
+        cluster.stop_process(gateway, signal.SIGTERM)
+        config_file = Path(gateway["config_file"])
+        # A host name stands for a production address, and still reaches only this cluster.
+        head, table, tail = config_file.read_text().partition("[catalog_addresses]")
+        assert table
+        config_file.write_text(head + table + tail.replace("127.0.0.1:", "localhost:", 1))
+        cluster.spawn_process(gateway)
+        cluster.wait_for_exit(gateway)
+        assert "is not a loopback IP address: remove the setting" in Path(gateway["log_file"]).read_text()
+
+
 def add_delete_markers(s3, bucket, marker_count):
     set_versioning(s3, bucket)
     for start in range(0, marker_count, 1000):

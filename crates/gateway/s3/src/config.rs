@@ -60,12 +60,34 @@ pub struct LifecycleConfig {
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub interval: Option<Duration>,
     /// Replaces the 24 hours of a rule's day, so that rules can be tried out in seconds. It applies
-    /// to every bucket, so set it only on a test cluster (journal/lifecycle.md).
+    /// to every bucket, so only a cluster on loopback accepts it (journal/lifecycle.md).
     #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     pub test_day_duration: Option<Duration>,
 }
 
 impl LifecycleConfig {
+    /// Any gateway can scan every bucket, so one with a short day would expire the hospital's data.
+    pub(crate) fn check_day_duration<'a>(
+        &self,
+        catalog_addresses: impl IntoIterator<Item = &'a String>,
+    ) -> Result<(), GatewayError> {
+        let is_loopback = |address: &str| {
+            let address = address.parse::<SocketAddr>();
+            address.is_ok_and(|address| address.ip().to_canonical().is_loopback())
+        };
+        match catalog_addresses
+            .into_iter()
+            .find(|address| !is_loopback(address))
+        {
+            Some(address) if self.test_day_duration.is_some() => {
+                Err(GatewayError::TestDayDuration {
+                    catalog_address: address.clone(),
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn is_default(&self) -> bool {
         *self == Self::default()
     }

@@ -18,6 +18,11 @@ pub enum GatewayError {
          configure tls, or set allow_plain_http = true"
     )]
     PlainHttp { listen_address: SocketAddr },
+    #[error(
+        "lifecycle.test_day_duration expires objects early, so it needs a cluster of `coravel dev up`, \
+         but the catalog address {catalog_address} is not a loopback IP address: remove the setting"
+    )]
+    TestDayDuration { catalog_address: String },
     #[error("cannot listen on {listen_address}: {cause}")]
     Listen {
         listen_address: SocketAddr,

@@ -56,6 +56,7 @@ pub async fn run_gateway(
     config: GatewayConfig,
 ) -> Result<(), GatewayError> {
     config.check_transport_security()?;
+    (config.lifecycle).check_day_duration(context.catalog_addresses.values())?;
     let keyring = load_keyring(&config.keyring_file)?;
     check_keyring_backup(&keyring, &config.keyring_file)?;
     retain_freed_buffers();

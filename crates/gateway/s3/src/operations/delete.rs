@@ -48,6 +48,15 @@ pub(super) async fn delete_object(
     let (client, input) = (&operations.client, &request.input);
     let name = create_name(&input.bucket, &input.key);
     let version = parse_version_id(input.version_id.as_deref())?;
+    // s3s ignores whatever follows the leading digits.
+    if let Some(value) = request.headers.get("x-amz-if-match-size")
+        && !value.to_str().is_ok_and(|text| text.parse::<i64>().is_ok())
+    {
+        return Err(s3_error!(
+            InvalidArgument,
+            "x-amz-if-match-size must be an integer"
+        ));
+    }
     let conditions = DeleteConditions {
         etag: None,
         size: input.if_match_size,

@@ -31,7 +31,7 @@ impl DeleteConditions {
         let reason = match self {
             Self {
                 etag: Some(etag), ..
-            } if etag.value() != "*" && !etag.strong_cmp(&current_etag) => {
+            } if etag.as_strong() != Some("*") && !etag.strong_cmp(&current_etag) => {
                 "the ETag is not the object's"
             }
             Self {

@@ -33,6 +33,9 @@ fn parse_size(value: Option<i64>) -> S3Result<Option<u64>> {
 
 /// Conditions inside and outside of `And` all apply.
 fn parse_filter(filter: LifecycleRuleFilter) -> S3Result<Filter> {
+    if filter.and == Some(LifecycleRuleAndOperator::default()) {
+        return Err(s3_error!(MalformedXML, "And needs at least one condition"));
+    }
     let and = filter.and.unwrap_or_default();
     let mut prefixes = [filter.prefix, and.prefix].map(Option::unwrap_or_default);
     prefixes.sort_by_key(String::len);
