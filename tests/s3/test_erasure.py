@@ -308,12 +308,14 @@ def test_key_file_selects_exactly_its_keys(cluster, s3, versioned_bucket, tmp_pa
         (["/", "--prefix"], "does not end with '/'"),
         (["/"], "expected s3://BUCKET/KEY"),
         (["/patient1/"], "match nothing"),
+        (["/patient1/", "--receipt-only"], "add --prefix"),
         (["x/patient1/scan", "--receipt-only"], "does not exist"),
     ],
 )
 def test_doubtful_selection_erases_nothing(cluster, s3, bucket, arguments, expected):
     s3.put_object(Bucket=bucket, Key="patient1/scan")
-    assert expected in run_erase(cluster, FAILED, f"s3://{bucket}{arguments[0]}", *arguments[1:])
+    output = run_erase(cluster, FAILED, f"s3://{bucket}{arguments[0]}", *arguments[1:])
+    assert expected in output and "COMPLETE:" not in output
     assert list_keys(s3, bucket) == ["patient1/scan"]
 
 

@@ -37,6 +37,7 @@ impl ReceiptCollector<'_> {
             Outstanding::KeptForSalvage { .. } => self.has_requests,
             Outstanding::Locked { .. }
             | Outstanding::Present { .. }
+            | Outstanding::UnmatchedName { .. }
             | Outstanding::UnidentifiedWrites { .. } => false,
         }
     }

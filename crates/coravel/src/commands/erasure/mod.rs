@@ -12,10 +12,10 @@ use super::gateway::GatewayArguments;
 use super::key_file::read_key_file;
 use crate::terminal::print_line;
 use crate::timestamp::format_unix_seconds;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use collector::ReceiptCollector;
-use coravel_client::{Client, ErasureSelection, Inventory, KeyFilter};
+use coravel_client::{Client, ErasureSelection, Inventory, KeyFilter, Outstanding};
 use coravel_s3::{AuditedAction, CommandAudit};
 use coravel_types::MAX_OBJECT_KEY_SIZE;
 use deletion::{Deleter, DeletionCounts};
@@ -88,6 +88,25 @@ fn build_action(operation: &'static str, selection: &ErasureSelection) -> Audite
     action
 }
 
+/// Returns whether `name` ends with '/', while `keys` has no key under it.
+fn is_bare_prefix(name: &String, keys: &BTreeSet<String>) -> bool {
+    let next_key = keys.range::<String, _>(name..).nth(1);
+    name.ends_with('/') && !next_key.is_some_and(|key| key.starts_with(name))
+}
+
+fn check_locks(inventory: &Inventory) -> Result<()> {
+    let locked_count = inventory
+        .keys
+        .values()
+        .filter(|contents| !contents.locks.is_empty())
+        .count();
+    ensure!(
+        locked_count == 0,
+        "{locked_count} keys have a retention or a legal hold, and are not erased"
+    );
+    Ok(())
+}
+
 impl EraseArguments {
     pub async fn run_command(self) -> Result<()> {
         let selection = self.build_selection()?;
@@ -147,21 +166,18 @@ impl EraseArguments {
             inventory.has_bucket || !known_keys.is_empty(),
             "bucket {bucket:?} does not exist, and no deleted bucket of that name has a record of these keys"
         );
-        let unmatched_count = list_unmatched(&selection.filter, known_keys).len();
+        let unmatched = list_unmatched(&selection.filter, known_keys);
+        let unmatched_count = unmatched.len();
         ensure!(
             self.receipt_only || unmatched_count == 0,
             "{unmatched_count} of the selected names match nothing: correct them, add --prefix for the keys \
              under a name, or use --receipt-only if their data was deleted earlier"
         );
-        let locked_count = inventory
-            .keys
-            .values()
-            .filter(|contents| !contents.locks.is_empty())
-            .count();
-        ensure!(
-            locked_count == 0,
-            "{locked_count} keys have a retention or a legal hold, and are not erased"
-        );
+        if let KeyFilter::Keys(keys) = &selection.filter
+            && let Some(name) = unmatched.iter().find(|name| is_bare_prefix(name, keys))
+        {
+            bail!("{name:?} ends with '/' and matches nothing: add --prefix for the keys under it");
+        }
         Ok(())
     }
 
@@ -170,7 +186,8 @@ impl EraseArguments {
         let known_keys = inventory.keys.keys().cloned().collect();
         let unmatched = list_unmatched(&selection.filter, &known_keys);
         self.print_report(&PlanReport::new(&selection.bucket, &inventory, unmatched))?;
-        self.check_selection(selection, &inventory, &known_keys)
+        self.check_selection(selection, &inventory, &known_keys)?;
+        check_locks(&inventory)
     }
 
     async fn run_audited_erasure(
@@ -220,9 +237,16 @@ impl EraseArguments {
             immediate_request: None,
             has_requests: false,
         };
-        let (start_unix_ms, receipt) = collector
+        let (start_unix_ms, mut receipt) = collector
             .wait_for_receipt(self.wait.unwrap_or_default())
             .await?;
+        let selection_result = self.check_selection(selection, &inventory, &collector.known_keys);
+        if let Err(error) = &selection_result {
+            let reason = error.to_string();
+            receipt
+                .outstanding
+                .push(Outstanding::UnmatchedName { reason });
+        }
         let is_complete = receipt.outstanding.is_empty();
         let is_pending = receipt
             .outstanding
@@ -238,7 +262,8 @@ impl EraseArguments {
             receipt,
             not_covered: NOT_COVERED,
         })?;
-        self.check_selection(selection, &inventory, &collector.known_keys)?;
+        selection_result?;
+        check_locks(&inventory)?;
         ensure!(
             is_pending,
             "the erasure is not complete, and waiting will not complete it"

@@ -163,6 +163,7 @@ fn describe_outstanding(item: &Outstanding) -> String {
             "the keys of {segment_count} segments that the catalog has lost cannot be read: check the \
              keyring and the nodes"
         ),
+        Outstanding::UnmatchedName { reason } => reason.clone(),
         Outstanding::UnconfirmedCache { reason } => {
             format!("this gateway has not purged its cache, and must run on this host: {reason}")
         }

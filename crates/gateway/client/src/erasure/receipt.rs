@@ -70,6 +70,10 @@ pub enum Outstanding {
     UnidentifiedWrites {
         segment_count: u64,
     },
+    /// The caller adds it if the bucket or a selected name may be mistyped.
+    UnmatchedName {
+        reason: String,
+    },
     /// The caller adds it if its gateway has not purged its cache.
     UnconfirmedCache {
         reason: String,
