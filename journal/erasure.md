@@ -19,6 +19,9 @@ while salvage still decoded a lost version.
 
 The price is two inserts per overwrite or deletion, and that a deleted key's name stays for three days.
 
+The removal of a key's last version also stores the key in `KEY_PERIODS`. With both copies, that deletion freed 128 bytes of rows
+whatever the key's length, against 2,260 at level 8 for a key of 1,000 bytes. Such a removal now refers to the period's row instead.
+
 ## No state
 
 An erasure record with a cursor would need its own rules for crashes, restores and concurrent writes. Instead each run takes an

@@ -11,6 +11,9 @@ use coravel_types::{
 /// Greater than the first byte of every field but raw bytes.
 const PREFIX_END: u8 = 0xff;
 
+/// The number of hexadecimal digits that replace an object key in `KEY_PERIODS`.
+const PERIOD_HASH_SIZE: usize = 32;
+
 /// The first field of a key of the markers table.
 #[derive(Clone, Copy)]
 enum MarkerKind {
@@ -109,7 +112,7 @@ impl Key {
     /// Has a hash, so that no key of `KEY_PERIOD_QUEUE` contains a name.
     pub fn for_key_periods(bucket: BucketNumber, key: &str) -> Self {
         let hash = blake3::hash(key.as_bytes());
-        Self::from_integer(bucket.0).add_text_prefix(&hash.to_hex()[..32])
+        Self::from_integer(bucket.0).add_text_prefix(&hash.to_hex()[..PERIOD_HASH_SIZE])
     }
 
     pub fn for_upload(bucket: BucketNumber, key: &str, upload: UploadId) -> Self {
@@ -258,6 +261,17 @@ impl KeyReader<'_> {
     pub fn read_name(&mut self) -> Option<String> {
         self.read_integer::<u64>()?;
         self.read_text()
+    }
+
+    /// Reads a whole key of `KEY_PERIODS`.
+    pub fn read_period_key(&mut self) -> Option<Key> {
+        let bucket_key = Key::from_integer(self.read_integer::<u64>()?);
+        let hash = self.0.split_off(..PERIOD_HASH_SIZE)?;
+        Some(
+            bucket_key
+                .add_bytes(hash)
+                .add_integer(self.read_integer::<u64>()?),
+        )
     }
 
     pub fn read_segment(&mut self) -> Option<SegmentKey> {

@@ -429,6 +429,7 @@ pub(crate) struct NameRecord {
 /// Segments that `key` has lost. Both fields are empty in the row of a deleted bucket.
 #[derive(Clone, Debug, Default, Encode, Decode)]
 pub(crate) struct RemovalRecord {
+    /// Also empty while `KEY_PERIODS` has it, under the key with which this row's key starts.
     #[n(0)]
     pub key: String,
     #[n(1)]

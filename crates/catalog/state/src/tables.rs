@@ -165,7 +165,8 @@ define_tables! {
     27 KEY_PERIODS: KeyPeriod;
     /// Time, key in `KEY_PERIODS`.
     28 KEY_PERIOD_QUEUE: ();
-    /// Bucket number, commit index, sequence. Or 0, hospital, name and number of a deleted bucket.
+    /// Bucket number and commit index, or a key in `KEY_PERIODS`; then a sequence number.
+    /// Or 0, hospital, name and number of a deleted bucket.
     /// Empty below feature level 9, like the next five tables.
     29 REMOVALS: RemovalRecord;
     /// Time, key in `REMOVALS`.

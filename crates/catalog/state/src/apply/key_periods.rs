@@ -97,10 +97,14 @@ impl Batch<'_> {
 
     pub(super) fn trim_key_periods(&mut self, through_unix_ms: u64) -> RequestResult<()> {
         self.require_feature_level(FeatureLevel::LIFECYCLE_AND_ERASURE)?;
-        let (tables, header) = (&mut self.tables, &self.state.header);
-        let batch_size = header.limits.cleanup_batch_size;
-        for entry in tables.list_due_entries(KEY_PERIOD_QUEUE, through_unix_ms, batch_size)? {
+        let batch_size = self.state.header.limits.cleanup_batch_size;
+        for entry in self
+            .tables
+            .list_due_entries(KEY_PERIOD_QUEUE, through_unix_ms, batch_size)?
+        {
             let key = &entry.target_key;
+            self.copy_key_to_removals(key)?;
+            let tables = &mut self.tables;
             let bucket: u64 = KEY_PERIODS.decode_key(key, |key| key.read_integer())?;
             let bucket_key = Key::from_integer(bucket);
             // The key of a period with a version still has rows, by which a restore reports it.

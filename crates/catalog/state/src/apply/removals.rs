@@ -4,7 +4,9 @@ use super::Batch;
 use crate::error::{RequestResult, StateResult};
 use crate::keys::Key;
 use crate::records::{BucketNumber, BucketRecord, RemovalRecord, SegmentKey, SegmentRecord};
-use crate::tables::{LEASES, META, REMOVAL_QUEUE, REMOVALS, RawTable, SEGMENTS, Table, Tables};
+use crate::tables::{
+    KEY_PERIODS, LEASES, META, REMOVAL_QUEUE, REMOVALS, RawTable, SEGMENTS, Table, Tables,
+};
 use coravel_protocol::erasure::ERASURE_LEVEL;
 use coravel_types::HospitalId;
 
@@ -16,6 +18,15 @@ const MAX_ROW_SEGMENT_COUNT: usize = 512;
 impl<T: RawTable> Tables<T> {
     pub fn find_last_unlisted_time(&self) -> StateResult<Option<u64>> {
         self.get(UNLISTED_ROW.0, &Key::from_integer(UNLISTED_ROW.1))
+    }
+
+    /// Returns the key that has lost the segments of `record`, whose row is `row_key`.
+    pub fn read_removed_key(&self, row_key: &Key, record: &RemovalRecord) -> StateResult<String> {
+        if !record.key.is_empty() {
+            return Ok(record.key.clone());
+        }
+        let period_key = REMOVALS.decode_key(row_key, |key| key.read_period_key())?;
+        Ok(self.get_required(KEY_PERIODS, &period_key)?.key)
     }
 }
 
@@ -30,10 +41,17 @@ impl Batch<'_> {
         if !self.get_rules().records_removals {
             return Ok(());
         }
+        // An object's rows have two copies of its key, so its deletion may leave only one.
+        let period_key = Key::for_key_periods(bucket, key).add_integer(self.get_index().0);
+        let (prefix, key) = match self.tables.get(KEY_PERIODS, &period_key)? {
+            Some(_) => (period_key, ""),
+            None => (
+                Key::from_integer(bucket.0).add_integer(self.get_index().0),
+                key,
+            ),
+        };
         for chunk in segments.chunks(MAX_ROW_SEGMENT_COUNT) {
-            let row_key = Key::from_integer(bucket.0)
-                .add_integer(self.get_index().0)
-                .add_integer(self.removal_count);
+            let row_key = prefix.clone().add_integer(self.removal_count);
             self.removal_count += 1;
             let record = RemovalRecord {
                 key: key.to_owned(),
@@ -42,6 +60,15 @@ impl Batch<'_> {
             };
             self.tables.insert(REMOVALS, &row_key, &record)?;
             self.queue_removal(&row_key)?;
+        }
+        Ok(())
+    }
+
+    /// Call it before removing a period. A long grace period lets its removals outlive it.
+    pub(super) fn copy_key_to_removals(&mut self, period_key: &Key) -> StateResult<()> {
+        for (row_key, mut record) in self.tables.list_rows(REMOVALS, period_key, usize::MAX)? {
+            record.key = self.tables.read_removed_key(&row_key, &record)?;
+            self.tables.insert(REMOVALS, &row_key, &record)?;
         }
         Ok(())
     }

@@ -43,7 +43,7 @@ impl View {
                 let segments = keys.map(|&key| self.tables.get_segment_id(key, &mut cache));
                 page.removals.push(Removal {
                     segments: segments.collect::<StateResult<_>>()?,
-                    key: record.key,
+                    key: self.tables.read_removed_key(&row_key, &record)?,
                     name_key_id,
                 });
                 page.name_keys.extend(name_key.take());

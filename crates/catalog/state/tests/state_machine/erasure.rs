@@ -401,3 +401,37 @@ fn unconfigured_deletion_is_refused_for_any_other_setting() {
         );
     }
 }
+
+#[test]
+fn removal_of_a_last_version_frees_its_key_and_outlives_its_period() {
+    let mut catalog = VersionHarness::with_removals();
+    catalog.set_versioning(true).unwrap();
+    let keys = Vec::from_iter((0..20).map(|number| format!("{number:01000}")));
+    let versions = Vec::from_iter(
+        keys.iter()
+            .map(|key| catalog.put_locked(key, None).unwrap()),
+    );
+    let pairs = || keys.iter().zip(&versions);
+    let deletions = pairs().map(|(key, (name, _))| build_deletion(key, Some(*name)));
+    catalog.delete_versions(deletions.collect()).unwrap();
+    let freed_bytes = catalog.harness.machine.get_freed_bytes();
+    assert!(freed_bytes > 20_000, "freed_bytes={freed_bytes}");
+    let check_removals = |catalog: &VersionHarness| {
+        for (key, (_, object)) in pairs() {
+            assert_eq!(
+                catalog.list_removed_segments(key),
+                [get_first_segment(object)]
+            );
+        }
+    };
+    check_removals(&catalog);
+    let command = InternalCommand::TrimKeyPeriods {
+        through_unix_ms: catalog.harness.unix_ms,
+    };
+    catalog.harness.apply_internal(command).unwrap();
+    check_removals(&catalog);
+    for _ in 0..2 {
+        catalog.run_cleanup(4 * DAY_MS);
+    }
+    assert_eq!(catalog.list_removed_segments(""), []);
+}
