@@ -67,8 +67,11 @@ async fn follow_map(context: &NodeContext) -> StoreError {
         apply_map(context, &map, slot);
         let revocations = context.view.get_endpoint().get_permanent_revocations();
         let is_new_incarnation = context.safety_record.record_map_version(map.version);
-        let is_new_level =
-            (context.safety_record).record_feature_level(map.membership.feature_level);
+        let level = map.membership.feature_level;
+        let is_new_level = context.safety_record.record_feature_level(level);
+        if is_new_level {
+            tracing::info!("the cluster has reached feature level {level}");
+        }
         if context.safety_record.add_revocations(&revocations) || is_new_incarnation || is_new_level
         {
             context.wakeups.checkpoint.notify_one();

@@ -415,6 +415,12 @@ async fn check_restore_after_finalization(fixture: Fixture) -> Result<()> {
         status.settled.context("no head is settled")
     })
     .await?;
+    // A head can settle before the nodes have the map of the finalization.
+    let expected = format!("has reached feature level {}", FeatureRange::SERVED.max);
+    for name in cluster.list_names(Role::Node) {
+        let has_level = async || Ok(cluster.read_log(&name)?.contains(&expected));
+        wait_until(&format!("the latest level on {name}"), has_level).await?;
+    }
 
     cluster.kill_processes(&replicas)?;
     restore_catalog(&cluster, "backup").await?;
