@@ -60,6 +60,9 @@ async fn processes_that_start_without_a_lease_say_so() -> Result<()> {
     let nodes = cluster.list_names(Role::Node);
     cluster.kill_processes(&["gateway0"])?;
     cluster.kill_processes(&nodes)?;
+    // Until the catalog's lease expires, a gateway can finish its start and open an upload lease.
+    wait_for_replica_metric(&cluster, "catalog_lease_remaining_seconds", false).await?;
+    wait_for_replica_metric(&cluster, "catalog_is_ready", false).await?;
     cluster.start_processes(&["gateway0"])?;
     retry_until_ok("the gateway's cause", async || {
         let response = cluster
@@ -74,7 +77,6 @@ async fn processes_that_start_without_a_lease_say_so() -> Result<()> {
     })
     .await?;
 
-    wait_for_replica_metric(&cluster, "catalog_is_ready", false).await?;
     cluster.start_processes(&nodes[..2])?;
     retry_until_ok("two waiting operators", async || {
         let status = cluster.run_command(&["status"]).await?;
