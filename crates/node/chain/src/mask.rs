@@ -172,9 +172,12 @@ mod tests {
     use coravel_types::{Digest, Geometry, Identity, NodeId, OperatorId, SegmentId, Slot};
     use std::collections::HashSet;
 
+    const CIPHERS: [MaskCipher; 2] = [MaskCipher::Aes128Ctr, MaskCipher::Aegis128X2];
+
     struct Parties {
         credentials: Vec<Credentials>,
         public_keys: Vec<MaskPublicKey>,
+        cipher: MaskCipher,
     }
 
     impl Parties {
@@ -187,6 +190,7 @@ mod tests {
             Self {
                 public_keys: credentials.iter().map(get_key).collect(),
                 credentials,
+                cipher: MaskCipher::Aegis128X2,
             }
         }
 
@@ -200,7 +204,8 @@ mod tests {
                 })
             });
             let credentials = &self.credentials[plan.parties[position].operator.0 as usize];
-            MaskKeys::default().derive_masks(credentials, &certified?, position)
+            let certified = certified?.with_mask_cipher(self.cipher);
+            MaskKeys::default().derive_masks(credentials, &certified, position)
         }
 
         fn compute_mask_sum(
@@ -312,32 +317,58 @@ mod tests {
 
     #[test]
     fn masks_cancel_at_the_target_and_on_no_link() {
-        let parties = Parties::new();
-        for end in 1..=PARTY_COUNT {
-            let is_zero = parties.compute_mask_sum(build_plan(), 0..end) == [0; 64];
-            assert_eq!(is_zero, end == PARTY_COUNT, "end={end}");
+        let mut parties = Parties::new();
+        for cipher in CIPHERS {
+            parties.cipher = cipher;
+            for end in 1..=PARTY_COUNT {
+                let is_zero = parties.compute_mask_sum(build_plan(), 0..end) == [0; 64];
+                assert_eq!(is_zero, end == PARTY_COUNT, "cipher={cipher:?}, end={end}");
+            }
+            let count_masks = |position| match parties.derive_masks(build_plan(), position).unwrap()
+            {
+                Masks::Aes128Ctr(keystreams) => keystreams.len(),
+                Masks::Aegis128X2(keys) => keys.len(),
+            };
+            assert_eq!([0, 1, 2, 3, 4].map(count_masks), [3, 2, 2, 2, 3]);
         }
-        let count_masks = |position| match parties.derive_masks(build_plan(), position).unwrap() {
-            Masks::Aes128Ctr(keystreams) => keystreams.len(),
-            Masks::Aegis128X2(keys) => keys.len(),
-        };
-        assert_eq!([0, 1, 2, 3, 4].map(count_masks), [3, 2, 2, 2, 3]);
     }
 
     #[test]
     fn every_plan_field_changes_the_masks() {
-        let parties = Parties::new();
-        let mut plans = [build_plan(); 5];
-        plans[1].nonce[31] = 1;
-        plans[2].segment.id.counter = 1;
-        plans[3].segment.geometry = Geometry::from_sizes(4096, 11_000, 100).unwrap();
-        // Position 1 shares no mask with position 0.
-        plans[4].parties[1] = get_node(4);
-        let sums: HashSet<_> = plans
-            .iter()
-            .map(|plan| parties.compute_mask_sum(*plan, 0..1))
-            .collect();
-        assert_eq!(sums.len(), plans.len());
+        let mut parties = Parties::new();
+        for cipher in CIPHERS {
+            parties.cipher = cipher;
+            let mut plans = [build_plan(); 5];
+            plans[1].nonce[31] = 1;
+            plans[2].segment.id.counter = 1;
+            plans[3].segment.geometry = Geometry::from_sizes(4096, 11_000, 100).unwrap();
+            // Position 1 shares no mask with position 0.
+            plans[4].parties[1] = get_node(4);
+            let sums: HashSet<_> = plans
+                .iter()
+                .map(|plan| parties.compute_mask_sum(*plan, 0..1))
+                .collect();
+            assert_eq!(sums.len(), plans.len());
+        }
+    }
+
+    #[test]
+    fn ciphers_derive_different_keys_from_one_label() {
+        let [aes_key, aegis_key] = CIPHERS.map(|it| derive_mask_key(it, &[5; 32], b"label"));
+        assert_ne!(aes_key, aegis_key);
+    }
+
+    /// AEGIS encryption absorbs its input. Its masks would then depend on their order.
+    #[test]
+    fn aegis_mask_depends_on_the_offset_and_not_on_the_data() {
+        let masks = Masks::Aegis128X2(vec![Zeroizing::new([1; 16])]);
+        let compute_mask = |offset, fill_byte| {
+            let mut block = [fill_byte; 1000];
+            masks.apply_masks(offset, &mut block, &[]);
+            block.map(|byte| byte ^ fill_byte)
+        };
+        assert_eq!(compute_mask(1000, 0), compute_mask(1000, 0xa5));
+        assert_ne!(compute_mask(1000, 0), compute_mask(2000, 0));
     }
 
     #[test]
