@@ -81,7 +81,7 @@ impl VersionHarness {
     }
 
     /// Advances the clocks, and applies the default monitor's cleanup until none is due.
-    fn run_cleanup(&mut self, duration_ms: u64) {
+    pub fn run_cleanup(&mut self, duration_ms: u64) {
         self.advance_clocks(duration_ms);
         let harness = &self.harness;
         harness

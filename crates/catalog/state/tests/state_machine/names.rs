@@ -118,7 +118,7 @@ fn trimmed_feed_refuses_older_cursors_and_keeps_no_deleted_key() {
     let mut catalog = VersionHarness::with_sealed_bucket();
     let first_cursor = catalog.start_scan().cursor;
     catalog.put_version("kept");
-    // The key has no object, whose removal would keep the key for the grace period.
+    catalog.put_version("deleted-key");
     let deletion = build_delete("deleted-key", Precondition::None);
     catalog.apply_operation(deletion).unwrap();
     let expected = vec![
@@ -142,6 +142,8 @@ fn trimmed_feed_refuses_older_cursors_and_keeps_no_deleted_key() {
         Err(Refusal::CursorExpired)
     );
     assert_eq!(catalog.read_changes(scan.cursor).unwrap().len(), 1);
+    // The object's removal row keeps the key for the grace period.
+    catalog.run_cleanup(4 * DAY_MS);
     assert!(!has_deleted_key(&catalog));
 }
 
