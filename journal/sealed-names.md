@@ -60,3 +60,5 @@ cannot read meanwhile. A parallel scan, an index that gateways copy from each ot
   that another client deleted. Now each bucket has a client's latest date for any key, which a successor of another form applies to all keys.
 - Erasure sent its prefix to the catalog as a filter, and reads the removals of deleted buckets. It now filters at the gateway, and a deleted bucket's row keeps the name key.
 - A search for a plain key must also look for each byte plus one, the encoding of table keys.
+- Each page of the index file is authenticated alone, so an older copy of a page passes, as in a backup of a running gateway. A listing then returned 285 of 1,200 keys,
+  or redb panicked. The file is now verified against redb's checksum tree when it is opened.

@@ -122,9 +122,11 @@ impl IndexDatabase {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::encrypted_file::{BLOCK_SIZE, HEADER_SIZE};
     use crate::index::IndexState;
     use coravel_protocol::names::KeyKind;
     use coravel_types::NameKeyId;
+    use std::collections::BTreeSet;
 
     const ID: NameKeyId = NameKeyId([1; 16]);
     const KEY: &str = "patient-4711/scan";
@@ -200,5 +202,63 @@ mod tests {
         let database = open_database(&directory.path().join("absent/index"), &keyring);
         assert!(!create_index(&database).await);
         assert!(create_index(&database).await);
+    }
+
+    /// A backup of a running gateway can mix pages of different times, which all pass authentication.
+    #[tokio::test]
+    async fn file_with_an_outdated_page_is_replaced_or_complete() {
+        const BATCH_KEY_COUNT: u64 = 200;
+        const BATCH_COUNT: u64 = 4;
+        let (directory, keyring) = (tempfile::tempdir().unwrap(), Keyring::generate());
+        let path = directory.path().join("index");
+        let build_keys = |batch_count| {
+            let numbers = (0..batch_count * BATCH_KEY_COUNT).map(|index| index * 7919 % 10_007);
+            BTreeSet::from_iter(numbers.map(|number| format!("{number:05}/{KEY}")))
+        };
+        let mut copies = Vec::new();
+        for sequence in 1..=BATCH_COUNT {
+            let add_keys = move |indexes: &Indexes| {
+                let previous = indexes.open_reader(ID)?.map(|reader| reader.state);
+                let (state, keys) = (IndexState::create_complete(sequence), build_keys(sequence));
+                let rows = keys.iter().map(|key| (&**key, KeyKind::Object, true));
+                indexes.update_index(ID, previous.as_ref(), &state, rows)?;
+                indexes.flush_updates()
+            };
+            let database = open_database(&path, &keyring);
+            database.run_job(add_keys).await.unwrap();
+            copies.push(std::fs::read(&path).unwrap());
+        }
+        // Returns whether the file still has the index, and requires every key of its cursor.
+        let check_index = move |indexes: &Indexes| {
+            let Some(reader) = indexes.open_reader(ID)? else {
+                return Ok(false);
+            };
+            let mut start = String::new();
+            for expected in build_keys(reader.state.cursor.sequence) {
+                let key = reader.find_next_key(start.as_bytes(), &[KeyKind::Object])?;
+                assert_eq!(key.as_ref(), Some(&expected));
+                start = expected + "\0";
+            }
+            Ok(true)
+        };
+        let check_file = async |bytes: &[u8]| {
+            std::fs::write(&path, bytes).unwrap();
+            let database = open_database(&path, &keyring);
+            database.run_job(check_index).await.unwrap()
+        };
+        let (latest, mut replacement_count) = (copies.pop().unwrap(), 0);
+        assert!(check_file(&latest).await);
+        for copy in copies {
+            for start in (HEADER_SIZE..copy.len().min(latest.len())).step_by(BLOCK_SIZE) {
+                let range = start..start + BLOCK_SIZE;
+                let old_block = &copy[range.clone()];
+                if old_block != [0; BLOCK_SIZE] && old_block != &latest[range.clone()] {
+                    let mut bytes = latest.clone();
+                    bytes[range].copy_from_slice(old_block);
+                    replacement_count += usize::from(!check_file(&bytes).await);
+                }
+            }
+        }
+        assert!(replacement_count > 0);
     }
 }

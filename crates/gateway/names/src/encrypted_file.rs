@@ -16,9 +16,9 @@ use zeroize::Zeroizing;
 
 const KEY_LABEL: &str = "name index 1";
 /// The size of the sealed key in one byte, the sealed key and padding.
-const HEADER_SIZE: usize = 256;
+pub(crate) const HEADER_SIZE: usize = 256;
 const PAGE_SIZE: usize = 4096;
-const BLOCK_SIZE: usize = NONCE_LEN + PAGE_SIZE + 16;
+pub(crate) const BLOCK_SIZE: usize = NONCE_LEN + PAGE_SIZE + 16;
 
 type Block = [u8; BLOCK_SIZE];
 

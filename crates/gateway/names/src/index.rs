@@ -66,10 +66,13 @@ fn build_corruption_error(reason: impl ToString) -> Error {
 }
 
 impl Indexes {
+    /// Verifies redb's checksums, which reads do not. A page of another time passes authentication,
+    /// and would hide keys or cause a panic.
     pub fn open(backend: impl StorageBackend) -> Result<Self, Error> {
         let mut builder = Database::builder();
         let database = builder
             .set_cache_size(CACHE_SIZE)
+            .set_check_integrity_on_open(true)
             .create_with_backend(backend)?;
         let indexes = Self {
             database,
@@ -152,8 +155,8 @@ impl Indexes {
     ) -> Result<(), Error> {
         let dirty_since = *self.dirty_since.lock().get_or_insert_with(Instant::now);
         if needs_flush || dirty_since.elapsed() > MAX_FLUSH_DELAY {
-            // Otherwise the start after a crash would read the whole file.
-            transaction.set_quick_repair(true);
+            // Otherwise a crash could leave a commit that refers to unwritten pages.
+            transaction.set_two_phase_commit(true);
             *self.dirty_since.lock() = None;
         } else {
             transaction.set_durability(Durability::None)?;
