@@ -1,7 +1,9 @@
 """Deletions with conditions on the ETag, the size and the date."""
 
 import time
+from base64 import b64encode
 from datetime import timedelta
+from zlib import crc32
 
 import pytest
 
@@ -90,6 +92,21 @@ def test_malformed_size_deletes_nothing(s3, raw, bucket, size):
     s3.put_object(Bucket=bucket, Key="k", Body=b"scan")
     response = raw.send_signed("DELETE", f"/{bucket}/k", {"x-amz-if-match-size": size})
     assert response.outcome == (400, "InvalidArgument")
+    assert list_keys(s3, bucket) == ["k"]
+
+
+@pytest.mark.parametrize("etag", ['"*"', "&quot;*&quot;", "&#34;&#42;&#x22;"])
+def test_quoted_asterisk_is_not_a_wildcard(s3, bucket, etag):
+    def replace_etag(request, **_):
+        request.data = request.data.replace(b"ETAG", etag.encode())
+        request.headers.replace_header("x-amz-checksum-crc32", b64encode(crc32(request.data).to_bytes(4)).decode())
+
+    s3.put_object(Bucket=bucket, Key="k", Body=b"scan")
+    s3.meta.events.register("before-sign.s3.DeleteObjects", replace_etag)
+    try:
+        assert delete_entries(s3, bucket, {"Key": "k", "ETag": "ETAG"}) == {"k": "PreconditionFailed"}
+    finally:
+        s3.meta.events.unregister("before-sign.s3.DeleteObjects", replace_etag)
     assert list_keys(s3, bucket) == ["k"]
 
 

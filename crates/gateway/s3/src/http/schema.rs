@@ -4,7 +4,7 @@
 //! element would then omit a part, or remove a bucket's default retention. s3s itself refuses a
 //! repeated or missing element.
 
-use Content::{Elements, Integer, Text};
+use Content::{Condition, Elements, Integer, Text};
 use quick_xml::Reader;
 use quick_xml::events::{BytesStart, Event};
 use s3s::{S3Result, s3_error};
@@ -19,6 +19,8 @@ enum Content {
     Text,
     /// Decimal digits with an optional sign, and optional whitespace around them.
     Integer,
+    /// An ETag, or `*` for any. s3s would read the quoted ETag `"*"` as `*` too.
+    Condition,
     Elements(&'static [(&'static str, Content)]),
 }
 
@@ -52,7 +54,7 @@ const DOCUMENTS: Content = Elements(&[
     ])),
     ("Delete", Elements(&[
         ("Object", Elements(&[
-            ("ETag", Text), ("Key", Text), ("LastModifiedTime", Text), ("Size", Integer),
+            ("ETag", Condition), ("Key", Text), ("LastModifiedTime", Text), ("Size", Integer),
             ("VersionId", Text),
         ])),
         ("Quiet", Text),
@@ -109,10 +111,10 @@ struct StructureChecker {
     path: Vec<(&'static str, Content)>,
     /// The offset of the content of the last opened element.
     content_start: usize,
-    /// The text so far of the open `Integer` element.
-    integer_text: String,
-    /// The offsets and the value of the content of each `Integer` element.
-    integers: Vec<(Range<usize>, i64)>,
+    /// The text so far of the open `Integer` or `Condition` element.
+    text: String,
+    /// The offsets of each content that s3s would misread, and a replacement that is no longer.
+    replacements: Vec<(Range<usize>, String)>,
 }
 
 impl StructureChecker {
@@ -124,7 +126,7 @@ impl StructureChecker {
         let name = start.name().into_inner();
         let element = match self.get_content() {
             Elements(children) => children.iter().find(|child| child.0.as_bytes() == name),
-            Text | Integer => None,
+            Text | Integer | Condition => None,
         };
         let element = element.ok_or_else(|| format!("unknown element {}", quote_name(name)))?;
         self.path.push(*element);
@@ -138,11 +140,19 @@ impl StructureChecker {
     }
 
     fn close_element(&mut self, content_end: usize) -> Result<(), String> {
-        if let Integer = self.get_content() {
-            let text = std::mem::take(&mut self.integer_text);
-            let value = text.trim_matches(WHITESPACE).parse();
-            let value = value.map_err(|_| "content that is not an integer")?;
-            self.integers.push((self.content_start..content_end, value));
+        let (text, offsets) = (
+            std::mem::take(&mut self.text),
+            self.content_start..content_end,
+        );
+        match self.get_content() {
+            Integer => {
+                let value = text.trim_matches(WHITESPACE).parse::<i64>();
+                let value = value.map_err(|_| "content that is not an integer")?;
+                self.replacements.push((offsets, value.to_string()));
+            }
+            // No object has either ETag.
+            Condition if text == "\"*\"" => self.replacements.push((offsets, "\"?\"".to_owned())),
+            _ => {}
         }
         self.path.pop();
         Ok(())
@@ -151,7 +161,7 @@ impl StructureChecker {
     fn check_text(&mut self, text: &str) -> Result<(), String> {
         match self.get_content() {
             Text => {}
-            Integer => self.integer_text.push_str(text),
+            Integer | Condition => self.text.push_str(text),
             // A body without a root element is an error only for an operation that parses it.
             Elements(_) if self.path.is_empty() || text.trim_matches(WHITESPACE).is_empty() => {}
             Elements(_) => return Err("text where only elements are allowed".to_owned()),
@@ -169,6 +179,7 @@ impl StructureChecker {
             Event::End(_) => self.close_element(offsets.start),
             Event::DocType(_) => Err("a document type declaration".to_owned()),
             Event::Text(text) => self.check_text(&String::from_utf8_lossy(text)),
+            Event::GeneralRef(reference) if &**reference == b"quot" => self.check_text("\""),
             Event::GeneralRef(reference) => {
                 // No named entity is whitespace or a digit.
                 let character = reference.resolve_char_ref().ok().flatten().unwrap_or('&');
@@ -194,8 +205,8 @@ pub(super) fn normalize_document(document: &mut [u8]) -> S3Result {
     Ok(())
 }
 
-/// Returns `StructureChecker::integers`.
-fn check_document_structure(document: &[u8]) -> S3Result<Vec<(Range<usize>, i64)>> {
+/// Returns `StructureChecker::replacements`.
+fn check_document_structure(document: &[u8]) -> S3Result<Vec<(Range<usize>, String)>> {
     let mut reader = Reader::from_reader(document);
     reader.config_mut().expand_empty_elements = true;
     // Unlike `buffer_position`, this counts a byte order mark.
@@ -204,7 +215,7 @@ fn check_document_structure(document: &[u8]) -> S3Result<Vec<(Range<usize>, i64)
     loop {
         let start = get_offset(&reader);
         let result = match reader.read_event() {
-            Ok(Event::Eof) => return Ok(checker.integers),
+            Ok(Event::Eof) => return Ok(checker.replacements),
             Ok(event) => checker.check_event(&event, start..get_offset(&reader)),
             Err(error) => Err(error.to_string()),
         };
