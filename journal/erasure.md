@@ -62,6 +62,9 @@ So the store discards appends of confirmed segments for an hour, at the one plac
 An approval only makes segments dead, 512 per command. Nodes delete through `delete_confirmed_dead`, as for any dead segment. The grace
 queue is ordered by time, so its entries stay, and are skipped when they are due.
 
+A recovery record has no lock, so a lost write may have had a legal hold. No request covers the lost writes of a bucket that has Object Lock
+or is missing. The price is that their keys never get a complete receipt.
+
 ## Checks
 
 A test in real time hardly notices a premature confirmation, because the node overwrites a deleted record by itself a second later. So the

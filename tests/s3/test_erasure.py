@@ -232,6 +232,33 @@ def test_erasure_after_a_restore_covers_returned_keys_and_lost_writes():
         assert salvage_contents(cluster) == (set(), 0)
 
 
+def test_lost_write_needs_its_own_request_and_a_bucket_without_object_lock():
+    with start_cluster("--set", "catalog.replication.lease_duration=6s") as cluster:
+        s3, backup_path = cluster.create_client(), cluster.directory / "backup"
+        s3.create_bucket(Bucket="plain")
+        s3.create_bucket(Bucket="locked", ObjectLockEnabledForBucket=True)
+        cluster.run_admin_command("catalog", "backup", "--output", backup_path)
+        s3.create_bucket(Bucket="lost", ObjectLockEnabledForBucket=True)
+        for bucket in ["locked", "lost"]:
+            put_version(s3, bucket, "scan", bucket.encode(), ObjectLockLegalHoldStatus="ON")
+        for key in ["scan", "other"]:
+            s3.put_object(Bucket="plain", Key=key, Body=key.encode())
+        cluster.wait_for_full_redundancy()
+        restore_catalog(cluster, backup_path)
+
+        collect_receipt(cluster, FAILED, "s3://plain/other", "--receipt-only", *WAIT)
+        for bucket in ["locked", "lost"]:
+            receipt = collect_receipt(cluster, FAILED, f"s3://{bucket}/scan", "--immediate")
+            assert list_outstanding_types(receipt) == {"unknown_lock"} and not receipt.get("immediate_request")
+        collect_receipt(cluster, PENDING, "s3://plain/other", "--immediate")
+        collect_receipt(cluster, PENDING, "s3://plain/other", "--receipt-only")
+        receipt = collect_receipt(cluster, FAILED, "s3://plain/scan", "--receipt-only")
+        assert list_outstanding_types(receipt) == {"kept_for_salvage"}
+        erase_immediately(cluster, "s3://plain/other")
+        collect_receipt(cluster, FAILED, "s3://plain/scan", "--receipt-only")
+        assert salvage_contents(cluster) == ({b"locked", b"lost", b"scan"}, 0)
+
+
 def test_receipt_needs_the_purge_of_the_gateways_cache():
     with start_cluster("--set", "gateway.cache.disk_bytes=10MiB") as cluster:
         s3, bucket = cluster.create_client(), cluster.create_bucket()
@@ -309,6 +336,7 @@ def test_key_file_selects_exactly_its_keys(cluster, s3, versioned_bucket, tmp_pa
         (["/"], "expected s3://BUCKET/KEY"),
         (["/patient1/"], "match nothing"),
         (["/patient1/", "--receipt-only"], "add --prefix"),
+        (["/patient1", "--receipt-only"], "add --prefix"),
         (["x/patient1/scan", "--receipt-only"], "does not exist"),
     ],
 )
@@ -317,6 +345,14 @@ def test_doubtful_selection_erases_nothing(cluster, s3, bucket, arguments, expec
     output = run_erase(cluster, FAILED, f"s3://{bucket}{arguments[0]}", *arguments[1:])
     assert expected in output and "COMPLETE:" not in output
     assert list_keys(s3, bucket) == ["patient1/scan"]
+
+
+def test_name_above_deleted_keys_gets_no_complete_receipt(cluster, s3, bucket):
+    s3.put_object(Bucket=bucket, Key="patient10/scan", Body=b"scan")
+    s3.delete_object(Bucket=bucket, Key="patient10/scan")
+    receipt = collect_receipt(cluster, FAILED, f"s3://{bucket}/patient10", "--receipt-only")
+    assert list_outstanding_types(receipt) == {"unmatched_name"}
+    collect_receipt(cluster, COMPLETE, f"s3://{bucket}/patient1", "--receipt-only", *WAIT)
 
 
 def test_hospital_can_neither_approve_nor_erase_for_another(cluster, s3, bucket):

@@ -21,8 +21,8 @@ pub struct ReceiptCollector<'a> {
     pub known_keys: BTreeSet<String>,
     /// The request that the last receipt waits for.
     pub immediate_request: Option<ErasureRequest>,
-    /// Whether the hospital has any request, which an earlier run may have made for these keys.
-    pub has_requests: bool,
+    /// Whether this run or an earlier one has made a request for the lost writes of these keys.
+    pub has_request: bool,
 }
 
 impl ReceiptCollector<'_> {
@@ -34,9 +34,10 @@ impl ReceiptCollector<'_> {
             | Outstanding::LeaseBeforeRollback
             | Outstanding::UnconfirmedCache { .. }
             | Outstanding::UnconfirmedNode { .. } => true,
-            Outstanding::KeptForSalvage { .. } => self.has_requests,
+            Outstanding::KeptForSalvage { .. } => self.has_request,
             Outstanding::Locked { .. }
             | Outstanding::Present { .. }
+            | Outstanding::UnknownLock { .. }
             | Outstanding::UnmatchedName { .. }
             | Outstanding::UnidentifiedWrites { .. } => false,
         }
@@ -99,7 +100,10 @@ impl ReceiptCollector<'_> {
                 .request_immediate_erasure(&inventory, &receipt)
                 .await?;
         }
-        self.has_requests = !self.client.list_erasure_requests().await?.is_empty();
+        self.has_request = self
+            .client
+            .has_erasure_request(&inventory, &receipt)
+            .await?;
         Ok(receipt)
     }
 }

@@ -12,7 +12,7 @@ use super::gateway::GatewayArguments;
 use super::key_file::read_key_file;
 use crate::terminal::print_line;
 use crate::timestamp::format_unix_seconds;
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use collector::ReceiptCollector;
 use coravel_client::{Client, ErasureSelection, Inventory, KeyFilter, Outstanding};
@@ -235,12 +235,25 @@ impl EraseArguments {
             is_immediate: self.immediate,
             known_keys: inventory.keys.keys().cloned().collect(),
             immediate_request: None,
-            has_requests: false,
+            has_request: false,
         };
         let (start_unix_ms, mut receipt) = collector
             .wait_for_receipt(self.wait.unwrap_or_default())
             .await?;
-        let selection_result = self.check_selection(selection, &inventory, &collector.known_keys);
+        let mut selection_result =
+            self.check_selection(selection, &inventory, &collector.known_keys);
+        let unmatched = list_unmatched(&selection.filter, &collector.known_keys);
+        if selection_result.is_ok()
+            && !self.prefix
+            && !unmatched.is_empty()
+            && let Some(key) = client
+                .find_unselected_child(selection, &unmatched.iter().cloned().collect())
+                .await?
+        {
+            selection_result = Err(anyhow!(
+                "a selected name matches nothing, but {key:?} is under it: append '/' and add --prefix"
+            ));
+        }
         if let Err(error) = &selection_result {
             let reason = error.to_string();
             receipt
@@ -257,7 +270,7 @@ impl EraseArguments {
             time: format_unix_seconds(start_unix_ms / 1000),
             is_complete,
             deleted,
-            unmatched: list_unmatched(&selection.filter, &collector.known_keys),
+            unmatched,
             immediate_request: collector.immediate_request.map(Into::into),
             receipt,
             not_covered: NOT_COVERED,

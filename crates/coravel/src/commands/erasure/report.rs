@@ -142,6 +142,10 @@ fn describe_outstanding(item: &Outstanding) -> String {
             "{segment_count} segments from before a restore or a rollback of the catalog are kept for salvage; \
              only --immediate erases them"
         ),
+        Outstanding::UnknownLock { segment_count } => format!(
+            "{segment_count} segments from before a restore or a rollback of the catalog are not erased: the \
+             bucket has Object Lock or no longer exists, so they may have a retention or a legal hold"
+        ),
         Outstanding::DeletedBeforeUpgrade => {
             "data that was deleted before `coravel upgrade finalize` is in \
              its grace period, and may belong to these keys"

@@ -6,7 +6,7 @@ use coravel_protocol::erasure::{ERASURE_LEVEL, RemovalCoverage};
 use coravel_protocol::query::{GetRemovalCoverage, ListRange, ListRemovals};
 use coravel_protocol::versions::{RetentionMode, VersionName};
 use coravel_runtime::read_wall_clock_ms;
-use coravel_types::{SegmentId, UploadId};
+use coravel_types::{MAX_OBJECT_KEY_SIZE, SegmentId, UploadId};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +35,8 @@ pub struct Inventory {
     /// Only keys that have something.
     pub keys: BTreeMap<String, KeyContents>,
     pub has_bucket: bool,
+    /// The bucket has Object Lock, or its settings are unknown. No recovery record has a lock.
+    pub(super) may_have_lost_locks: bool,
     pub(super) coverage: RemovalCoverage,
 }
 
@@ -125,12 +127,49 @@ impl Client {
                     .await?
             }
         };
-        self.add_removals(selection, &mut keys).await?;
+        let is_selected = |key: &str| selection.filter.matches_key(key);
+        self.add_removals(bucket, is_selected, &mut keys).await?;
         Ok(Inventory {
             keys,
             has_bucket: entry.is_some(),
+            may_have_lost_locks: entry
+                .is_none_or(|entry| entry.versioning.is_some_and(|state| state.is_lock_enabled)),
             coverage,
         })
+    }
+
+    /// Returns a key outside of `selection` that continues one of `names` with '/', and has a
+    /// version, an upload or a removal.
+    pub async fn find_unselected_child(
+        &self,
+        selection: &ErasureSelection,
+        names: &BTreeSet<String>,
+    ) -> Result<Option<String>> {
+        let is_child = |key: &str| {
+            !selection.filter.matches_key(key)
+                && key
+                    .match_indices('/')
+                    .any(|(index, _)| names.contains(&key[..index]))
+        };
+        let (bucket, mut removed) = (&selection.bucket, KeyMap::new());
+        self.add_removals(bucket, is_child, &mut removed).await?;
+        if let Some(key) = removed.into_keys().next() {
+            return Ok(Some(key));
+        }
+        let names = names.iter().filter(|name| name.len() < MAX_OBJECT_KEY_SIZE);
+        let mut listings = stream::iter(names)
+            .map(|name| async move { self.list_contents(bucket, &format!("{name}/"), false).await })
+            .buffered(MAX_CONCURRENT_QUERIES);
+        while let Some(listing) = listings.next().await {
+            let keys = match listing {
+                Err(ClientError::Refused(Refusal::NoSuchBucket)) => break,
+                result => result?,
+            };
+            if let Some(key) = keys.into_keys().find(|key| is_child(key)) {
+                return Ok(Some(key));
+            }
+        }
+        Ok(None)
     }
 
     /// Lists the uploads and versions under `prefix`, or of exactly that key if `is_exact`.
@@ -198,16 +237,21 @@ impl Client {
         Ok(keys)
     }
 
-    async fn add_removals(&self, selection: &ErasureSelection, keys: &mut KeyMap) -> Result<()> {
+    async fn add_removals(
+        &self,
+        bucket: &str,
+        is_selected: impl Fn(&str) -> bool,
+        keys: &mut KeyMap,
+    ) -> Result<()> {
         let mut query = ListRemovals {
-            bucket: selection.bucket.clone(),
+            bucket: bucket.to_owned(),
             cursor: None,
         };
         loop {
             let mut page = self.run_query(query.clone()).await?;
-            self.open_removal_keys(&selection.bucket, &mut page)?;
+            self.open_removal_keys(bucket, &mut page)?;
             for removal in page.removals {
-                if selection.filter.matches_key(&removal.key) {
+                if is_selected(&removal.key) {
                     keys.entry(removal.key)
                         .or_default()
                         .removed_segments

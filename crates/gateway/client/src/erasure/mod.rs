@@ -25,6 +25,40 @@ use tokio::time::{Instant, sleep};
 const SUPERSESSION_TIMEOUT: Duration = Duration::from_mins(5);
 const SUPERSESSION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
+/// Returns the removed segments and the lost writes of the keys without a lock, in ascending order.
+fn list_unlocked_segments(inventory: &Inventory, receipt: &ErasureReceipt) -> Vec<SegmentId> {
+    let removed = inventory.keys.iter().flat_map(|(key, contents)| {
+        contents
+            .removed_segments
+            .iter()
+            .map(move |segment| (key, segment))
+    });
+    let lost = receipt
+        .lost_segments
+        .iter()
+        .filter(|_| !inventory.may_have_lost_locks)
+        .map(|(key, segment)| (key, segment));
+    let is_unlocked = |key: &String| {
+        inventory
+            .keys
+            .get(key)
+            .is_none_or(|contents| contents.locks.is_empty())
+    };
+    let mut segments = Vec::from_iter(
+        removed
+            .chain(lost)
+            .filter_map(|(key, &segment)| is_unlocked(key).then_some(segment)),
+    );
+    segments.sort_unstable();
+    segments.dedup();
+    segments
+}
+
+fn hash_segments(segments: &[SegmentId]) -> Option<ErasureId> {
+    let chunks = segments.chunks(MAX_CHUNK_SEGMENT_COUNT);
+    chunks.fold(None, |hash, chunk| Some(hash_erasure_chunk(hash, chunk)))
+}
+
 impl Client {
     async fn run_erasure_command(&self, command: ErasureCommand) -> Result<()> {
         let catalog = self.0.monitor.get_view().get_catalog();
@@ -59,39 +93,22 @@ impl Client {
     }
 
     /// Asks the Trust to end the grace period of what the keys of `inventory` have lost, and the
-    /// retention of the lost writes in `receipt`, except for the keys with a lock. Returns `None` if
+    /// retention of the lost writes in `receipt`, unless they have or may have a lock. Returns `None` if
     /// no request is needed. The same segments give the same request.
     pub async fn request_immediate_erasure(
         &self,
         inventory: &Inventory,
         receipt: &ErasureReceipt,
     ) -> Result<Option<ErasureRequest>> {
-        let removed = inventory.keys.iter().flat_map(|(key, contents)| {
-            contents
-                .removed_segments
-                .iter()
-                .map(move |segment| (key, segment))
-        });
-        let lost = receipt
-            .lost_segments
-            .iter()
-            .map(|(key, segment)| (key, segment));
-        let is_unlocked = |key: &String| {
-            inventory
-                .keys
-                .get(key)
-                .is_none_or(|contents| contents.locks.is_empty())
-        };
-        let mut segments = Vec::from_iter(
-            removed
-                .chain(lost)
-                .filter_map(|(key, &segment)| is_unlocked(key).then_some(segment)),
-        );
-        segments.sort_unstable();
-        segments.dedup();
-        let verdicts = self.wait_for_supersession(&segments).await?;
-        let chunks = || segments.chunks(MAX_CHUNK_SEGMENT_COUNT);
-        let hash = chunks().fold(None, |hash, chunk| Some(hash_erasure_chunk(hash, chunk)));
+        let mut segments = list_unlocked_segments(inventory, receipt);
+        let mut verdicts = self.wait_for_supersession(&segments).await?;
+        if inventory.may_have_lost_locks {
+            let pairs = segments.into_iter().zip(verdicts);
+            (segments, verdicts) = pairs
+                .filter(|(_, verdict)| *verdict != Verdict::Unknown)
+                .unzip();
+        }
+        let hash = hash_segments(&segments);
         let Some(erasure) =
             hash.filter(|_| verdicts.iter().any(|verdict| *verdict != Verdict::Dead))
         else {
@@ -100,7 +117,7 @@ impl Client {
         if let Some(request) = self.find_submitted_request(erasure).await? {
             return Ok(Some(request));
         }
-        for (chunk_index, chunk) in (0..).zip(chunks()) {
+        for (chunk_index, chunk) in (0..).zip(segments.chunks(MAX_CHUNK_SEGMENT_COUNT)) {
             let command = ErasureCommand::AddSegments {
                 erasure,
                 chunk_index,
@@ -113,8 +130,23 @@ impl Client {
         self.find_submitted_request(erasure).await
     }
 
+    /// Returns whether a request covers the lost writes in `receipt`. An approved request of several
+    /// chunks counts too: while it is applied, the remaining segments no longer have its hash.
+    pub async fn has_erasure_request(
+        &self,
+        inventory: &Inventory,
+        receipt: &ErasureReceipt,
+    ) -> Result<bool> {
+        let id = hash_segments(&list_unlocked_segments(inventory, receipt));
+        Ok(self.list_erasure_requests().await?.iter().any(|request| {
+            Some(request.id) == id
+                || (request.state == ErasureState::Approved
+                    && request.segment_count > MAX_CHUNK_SEGMENT_COUNT as u64)
+        }))
+    }
+
     /// Returns the hospital's requests that await an approval or have had one recently.
-    pub async fn list_erasure_requests(&self) -> Result<Vec<ErasureRequest>> {
+    async fn list_erasure_requests(&self) -> Result<Vec<ErasureRequest>> {
         let mut requests = self.run_query(ListErasureRequests {}).await?;
         requests.retain(|request| request.state != ErasureState::Open);
         Ok(requests)

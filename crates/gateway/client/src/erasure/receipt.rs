@@ -58,6 +58,10 @@ pub enum Outstanding {
     KeptForSalvage {
         segment_count: u64,
     },
+    /// The same in a bucket that has or may have had Object Lock. No request covers them.
+    UnknownLock {
+        segment_count: u64,
+    },
     /// Data of any key that was deleted before the upgrade is still in its grace period.
     DeletedBeforeUpgrade,
     UnconfirmedNode {
@@ -160,8 +164,11 @@ impl Client {
             receipt.lost_segments = lost.selected;
         }
         if !unknown.is_empty() {
-            receipt.outstanding.push(Outstanding::KeptForSalvage {
-                segment_count: unknown.len() as u64,
+            let segment_count = unknown.len() as u64;
+            receipt.outstanding.push(if inventory.may_have_lost_locks {
+                Outstanding::UnknownLock { segment_count }
+            } else {
+                Outstanding::KeptForSalvage { segment_count }
             });
         }
         Ok(receipt)
