@@ -1,6 +1,6 @@
 # Separate machines
 
-Current figures and their method are in [docs/capacity.md](../docs/capacity.md). The first three sections
+Current figures and their method are in [docs/capacity.md](../docs/capacity.md#measured-separate-machines). The first three sections
 are the first series, with 12 storage machines; the second series starts at [Scaling out](#scaling-out). Both are of
 release 0.1.0. The third, on the rewritten data path, starts at [Release 0.3.0](#release-030).
 
@@ -334,7 +334,106 @@ stopped four batches bypass it. The slow operator still sent 3 to 5% of the byte
 - Two rounds were void: a barrier in my script failed, and a test disk was too full for `operator replace`, which refused correctly.
   One catalog machine was lost during the rounds with small objects and 24 groups, without a failed request.
 
+## The figures that releases 0.3.0 to 0.8.0 published
+
+### Method
+
+| | |
+|---|---|
+| Machines | Virtual, on shared Zen 5 hosts whose speed varies by up to a factor of 2: 24 nodes with two cores, five catalog replicas, four gateways with four cores |
+| Disks | ext4 on a loop device on a virtual disk, with direct I/O. The hosts may cache it. The IOPS limit adds no seek time, and charges a sync 4 to 10 operations |
+| Network | A user-space tunnel on the machines' own cores, which uses two to four times as much CPU as Coravel. The round trip is 2 ms, and packets have 60,000 bytes. A gateway gets about 300 MB/s, so **it cannot carry 60 MB in 200 ms**; 4 MB reads stand in |
+| Data | 96 groups per node, with 1.8 GB of 60 and 4 MB objects, or 2.8 GB of 0.3 MB objects |
+| Load | Open loop (Poisson, uniform keys), every byte checked. Each gateway gets 0.6 reads and 0.2 writes of 60 MB and five reads of 4 MB a second, a little over the design load per node. With small objects it gets ten reads and one write. Latency counts from the scheduled time |
+| A round | Nodes and gateways restart, and serve for 10 to 25 s. One operator's nodes get SIGKILL, and `operator replace` names empty nodes on the same machines. The rate counts until `status` reports the last segment |
+
+Settings are the defaults. This file has every round, and release 0.1.0 on 948
+storage machines, where it rebuilt 5.85 GB/s. The figures below are those of commit `6d29e06`, before release 0.3.0. Later code was not run on separate machines.
+
+### Rebuild under load
+
+Each figure is one round. No request failed. A p99 of the large objects rests on 160 to 1,800 reads, so it is noisy.
+
+| Conditions | MB/s per node | Read p99, ms: healthy | During the rebuild | Goal |
+|---|---|---|---|---|
+| Fast disks | 106, 104, 109 | 278, 218, 297 | 200, 245, 273 | 100: met |
+| The same, release 0.2.0 | 50 | 135 | 137 | |
+| 150 IOPS | 58, 56, 62 | 216, 275, 217 | 262, 246, 353 | 70: **missed**. p99 within 1.5 times: met in two rounds |
+| The same, 24 groups per node | 61, 68 | 188, 225 | 248, 284 | |
+| 150 IOPS, 0.3 MB objects | 49, 49, 56 | 33, 34, 159 | 156, 130, 111 | 70, and p99 within 1.5 times: **both missed** |
+| Nodes at 1 Gbit/s, one operator stopped; no writes | 66, 61 | 212, 190 | 275, 214 | |
+| The same, that operator at 200 Mbit/s | 51, 52 | 230, 160 | 268, 206 | 90% of the rate with it stopped: **missed**, 82% |
+| 1,500-byte packets, 12 ms, CUBIC as the default; only 7.5 reads of 4 MB a second | 33, 33 | 177, 131 | 156, 144 | |
+| The same, 0.1% loss | 34, 30 | 175, 178 | 180, 164 | Within 1.25 times: met |
+
+- **The tunnel limits the rows without an IOPS limit.** Without load, fast disks rebuild at 112 MB/s, against 120 for release
+  0.2.0. With 1,500-byte packets it saturates under the full load, even without loss, so those rows have a lighter one.
+- **On this network reads have a longer tail than in release 0.2.0**, also without a rebuild. The cause is not known.
+- **At 150 IOPS the targets' disks are full of syncs.** Half of their operations are journal writes and flushes. A group has
+  only 19 to 29 MB here, so creating its files weighs far more than in a real rebuild.
+- **With small objects, reads are slow until each node has begun to [pace](../docs/disk.md#scheduler) repair.** From about 15 s after
+  the replacement, the p99 was 74, 59 and 42 ms.
+- **With an operator stopped, repairs are urgent**, and four batches per target run as reads, without the delay window.
+
+### CPU time and disk operations
+
+These are single runs on fast disks, with one kind of work at a time. CPU time is that of all Coravel processes, idle
+ones included, and omits the tunnel. Reads and writes saturate the gateways' links.
+
+| CPU-s per GB | Restored | Read | Written |
+|---|---|---|---|
+| Release 0.2.0 | 18.1 | 3.7 | 9.3 |
+| This release | 13.6 (14.8 with 0.3 MB objects) | 4.6 | 6.6 |
+
+The block layer's trace gives the operations, including the file system's journal and the creation of groups. A seek is
+a request that starts more than 256 KiB from the end of the previous one.
+
+| Per projection | Requests | Flushes | Seeks |
+|---|---|---|---|
+| 3.1 MB, uploaded (24 groups per node) | 5.4 | 2.2 | 2.5 |
+| 3.1 MB, read by a gateway (24 groups per node) | 3.7 | | 1.7 |
+| 3.1 MB, restored | 5.2 | 2.1 | 1.8 |
+| 3.1 MB, read by a helper | 4.6 | | 3.0 |
+| 78 KB, restored | 0.14 | 0.05 | 0.06 |
+| 78 KB, read by a helper | 0.13 | | 0.10 |
+
+### Power loss
+
+All 24 nodes lost power twice, 7 s apart, while 72 clients uploaded objects of 0.3 and 20 MB. **All 19,458 acknowledged objects
+read back correctly**, and the 5,342 that got 503 were absent. The simulated power loss drops unsynced pages and file system
+metadata, but keeps direct writes and tears no block; the [simulated disk](../docs/disk.md#simulated-disk) tests those.
+
+Before that, with every operator replaced at least once and two of them stopped, all 1,040 objects of the rebuilds read back correctly.
+
+### Faults
+
+This run was on release 0.1.0. Twelve storage machines were deployed as in [deployment.md](../docs/deployment.md), with every private key of a
+certificate generated where it is used. Packets had 1,500 bytes and the round trip was 18 ms. In one run of
+`coravel-history record` with 16 clients, 12,627 reads and 4,906 acknowledged writes had **no violation**.
+
+| Fault | Clients saw |
+|---|---|
+| Power loss on one operator | No failure, no request of a second |
+| Power loss on all nodes and replicas, restart 6 s later | No service for 8 s, nothing lost |
+| One operator partitioned | No failure, no request of a second |
+| Then, instead, two others' packets to the gateways dropped for 7 s | Writes refused, some only after 7.6 s. No read failed; the slowest took 0.85 s |
+| The leader, a replica, a gateway and an operator against the rest for 7 s | Some requests waited for the end; none failed |
+| The catalog's packets to three operators dropped | No failure, no request of a second |
+| One operator's disks at 20 IOPS and 2 MiB/s | No failure, no request of a second |
+| The catalog leader's disk at 20 IOPS | One delay of 1.6 s for writes, until it handed over; no read of a second |
+| Clocks at +2 days, -30 minutes and, on a gateway, +5 minutes | No failure, no request of a second |
+
+A build without the fsync of projections fails the same check after a power loss. The simulated power loss
+keeps renames once any file is synced, so it does not test directory syncs.
+
 ## Release 0.9.0
 
 **Question.** Does this code sustain 70 MB/s per node for several minutes under the design load, through a helper's pause and a power loss? One machine cannot answer it:
 its memory holds seconds of a rebuild, its nodes share CPUs and a page cache, and it cannot lose power. The smallest cluster that answers it has one node per operator.
+
+**Answer: yes.** [capacity.md](../docs/capacity.md#measured-separate-machines) has the round of b2f39b00, on hosts of CPU family 25 with up to 0.8 cores of steal time per node. Its first half ran at 78 MB/s.
+An earlier round of 8db4ca56 on other hosts, with the same faults and a change that was later reverted, restored 19.4 GB at 144 MB/s without a failed request; its objects were not read back.
+The hosts therefore matter more than any recent change, and the tunnel uses three times the CPU time of a node.
+
+The disks were too small for two copies, so the lost node was killed and its data deleted before the round. The simulated power loss drops unsynced data only on a volume of 8 GiB, which the long
+rounds exceeded: there it is a kill that closes no connection. The short round used that volume. The harness's summary needs the target's samples, so it fails for a round in which the target loses power.
