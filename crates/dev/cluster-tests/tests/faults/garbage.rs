@@ -110,15 +110,19 @@ async fn data_of_a_put_that_breaks_off_is_collected_with_default_settings() -> R
 async fn catalog_outage_and_failed_scan_delete_nothing() -> Result<()> {
     let options = TestOptions::default()
         .with_proxies()
-        .with_settings(&SETTINGS);
+        .with_settings(&SETTINGS)
+        .with_settings(&["catalog.monitor.grace_period=1h"]);
     let mut cluster = TestCluster::start(&options).await?;
     let objects = preload_objects(&cluster, "object", 40).await?;
     let nodes = cluster.list_names(Role::Node);
+    // A sweep lists a group again only while it has a projection that is not live.
+    preload_objects(&cluster, "deleted", 1).await?;
+    let path = cluster.find_projections(&nodes[0], "deleted0").await?[0].find_file()?;
+    cluster.s3[0].delete_object("deleted0").await?;
     let projection_count = count_projections(&cluster, &nodes)?;
 
     // One node cannot list a group, one receives no responses, and then the catalog is unreachable
     // for all.
-    let path = cluster.find_projections(&nodes[0], "object0").await?[0].find_file()?;
     let group_directory = path.parent().expect("a projection is in a directory");
     let moved_directory = cluster.get_directory().join("moved-group");
     fs::rename(group_directory, &moved_directory)?;
