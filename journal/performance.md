@@ -90,7 +90,7 @@ on the earlier path), and `grow_receive_buffer` by itself. The lease's effect on
 
 ### Why the loaded rate stays far from 5 times MinIO's
 
-[The manual](../docs/performance.md#the-limit) has the shares. No setting moved the rate out of 0.58 to 0.70 GB/s
+[performance-0.3.md](performance-0.3.md#the-limit) has the shares. No setting moved the rate out of 0.58 to 0.70 GB/s
 except taking CPU time from reads. Three things fix it:
 
 - The load itself takes over half of the machine.

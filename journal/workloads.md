@@ -44,7 +44,7 @@ An earlier run beside a compilation gave 975 ms killed and 691 ms paused for the
 
 ## Beside MinIO
 
-`tests/s3/measure_operations.py` was written after the packed store; [docs/performance.md](../docs/performance.md#other-workloads)
+`tests/s3/measure_operations.py` was written after the packed store; [performance-0.3.md](performance-0.3.md#other-workloads)
 has its figures. The worst regression was the CPU time of small commits ([small-objects.md](small-objects.md#with-the-packed-store)).
 Large copies (15% slower than `82b8094`) and serial 8 MiB parts (18%) remain. The likely cause, not isolated, is that a node now
 writes a projection only after its last byte. Why space after churn stays at 1.92 bytes per live byte was not isolated either;
